@@ -67,31 +67,66 @@ Result<> move_file(const fs::path& from, const fs::path& to) {
   return {};
 }
 
-// The marker of a run that was killed. Of two, the longer span stands.
-Result<> move_marker(const fs::path& from, const fs::path& to) {
-  const std::array markers{from / Spool::marker_path, to / Spool::marker_path};
-  std::error_code error;
-  if (!fs::exists(markers[0], error) && !error) return {};
+// What the markers of ended runs say.
+struct Account {
   Instant lost_from = end_of_time;
-  for (const fs::path& path : markers) {
+  std::map<fs::path, Instant> heard_after;
+};
+
+// False if the folder has none.
+Result<bool> add_markers(Account& account, const fs::path& folder) {
+  bool found = false;
+  for (const bool killed : {true, false}) {
+    const fs::path path = folder / (killed ? Spool::marker_path : Spool::stopped_marker_path);
+    std::error_code error;
     if (!fs::exists(path, error) && !error) continue;
-    const std::string marker = TRY(read_whole_file(path));
-    lost_from = std::min(lost_from,
-                         decode_marker(formats::as_bytes(marker), real_now()).value_or(Instant{}));
+    found = true;
+    const Marker marker = decode_marker(formats::as_bytes(TRY(read_whole_file(path))), real_now());
+    const auto size_of = [&](const std::string& name) -> std::uint64_t {
+      const std::uint64_t size = fs::file_size(folder / name, error);
+      return error ? 0 : size;
+    };
+    account.lost_from = std::min(account.lost_from, marker.lost_from(killed, size_of));
+    for (const ListedFile& file : marker.files.value_or(std::vector<ListedFile>()))
+      account.heard_after[folder / file.name] = file.heard_after;
   }
-  TRY(replace_whole_file(markers[1], formats::as_text(encode_marker(lost_from, {lost_from})),
-                         Secrecy::owner_only));
-  ::unlink(markers[0].c_str());
-  return {};
+  return found;
 }
 
+Result<> put_marker(const Account& account, const fs::path& folder) {
+  const bool owes = account.lost_from != end_of_time;
+  Statement statement{owes ? account.lost_from : wall_now()};
+  for (const auto& [path, heard_after] : account.heard_after) {
+    std::error_code error;
+    const std::uint64_t size = fs::file_size(path, error);
+    if (!error && path.parent_path() == folder)
+      statement.files.push_back({path.filename(), size, heard_after});
+  }
+  return replace_whole_file(folder / (owes ? Spool::marker_path : Spool::stopped_marker_path),
+                            formats::as_text(encode_marker(statement.safe_through, statement)),
+                            Secrecy::owner_only);
+}
+
+// The former markers go first, since they would take each file that has been moved for lost.
 Result<> move_spool(const fs::path& from, const fs::path& to) {
-  std::error_code error;
-  TRY(move_marker(from, to));
+  Account account;
+  const bool marked = TRY(add_markers(account, from));
+  if (marked) {
+    TRY(add_markers(account, to));
+    TRY(put_marker(account, to));
+    for (const char* name : {Spool::marker_path, Spool::stopped_marker_path})
+      ::unlink((from / name).c_str());
+  }
   const auto present = record_files_in(to);
   std::uint64_t serial = present.empty() ? 0 : present.rbegin()->first + 1;
-  for (const auto& [former, name] : record_files_in(from))
-    TRY(move_file(from / name, to / fmt::format("{}{}", serial++, name.substr(name.find('-')))));
+  for (const auto& [former, name] : record_files_in(from)) {
+    const fs::path path = to / fmt::format("{}{}", serial++, name.substr(name.find('-')));
+    TRY(move_file(from / name, path));
+    if (account.heard_after.contains(from / name))
+      account.heard_after[path] = account.heard_after[from / name];
+  }
+  if (marked) TRY(put_marker(account, to));
+  std::error_code error;
   fs::remove(from, error);
   return {};
 }

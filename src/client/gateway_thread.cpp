@@ -124,7 +124,7 @@ Uptime CoreThread::on_turn(Now /*at_start*/) {
   const Uptime next = core_.on_turn(now);
   if (core_.fatal() && !std::exchange(stopped_, true)) inbox_.close(*core_.fatal());
   if (hooks_ != nullptr && hooks_->on_spool_safe && core_.has_spool()) {
-    hooks_->on_spool_safe(core_.spool()->safe_through());
+    hooks_->on_spool_safe(core_.spool()->safe_through(), core_.spool()->clock_confirmed());
   }
   // A source that is not being polled stays readable, and would keep the loop spinning.
   if (!sources_.empty() && core_.full() == watching_) {
@@ -251,7 +251,7 @@ void CoreThread::tell_of_losses() {
     log_event(Level::error, "records_unsent", {{"why", describe_unsent(core_)}});
   }
   const std::optional<GatewayStatus::Span> lost = core_.status().lost_span;
-  if (!lost || std::exchange(told_of_lost_span_, true)) return;
+  if (!lost || !core_.spool()->has_lost_span_to_tell()) return;
   log_event(Level::warning, "span_may_be_lost",
             {{"from", format_instant(lost->from)}, {"to", format_instant(lost->to)}});
   core_.on_lost_span_told();

@@ -82,7 +82,6 @@ class CoreThread final : private Machine {
   bool started_ = false;
   bool stopped_ = false;
   std::size_t unsent_files_told_ = 0;
-  bool told_of_lost_span_ = false;
   std::list<Waiter> waiters_;
 };
 

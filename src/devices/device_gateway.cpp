@@ -52,7 +52,6 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   self->feed_ = TRY(Feed::open(settings.devices, {timing::measuring_time, queued_bytes_max}));
   self->former_ = std::make_unique<FormerRuns>(settings, self->admin_->cluster().id);
   self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_);
-  self->hooks_.lost_from = self->files_->lost_from();
   self->cluster_file_ = cluster_file;
   self->settings_ = std::move(settings);
   self->opened_ = steady_now();
@@ -78,7 +77,10 @@ Result<> DeviceGateway::connect() {
     return alarms;
   };
   hooks_.path_delay = [this](SensorId sensor) { return delays_.greatest_of(sensor); };
-  hooks_.on_spool_safe = [this](Uptime through) { files_->on_spool_safe(through); };
+  hooks_.on_spool_safe = [this](Uptime through, bool clock_confirmed) {
+    files_->on_spool_safe(through, clock_confirmed);
+  };
+  hooks_.lost_from = files_->lost_from();
   former_->take_over_spools();
   inherited_.emplace();
   gateway_ = TRY(Gateway::open(
@@ -97,7 +99,6 @@ Result<> DeviceGateway::connect() {
                       .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
                       .evenly_spaced = true,
                       .session_of = session_of_frame}));
-  hooks_.lost_from.reset();
   explainer_ = gateway_.get();
   const CatalogPtr catalog = gateway_->catalog();
   if (TRY(catalog->dataset(settings_.dataset))->archive) {

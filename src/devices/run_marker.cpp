@@ -1,52 +1,82 @@
 #include "devices/run_marker.h"
 
+#include "devices/entry_file.h"
 #include "formats/characters.h"
-#include "runtime/clock.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe::devices {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::string_view extension = ".running";
+constexpr std::string_view stopped_extension = ".stopped";
+
+std::uint64_t size_in(const std::vector<fs::path>& folders, const std::string& name) {
+  for (const fs::path& folder : folders) {
+    std::error_code error;
+    if (const std::uint64_t size = fs::file_size(folder / name, error); !error) return size;
+  }
+  return 0;
+}
 
 }  // namespace
 
-RunMarker::RunMarker(const std::vector<std::filesystem::path>& folders, Instant began)
-    : folder_(folders.back()), began_(began) {
-  for (const std::filesystem::path& folder : folders) {
-    for (const std::filesystem::path& path : RunFile::all_in(folder, extension)) take_up(path);
+RunMarker::RunMarker(const std::vector<fs::path>& folders, Now now)
+    : folder_(folders.back()), opened_(now) {
+  for (const fs::path& folder : folders) {
+    for (const std::string_view kind : {extension, stopped_extension}) {
+      for (const fs::path& path : RunFile::all_in(folder, kind)) take_up(path, folders);
+    }
   }
 }
 
-void RunMarker::take_up(const std::filesystem::path& path) {
+void RunMarker::take_up(const fs::path& path, const std::vector<fs::path>& folders) {
   std::optional<RunFile> file = RunFile::take_up(path);
   if (!file) return;
-  const std::string marker = read_whole_file(path).value_or("");
-  const Instant from =
-      gateway::decode_marker(formats::as_bytes(marker), real_now()).value_or(file->made_at());
-  lost_from_ = std::min(lost_from_.value_or(from), from);
+  const std::string bytes = read_whole_file(path).value_or("");
+  gateway::Marker marker = gateway::decode_marker(formats::as_bytes(bytes), opened_);
+  marker.safe_through = marker.safe_through.value_or(file->made_at());
+  const auto size_of = [&](const std::string& name) { return size_in(folders, name); };
+  add_to_lost_span(marker.lost_from(path.extension() == extension, size_of));
   inherited_.push_back(std::move(*file));
 }
 
-void RunMarker::remove_inherited() {
-  for (RunFile& file : std::exchange(inherited_, {})) file.remove();
+void RunMarker::add_to_lost_span(Instant from) { lost_from_ = std::min(lost_from_, from); }
+
+std::optional<Instant> RunMarker::lost_from(Now now) const {
+  if (lost_from_ == end_of_time) return std::nullopt;
+  return lost_from_ + std::min(clock_step_between(opened_, now), 0ns);
 }
 
 // A change needs no sync, since an older statement only makes the span longer.
-Result<> RunMarker::state(gateway::Statement statement) {
+Result<> RunMarker::state(gateway::Statement statement, Now now) {
+  written_ = false;
   if (!own_.descriptor) own_ = TRY(RunFile::create(folder_, extension));
+  statement.safe_through = std::min(statement.safe_through, lost_from(now).value_or(end_of_time));
+  if (!synced_) began_ = statement.safe_through;
   const Bytes marker = gateway::encode_marker(began_, statement);
   const int file = own_.descriptor.get();
-  const std::size_t from = synced_ ? gateway::marker_changes_from : 0;
-  if (::pwrite(file, &marker[from], marker.size() - from, static_cast<off_t>(from)) < 0)
-    return fail_errno("write", own_.path.string());
+  for (std::size_t from = synced_ ? gateway::marker_changes_from : 0; from < marker.size();) {
+    const ssize_t size =
+        ::pwrite(file, &marker[from], marker.size() - from, static_cast<off_t>(from));
+    if (size < 0) return fail_errno("write", own_.path.string());
+    from += size;
+  }
   if (!synced_ && ::fdatasync(file) != 0) return fail_errno("sync", own_.path.string());
-  synced_ = true;
+  synced_ = written_ = true;
+  lists_files_ = !statement.files.empty();
+  for (RunFile& former : std::exchange(inherited_, {})) former.remove();
   return {};
 }
 
-void RunMarker::remove() {
-  own_.remove();
+void RunMarker::close() {
+  if (lost_from_ != end_of_time || !written_) return;
+  if (!lists_files_) {
+    own_.remove();
+  } else if (::fdatasync(own_.descriptor.get()) == 0) {
+    ::rename(own_.path.c_str(), fs::path(own_.path).replace_extension(stopped_extension).c_str());
+  }
   std::ignore = sync_names_in(folder_);
 }
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 
+#include "devices/entry_file.h"
 #include "devices/feed.h"
 #include "devices/run_marker.h"
 #include "gateway/spool/safety.h"
@@ -21,12 +22,12 @@ class WaitingFiles {
   // The folders within `spool` that have such a file which no gateway has taken up.
   static std::vector<std::filesystem::path> unused_folders(const std::filesystem::path& spool);
 
-  // Earlier runs may have lost what they heard from this on.
-  std::optional<Instant> lost_from() const { return lost_from_; }
+  // Earlier runs may have lost what they heard from this on. Any thread may ask.
+  std::optional<Instant> lost_from();
 
   // From any thread. The gateway's spool has that span, and all that had left its route by then and
   // has no verdict.
-  void on_spool_safe(Uptime through) { spool_safe_through_ = through; }
+  void on_spool_safe(Uptime through, bool clock_confirmed);
 
   // Writes and syncs the records of each route whose first has waited this long. Then says what is
   // safe, and removes the files once the spool answers for all their records.
@@ -44,24 +45,22 @@ class WaitingFiles {
 
   void take_up(const std::filesystem::path& path);
   Result<> store_due(Duration waited);
-  Result<> write();
   void note_moment(bool stored);
   Result<> use_moments();
-  void remove();
+  Result<> state();
 
   std::filesystem::path folder_;
   Feed& feed_;
-  gateway::Statement stated_;
+  gateway::Statement stated_;  // Less its files.
+  std::mutex marker_mutex_;
   RunMarker marker_;
-  std::optional<Instant> lost_from_;
+  std::atomic<Uptime> clock_confirmed_at_ = never;
   std::atomic<Uptime> spool_safe_through_ = long_ago;
   gateway::Moments<Moment> moments_;
-  std::vector<RunFile> inherited_;
-  RunFile own_;
+  std::vector<EntryFile> inherited_;
+  EntryFile own_;
   std::map<RoutePtr, std::uint32_t> numbers_;  // Of the routes that `own_` describes.
   std::uint64_t entries_ = 0;
-  Bytes unwritten_;
-  bool torn_ = false;  // A sync of `own_` has failed.
 };
 
 }  // namespace freezeframe::devices

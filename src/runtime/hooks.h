@@ -27,8 +27,8 @@ struct Hooks {
   std::function<std::optional<Duration>(SensorId)> path_delay;
   // Likewise. The source's earlier runs may have lost what they heard from this on.
   std::optional<Instant> lost_from;
-  // Called in each turn with `Spool::safe_through`.
-  std::function<void(Uptime)> on_spool_safe;
+  // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.
+  std::function<void(Uptime, bool)> on_spool_safe;
 };
 
 }  // namespace freezeframe

@@ -8,8 +8,8 @@
 namespace freezeframe::gateway {
 namespace {
 
-// Where a span begins if nothing is left to tell.
-constexpr Instant any_time{};
+// Many times what the files of the largest spool take.
+constexpr std::uint64_t marker_size_max = 16 << 20;
 
 // Between the directory's clock and a gateway's.
 constexpr Duration clock_slack = 1s;
@@ -49,13 +49,21 @@ void Spool::recover(std::optional<Instant> lost_from) {
     on_trouble(names.error());
     names.emplace();
   }
-  const bool killed = recover_marker(std::ranges::count(*names, marker_path) > 0);
+  const std::optional<Marker> killed = read_marker(marker_path, *names);
   if (lost_from) add_to_lost_span(*lost_from);
   for (const std::string& name : *names) {
     const auto parsed = parse_name(name);
     if (!parsed) continue;
     next_serial_ = std::max(next_serial_, parsed->first + 1);
     recover_file(name, parsed->second, killed);
+  }
+  if (killed) heed(*killed, true);
+  if (const std::optional<Marker> stopped = read_marker(stopped_marker_path, *names))
+    heed(*stopped, false);
+  for (const FilePtr& file : files_) {
+    file->kept = file->size;
+    file->heard_at = started_at_ - (started_ - file->heard_after);
+    if (file->end != SpoolFile::End::removed) add_to_lost_span(file->heard_after);
   }
   stated_ = statement();
   began_ = stated_.safe_through;
@@ -69,38 +77,61 @@ void Spool::recover(std::optional<Instant> lost_from) {
   order_what_is_left();
 }
 
-bool Spool::recover_marker(bool listed) {
-  const Result<std::shared_ptr<File>> file = disk_.open(marker_path);
-  if (!file && !listed) return false;
-  Bytes marker(marker_size);
-  marker.resize(file ? (*file)->read(0, marker).value_or(0) : 0);
-  add_to_lost_span(decode_marker(marker, {started_, started_at_}).value_or(any_time));
-  return true;
+std::optional<Marker> Spool::read_marker(const std::string& path,
+                                         const std::vector<std::string>& names) {
+  const Result<std::shared_ptr<File>> file = disk_.open(path);
+  if (!file) return std::ranges::count(names, path) > 0 ? std::optional(Marker()) : std::nullopt;
+  Bytes bytes(std::min((*file)->size().value_or(0), marker_size_max));
+  bytes.resize((*file)->read(0, bytes).value_or(0));
+  return decode_marker(bytes, {started_, started_at_});
+}
+
+// A file that is cut between two entries, emptied or removed shows no damage of its own.
+void Spool::heed(const Marker& marker, bool killed) {
+  const auto find = [this](const std::string& name) {
+    const auto file = std::ranges::find(files_, name, &SpoolFile::path);
+    return file != files_.end() ? file->get() : nullptr;
+  };
+  for (const ListedFile& listed : marker.files.value_or(std::vector<ListedFile>())) {
+    if (SpoolFile* file = find(listed.name)) file->heard_after = listed.heard_after;
+  }
+  const auto size_of = [&](const std::string& name) {
+    if (std::ranges::count(unsent_files_, name) > 0) return UINT64_MAX;
+    return find(name) != nullptr ? find(name)->size : 0;
+  };
+  const Instant from = marker.lost_from(killed, size_of);
+  if (from != end_of_time) add_to_lost_span(from);
+  for (const ListedFile& listed : marker.lacking(size_of)) {
+    SpoolFile* file = find(listed.name);
+    if (file != nullptr && file->end != SpoolFile::End::removed) continue;
+    if (file != nullptr) file->end = SpoolFile::End::set_aside;
+    on_trouble({ErrorCode::damaged, listed.name + ": it is missing or cut short"});
+  }
 }
 
 // A clock that is now behind the last run's must not empty the span.
 void Spool::add_to_lost_span(Instant from) {
   from = std::clamp(from, any_time, end_of_time - loss_max);
-  std::optional<GatewayStatus::Span>& span = context_.counts.lost_span;
-  const Instant to = from < started_ ? started_ : from + loss_max;
-  owed_from_ = std::min(owed_from_, from);
-  span = {owed_from_, std::max(to, span ? span->to : to)};
+  lost_.add({from, from < started_ ? started_ : from + loss_max});
+  context_.counts.lost_span = lost_.span();
 }
 
-void Spool::recover_file(const std::string& path, GroupId group, bool killed) {
+// A kill may leave a file empty, but only a list of the files can tell that from damage.
+void Spool::recover_file(const std::string& path, GroupId group,
+                         const std::optional<Marker>& killed) {
   Left left;
   Result<> read;
   for (int tries = 0; tries == 0 || (!read && tries < read_tries_max); ++tries) {
     left = {.file = std::make_shared<SpoolFile>(SpoolFile{.path = path, .begun = long_ago}),
             .group = group};
-    read = read_labels(left, killed);
+    read = read_labels(left, killed.has_value());
   }
   SpoolFile& file = *left.file;
   if (is_of_another_life(left)) return leave_unsent(left);
+  if (file.size == 0 && !(killed && killed->files)) file.end = SpoolFile::End::set_aside;
   if (!read) file.end = SpoolFile::End::stays;
   if (file.end != SpoolFile::End::removed) {
     RARE_PATH("gateway: a file of the spool is damaged");
-    add_to_lost_span(file.heard_after);
     const Error why = read ? Error{ErrorCode::damaged, "it is damaged"} : read.error();
     on_trouble({why.code, fmt::format("{}: {}", path, why.message)});
   }
@@ -109,13 +140,12 @@ void Spool::recover_file(const std::string& path, GroupId group, bool killed) {
   left_.push_back(std::move(left));
 }
 
-// A kill may leave a file empty. It may also cut the last entry short, but so may damage, and then
-// what followed was safe by the marker's word.
+// A kill may cut the last entry short. But so may damage, and then what followed was safe by the
+// marker's word.
 Result<> Spool::read_labels(Left& left, bool killed) {
   SpoolFile& file = *left.file;
   const std::shared_ptr<File> opened = TRY(disk_.open(file.path));
   file.size = file.written = TRY(opened->size());
-  if (file.size == 0 && !killed) file.end = SpoolFile::End::set_aside;
   for (std::uint64_t offset = 0; offset < file.size;) {
     const std::uint64_t start = offset;
     const Result<SpoolLabel> label = read_label(*opened, offset);

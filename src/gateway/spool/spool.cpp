@@ -51,6 +51,10 @@ Result<> read_entries(File& file, std::uint64_t offset, std::uint64_t end, Spool
   return outcome;
 }
 
+Result<> remove_if_there(Disk& disk, const std::string& path) {
+  return disk.open(path) ? disk.remove(path) : Result<>();
+}
+
 }  // namespace
 
 // ---- Writing ----
@@ -111,6 +115,7 @@ const Spool::FilePtr& Spool::file_for(GroupId group) {
         new SpoolFile{.path = fmt::format("{}-{}.spool", next_serial_++, raw(group)),
                       .begun = context_.now.steady,
                       .heard_after = heard_safely_through()});
+    file->heard_at = context_.clock_read_at - (context_.clock - file->heard_after);
   }
   return file;
 }
@@ -127,6 +132,8 @@ void Spool::flush(Uptime arrived_by, Uptime oldest_pending) {
   for (const FilePtr& file : files_) {
     if (!file->pending.empty()) start_write(file);
   }
+  lost_.follow_clock(context_.clock_at(started_at_) - started_, context_.clock_confirmed);
+  context_.counts.lost_span = lost_.span();
   forget_before(oldest_pending);
   start_sync();
   const bool whole = !refused && !any_torn();
@@ -141,7 +148,7 @@ void Spool::flush(Uptime arrived_by, Uptime oldest_pending) {
   if (trouble_ && whole && now > calm_at) end_trouble();
   tend_marker();
   if (closing_ && jobs_ == 0) {
-    end(!owes_lost_span() &&
+    end(!lost_.is_owed() &&
         (oldest_pending == never || (!trouble_ && safety_.offered_through() >= now)));
   }
 }
@@ -190,9 +197,14 @@ void Spool::start_sync() {
     }
     return disk.sync_folder("");
   };
-  run(sync_lane, job, [this, paths, writes = safety_.writes_ended()](bool ok) {
+  std::vector<std::pair<FilePtr, std::uint64_t>> sizes;
+  for (const FilePtr& file : files_) {
+    if (paths.contains(file->path)) sizes.emplace_back(file, file->written);
+  }
+  run(sync_lane, job, [this, paths, sizes, writes = safety_.writes_ended()](bool ok) {
     syncing_ = false;
     if (ok) {
+      for (const auto& [file, size] : sizes) file->kept = std::max(file->kept, size);
       safety_.on_synced(writes);
       return tend_marker();
     }
@@ -215,15 +227,21 @@ void Spool::forget_before(Uptime oldest_pending) {
   std::erase_if(files_, [&](const FilePtr& file) {
     if (file->newest >= oldest_pending) return false;
     // Until its span is told, a damaged file may be all that shows it.
-    if (file->end == SpoolFile::End::set_aside && owes_lost_span()) return false;
+    if (file->end == SpoolFile::End::set_aside && lost_.is_owed()) return false;
     bytes_ -= file->size;
+    spent_.push_back(file);
+    return true;
+  });
+}
+
+void Spool::remove_spent() {
+  for (const FilePtr& file : std::exchange(spent_, {})) {
     run(write_lane, [&disk = disk_, path = file->path, end = file->end]() -> Result<> {
       if (end == SpoolFile::End::stays || !disk.open(path)) return {};
       return end == SpoolFile::End::removed ? disk.remove(path)
                                             : disk.rename(path, path + ".damaged");
     });
-    return true;
-  });
+  }
 }
 
 // ---- The marker ----
@@ -233,7 +251,8 @@ Result<> Spool::put_marker(Disk& disk, ByteSpan marker) {
   if (!file) file = TRY(disk.create(marker_path));
   TRY((*file)->write(0, marker));
   TRY((*file)->sync());
-  return disk.sync_folder("");
+  TRY(disk.sync_folder(""));
+  return remove_if_there(disk, stopped_marker_path);
 }
 
 // If the clock has been moved since, the span must do for either.
@@ -248,21 +267,27 @@ Instant Spool::heard_safely_through() const {
 }
 
 Statement Spool::statement() const {
-  return {std::min(heard_safely_through(), owed_from_),
-          context_.clock_confirmed ? beginning_of_time : context_.clock_at(Uptime{})};
+  Statement statement{std::min(heard_safely_through(), lost_.owed_from()),
+                      context_.clock_confirmed ? beginning_of_time : context_.clock_at(Uptime{})};
+  for (const FilePtr& file : files_) {
+    if (file->kept == 0) continue;
+    statement.files.push_back(
+        {file->path, file->kept, std::min(file->heard_after, context_.clock_at(file->heard_at))});
+  }
+  return statement;
 }
 
 void Spool::on_lost_span_told() {
-  if (!owes_lost_span()) return;
-  owed_from_ = end_of_time;
-  ended_clean_.reset();
+  lost_.on_told();
   tend_marker();
 }
 
-// A disk that has refused the marker is left alone like any other, until its trouble ends.
+// A disk that has refused the marker is left alone like any other, until its trouble ends. It may
+// be waiting for the room that spent files take.
 void Spool::tend_marker() {
-  const bool changed = stated_.safe_through != statement().safe_through;
-  if (changed && marked_ && !marking_ && !closing_) write_marker();
+  if (marking_) return;
+  if (marked_ && (closing_ ? !spent_.empty() : stated_ != statement())) write_marker();
+  remove_spent();
 }
 
 // A change needs no sync, since an older statement only makes the span longer.
@@ -285,11 +310,24 @@ void Spool::write_marker(std::function<void(bool)> done) {
 }
 
 void Spool::end(bool clean) {
-  if (ended_clean_ == clean) return;
+  const Statement last = statement();
+  const bool same_files =
+      std::ranges::equal(last.files, stated_.files, [](const auto& one, const auto& other) {
+        return one.name == other.name && one.size == other.size;
+      });
+  if (ended_clean_ == clean && same_files) return;
   marked_ = false;
   if (clean) {
-    run(write_lane, [&disk = disk_]() -> Result<> {
-      if (disk.open(marker_path)) TRY(disk.remove(marker_path));
+    stated_ = last;
+    const Bytes marker = last.files.empty() ? Bytes() : encode_marker(began_, last);
+    run(write_lane, [&disk = disk_, marker]() -> Result<> {
+      if (marker.empty()) {
+        TRY(remove_if_there(disk, marker_path));
+        TRY(remove_if_there(disk, stopped_marker_path));
+      } else {
+        TRY(put_marker(disk, marker));
+        TRY(disk.rename(marker_path, stopped_marker_path));
+      }
       return disk.sync_folder("");
     });
   } else {

@@ -3,7 +3,8 @@
 //
 // Nothing is taken out of it. A file is removed once every record that had arrived by its last
 // write has a verdict, so a restart may offer some records again. Its marker states up to when all
-// that the gateway has heard is safe, and after a kill the span is reported from that alone.
+// that the gateway has heard is safe, and in how much of which files. A lost span follows from
+// that.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -12,6 +13,7 @@
 
 #include "gateway/context.h"
 #include "gateway/records/parcel.h"
+#include "gateway/spool/lost_span.h"
 #include "gateway/spool/marker.h"
 #include "gateway/spool/safety.h"
 
@@ -28,11 +30,13 @@ struct SpoolFile {
   std::string path;
   std::uint64_t size = 0;     // With what is still to be written.
   std::uint64_t written = 0;  // This much can be read back.
+  std::uint64_t kept = 0;     // And this much is in the marker.
   bool failed = false;        // No more will be.
   bool torn = false;          // A sync has failed, which may have undone writes.
   Uptime begun;
   Uptime newest = long_ago;  // None of its records arrived after this.
   Instant heard_after;       // As in its labels.
+  Uptime heard_at;           // The same, in case the clock is moved.
   End end = End::removed;
   Bytes pending;
   boost::unordered_flat_set<SensorId> sensors;  // That its entries have named.
@@ -49,8 +53,10 @@ class Spool {
   // A record's time is a little before its arrival, and a span should cover both.
   static constexpr Duration span_slack = 50ms;
 
-  // It exists from the start of a run until its clean end.
+  // It exists from the start of a run until its clean end, and then has the second name if it lists
+  // any file.
   static constexpr const char* marker_path = "running";
+  static constexpr const char* stopped_marker_path = "stopped";
 
   // What earlier runs left for one group.
   struct Remains {
@@ -91,13 +97,16 @@ class Spool {
   // Every record offered by then has its verdict, or would outlast a loss of power.
   Uptime safe_through() const { return vouches_ ? safety_.offered_through() : long_ago; }
 
+  bool clock_confirmed() const { return context_.clock_confirmed; }
+
   // Once all is written and synced, this leaves word that the run lost nothing, unless it did.
   void close();
   bool closing() const { return closing_; }
-  bool closed() const { return ended_clean_.has_value() && jobs_ == 0; }
+  bool closed() const { return ended_clean_.has_value() && jobs_ == 0 && spent_.empty(); }
 
   // P11. Until then, a kill of this run too leaves that span to the next one.
   void on_lost_span_told();
+  bool has_lost_span_to_tell() const { return lost_.is_news(); }
 
   std::uint64_t bytes() const { return bytes_; }
   const std::optional<Error>& trouble() const { return trouble_; }
@@ -119,9 +128,10 @@ class Spool {
   };
 
   // recovery.cpp
-  bool recover_marker(bool listed);
+  std::optional<Marker> read_marker(const std::string& path, const std::vector<std::string>& names);
+  void heed(const Marker& marker, bool killed);
   void add_to_lost_span(Instant from);
-  void recover_file(const std::string& path, GroupId group, bool killed);
+  void recover_file(const std::string& path, GroupId group, const std::optional<Marker>& killed);
   Result<> read_labels(Left& left, bool killed);
   void order_what_is_left();
   bool is_of_another_life(const Left& left) const;
@@ -130,11 +140,11 @@ class Spool {
 
   static Result<> put_marker(Disk& disk, ByteSpan marker);
   bool any_torn() const { return std::ranges::any_of(files_, &SpoolFile::torn); }
-  bool owes_lost_span() const { return owed_from_ != end_of_time; }
   Instant heard_safely_through() const;
   Statement statement() const;
   void tend_marker();
   void write_marker(std::function<void(bool)> done = {});
+  void remove_spent();
   void end(bool clean);
   void start_read(Parcel& parcel);
   void end_trouble();
@@ -149,6 +159,7 @@ class Spool {
   Disk& disk_;
   Workers& workers_;
   std::vector<FilePtr> files_;
+  std::vector<FilePtr> spent_;  // They go once the marker no longer lists them.
   std::map<GroupId, FilePtr> current_;
   std::uint64_t next_serial_ = 0;
   std::uint64_t bytes_ = 0;
@@ -161,7 +172,7 @@ class Spool {
   Uptime started_at_;
   std::vector<Left> left_;
   std::vector<std::string> unsent_files_;
-  Instant owed_from_ = end_of_time;  // The start of a lost span that nobody has been told of.
+  LostSpan lost_;
 
   Safety safety_;
   Instant began_;  // As in the marker.

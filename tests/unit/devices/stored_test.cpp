@@ -56,6 +56,30 @@ TEST_F(Stored, WaitingRecordsAreTakenUp) {
   EXPECT_EQ(load<double>(&route->queued()[Reading::stored_size]), 89957591603LL % 0x10000);
 }
 
+TEST_F(Stored, AWaitingFileThatIsEmptiedOrRemovedIsSpanned) {
+  const std::filesystem::path path = folder / "1-1.waiting";
+  const auto run = [&](bool killed) {
+    const auto feed = Feed::open({}, {.queued_bytes_max = 1 << 20}).value();
+    WaitingFiles files({folder}, *feed);
+    const std::optional<Instant> lost_from = files.lost_from();
+    files.store(0s).value();
+    if (!killed) files.close();
+    return lost_from.value_or(end_of_time);
+  };
+  const Instant heard(89957591603LL * 20ms);
+  for (const int harm : {0, 1, 2, 3}) {
+    const bool killed = harm % 2 == 1;
+    std::filesystem::remove_all(folder);
+    make_folders(folder).value();
+    replace_whole_file(path, boost::algorithm::unhex(waiting_file)).value();
+    EXPECT_EQ(run(false), end_of_time);
+    EXPECT_EQ(run(killed), end_of_time);
+    harm < 2 ? std::filesystem::resize_file(path, 0) : void(std::filesystem::remove(path));
+    EXPECT_LE(run(killed), heard) << harm;
+    EXPECT_LE(run(killed), heard) << "no gateway has taken the span over";
+  }
+}
+
 TEST_F(Stored, ANoteGivesAFileItsFormerNamesAndFolders) {
   replace_whole_file(folder / "1.run", boost::algorithm::unhex(run_file)).value();
   const auto runs_of = [&](const char* file) {

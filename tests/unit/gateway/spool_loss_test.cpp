@@ -1,7 +1,7 @@
 // What a spool loses is counted, or lies in the span that it reports.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
+#include "gateway/spool/entry.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -114,8 +114,39 @@ TEST_F(Spooled, TheLostSpanReachesTheKillThoughTheNextClockIsBehind) {
   Station& second = rig.add_gateway({near, far});
   rig.run_for(500ms);
   const Instant to = second.core().status().lost_span.value().to;
-  const ExpectedToFail known;
   EXPECT_GE(to, killed_at);
+}
+
+TEST_F(Spooled, ASpanThatWasToldByAWrongClockIsToldAgain) {
+  rig.add_gateway({near, far}).kill();
+  rig.run_for(1s);
+  const Instant restarted_at = rig.now();
+  rig.gateway_clock_error = -30s;
+  Station& second = rig.add_gateway({near, far}, {.slot = "north"}, false);
+  second.core().on_lost_span_told();
+  rig.run_for(500ms);
+  EXPECT_TRUE(second.core().spool()->has_lost_span_to_tell());
+  EXPECT_GE(second.core().status().lost_span.value().to, restarted_at - 50ms);
+}
+
+TEST_F(Spooled, TheLostSpanGoesBackWithAClockThatBothRunsHadAhead) {
+  rig.gateway_clock_error = 30s;
+  Station& first = rig.add_gateway({near, far}, {.slot = "north"}, false);
+  first.seat.deaf = true;
+  first.per_poll = 0;
+  const Instant lost_from = rig.now();
+  send_for(first, 500);
+  first.kill();
+  Station& second = rig.add_gateway({near, far});
+  rig.run_for(500ms);
+  EXPECT_LE(second.core().status().lost_span.value().from, lost_from + 2ms);
+}
+
+TEST(Markers, AnUnconfirmedClockSaysNothingOnceTheMachineHasRestarted) {
+  const Now then{Instant(1000h), Uptime(100h)};
+  const Now ahead{then.wall + 47h, then.steady};
+  const Bytes marker = encode_marker(ahead.wall, {ahead.wall, machine_start_by(ahead)});
+  EXPECT_LE(decode_marker(marker, {then.wall + 1min, Uptime(30s)}).safe_through, then.wall);
 }
 
 TEST_F(Spooled, RecordsBehindADamagedLabelAreCounted) {
@@ -215,13 +246,54 @@ TEST_F(Left, AFileThatIsEmptiedAfterACleanStopIsSpanned) {
   EXPECT_TRUE(span && span->from <= heard_from);
 }
 
-// It looks like a file that the kill left before its first entry.
-TEST_F(Left, AFileThatIsEmptiedAfterAKillIsSpanned) {
-  leave(true);
-  disk.put(path, {});
+enum class Harm { none, emptied, cut_between_entries, removed };
+
+// Whether the run was killed; whether another has run since, which could send nothing; the harm.
+class Harmed : public Left, public testing::WithParamInterface<std::tuple<bool, bool, Harm>> {
+ protected:
+  void cut_after_first_entry() {
+    const std::shared_ptr<File> file = disk.open(path).value();
+    std::uint64_t end = 0;
+    read_entry(*file, end).value();
+    ASSERT_LT(end, file->size().value());
+    file->resize(end).value();
+  }
+};
+
+TEST_P(Harmed, AFileThatShowsNoDamageOfItsOwnIsSpanned) {
+  const auto [killed, ran_again, harm] = GetParam();
+  leave(killed);
+  if (ran_again) {
+    Station& between = rig.add_gateway({near, far}, {.slot = "north"}, false);
+    between.seat.cut_off_from = GroupId{1};
+    rig.run_for(500ms);
+    between.core().on_lost_span_told();
+    rig.run_for(200ms);
+    killed ? between.kill() : between.stop();
+  }
+  if (harm == Harm::emptied) disk.put(path, {});
+  if (harm == Harm::cut_between_entries) cut_after_first_entry();
+  if (harm == Harm::removed) disk.remove(path).value();
   const auto span = rig.add_gateway({near, far}).core().status().lost_span;
-  const ExpectedToFail known;
-  EXPECT_TRUE(span && span->from <= heard_from);
+  ASSERT_EQ(span.has_value(), killed || harm != Harm::none);
+  if (!span) return;
+  EXPECT_EQ(span->from <= heard_from, harm != Harm::none);
+  EXPECT_GE(span->from, heard_from - 300ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Harmed,
+                         testing::Combine(testing::Bool(), testing::Bool(),
+                                          testing::Values(Harm::none, Harm::emptied,
+                                                          Harm::cut_between_entries,
+                                                          Harm::removed)));
+
+TEST_F(Left, AFileThatWasSentIsNotMissedAfterAKill) {
+  leave();
+  Station& second = rig.add_gateway({near, far});
+  ASSERT_TRUE(rig.run_until([&] { return !disk.files().contains(path); }));
+  const Instant killed_at = rig.now();
+  second.kill();
+  EXPECT_GE(rig.add_gateway({near, far}).core().status().lost_span.value().from, killed_at - 300ms);
 }
 
 TEST_F(Left, RecordsOfAnotherLifeAreKeptForThatLife) {
