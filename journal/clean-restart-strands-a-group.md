@@ -19,3 +19,8 @@ disk from before it. So are vouching twice, and taking a farewell after a later 
 
 **Found by CI.** The farewell went to the peer whose Hello was the latest, which could be one that had just died. The system test
 then failed 53 times in 160. A peer whose connection has been lost since its last Hello now comes last.
+
+**A stop during a term.** The peer took a farewell only if it had the very same promise. So with one replica dead, a stop in the milliseconds of
+any term, such as one that opens a script's stream, still stranded the group. The promise stood in for what matters: that no term has since verified a
+later incarnation. Such a term needs this peer, and is above the leaver's accepted config. So the peer now remembers whom each Wedge named, and refuses
+only then. The stories are `clean-stop-during-a-term` and `trap-farewell-comes-late`, and the model has terms that come to nothing.

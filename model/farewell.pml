@@ -9,7 +9,7 @@
 #include "notation.pml"
 
 #define STARTS 4
-#define LEVELS 4
+#define LEVELS 5
 
 #define TELLS_BOTH     1
 #define VOUCHES_TWICE  2
@@ -22,23 +22,28 @@
 
 byte incarnation = 1, level = 1, highest = 1, term = 1;
 bit  trusted = 1;
-byte promised[2] = 1;
+byte named_in[2 * (STARTS + 1)];   /* for each peer and incarnation, the last term to name it */
 byte sent_to[STARTS + 1], sent_level[STARTS + 1];   /* by the incarnation that left */
 byte kept_level[2], kept_for[2];
 
 hidden byte T3_trusted_disk_is_not_old;
 
-mtype = { Work, Verify, Stop, Crash, Hear, Vouch };
+#define NAMED(p, i) named_in[(p) * (STARTS + 1) + (i)]
+#define SPARES(p, leaver, i) ((i) == (leaver) || NAMED(p, i) <= sent_level[leaver])
+
+mtype = { Begin, Work, Verify, Stop, Crash, Hear, Vouch };
 
 inline start_again() { incarnation++; trusted = 0; level = arg }
 
 inline apply() {
   if
-  :: op == Work -> term++; promised[who] = term; level = term; highest = term
+  :: op == Begin ->   /* a term that comes to nothing, and may name an incarnation that has gone */
+     term++; NAMED(who, which) = term
+  :: op == Work -> term++; NAMED(who, incarnation) = term; level = term; highest = term
   :: op == Verify ->
      term++; level = term; highest = term; trusted = 1;
      for (r : 0 .. 1) {
-       promised[r] = term;
+       NAMED(r, incarnation) = term;
        kept_for[r] = (kept_for[r] == NOBODY && BUG != IGNORES_NAMES -> incarnation : kept_for[r])
      }
   :: op == Stop ->
@@ -53,14 +58,17 @@ inline apply() {
 }
 
 #define ANY_COPY \
-  if :: arg = 1 :: highest >= 2 -> arg = 2 :: highest >= 3 -> arg = 3 :: arg = highest fi
+  if :: arg = 1 :: highest >= 2 -> arg = 2 :: highest >= 3 -> arg = 3 \
+  :: highest >= 4 -> arg = 4 :: arg = highest fi
 
 #define HEAR(p, leaver) \
   :: IN(p, sent_to[leaver]) && sent_level[leaver] > kept_level[p] \
-     && (promised[p] == sent_level[leaver] || BUG == TAKES_IT_LATE) -> \
+     && (SPARES(p, leaver, 1) && SPARES(p, leaver, 2) && SPARES(p, leaver, 3) \
+         && SPARES(p, leaver, 4) || BUG == TAKES_IT_LATE) -> \
      op = Hear; who = p; which = leaver
 
 #define PEER_STEPS(p) \
+  :: term < LEVELS -> op = Begin; who = p; select(which : 1 .. incarnation) \
   :: trusted && term < LEVELS -> op = Work; who = p \
   :: trusted && incarnation < STARTS -> op = Stop; who = p; ANY_COPY \
   HEAR(p, 1) HEAR(p, 2) HEAR(p, 3) \

@@ -2,10 +2,12 @@
 
 namespace freezeframe::protocol {
 
-// After a later promise, a term may have verified an incarnation that has since come and gone.
+// A later term that named another incarnation may have verified one that has since come and gone.
 void Farewells::on_farewell(NodeId from, const Farewell& farewell) {
   const Term& promised = farewell.pledges.promised;
-  if (farewell.to != state_.incarnation || promised != state_.vote.promised) return;
+  const Named& named = named_[from];
+  const Term another_in = named.incarnation == farewell.from ? named.another_in : named.in;
+  if (farewell.to != state_.incarnation || another_in > farewell.pledges.accepted) return;
   const auto earlier = kept_.find(from);
   if (earlier != kept_.end() && earlier->second.pledges.promised >= promised) return;
   kept_[from] = {farewell.pledges, std::nullopt, farewell.from};
@@ -17,7 +19,13 @@ void Farewells::on_hello(NodeId from, const Hello& hello) {
 }
 
 void Farewells::on_wedge(const Wedge& wedge) {
-  for (const Name& name : wedge.names) is_heir(name.node, name.incarnation);
+  for (const Name& name : wedge.names) {
+    is_heir(name.node, name.incarnation);
+    Named& named = named_[name.node];
+    if (name.incarnation != named.incarnation)
+      named.another_in = std::max(named.another_in, std::min(named.in, wedge.term));
+    if (wedge.term > named.in) named = {name.incarnation, wedge.term, named.another_in};
+  }
 }
 
 bool Farewells::is_heir(NodeId node, Incarnation incarnation) {

@@ -13,7 +13,7 @@ class Farewells {
 
   void on_farewell(NodeId from, const Farewell& farewell);
   void on_hello(NodeId from, const Hello& hello);
-  void on_wedge(const Wedge& wedge);
+  void on_wedge(const Wedge& wedge);  // This replica's own too.
 
  private:
   struct Kept {
@@ -23,10 +23,18 @@ class Farewells {
     Incarnation leaver{};
   };
 
+  // Of the terms that have named one node: the highest, and the highest for another incarnation.
+  struct Named {
+    Incarnation incarnation{};
+    Term in;
+    Term another_in;
+  };
+
   bool is_heir(NodeId node, Incarnation incarnation);
 
   const ReplicaState& state_;
   std::map<NodeId, Kept> kept_;
+  std::map<NodeId, Named> named_;
 };
 
 }  // namespace freezeframe::protocol

@@ -276,6 +276,7 @@ Uptime Replica::on_turn(Now now) {
   const bool is_due = revision < end_of_time && revision <= std::max(now.wall, frontier());
   state_.revision_awaited = is_due ? std::optional(revision) : std::nullopt;
   const Publisher::Awaited awaited = std::exchange(awaited_, {});
+  const Term promised = state_.vote.promised;
   const Uptime next = std::min({
       publisher_.on_turn(advice_.ask, awaited, now),
       intake_.on_turn(vouched),
@@ -285,6 +286,7 @@ Uptime Replica::on_turn(Now now) {
       peers_.on_turn(silence_.witness_needed_in(), now),
       now.steady + advice_.review_in,
   });
+  if (state_.vote.promised != promised) farewells_.on_wedge({state_.vote.promised, peers_.names()});
   next_turn_ = std::max(next, now.steady);
   return next;
 }
