@@ -1,18 +1,24 @@
 """The faults that the audit must notice among sensors that report in step."""
 
 import dataclasses
+import socket
+import struct
 import sys
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 from harness import ROOT
 
 sys.path.insert(0, str(ROOT / "tests" / "audit"))
+from audit.concentrator import TURN_ON, Concentrator, Switch, framed  # noqa: E402
 from audit.frame_checker import check_frames  # noqa: E402
 from audit.frames import (CHANNELS, EVENT, GAP, MANGLED, ROW, WINDOW, Array,  # noqa: E402
                           Failure, Frame, FrameRead, FrameRecord, Refusal, Rename, Span,
                           Subscription, check_value, rows_of)
+from audit.jobs import Flag  # noqa: E402
 
 S = 10**9
 
@@ -143,3 +149,19 @@ def test_a_row_with_the_values_of_two_records_is_mangled() -> None:
     sound, other = check_value(np.array([1, 2]), 7)
     values = np.array([(1, 7, sound), (1, 7, other)], CHANNELS)
     assert rows_of(values, np.zeros(2))["frame"].tolist() == [7, MANGLED]
+
+
+def test_what_a_kill_may_lose_is_counted_from_the_kill_however_late_that_is_seen() -> None:
+    switch, stopping, within_s = Switch(), Flag(), 0.2
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        sending = pool.submit(Concentrator([server], 50, switch, within_s).run, stopping)
+        with socket.create_connection(server.getsockname()) as gateway:
+            gateway.sendall(framed(4, struct.pack(">H", TURN_ON)))
+            gateway.recv(1)
+            time.sleep(2 * within_s)
+            switch.kills.put((0b01, killed := time.time_ns()))
+            time.sleep(3 * within_s)
+        stopping.set()
+    given = [frame for frame in sending.result() if frame.sent_to]
+    assert [bool(frame.cut_short) for frame in given] == [
+        frame.sent > killed - round(within_s * S) for frame in given]

@@ -19,7 +19,7 @@ TURN_ON, SEND_CONFIG = 2, 5
 COMMAND_BYTES = 18
 AT_RANDOM = -1  # In place of a set of gateways.
 SPOOLED_WITHIN_S = 1.5  # On a busy machine.
-SPOOLED_PROMISED_S = 0.2 + 0.1  # The rest is for the kill to be noticed here.
+SPOOLED_PROMISED_S = 0.2
 ALL_FLOATS = 0b1110
 PMU = np.dtype([("stat", ">u2"), ("frequency", ">f4"), ("rocof", ">f4"),
                 *((name, ">f4") for name in CHANNELS.names or ())])
@@ -52,6 +52,7 @@ class Listener:
     """What a paused gateway has not read is kept for it, and never holds up the other."""
 
     bit: int
+    accepted: int = field(default_factory=time.time_ns)
     on: bool = False
     unsent: bytearray = field(default_factory=bytearray)
 
@@ -65,6 +66,7 @@ class Switch:
         self.listening = SPAWN.Value("i", 0, lock=False)  # The gateways that have asked for data.
         self.jump = SPAWN.Value("q", 0, lock=False)  # It sends one extra frame, so far ahead.
         self.glitch = SPAWN.Value("q", 0, lock=False)  # All its frames are so far ahead.
+        self.kills = SPAWN.SimpleQueue()  # (a gateway's bit, when), put just before each.
 
 
 class Concentrator:
@@ -76,6 +78,7 @@ class Concentrator:
         self._servers, self._rate, self._switch = servers, rate, switch
         self._listeners: dict[socket.socket, Listener] = {}
         self._frames: list[Frame] = []
+        self._kills: list[tuple[int, int]] = []
 
     def run(self, stopping: Flag) -> list[Frame]:
         period = 10**9 // self._rate
@@ -129,7 +132,12 @@ class Concentrator:
                                             if each.on})
 
     def _cut_short(self, listener: Listener) -> None:
-        spooled = time.time_ns() - self._spooled_within
+        """On starved cores a connection may end long after its gateway was killed."""
+        while not self._switch.kills.empty():
+            self._kills.append(self._switch.kills.get())
+        ended = min((at for bit, at in self._kills if bit == listener.bit
+                     and at > listener.accepted), default=time.time_ns())
+        spooled = ended - self._spooled_within
         for frame in itertools.takewhile(lambda each: each.sent > spooled, reversed(self._frames)):
             frame.cut_short |= listener.bit
 

@@ -102,7 +102,9 @@ class Pair:
         processes = [self.processes[host] for host in hosts]
         for host in hosts:
             self._down_since.setdefault(host, time.time_ns())
-            self.kills += [(GATEWAYS.index(host), time.time_ns())] if how == signal.SIGKILL else []
+            if how == signal.SIGKILL:
+                self.kills.append((gateway := GATEWAYS.index(host), now := time.time_ns()))
+                self.switch.kills.put((1 << gateway, now))
         for process in processes:
             process.send_signal(how)
         for process in processes:
