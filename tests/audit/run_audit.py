@@ -49,6 +49,8 @@ def parse_options() -> argparse.Namespace:
                              "or play only these drills")
     parser.add_argument("--without", nargs="+", default=[], metavar="FAULT",
                         help="draw all but these")
+    parser.add_argument("--clocks-apart", action="store_true",
+                        help="let no two faults of clocks overlap")
     parser.add_argument("--drills", action="store_true",
                         help="play the fixed sequences instead of drawn faults; needs root")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
@@ -66,7 +68,8 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
         return visit(client, options.seed, options.seconds, options.period, upgrade_to)
     kind = PoweredSite if options.power_loss else Site
     site = kind(program, folder, NODES, SCRIPT_HOSTS, options.isolated)
-    trial = Trial(site, options.seed, options.timed, options.only, options.without)
+    trial = Trial(site, options.seed, options.timed, options.only, options.without,
+                  options.clocks_apart)
     try:
         if options.drills:
             run_drills(site, trial.record, options.only)

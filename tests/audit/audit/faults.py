@@ -274,7 +274,6 @@ CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
     *PAIR_FAULTS, *KEEPING, kill_writer, pause_writer, revive_writer, pause_array_writer,
     move_sensors, move_beside_a_second_writer, change_lateness]
 
-# Each says which clocks are wrong together, and so what could tell the time. They never overlap.
 CLOCK_FAULTS: list[Fault] = [
     clock_faults.step_clock, clock_faults.start_node_with_wrong_clock,
     clock_faults.start_scripts_with_wrong_clock, clock_faults.start_script_on_wrong_machine,

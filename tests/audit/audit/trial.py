@@ -123,12 +123,13 @@ def is_whole(status: Any) -> bool:
 
 class Trial:
     def __init__(self, site: Site, seed: int, timed: bool, only: list[str],
-                 without: list[str]) -> None:
+                 without: list[str], clocks_apart: bool) -> None:
         self.site = site
         self.record = Record(timed=timed)
         self._seed = seed
         self._draw = random.Random(seed)
         self._only, self._without = only, without
+        self._exclusive = [BAD_DISKS, CLOCK_FAULTS] if clocks_apart else [BAD_DISKS]
         self._upgrading = False
         self._replica_faults = 0  # Since the cluster was last whole.
         self._deck: list[Fault] = []
@@ -231,14 +232,14 @@ class Trial:
         self.record.lags.graces.append((self.record.wall(began), time.time_ns()))
 
     def _deal(self) -> list[Fault]:
-        """Up to four faults to overlap, with one bad disk and one fault of clocks at most."""
+        """Up to four faults to overlap, with one bad disk at most."""
         faults: list[Fault] = []
         for _ in range(self._draw.randint(2, 4)):
             if not self._deck:
                 self._deck = self._possible()
                 self._draw.shuffle(self._deck)
             if not any(self._deck[-1] in kind and set(faults) & set(kind)
-                       for kind in (BAD_DISKS, CLOCK_FAULTS)):
+                       for kind in self._exclusive):
                 faults.append(self._deck.pop())
         return faults
 
