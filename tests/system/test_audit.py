@@ -15,7 +15,8 @@ sys.path.insert(0, str(AUDIT))
 from audit.checker import check  # noqa: E402
 from audit.frames import NEVER, Refusal, Subscription  # noqa: E402
 from audit.lag import check_lags  # noqa: E402
-from audit.record import Backup, Hold, Ill, Lags, Read, Record, Row, Write  # noqa: E402
+from audit.record import (Backup, Gap, Hold, Ill, Lags, Read, Record, Row,  # noqa: E402
+                          Status, Write)
 
 S = 10**9
 
@@ -90,9 +91,13 @@ class Example(Record):
         self.older_view = Read("picture", 9, revision=30, ended=9)
         self.newer_view = Read("picture", 9, revision=50, ended=9, late=[self.late_row])
         self.noticing = Read("range", 9, began=8, ended=9, noticed=1)
+        self.gaps = Read("gaps", 50, final=True, ended=9, gaps=[Gap("a", 10, 40)])
+        self.some_gaps = Read("gaps", 30, 20, ended=9, gaps=[Gap("a", 20, 30)])
+        self.status = Status(3, 4, frontier=15, states={"node-0": "down", "node-1": "member"})
+        self.statuses, self.deaths = [self.status], [Ill("node-0", 2, 5), Ill("node-1", 3.5, 5)]
         self.reads = [self.picture, self.all, self.again, self.digest, self.summary, self.late_log,
                       self.noticing, self.refused, self.view, self.same_view, self.older_view,
-                      self.newer_view]
+                      self.newer_view, self.gaps, self.some_gaps]
         self.reports = [200_250_000, 300_250_000, 400_250_000]
         self.subscriptions = [Subscription(10, 100_250_000, self.reports)]
 
@@ -119,6 +124,17 @@ def expire_despite_a_longer_retention(record: Example) -> None:
 def refuse_as_expired(record: Example) -> None:
     record.retention = 60 * S
     change(record.in_doubt, status="unknown", error="it is past the retention")
+
+
+def refuse_a_held_key(record: Example) -> None:
+    change(record, retention=1)
+    change(record.cause, record.retry, time=None)
+    change(record.retry, status="unknown", error="it is past the retention", answered=9)
+
+
+def save_in_an_absence(record: Example) -> None:
+    change(record.lifted, stamp=S)
+    record.gaps.gaps.append(Gap("a", 50, 2 * S))
 
 
 def call_future_under_one_wrong_node(record: Example) -> None:
@@ -182,6 +198,17 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("saved ahead", lambda r: change(r.effect, stamp=S)),
     ("answered already", lambda r: change(r.digest, end=10 * S)),
     ("before its time", lambda r: change(r.late, time=S)),
+    ("before its time", lambda r: change(r.late, time=S // 100)),
+    ("had not expired", refuse_a_held_key),
+    ("has a record at", save_in_an_absence),
+    ("differ in", lambda r: r.some_gaps.gaps.clear()),
+    ("differ in", lambda r: r.some_gaps.gaps.append(Gap("b", 20, 25))),
+    ("`status` exited", lambda r: change(r.status, code=1)),
+    ("frontier ahead", lambda r: change(r.status, frontier=5 * S)),
+    ("stable already", lambda r: change(r.status, frontier=40)),
+    ("is down", lambda r: r.status.states.update({"node-0": "member"})),
+    ("calls a group lost", lambda r: r.status.held_by.append({"kind": "lost"})),
+    ("lacks [3]", lambda r: change(r.late_log, restored=True, rows=[])),
     ("of the present", lambda r: change(r, r.late, timed=True, punctual=True)),
     ("not far ahead", call_future_under_one_wrong_node),
     ("sent in order", lambda r: change(r.late, status="out_of_order", answered=9)),

@@ -60,8 +60,9 @@ class Example(FrameRecord):
                                 rows=np.array([(0, S, True)], EVENT))
         self.gaps = FrameRead("gaps", 6 * S, S, "a/2", ended=9 * S,
                               rows=np.array([(2, 4 * S, 6 * S)], GAP))
+        self.published = FrameRead("published", 2 * S, S, "a/2", rows=np.array([(2, 1, 0)], ROW))
         self.reads = [self.picture, self.span, self.one, self.before, self.after, self.summary,
-                      self.view, self.late_picture, self.events, self.gaps]
+                      self.view, self.late_picture, self.events, self.gaps, self.published]
 
 
 def change(target: object, **fields: object) -> None:
@@ -80,6 +81,8 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("are lost", lambda r: r.spans_reported.pop()),
     ("no kill explains", lambda r: r.spans_reported.append(Span(0, S, 7 * S))),
     ("no kill explains", lambda r: r.kills.pop()),
+    ("no kill explains", lambda r: change(r, failures=[Failure(0, 0, 1, wrong_clock=True)],
+                                          spans_reported=[Span(0, S, 7 * S)] * 2)),
     ("before its wait", lambda r: r.refusals.append(Refusal("Unstable", S, 2 * S - 1, S))),
     ("called `future`", lambda r: change(r, future=whole(4))),
     ("for another reason", lambda r: change(r.frames[4], sent=3 * S)),
@@ -126,6 +129,9 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("adds 1", lambda r: change(r.events, start=S)),
     ("lacks 1", lambda r: change(r.gaps, rows=r.gaps.rows[:0])),
     ("adds 1", lambda r: change(r, period=2 * S)),
+    ("lacks 1", lambda r: change(r.published, rows=rows())),
+    ("adds 1", lambda r: put(r.published.rows, "frame", 0, 0)),
+    ("adds 1", lambda r: change(r.published, start=2 * S, end=2 * S + 1)),
     ("counts 2.0", lambda r: change(r.summary, rows=r.summary.rows[:1])),
     ("adds 1", lambda r: put(r.summary.rows, "mean", 0, 1.5000001)),
     ("adds 1", lambda r: put(r.summary.rows, "min", 0, 0)),

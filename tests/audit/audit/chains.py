@@ -7,7 +7,7 @@ import time
 from typing import Any
 
 from .record import Read, Record, Row, Write
-from .site import HUB, Client, outlasting_outages
+from .site import HUB, Client, outlasting_outages, release_of
 from .values import values_of
 from .writers import MS, Tokens
 
@@ -32,13 +32,14 @@ def write_chains(client: Client, record: Record, tokens: Tokens, stopping: threa
                 if late := [write for write in chain if write.status == "late"]:
                     with contextlib.suppress(freezeframe.Unstable, freezeframe.Unavailable,
                                              freezeframe.Expired, freezeframe.Overloaded):
-                        record.reads.append(read_late_log(store, late[-1]))
+                        record.reads.append(read_late_log(client, store, late[-1]))
 
 
-def read_late_log(store: Any, write: Write) -> Read:
+def read_late_log(client: Client, store: Any, write: Write) -> Read:
     """At once after the verdict, which no command is quick enough for."""
     assert write.time
-    read = Read("late", write.time, write.time - 1, write.sensor, began=time.monotonic())
+    read = Read("late", write.time, write.time - 1, write.sensor, began=time.monotonic(),
+                old_reader=release_of(client.program) < (0, 3))
     table = store.rejected(read.start, read.end, sensors=write.sensor)
     read.rows = [Row(int(number), write.sensor, write.time, write.time, True)
                  for number in (table["n"] if len(table) else ())]

@@ -6,10 +6,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from .frame_checker import check_frames
+from .gap_checker import check_absences
 from .history import History
 from .reason_checker import check_reasons
 from .record import (AHEAD_MAX, EXPIRED, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read, Record,
                      Row, Write)
+from .statuses import check_statuses
 from .view_checker import LateRow, View, check_subscriptions, check_views
 
 Breaches = Iterator[Breach]
@@ -25,7 +27,7 @@ def check(record: Record) -> list[Breach]:
         *check_same_bytes(record), *check_late_log(record, history),
         *check_late_view(record, history), *check_notices(record),
         *check_subscriptions(record.subscriptions), *check_the_future(record),
-        *check_backups(record),
+        *check_backups(record), *check_statuses(record), *check_absences(record, history),
         *(breach for read in record.reads for breach in check_answer(read, history)),
         *(breach for fleet in record.fleets for breach in check_frames(fleet, record.timed)),
         *(Breach(breach.promise, f"in '{other.dataset}', {breach.what}")
@@ -89,9 +91,10 @@ def check_the_future(record: Record) -> Breaches:
 
 
 def read_as_stable(record: Record) -> Callable[[float], int]:
-    """The latest instant that had been read whole, by a moment."""
-    answered = sorted((read.ended, read.end) for read in record.reads
-                      if read.code == 0 and not read.prefix and read.kind != "late")
+    """The latest instant that had been read whole, or that `status` had given, by a moment."""
+    answered = [(read.ended, read.end) for read in record.reads
+                if read.code == 0 and not read.prefix and read.kind != "late"]
+    answered = sorted(answered + [(status.ended, status.frontier) for status in record.statuses])
     stable = list(itertools.accumulate((end for _, end in answered), max, initial=0))
     return lambda moment: stable[bisect_right(answered, (moment, 0))]
 
@@ -133,14 +136,14 @@ def check_refusals(record: Record) -> Breaches:
 
 
 def may_have_expired(read: Read, record: Record) -> bool:
-    oldest = read.start if read.kind in ("range", "summary", "late") else read.end
+    oldest = read.start if read.kind in ("range", "summary", "late", "gaps") else read.end
     return "expired" in read.error and not record.keeps(oldest, read.end, read.ended_wall)
 
 
 def check_same_bytes(record: Record) -> Breaches:
     first: dict[tuple[object, ...], Read] = {}
     for read in record.reads:
-        if read.code == 0 and read.fingerprint and read.kind != "late":
+        if read.code == 0 and read.fingerprint and read.kind not in ("late", "gaps"):
             other = first.setdefault((read.kind, read.start, read.end, read.prefix, read.revision),
                                      read)
             if other.fingerprint != read.fingerprint:
@@ -161,10 +164,10 @@ def check_late_log(record: Record, history: History) -> Breaches:
                                          bisect_right(times, read.end)]
                 if record.keeps(write.time or 0, write.time or 0, read.ended_wall)]
         owed += untimed if read.start <= record.origin else []
-        missing = sorted({write.number for write in owed if write.answered < read.began
+        missing = sorted({write.number for write in owed if write.answered < record.asked(read)
                           and write.sensor.startswith(read.prefix)} - set(logged))
         # One replica may be cut off. And 0.2.0's readers did not wait for the newest entries.
-        if missing and (read.final or (read.replica is None and not record.old_readers)):
+        if missing and (read.final or (read.replica is None and not read.old_reader)):
             yield Breach("late log" if read.final else "D13", f"{read} lacks {missing[:5]}")
 
 
@@ -186,7 +189,7 @@ def check_late_view(record: Record, history: History) -> Breaches:
     for write in record.writes:
         if write.time and write.status in REJECTIONS and write.status != "future":
             for revision, read in chosen:
-                if (write.answered < read.began and write.time <= read.end
+                if (write.answered < record.asked(read) and write.time <= read.end
                         and write.sensor.startswith(read.prefix)):
                     entry = write.sensor, LateRow(write.time, write.number)
                     logged_by[entry] = min(revision, logged_by.get(entry, revision))
@@ -206,16 +209,15 @@ def check_notices(record: Record) -> Breaches:
         if read.kind != "range" or read.code or read.with_late or read.noticed is None:
             continue
         first, last = (bisect_right(late, (at + 1,)) for at in (read.start, read.end))
-        asked = record.backups[-1].began if read.restored else read.began
         sensors = {sensor for _, answered, sensor in late[first:last]
-                   if answered < asked and sensor.startswith(read.prefix)}
+                   if answered < record.asked(read) and sensor.startswith(read.prefix)}
         if read.noticed < len(sensors) and read.replica is None:
             yield Breach("notice", f"{read} told of {read.noticed} of {sorted(sensors)}")
 
 
 def check_answer(read: Read, history: History) -> Breaches:
     """The answer is exactly what the history says."""
-    if read.kind == "late":
+    if read.kind in ("late", "gaps"):
         return
     for row in read.rows:
         if not was_sent(row, history):

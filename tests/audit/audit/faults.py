@@ -13,7 +13,7 @@ from .frames import ARRAYS, PMUS
 from .jobs import wait_for
 from .record import Ill
 from .scene import ClientScene, Scene, dead, fill, paused
-from .site import GATEWAYS, HUB, Site, is_release_one
+from .site import GATEWAYS, HUB, Site, is_release_one, release_of
 
 
 def _pause(scene: Scene, hosts: list[str]) -> None:
@@ -281,16 +281,24 @@ CLOCK_FAULTS: list[Fault] = [
     clock_faults.start_group_with_wrong_clocks, pair_faults.start_gateway_with_wrong_clock,
     clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time]
 
-# The changelog lists what these do to 0.2.0 and earlier, so they wait for the end of an upgrade.
-FOR_THIS_RELEASE: list[Fault] = [
-    *BACKUPS, clock_faults.start_scripts_with_wrong_clock, clock_faults.step_two_clocks,
-    clock_faults.start_script_on_wrong_machine, clock_faults.step_clocks_in_turn,
-    pair_faults.start_gateway_with_wrong_clock, pair_faults.glitch_device_clock,
-    pair_faults.hold_a_frame_from_the_future, pair_faults.send_the_future_to_starting_gateways,
-    pair_faults.kill_gateways_before_they_connect, retention_faults.hold_what_is_expiring,
-    retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage,
-    retention_faults.change_retention, clock_faults.start_group_with_wrong_clocks,
-    clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time]
+# By the last release to which each does what the changelog lists as fixed.
+HARMFUL_TO: dict[tuple[int, ...], list[Fault]] = {
+    (0, 2, 0): [
+        *BACKUPS, clock_faults.start_scripts_with_wrong_clock, clock_faults.step_clocks_in_turn,
+        clock_faults.start_script_on_wrong_machine, pair_faults.start_gateway_with_wrong_clock,
+        pair_faults.glitch_device_clock, pair_faults.hold_a_frame_from_the_future,
+        pair_faults.send_the_future_to_starting_gateways, retention_faults.hold_what_is_expiring,
+        pair_faults.kill_gateways_before_they_connect, retention_faults.keep_more_in_an_outage,
+        retention_faults.keep_more_without_a_replica, retention_faults.change_retention],
+    (0, 3, 0): [
+        clock_faults.step_two_clocks, clock_faults.start_group_with_wrong_clocks,
+        clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time]}
+
+
+def mended_since(program: Path) -> list[Fault]:
+    """These wait for the end of an upgrade from it."""
+    return [fault for release, faults in HARMFUL_TO.items() if release_of(program) <= release
+            for fault in faults]
 
 
 def possible_faults(site: Site) -> list[Fault]:

@@ -1,6 +1,7 @@
 """Judges the record of a dataset of frames. The last reading is held to what was sent, and every
 other answer to that reading."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
@@ -100,12 +101,13 @@ def may_be_lost(record: FrameRecord) -> Array:
 
 def check_spans(record: FrameRecord, timed: bool) -> Breaches:
     """A span tells something only if it starts just before a kill of its own gateway."""
+    misled = Counter(each.gateway for each in record.failures if each.wrong_clock)
     for span in record.spans_reported if timed else ():
-        misled = any(each.wrong_clock and each.gateway == span.gateway for each in record.failures)
-        if not misled and not any(
-                gateway == span.gateway and abs(at - span.first) < SPAN_LEAD_MAX
-                for gateway, at in record.kills):
-            yield Breach("D9", f"no kill explains the reported {span}")
+        if not any(gateway == span.gateway and abs(at - span.first) < SPAN_LEAD_MAX
+                   for gateway, at in record.kills):
+            misled[span.gateway] -= 1  # A start with a wrong clock may misdate one.
+            if misled[span.gateway] < 0:
+                yield Breach("D9", f"no kill explains the reported {span}")
 
 
 def check_refusals(record: FrameRecord) -> Breaches:
@@ -200,7 +202,7 @@ def check_answers(record: FrameRecord, stored: Stored) -> Breaches:
         in_b = in_b_after < read.end
         sensors = everyone if read.glob == "*" else matched(read.glob, in_b)
         check = {"picture": check_picture, "range": check_range, "summary": check_summary,
-                 "events": check_events, "gaps": check_gaps}
+                 "events": check_events, "gaps": check_gaps, "published": check_published}
         yield from check[read.kind](read, sensors, stored)
         if read.named_b is not None and not read.revision:
             shown = np.unique(read.rows["sensor"])
@@ -226,6 +228,14 @@ def check_picture(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
     for late in read.late:  # It takes the place of an earlier record.
         wanted = wanted[(wanted["sensor"] != late["sensor"]) | (wanted["stamp"] > late["stamp"])]
     yield from compare(read, read.rows[np.argsort(read.rows["sensor"])], wanted)
+
+
+def check_published(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
+    """It has the last record of each sensor that has a recent one."""
+    starts, ends = (stored.count_through(sensors, at) for at in (read.start, read.end))
+    wanted = stored.by_sensor[ends[ends > starts] - 1]
+    wanted["stamp"] = 0
+    yield from compare(read, np.sort(read.rows), wanted)
 
 
 def check_range(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:

@@ -19,6 +19,7 @@ from .frames import (EVENT, GAP, LATE_SENSORS, LOW, MANGLED, PMU_LATENESS, PMUS,
                      Array, FrameRead, FrameRecord, Refusal, Subscription, may_be_renamed, name_of,
                      rows_of)
 from .jobs import Flag
+from .published import PUBLISHED, hear
 from .raw import pictures_in
 from .site import HUB, PATIENCE_S, Client, is_release_one
 from .writers import MS
@@ -75,7 +76,7 @@ class FrameReaders:
         self._alike: dict[str, Array] = {}
 
     def run(self, seed: int, rate: int, stopping: Flag) -> FrameRecord:
-        with ThreadPoolExecutor(PACERS + 7) as pool:
+        with ThreadPoolExecutor(PACERS + 8) as pool:
             jobs = [pool.submit(self._pace, stopping, PACERS * 10**9 // rate, n)
                     for n in range(PACERS)]
             jobs += [pool.submit(self._ask, stopping, f"{seed} {n}", 5 / rate) for n in range(2)]
@@ -85,7 +86,8 @@ class FrameReaders:
                 jobs += [pool.submit(self._subscribe, stopping, seed, rate // 5)]
             if not self._old and self.record.dataset == PMUS:
                 jobs += [pool.submit(self._ask_with_late, stopping, seed, 25 / rate),
-                         pool.submit(self._await_revisions, stopping)]
+                         pool.submit(self._await_revisions, stopping),
+                         pool.submit(self._hear_publish, stopping, rate // 5, 10**9 // rate)]
         for job in jobs:
             job.result()
         return self.record
@@ -195,8 +197,8 @@ class FrameReaders:
 
         with ThreadPoolExecutor(BURST) as pool:
             list(pool.map(ask, (time.time_ns() for _ in iter(lambda: stopping.wait(0.05), True))))
-        for read in answered:
-            self._perform(read, PATIENCE_S / 3, with_late=True)
+        with ThreadPoolExecutor(PACERS) as pool:
+            list(pool.map(lambda read: self._perform(read, PATIENCE_S / 3, True), answered))
 
     def _subscribe(self, stopping: Flag, seed: int, rate: int) -> None:
         """It now and then gives up, falls behind and resumes."""
@@ -210,6 +212,16 @@ class FrameReaders:
                     after = int(report.time.astype(np.int64))
                     given.instants.append(at := int(report.at.astype(np.int64)))
                     self._note(FrameRead("picture", at), report)
+
+    def _hear_publish(self, stopping: Flag, rate: int, own_period: int) -> None:
+        """Each run resumes after the last frame of the one before."""
+        self.record.subscriptions.append(given := Subscription(rate, time.time_ns()))
+        while not stopping.wait(0.1):
+            after = (given.instants or [given.after])[-1]
+            for at, rows in hear(self._client, rate, after, 10, stopping):
+                given.instants.append(at)
+                self.record.reads.append(FrameRead("published", at, at - own_period * 3 // 2,
+                                                   PUBLISHED, ended=time.time_ns(), rows=rows))
 
     def _watch(self, stopping: Flag) -> None:
         while not stopping.wait(2):

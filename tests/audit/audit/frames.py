@@ -92,7 +92,7 @@ class Rename(NamedTuple):
 
 @dataclass
 class FrameRead:
-    kind: str  # picture, range, summary, events or gaps
+    kind: str  # picture, range, summary, events, gaps or published
     end: int
     start: int = 0
     glob: str = "*"

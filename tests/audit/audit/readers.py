@@ -4,52 +4,36 @@ import dataclasses
 import hashlib
 import json
 import random
-import re
 import signal
 import tempfile
 import threading
 import time
 from typing import Any
 
+from .asking import ask_by_command, ask_by_http
 from .frames import Subscription
-from .record import AHEAD_MAX, EXPIRED, UNAVAILABLE, Read, Record
-from .site import HUB, PATIENCE_S, Client, is_release_one
+from .record import AHEAD_MAX, EXPIRED, UNAVAILABLE, Gap, Read, Record
+from .site import HUB, PATIENCE_S, Client, is_release_one, release_of
 from .values import nanos, row_of
 from .writers import MS, Tokens
 
-COMMANDS = {"picture": "at", "raw": "at"}
-
 
 def perform(client: Client, dataset: str, read: Read) -> Read:
-    span = [f"@{read.start}"] if read.kind in ("range", "summary", "late") else []
-    whole_log = read.kind == "late" and not read.start
-    words = [COMMANDS.get(read.kind, read.kind), *([] if whole_log else [*span, f"@{read.end}"])]
-    words += {"raw": ["--format", "raw"], "summary": ["--json", "--points", "3"],
-              "late": ["--json", "--all"]}.get(read.kind, ["--json"])
-    words += ["--dataset", dataset, "--wait", f"{round(read.wait_s * 1000)}ms"]
-    words += ["--sensors", f"{read.prefix}*"] if read.prefix else []
-    words += ["--replica", str(read.replica)] if read.replica is not None else []
-    words += ["--with-late"] if read.with_late else []
-    words += ["--revision", f"@{read.revision}"] if read.revision else []
     began = time.monotonic()
-    done = client.run(*words)
+    answer = (ask_by_http(read.server, dataset, read) if read.server
+              else ask_by_command(client, dataset, read))
     read = dataclasses.replace(
-        read, began=began, ended=time.monotonic(), ended_wall=time.time_ns(), code=done.returncode,
-        error=done.stderr.decode()[-400:] if done.returncode else "", printed=len(done.stdout),
-        fingerprint=hashlib.sha1(done.stdout).hexdigest(), rows=[], late=[], counts={}, token="",
-        chose_revision=read.with_late and not read.revision)
-    if read.chose_revision and (said := re.search(r"at revision (\S+)", done.stderr.decode())):
-        read.revision = nanos(said[1])
-    if not is_release_one(client.program):
-        read.noticed = noticed_in(done.stderr.decode())
-    for line in done.stdout.splitlines() if read.kind != "raw" else ():
+        read, began=began, ended=time.monotonic(), ended_wall=time.time_ns(), code=answer.code,
+        error=answer.error, printed=len(answer.printed), rows=[], late=[], counts={}, gaps=[],
+        fingerprint=hashlib.sha1(answer.printed).hexdigest(), token="",
+        chose_revision=read.with_late and not read.revision,
+        old_reader=release_of(client.program) < (0, 3),
+        noticed=None if is_release_one(client.program) else answer.noticed)
+    if read.chose_revision:
+        read.revision = answer.revision
+    for line in answer.printed.splitlines() if read.kind != "raw" else ():
         take_line(read, line)
     return read
-
-
-def noticed_in(said: str) -> int | None:
-    count = re.search(r"(\d+) sensors? had late records", said)
-    return None if "not checked for late" in said else int(count[1]) if count else 0
 
 
 def take_row(read: Read, printed: Any) -> None:
@@ -65,6 +49,8 @@ def take_line(read: Read, line: bytes) -> None:
         read.token = "" if read.with_late else printed["token"]
     elif read.kind == "digest":
         read.counts[""] = printed["records"]
+    elif read.kind == "gaps":
+        read.gaps.append(Gap(printed["sensor"], nanos(printed["from"]), nanos(printed["to"])))
     elif read.kind != "summary":
         take_row(read, printed)
     elif printed["channel"] == "n":
@@ -72,28 +58,30 @@ def take_line(read: Read, line: bytes) -> None:
 
 
 class Readers:
-    def __init__(self, client: Client, record: Record, tokens: Tokens,
-                 prefixes: list[str]) -> None:
+    def __init__(self, client: Client, record: Record, tokens: Tokens, prefixes: list[str],
+                 server: str) -> None:
         self._client, self._record, self._tokens = client, record, tokens
-        self._prefixes = prefixes
+        self._prefixes, self._server = prefixes, server
         self._began = time.time_ns()
         self._old = is_release_one(client.program)
         self._answered: list[Read] = []
 
-    def _perform(self, read: Read) -> Read:
-        self._record.reads.append(read := perform(self._client, self._record.dataset, read))
+    def _perform(self, read: Read, upgraded: bool = False) -> Read:
+        client = self._client.operator() if upgraded and not read.server else self._client
+        self._record.reads.append(read := perform(client, self._record.dataset, read))
         return read
 
     def ask(self, stopping: threading.Event, seed: str, period_s: float) -> None:
-        """Asks new questions, and asks old ones again of any replica."""
+        """Asks new questions, and asks old ones again of any replica, in any way."""
         draw = random.Random(seed)
         while not stopping.wait(period_s):
             again = self._answered and draw.random() < 0.5
             earlier = self._answered[-draw.choice([5, 10**9]):]
             read = dataclasses.replace(
                 draw.choice(earlier) if again else self._new(draw),
-                replica=draw.choice([None, None, 0, 1, 2]), wait_s=draw.choice([0, 0.02, 0.3]))
-            read = self._perform(read)
+                replica=draw.choice([None, None, 0, 1, 2]), wait_s=draw.choice([0, 0.02, 0.3]),
+                server="" if self._old else draw.choice(["", "", self._server]))
+            read = self._perform(read, upgraded=not self._old and draw.random() < 0.5)
             if read.code == 0 and not again:
                 self._answered.append(read)
             if read.token and not again:
@@ -106,6 +94,8 @@ class Readers:
         prefix = draw.choice(self._prefixes) if kind != "digest" and draw.random() < 0.3 else ""
         if kind == "range" and self._tokens.late_time and draw.random() < 0.5:
             start, end = self._tokens.late_time - 1, self._tokens.late_time
+        if not self._old and draw.random() < 0.1:
+            return Read("gaps", end, end - draw.randint(1, 5000 * MS), prefix)
         with_late = kind in ("picture", "range") and not self._old and draw.random() < 0.4
         return Read(kind, end, start, prefix, with_late=with_late)
 
@@ -169,7 +159,8 @@ class Readers:
         # A record with no time is logged at its script's, which may be years off.
         reads = [Read("range", end, start), Read("digest", end),
                  Read("late", 2 * end, start if record.retention else 0)]
-        reads += [Read("range", end, start, with_late=True)] if not self._old else []
+        if not self._old:
+            reads += [Read("range", end, start, with_late=True), Read("gaps", end, start)]
         for hold in record.holds:
             reads += [Read("range", hold.end, hold.start), Read("picture", hold.start),
                       Read("digest", hold.end)]

@@ -7,6 +7,7 @@ from .history import History
 from .record import AHEAD_MAX, MAX_SKEW, Breach, Ill, Record, Write
 
 CLOCK_ERROR_MAX = MAX_SKEW // 2  # A gateway's clock gives way to the nodes' once it is so far off.
+AGREED = 1_000_000  # Clocks that are so close are left alone.
 START_S = 1  # Until a script has read its clock.
 AFTERMATH_S = 5  # For a clock to be outvoted, or a cut connection to be made again.
 
@@ -42,7 +43,8 @@ class Reasons:
         record = self._record
         if write.time is None:
             return Breach("P10", "a record with no time of its own was rejected")
-        if write.time > record.wall(write.answered) + AHEAD_MAX:
+        ahead = AHEAD_MAX if _met(record.wrong_clocks, write.sent, write.answered) else AGREED
+        if write.time > record.wall(write.answered) + ahead:
             return Breach("P9", "a record was late before its time had come")
         if record.timed and write.punctual and not _was_failed(write, record, write.answered):
             return Breach("P10", "a sound script's record of the present was late")
@@ -105,7 +107,9 @@ class Reasons:
         record = self._record
         first = self._first_use[write.sensor, write.seq] if write.seq else write
         at = first.time or record.wall(first.sent) - 10**9  # It is stamped by its writer's clock.
-        last = max(at, self._history.stamps.get(first.number, record.wall(first.answered)))
+        last = max(at, record.wall(first.answered))
+        if first.number in self._history.stamps:
+            at = last = self._history.stamps[first.number]
         if write.rivalled or (record.retention and "retention" in write.error
                               and not record.keeps(at, last, record.wall(write.answered))):
             return None

@@ -54,9 +54,15 @@ class Row(NamedTuple):
     intact: bool  # Its other values are those that were sent with that number.
 
 
+class Gap(NamedTuple):
+    sensor: str
+    start: int
+    end: int
+
+
 @dataclass
 class Read:
-    kind: str  # picture, raw, range, digest, summary or late
+    kind: str  # picture, raw, range, digest, summary, late or gaps
     end: int
     start: int = 0
     prefix: str = ""  # Of the sensors asked for.
@@ -64,6 +70,8 @@ class Read:
     wait_s: float = 0
     final: bool = False  # Made after every fault had ended.
     restored: bool = False  # Asked of a cluster that was restored from a backup.
+    server: str = ""  # Asked of the `serve` there, and not by a command.
+    old_reader: bool = False  # Of 0.2.0 or earlier.
     with_late: bool = False
     revision: int | None = None
     chose_revision: bool = False
@@ -79,11 +87,22 @@ class Read:
     late: list[Row] = field(default_factory=list)  # Those flagged so, which `rows` lacks.
     noticed: int | None = None  # Sensors said to have late records. None if it did not know.
     counts: dict[str, int] = field(default_factory=dict)  # By sensor; a digest has only "".
+    gaps: list[Gap] = field(default_factory=list)
 
     def __str__(self) -> str:
         return (f"{self.kind} of ({self.start}, {self.end}] for '{self.prefix}*' "
                 f"from replica {self.replica}, at revision {self.revision}"
-                + ", once restored" * self.restored)
+                + ", once restored" * self.restored + ", by HTTP" * bool(self.server))
+
+
+@dataclass
+class Status:
+    began: float
+    ended: float
+    code: int = 0
+    frontier: int = 0
+    states: dict[str, str] = field(default_factory=dict)  # By node.
+    held_by: list[dict[str, object]] = field(default_factory=list)  # Of each group that is held.
 
 
 @dataclass
@@ -125,11 +144,11 @@ class Record:
 
     dataset: str = "live"
     timed: bool = False  # The machine has cores to spare, so a delay is the store's own.
-    old_readers: bool = False  # They are of the release that is upgraded from.
     origin: int = 0  # Before every record, and within any long retention.
     wall_at_zero: int = 0  # Of the monotonic clock.
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
+    statuses: list[Status] = field(default_factory=list)
     fleets: list[FrameRecord] = field(default_factory=list)
     subscriptions: list[Subscription] = field(default_factory=list)
     others: list["Record"] = field(default_factory=list)
@@ -138,6 +157,7 @@ class Record:
     holds: list[Hold] = field(default_factory=list)
     backups: list[Backup] = field(default_factory=list)
     wrong_clocks: list[Ill] = field(default_factory=list)
+    deaths: list[Ill] = field(default_factory=list)  # Of nodes.
     cuts: list[Ill] = field(default_factory=list)  # Of its links to the nodes.
     upgrades: list[tuple[float, float]] = field(default_factory=list)  # Steps with no other fault.
     lags: Lags = field(default_factory=Lags)
@@ -149,13 +169,16 @@ class Record:
 
     def beside(self, dataset: str) -> "Record":
         """A record of another dataset, which the same faults meet."""
-        self.others.append(Record(dataset, self.timed, self.old_readers, self.origin,
-                                  self.wall_at_zero, wrong_clocks=self.wrong_clocks,
-                                  cuts=self.cuts))
+        self.others.append(Record(dataset, self.timed, self.origin, self.wall_at_zero,
+                                  wrong_clocks=self.wrong_clocks, cuts=self.cuts))
         return self.others[-1]
 
     def wall(self, moment: float) -> int:
         return self.wall_at_zero + round(moment * 1e9)
+
+    def asked(self, read: Read) -> float:
+        """A restored cluster owes the verdicts that came before its backup began."""
+        return self.backups[-1].began if read.restored else read.began
 
     def horizon(self, now: int) -> int:
         """Nothing from this instant on may have expired by then."""

@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from .record import Ill
 from .values import nanos
 
 PATIENCE_S = 90.0
@@ -57,9 +58,18 @@ def _preloadable(program: Path) -> Path | None:
 
 
 @functools.cache
+def release_of(program: Path) -> tuple[int, ...]:
+    version = subprocess.check_output([program, "--version"]).split()[0]
+    return tuple(map(int, version.split(b".")))
+
+
 def is_release_one(program: Path) -> bool:
     """0.1 has no collectors, subscriptions, spool, past names or view with late records."""
-    return subprocess.check_output([program, "--version"]).startswith(b"0.1.")
+    return release_of(program) < (0, 2)
+
+
+def private_host() -> str:
+    return "127." + ".".join(str(byte % 250 + 1) for byte in os.urandom(3))
 
 
 class Client:
@@ -151,6 +161,8 @@ class Site(Client):
         self.programs = dict.fromkeys(self.hosts, program)
         self.isolated = isolated
         self.crashes: list[str] = []
+        self.deaths: list[Ill] = []
+        self._dead_since: dict[str, float] = {}
         self._running: dict[str, Process] = {}
         self._spawned: list[Process] = []
         subnet = "10.0.0" if isolated else f"127.{os.urandom(1)[0] % 250 + 1}.{os.urandom(1)[0]}"
@@ -236,6 +248,8 @@ class Site(Client):
     def start(self, node: str) -> None:
         with self._locks[node]:
             if node not in self._running:
+                if node in self._dead_since:
+                    self.deaths.append(Ill(node, self._dead_since.pop(node), time.monotonic()))
                 kind, number = node.split("-")
                 where = (["--dir", self.disk(node)] if kind == "node"
                          else ["--cluster", self._collectors_file])
@@ -252,6 +266,7 @@ class Site(Client):
                 process.kill()
                 if process.wait() != -signal.SIGKILL:
                     self.crashes.append(f"{node} ended by itself, with {process.returncode}")
+                self._dead_since[node] = time.monotonic()
 
     @contextlib.contextmanager
     def stopped(self, node: str) -> Iterator[Path]:

@@ -10,10 +10,11 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from .asking import serving
 from .backups import read_restored
 from .chains import write_chains
-from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, CLOCK_FAULTS, FOR_THIS_RELEASE, ONE_REPLICA,
-                     OUTAGES, PAIR_FAULTS, UNFELT, Fault, possible_faults)
+from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, CLOCK_FAULTS, ONE_REPLICA, OUTAGES,
+                     PAIR_FAULTS, UNFELT, Fault, mended_since, possible_faults)
 from .fleet import Fleet
 from .frames import ARRAYS, NEVER, PMUS, Failure
 from .jobs import Worker, start, wait_for
@@ -24,6 +25,7 @@ from .relays import CALLER, IDLER, RELAYS, VISITOR, Relays
 from .retention_faults import LONG_RETENTION
 from .scene import ClientScene, Scene
 from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one
+from .statuses import watch_status
 from .writers import Tokens, Writer
 
 WRITERS = 3
@@ -40,16 +42,23 @@ Clients = tuple[list[Writer], Fleet, Relays]
 @contextlib.contextmanager
 def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator[Clients]:
     """Writes and reads while the block runs, then reads everything back."""
+    with serving(client, record) as server:
+        yield from _load(client, record, seed, period_s, server)
+
+
+def _load(client: Client, record: Record, seed: int, period_s: float,
+          server: str) -> Iterator[Clients]:
     record.start()
     fleet, relays = Fleet(client, record, seed, period_s), Relays(client, record)
     tokens, stopping = Tokens(), threading.Event()
     writers = [Writer(client, n, record, tokens, seed, period_s) for n in range(WRITERS)]
     threads = [start(record, writer.run, stopping) for writer in writers]
     wait_for(record, "the first answers", lambda: all(w.pipes[-1].answered for w in writers))
-    readers = Readers(client, record, tokens, [f"w{n}/" for n in range(WRITERS)])
-    relay_readers = Readers(client, relays.record, relays.tokens, ["idle/", "visit/"])
+    readers = Readers(client, record, tokens, [f"w{n}/" for n in range(WRITERS)], server)
+    relay_readers = Readers(client, relays.record, relays.tokens, ["idle/", "visit/"], server)
     threads += [start(record, relays.idle, stopping, seed),
                 start(record, relays.call, stopping, seed),
+                start(record, watch_status, client, record, stopping),
                 start(record, relay_readers.ask, stopping, f"{seed} relays", 0.2)]
     threads += [start(record, readers.ask, stopping, f"{seed} {n}", period_s) for n in range(3)]
     threads += [start(record, readers.watch, stopping, 20 * period_s, math.inf),
@@ -65,7 +74,9 @@ def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator
         timed, lags = timer.finish() or Lags(), record.lags
         lags.answers, lags.overstays, lags.refusals = timed.answers, timed.overstays, timed.refusals
         stopping.set()
+    client.note("the load ends")
     record.fleets = fleet.finish()
+    client.note("the frames are read back")
     for thread in threads:
         thread.join(2 * PATIENCE_S)
         if thread.is_alive():
@@ -87,13 +98,13 @@ def rest(record: Record, calm_s: float) -> None:
 def visit(client: Client, seed: int, seconds: float, period_s: float,
           upgrade_to: Path | None) -> Record:
     """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
-    record, draw = Record(old_readers=bool(upgrade_to)), random.Random(seed)
+    record, draw = Record(), random.Random(seed)
     with load(client, record, seed, period_s) as (writers, fleet, relays):
         fleet.pair.failures += [Failure(n, 0, NEVER) for n in range(2)]  # Their links may be cut.
         groups = groups_of({name: client.status(name) for name in DATASETS})
         faults = [fault for fault in CLIENT_FAULTS
                   if not (fault in PAIR_FAULTS and is_release_one(client.program))
-                  and not (fault in FOR_THIS_RELEASE and upgrade_to)]
+                  and not (upgrade_to and fault in mended_since(client.program))]
         rest(record, FIRST_CALM_S)
         client.note("the machines may fail from now on")
         deadline = time.monotonic() + seconds
@@ -125,7 +136,7 @@ class Trial:
     def __init__(self, site: Site, seed: int, timed: bool, only: list[str],
                  without: list[str], clocks_apart: bool) -> None:
         self.site = site
-        self.record = Record(timed=timed)
+        self.record = Record(timed=timed, deaths=site.deaths)
         self._seed = seed
         self._draw = random.Random(seed)
         self._only, self._without = only, without
@@ -138,7 +149,6 @@ class Trial:
     def run(self, seconds: float, period_s: float, upgrade_to: Path | None) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
-        record.old_readers = bool(upgrade_to)
         site.create(SPARES)
         if not is_release_one(site.program):
             site.add_collectors(site.program)
@@ -182,7 +192,7 @@ class Trial:
         return [fault for fault in possible_faults(self.site)
                 if fault.__name__ in (self._only or [fault.__name__])
                 and fault.__name__ not in self._without
-                and not (self._upgrading and fault in FOR_THIS_RELEASE)]
+                and not (self._upgrading and fault in mended_since(self.site.program))]
 
     def _round(self, clients: Clients) -> list[Fault]:
         self._play(faults := self._deal(), clients)
