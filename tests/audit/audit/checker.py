@@ -9,13 +9,12 @@ from .frame_checker import check_frames
 from .gap_checker import check_absences
 from .history import History
 from .reason_checker import check_reasons
-from .record import (AHEAD_MAX, EXPIRED, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read, Record,
-                     Row, Write)
+from .record import (AHEAD_MAX, EXPIRED, HANG_S, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read,
+                     Record, Row, Write)
 from .statuses import check_statuses
 from .view_checker import LateRow, View, check_subscriptions, check_views
 
 Breaches = Iterator[Breach]
-HANG_S = 30  # Past its wait, however busy the machine is.
 
 
 def check(record: Record) -> list[Breach]:

@@ -5,13 +5,14 @@ import dataclasses
 import functools
 import hashlib
 import itertools
+import os
 import random
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import IO, Any
 
 import numpy as np
 
@@ -21,12 +22,13 @@ from .frames import (EVENT, GAP, LATE_SENSORS, LOW, MANGLED, PMU_LATENESS, PMUS,
 from .jobs import Flag
 from .published import PUBLISHED, hear
 from .raw import pictures_in
-from .site import HUB, PATIENCE_S, Client, is_release_one
+from .record import HANG_S
+from .site import HUB, PATIENCE_S, Client, Process, is_release_one
 from .writers import MS
 
 PACERS = 4
 NAMED_ROWS_MAX = 5000  # Names are slow to check.
-WATCH_PERIOD = 250_000
+WATCH_PERIOD, WATCH_WAIT_S = 250_000, 5
 LATE_FLAG = 1 << 7
 LATE_SPAN = 3000 * MS
 DERIVED = {"summary": WINDOW, "events": EVENT, "gaps": GAP}
@@ -64,6 +66,16 @@ def rows_in(table: Any) -> Array:
     if len(rows) <= NAMED_ROWS_MAX:
         rows["frame"][rows["sensor"] != sensors_in(table)] = MANGLED
     return rows
+
+
+def _await_while_printing(process: Process, printed: IO[bytes], stopping: Flag) -> None:
+    size, grew = 0, time.monotonic()
+    while process.poll() is None and not stopping.wait(0.1):
+        if size < (size := os.fstat(printed.fileno()).st_size):
+            grew = time.monotonic()
+        assert time.monotonic() - grew < WATCH_WAIT_S + HANG_S, "`watch` hangs"
+    process.kill()
+    process.wait()
 
 
 class FrameReaders:
@@ -229,9 +241,9 @@ class FrameReaders:
                 began = time.time_ns()
                 process = self._client.spawn(
                     HUB, "watch", "--dataset", PMUS, "--every", f"{WATCH_PERIOD}ns",
-                    "--count", 4000, "--wait", "5s", "--format", "raw", stdout=printed,
-                    stdin=subprocess.DEVNULL)
-                process.wait(2 * PATIENCE_S)
+                    "--count", 4000, "--wait", f"{WATCH_WAIT_S}s", "--format", "raw",
+                    stdout=printed, stdin=subprocess.DEVNULL)
+                _await_while_printing(process, printed, stopping)
                 printed.seek(0)
                 self._take_watched(list(pictures_in(printed.read())), began)
 
