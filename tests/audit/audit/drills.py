@@ -158,38 +158,67 @@ def late_script(site: Site, record: Record, dataset: str) -> Iterator[str]:
         yield f"beside the script, a picture of the device exited {read.returncode}"
 
 
-def free_full_disks(site: Site, record: Record, dataset: str) -> Iterator[str]:
-    """Two of a group's disks fill under load, and the operator does as `status` says."""
-    there, began = ("--dataset", dataset), time.time_ns()
+@contextlib.contextmanager
+def _full_disks(site: Site, record: Record, dataset: str) -> Iterator[None]:
+    """Two of a group's disks fill under load, which goes on."""
     small = [site.nodes[node] for node in roster_of(_groups(site, dataset)[0])[1:]]
     for node in small:
         site.resize_disk(node, shutil.disk_usage(site.disk(node)).used + (200 << 20))
     (scenario := site.folder / "load.toml").write_text(
         'readers = []\n[cluster]\ngroups = 2\ngateways = 1\n'
         '[[sensors]]\nname = "pmu"\ncount = 800\nrate = 1000.0\n')
-    load = site.spawn(GATEWAYS[0], "simulate", scenario, "--seconds", 600, *there,
+    load = site.spawn(GATEWAYS[0], "simulate", scenario, "--seconds", 600, "--dataset", dataset,
                       stdout=subprocess.DEVNULL)
     wait_for(record, "full disks",
              lambda: ((site.status(dataset) or {}).get("held_by") or {}).get("kind") == "disk")
     time.sleep(5)
-    digest = ("digest", f"@{began + 2 * 10**9}", *there, "--wait", "20s")
-    before = site.run(*digest)
-    for command in (("hold", "add", digest[1], digest[1], "--why", "audit", *there),
-                    ("dataset", "set", dataset, "--retention", "2s", "--yes")):
-        if not site.operate(*command):
-            yield f"on full disks, {command} failed"
-    if site.run("at", "now", *there, "--wait", "60s").returncode:
-        yield "a retention did not make the group go on"
+    yield
     load.kill()
-    after = [site.run(*digest, "--replica", replica) for replica in range(3)]
-    if any(done.returncode or done.stdout != before.stdout for done in (before, *after)):
-        yield f"a held digest was {before}, and is {after}"
     for node in small:
         site.resize_disk(node, DISK_BYTES)
 
 
+def free_full_disks(site: Site, record: Record, dataset: str) -> Iterator[str]:
+    """The operator does as `status` says."""
+    there = "--dataset", dataset
+    digest = ("digest", f"@{time.time_ns() + 2 * 10**9}", *there, "--wait", "20s")
+    with _full_disks(site, record, dataset):
+        before = site.run(*digest)
+        for command in (("hold", "add", digest[1], digest[1], "--why", "audit", *there),
+                        ("dataset", "set", dataset, "--retention", "2s", "--yes")):
+            if not site.operate(*command):
+                yield f"on full disks, {command} failed"
+        if site.run("at", "now", *there, "--wait", "60s").returncode:
+            yield "a retention did not make the group go on"
+        after = [site.run(*digest, "--replica", replica) for replica in range(3)]
+    if any(done.returncode or done.stdout != before.stdout for done in (before, *after)):
+        yield f"a held digest was {before}, and is {after}"
+
+
+def drop_from_full_disks(site: Site, record: Record, dataset: str) -> Iterator[str]:
+    """A script of another dataset has waited meanwhile, with a record for each group."""
+    names = [f"waiting/{group['id']}" for group in _groups(site, "live")]
+    for name in names:
+        site.operate("sensors", name, "--add", "n")
+        site.operate("sensors", name, "--move-to", name.split("/")[1])
+    with _full_disks(site, record, dataset):
+        script = site.spawn(HUB, "write", "--wait", "60s", stdin=subprocess.PIPE,
+                            stdout=subprocess.DEVNULL)
+        with script:
+            assert script.stdin
+            script.stdin.writelines(
+                json.dumps({"sensor": name, "values": {"n": 1}}).encode() + b"\n" for name in names)
+            script.stdin.flush()
+            time.sleep(1)
+            if not site.operate("dataset", "drop", dataset, "--yes"):
+                yield "on full disks, a drop failed"
+        site.run("at", "now", "--wait", "20s")
+        if (kept := _kept(site, "live")) != len(names) or script.returncode:
+            yield f"after a drop, a script exited {script.returncode}, and left {kept} records"
+
+
 DRILLS = [unacked_spool, new_least_address, twin_devices, hand_over, move_beside_a_rival,
-          late_script, free_full_disks]
+          late_script, free_full_disks, drop_from_full_disks]
 
 
 def run_drills(site: Site, record: Record, only: list[str]) -> None:
