@@ -64,10 +64,11 @@ class EventLoop::State final : public Network {
       due = take_turns();
       transport.flush();
       if (ring) ring->add({.time = now().wall, .step = EventRing::Step::flushed});
-      priority.set_needed(machine.on_live_path() &&
-                          (must_be_heard || !workers.are_starved(now_.steady)));
+      priority.set_needed(machine.on_live_path());
       priority.review(now_.steady);
       endpoint.has_live_priority = priority.held();
+      if (priority.held() && !must_be_heard)
+        std::this_thread::sleep_for(workers.rest_due(now_.steady));
     }
     workers.stop();
     errands.stop();

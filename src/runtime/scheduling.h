@@ -30,7 +30,7 @@ class LivePriority {
   LivePriority& operator=(const LivePriority&) = delete;
   ~LivePriority() { set(false); }
 
-  // Call it between pieces of work. A thread that hardly ever sleeps would starve the machine, so
+  // Call it between pieces of work. A thread that takes a whole core would starve the machine, so
   // it loses the priority until it is quieter. On a full machine it would then be the one to
   // starve, so one that must be heard keeps it, and gives way to its equals after each piece.
   void review(Uptime now) {
@@ -57,7 +57,6 @@ class LivePriority {
   Uptime reviewed_;
   Uptime next_review_ = never;
   Duration cpu_time_{};
-  Duration waited_{};
 };
 
 // Lowers the calling thread's claim on cores and disks, and that of the threads that it starts.
@@ -78,20 +77,24 @@ class Contention {
 
 // Live threads can take every core between them. Then retention stops, no picture is kept up to
 // date, and the log and its index grow for as long as the load lasts. So a node whose workers
-// starve gives its priority up for a while, and takes batches only as fast as it can digest them.
+// starve rests between turns, and takes batches only as fast as it can digest them. It keeps its
+// priority, since beside others that have it, it would wait for a core at every message.
 class Starvation {
  public:
   // Call these on the live thread. The second takes the ids of the workers that must keep up.
   bool is_due(Uptime now) const { return now >= reviewed_ + timing::review_workers_every; }
   void review(Uptime now, std::span<const pid_t> workers);
 
-  bool lasts(Uptime now) const { return now < until_; }
+  // For the work done since the last call. It grows while they starve, and shrinks once they do
+  // not.
+  Duration rest_due();
 
  private:
   std::map<pid_t, CoreTime> workers_;
   Duration own_{};
+  Duration rested_for_{};  // Of the live thread's time on a core.
+  int rest_per_run_ = 0;
   Uptime reviewed_ = long_ago;
-  Uptime until_ = long_ago;
 };
 
 // For a worker thread, at its start.

@@ -70,7 +70,9 @@ constexpr Duration review_load_every = 100ms;
 
 // A starved thread's waits are counted only when it runs, which the kernel allows once a second.
 constexpr Duration review_workers_every = 1s;
-constexpr Duration starvation_lasts = 5 * review_workers_every;
+
+// Its peers must go on hearing a node that rests.
+constexpr Duration starved_rest_max = 50ms;
 
 // --- worker_threads.cpp
 

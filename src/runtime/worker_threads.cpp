@@ -177,7 +177,7 @@ void WorkerThreads::finish_inline_jobs() {
   finishing_.clear();
 }
 
-bool WorkerThreads::are_starved(Uptime now) {
+Duration WorkerThreads::rest_due(Uptime now) {
   if (starvation_.is_due(now)) {
     std::vector<pid_t> ids;
     for (const Lane lane : {Lane::archive, Lane::query, Lane::upkeep}) {
@@ -186,7 +186,7 @@ bool WorkerThreads::are_starved(Uptime now) {
     }
     starvation_.review(now, ids);
   }
-  return starvation_.lasts(now);
+  return starvation_.rest_due();
 }
 
 void WorkerThreads::stop() {

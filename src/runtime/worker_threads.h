@@ -29,8 +29,9 @@ class WorkerThreads final : public Workers {
   void run_inline_jobs();
   void finish_inline_jobs();
 
-  // Whether those that keep up with the log have lately had too little of the cores.
-  bool are_starved(Uptime now);
+  // How long the loop should rest after a turn, if those that keep up with the log have lately had
+  // too little of the cores.
+  Duration rest_due(Uptime now);
 
   // Waits for the jobs that are running, and drops the rest.
   void stop();

@@ -42,7 +42,7 @@ TEST(WorkerThreads, ALiveThreadLearnsThatItLeavesItsWorkersNoTime) {
     GTEST_SKIP() << "this process has given way already, so its workers cannot give enough more";
   Mailbox mailbox;
   WorkerThreads workers(mailbox, false);
-  EXPECT_FALSE(workers.are_starved(steady_now()));
+  EXPECT_EQ(workers.rest_due(steady_now()), 0ns);
   cpu_set_t core{};
   CPU_SET(sched_getcpu(), &core);
   std::atomic<bool> starved = false;
@@ -55,11 +55,12 @@ TEST(WorkerThreads, ALiveThreadLearnsThatItLeavesItsWorkersNoTime) {
   workers.run(Lane::upkeep, upkeep, {});
   std::thread([&] {
     sched_setaffinity(0, sizeof core, &core);
-    while (!starved && steady_now() < deadline) starved = workers.are_starved(steady_now());
+    while (!starved && steady_now() < deadline) starved = workers.rest_due(steady_now()) > 0ns;
   }).join();
   EXPECT_TRUE(starved);
   workers.stop();
-  EXPECT_FALSE(workers.are_starved(steady_now() + 1min));
+  for (int minutes = 1; minutes < 10; ++minutes) workers.rest_due(steady_now() + minutes * 1min);
+  EXPECT_EQ(workers.rest_due(steady_now()), 0ns);
 }
 
 }  // namespace

@@ -1,0 +1,70 @@
+// Live threads that fill a core between them.
+#include <atomic>
+
+#include "runtime/scheduling.h"
+#include "test_cluster.h"
+
+namespace freezeframe::runtime {
+namespace {
+
+// It wants three quarters of the core, and its upkeep all of it.
+class Glutton final : public Machine {
+ public:
+  Glutton(const ClusterFile& cluster, int cpu)
+      : loop_(EventLoop::create(cluster, {.role = Role::writer}).value()) {
+    CPU_SET(cpu, &core_);
+    loop_->post([this] {
+      loop_->workers().run(Lane::upkeep, [this] { keep_up(); }, {});
+      sched_setaffinity(0, sizeof core_, &core_);
+    });
+    loop_->start(*this);
+  }
+  Glutton(const Glutton&) = delete;
+  Glutton& operator=(const Glutton&) = delete;
+  ~Glutton() override {
+    ending_ = true;
+    loop_->stop();
+  }
+
+  static constexpr Duration turn = 1ms;
+  std::atomic<int> turns = 0;
+  std::atomic<int> ordinary_turns = 0;
+
+ private:
+  void keep_up() {
+    sched_setaffinity(0, sizeof core_, &core_);
+    while (!ending_) continue;
+  }
+
+  void on_message(Peer /*from*/, Message&& /*message*/, Now /*now*/) override {}
+  void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
+  Uptime on_turn(Now now) override {
+    while (steady_now() < now.steady + turn) continue;
+    ++turns;
+    if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_RR) ++ordinary_turns;
+    std::this_thread::sleep_for(turn / 3);
+    return now.steady;
+  }
+
+  cpu_set_t core_{};
+  std::atomic<bool> ending_ = false;
+  std::unique_ptr<EventLoop> loop_;
+};
+
+// One that gave its priority up would wait behind the others at every message, and hold its group.
+TEST(FullCore, LiveThreadsLeaveTimeForTheirWorkersAndKeepTheirPriority) {
+  if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
+  const TestCluster cluster;
+  const int cpu = sched_getcpu();
+  const Glutton first(cluster.file, cpu);
+  const Glutton second(cluster.file, cpu);
+  EXPECT_TRUE(eventually([&] {
+    const int before = first.turns + second.turns;
+    std::this_thread::sleep_for(1s);
+    return (first.turns + second.turns - before) * Glutton::turn < 750ms;
+  }));
+  EXPECT_EQ(first.ordinary_turns + second.ordinary_turns, 0);
+}
+
+}  // namespace
+}  // namespace freezeframe::runtime
