@@ -10,7 +10,7 @@ joined its line, among them the next causes. A group that was ahead also made ot
 **Fix.**
 - A writer that is asked about causes remembers the verdict and stamp of each acked record (`acked_verdicts.h`).
 - A backlog is read only 256 kB past its waiting effects. That grows to 8 MB while the oldest is stuck.
-  It is also read only 0.1 to 0.35 s past them, and hardly at all for others while its own lines wait for look-ups.
+  It is also read only 0.35 s past them, and hardly at all for others while its own lines wait for look-ups.
 - A writer reads on past its limits only for an effect no younger than its own oldest. The order is by base time, which
   travels with the question, so it is the same for everyone and the oldest of all is always served.
 - A writer whose acks are slow but coming no longer says that it is stalled, and a line is searched by halves.
@@ -26,3 +26,20 @@ it, a writer reads on as before.
 Its successor looked each up, took 150 MB into lines meanwhile, and held everyone for 6 s, so `long-run.toml` still collapsed.
 Ordering effects by their ages deadlocks after a restart from the spool, since no two gateways agree on
 them. A fixed limit of 256 kB is worse under chaos: one slow cause then sends a whole group's records through its backlog.
+
+## On a full machine
+
+**How it showed.** `chaos.toml` on 30 groups and ten slow cores saved 3 of its 12 M records a second, with the cores full, and answered no read.
+
+**Cause.** Being behind cost more messages than keeping up: 100,000 a second against 70,000. A backlog went in batches as small as the present's, and
+repeated questions about causes were nearly half of all messages. Each message then took tens of milliseconds, and a group was read only 0.1 s past an
+effect. So once a chain took longer than that, the backlog grew.
+
+**Fix.** A stream that is behind waits for each batch's ack before it cuts the next, for up to a 32nd of its backlog and 32 ms. An effect's questions are
+a 64th of its wait apart, up to 32 ms. A backlog is always read 0.35 s past an effect, which used to be the most.
+
+**Tests.** `tests/unit/gateway/catching_up_test.cpp`.
+
+**Cost.** After an outage of seconds, a lost question or a paused replica costs an effect up to 48 ms and not 4.
+
+**What failed.** Resting whether or not a batch was on its way slowed a gateway with a small buffer on an idle machine.

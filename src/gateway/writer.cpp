@@ -25,8 +25,9 @@ constexpr std::size_t replay_blocked_bytes = 256 << 10;
 constexpr Duration replay_stuck_max = 1s;
 
 // Nor is it read much further than this past an effect that holds the seal, however few lines
-// wait. After a restart, each record that was saved above the seal has to be looked up.
-constexpr Duration replay_lead = 100ms;
+// wait. After a restart, each record that was saved above the seal has to be looked up. But a
+// backlog shrinks only if this is more than a chain takes on a full machine.
+constexpr Duration replay_lead = 350ms;
 
 }  // namespace
 
@@ -51,7 +52,7 @@ bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
     return blocked_bytes < blocked_bytes_max;
   const Duration stuck_for = std::min(questions_.stuck_for(), replay_stuck_max);
   const std::size_t more = blocked_bytes_max - replay_blocked_bytes;
-  const Duration lead = replay_lead + group_.stream.lateness() + stuck_for / 4;
+  const Duration lead = replay_lead + group_.stream.lateness();
   return blocked_bytes < replay_blocked_bytes + more * stuck_for / replay_stuck_max &&
          group_.backlog.drained() - lead <= questions_.seal_held_at();
 }

@@ -18,6 +18,10 @@ constexpr Duration step = 4ms;
 constexpr int age_per_doubt = 4;
 constexpr Duration doubt_after_max = 250ms;
 
+// For the same reason, its questions are this share of its wait apart.
+constexpr int age_per_repeat = 64;
+constexpr Duration repeat_for_age_max = Causes::ask_every_max / 2;
+
 // Repeating more questions than this would leave no time to hear the answers.
 constexpr std::size_t under_way_max = 2048;
 
@@ -436,8 +440,10 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   }
   Duration period = all_answered ? 2 * step : step;
   if (!inquiry.effect.first_in_line && inquiry.asks > 2) period = ask_every_max;
-  if (inquiry.asks == 1) return ask_by(key, inquiry, now + step);
-  ask_by(key, inquiry, next_multiple(now + step / 2, period));
+  Duration least = step;
+  while (2 * least <= std::min(detail.age / age_per_repeat, repeat_for_age_max)) least *= 2;
+  if (inquiry.asks == 1) return ask_by(key, inquiry, now + least);
+  ask_by(key, inquiry, next_multiple(now + least / 2, std::max(period, least)));
 }
 
 Uptime Causes::on_turn() {

@@ -29,6 +29,11 @@ constexpr double slow_period = 8;
 constexpr std::size_t deaf_batches_many = 256;
 constexpr int deaf_batches_per_grace = 4;
 
+// Were a backlog sent in batches as small as the present's, a full machine would never catch up.
+// So each waits for the last one's ack, for up to this share of the backlog's length.
+constexpr int behind_per_rest = 32;
+constexpr Duration rest_max = 32ms;
+
 // As often as an effect asks about its cause.
 constexpr Duration held_period = 4ms;
 
@@ -108,6 +113,12 @@ Uptime Pacer::free_at(const State& state) const {
   return cut_at_ + times(context_.setup.options.batch_period, awaited_wait * (1 + excess));
 }
 
+Uptime Pacer::rested_at(const State& state) const {
+  if (state.unacked_batches == 0) return cut_at_;
+  return cut_at_ + std::min({state.behind / behind_per_rest, rest_max,
+                             context_.grace() / deaf_batches_per_grace});
+}
+
 // As far as the clock goes. A record that waits may hold the seal for longer.
 Uptime Pacer::reachable_at(const State& state, Instant target) const {
   const Instant by_clock = target + (state.reported >= target ? 0ns : state.lateness);
@@ -117,12 +128,14 @@ Uptime Pacer::reachable_at(const State& state, Instant target) const {
 bool Pacer::is_due(const State& state, Instant reachable_seal) const {
   const Uptime now = context_.now.steady;
   if (spares_batches(state)) return now >= overdue_at(state);
+  if (now < rested_at(state)) return false;
   return reachable_seal >= regular_target(state) || now >= overdue_at(state) ||
          ((state.wanted || reachable_seal >= state.awaited) && now >= free_at(state));
 }
 
 Uptime Pacer::next(const State& state) const {
   if (spares_batches(state)) return overdue_at(state);
+  if (context_.now.steady < rested_at(state)) return rested_at(state);
   Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
   const auto consider = [&](Uptime at) {
     due = at > context_.now.steady ? std::min(due, at) : due;

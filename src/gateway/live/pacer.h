@@ -24,6 +24,7 @@ class Pacer {
     bool stalled = false;  // Nothing more is judged until there are acks.
     bool deaf = false;     // No replica is heard, so no acks may come for long.
     bool held = false;     // By an effect, whose cause is ruled out only as batches are delivered.
+    Duration behind{};     // How long ago the records came that are being judged.
   };
 
   explicit Pacer(Context& context) : context_(context) {}
@@ -52,6 +53,7 @@ class Pacer {
   Duration period(const State& state) const;
   Instant regular_target(const State& state) const;
   Uptime overdue_at(const State& state) const;
+  Uptime rested_at(const State& state) const;
   Uptime free_at(const State& state) const;
   Uptime reachable_at(const State& state, Instant target) const;
 

@@ -91,7 +91,8 @@ Pacer::State Sealer::pace(bool prompt) {
           questions_.want_a_batch(),
           group_.drafts.is_saturated() && group_.drafts.open().empty(),
           group_.stream.writer()->is_deaf(context_.now.steady),
-          group_.waiting.seal_limit() <= seal()};
+          group_.waiting.seal_limit() <= seal(),
+          context_.clock - std::max(group_.backlog.drained(), seal())};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {

@@ -1,0 +1,95 @@
+// On a full machine every message is slow and dear. A backlog must shrink all the same.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Two groups with a gateway each.
+class CatchingUp : public testing::Test {
+ protected:
+  static constexpr std::uint32_t groups = 2;
+  static constexpr std::size_t sensors_each = 8;
+
+  CatchingUp() {
+    rig.on_demand = true;
+    for (std::uint32_t group = 0; group < groups; ++group) {
+      for (std::size_t each = 0; each < sensors_each; ++each)
+        sensors[group].push_back(rig.add_sensor(group, {.rate = 1000, .rising = true}));
+    }
+    for (std::uint32_t group = 0; group < groups; ++group)
+      gateways[group] = &rig.add_gateway(sensors[group], {.slot = fmt::format("site-{}", group)});
+  }
+
+  // With `chains`, one of three hops crosses between the groups every 50 ms.
+  void run(int rounds, bool chains = false) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      last = seq;
+      for (std::uint32_t group = 0; group < groups; ++group) {
+        for (std::size_t nth = 0; nth < sensors_each; ++nth) {
+          Reading reading{sensors[group][nth], seq, rig.now()};
+          const std::uint64_t hop = seq % 50;
+          if (chains && (hop == 1 || hop == 2) && hop % groups == group &&
+              nth == seq / 50 % sensors_each) {
+            reading.causes = {rig.token({sensors[1 - group][nth], seq - 1})};
+          }
+          gateways[group]->send(std::move(reading));
+        }
+      }
+    });
+  }
+
+  void pause(bool paused) {
+    for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, paused);
+  }
+
+  Duration lag() { return rig.now() - std::min(rig.frontier(0), rig.frontier(1)); }
+
+  Rig rig{{.groups = groups}};
+  std::array<std::vector<SensorId>, groups> sensors;
+  std::array<Station*, groups> gateways{};
+  std::uint64_t last = 0;
+};
+
+TEST_F(CatchingUp, ABacklogWithChainsShrinksThoughMessagesAreSlow) {
+  run(60);
+  pause(true);
+  run(6000, true);
+  pause(false);
+  rig.hop = 20ms;
+  run(2000, true);
+  const Duration before = lag();
+  run(2000, true);
+  EXPECT_LT(lag(), before - 1s);
+}
+
+TEST_F(CatchingUp, AGatewayThatIsFarBehindItsSourcesCutsFewBatches) {
+  run(10);
+  rig.hop = 10ms;
+  Station& slow = *gateways[0];
+  slow.per_poll = 0;
+  run(2000);
+  slow.per_poll = 1;
+  const std::uint64_t before = slow.core().status().batches;
+  run(500);
+  EXPECT_GT(lag(), 1s);
+  EXPECT_LT(slow.core().status().batches - before, 35U);
+  slow.per_poll = SIZE_MAX;
+  run(200);
+  EXPECT_LT(lag(), 100ms);
+  EXPECT_EQ(slow.count(Verdict::saved), slow.answers.size());
+}
+
+TEST_F(CatchingUp, AnEffectThatHasWaitedLongAsksSeldom) {
+  run(60);
+  gateways[0]->per_poll = 0;
+  run(3000, true);
+  const std::size_t before = rig.carried<AskWriter>();
+  run(1000);
+  EXPECT_GT(rig.carried<AskWriter>(), before);
+  EXPECT_LT(rig.carried<AskWriter>() - before, 100U);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
