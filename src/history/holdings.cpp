@@ -211,7 +211,8 @@ SectionList Holdings::held_rejections() {
 }
 
 Instant Holdings::last_logged(Instant through) {
-  Instant last = beginning_of_time;
+  // Whatever has expired here was logged by the horizon, and another replica may still give it.
+  Instant last = through < base->horizon ? base->horizon : beginning_of_time;
   for (const LateRef& file : base->late.files) {
     if (file.shown && file.times().least <= through) last = std::max(last, file.logged.greatest);
   }

@@ -83,7 +83,8 @@ class Holdings {
   // With those that are not known here to be delivered, which may have been acked all the same.
   SectionList held_rejections();
 
-  // At least the logging stamp of every entry held that has a base time up to `through`.
+  // At least the logging stamp of every entry, held or expired, with a base time up to `through`.
+  // If that is at or past the horizon, it leaves out those that were logged by then.
   Instant last_logged(Instant through);
 
   // The latest checkpoint that is at or before `at`, which must not be beneath the base.

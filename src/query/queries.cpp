@@ -212,6 +212,8 @@ Result<Sources> Queries::gather(const RangeQuery& query) const {
 Result<Sources> Queries::gather(const LateQuery& query) const {
   if (query.want == LateQuery::Want::sensors_in_picture)
     return gather(PictureQuery{query.range.to});
+  if (query.want == LateQuery::Want::sensors_in_span)
+    TRY(check_kept(query.range.from, query.range.to));
   return holdings_.sources_of({});
 }
 

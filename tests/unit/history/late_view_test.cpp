@@ -315,7 +315,6 @@ class LateView : public testing::TestWithParam<int> {
 
   void check_notices(Rig& rig, Instant to) {
     const RangeQuery range{to - 1ms * group.below(20), to, group.any_selection()};
-    if (!is_kept(rig, range.from, to, end_of_time)) return;
     const auto late_in = [](const Entries& entries) {
       std::set<SensorId> found;
       for (const Entry& entry : entries) {
@@ -324,14 +323,21 @@ class LateView : public testing::TestWithParam<int> {
       return std::vector(found.begin(), found.end());
     };
     using enum LateQuery::Want;
+    // Another replica may still give the records, though they have expired at this one.
+    const Instant latest = std::max(to, *rig.ask(LateQuery{range, revision})->revision);
     const Entries everything = group.picture(to, range.sensors, end_of_time);
-    ASSERT_EQ(rig.ask(LateQuery{range, sensors_in_picture})->late_sensors, late_in(everything));
-    const std::vector<SensorId> named = rig.ask(LateQuery{range, sensors_in_span})->late_sensors;
-    const auto real = late_in(group.view(range.from, to, range.sensors, end_of_time));
+    const Entries in_span = group.view(range.from, to, range.sensors, end_of_time);
+    ASSERT_EQ(group.picture(to, range.sensors, latest), everything);
+    ASSERT_EQ(group.view(range.from, to, range.sensors, latest), in_span);
+
+    const Result<QueryAnswer> named = rig.ask(LateQuery{range, sensors_in_span});
+    ASSERT_TRUE(named || !is_kept(rig, range.from, to, end_of_time));
+    if (!named) return;
     // A repeat with another base time may make it name a sensor too many.
-    ASSERT_TRUE(group.repeats ? std::ranges::includes(named, real) : named == real);
-    const Instant latest = *rig.ask(LateQuery{range, revision})->revision;
-    ASSERT_EQ(group.picture(to, range.sensors, std::max(latest, to)), everything);
+    const auto real = late_in(in_span);
+    ASSERT_TRUE(group.repeats ? std::ranges::includes(named->late_sensors, real)
+                              : named->late_sensors == real);
+    ASSERT_EQ(rig.ask(LateQuery{range, sensors_in_picture})->late_sensors, late_in(everything));
   }
 
   void check_keys(Rig& rig) {
