@@ -260,11 +260,13 @@ DeviceGateway::Totals DeviceGateway::finish() {
   files_->close();
   feed_->visit([&](Feed::State& state) {
     totals.unoffered = state.inherited;
+    totals.frames.undescribed = state.undescribed;
     for (const RoutePtr& route : state.router.routes())
       (storing_fails_ ? totals.unoffered.lost : totals.kept) +=
           route->queued().size() / route->stride();
     for (const auto& device : state.devices) {
       add(totals.frames, device->link.losses());
+      (storing_fails_ ? totals.frames.undescribed : totals.kept) += device->link.frames_held();
       totals.unoffered.lost += device->losses.lost;
       totals.unoffered.retired += device->losses.retired;
       totals.missing_frames += device->missing.count();

@@ -18,8 +18,9 @@ class Feed : public Source {
   struct State {
     Router router;
     std::vector<std::unique_ptr<Device>> devices;
-    RouteLosses inherited;                     // Of records that an earlier run left waiting.
-    Duration lateness{};                       // The dataset's, once it is known.
+    RouteLosses inherited;          // Of records that an earlier run left waiting.
+    std::uint64_t undescribed = 0;  // Frames that it left, of devices that are no longer listed.
+    Duration lateness{};            // The dataset's, once it is known.
     Instant read_through = beginning_of_time;  // No frame that came by then is in a socket.
     Uptime offered_at = long_ago;              // No record has left its route since.
   };

@@ -42,6 +42,15 @@ struct LinkLosses {
 
 class Link {
  public:
+  // Whose frames it takes, and the last configuration that is known of them.
+  struct Sender {
+    std::string host;  // Empty if the settings name it.
+    std::optional<std::uint16_t> stream;
+    c37::ConfigPtr config;
+
+    bool operator==(const Sender& other) const;
+  };
+
   // The arguments must outlive it. Nothing happens until the first `tick`.
   Link(const DeviceSettings& settings, LinkHost& host, c37::StreamDecoder::Listener& listener);
   ~Link();
@@ -61,8 +70,13 @@ class Link {
   bool rested() const { return resting_; }
   void wake();
 
-  // Lets go of the device for good, and counts the frames that still wait for a configuration.
+  // Lets go of the device for good.
   void close();
+
+  // Before the first tick: holds again the frames of an earlier run, which had to leave out so many
+  // more. They are left out too if another sender is heard.
+  void resume(Sender former, const std::deque<c37::HeldFrames::Held>& frames,
+              std::uint64_t left_out);
 
   // An earlier run found that only a CFG-3 has its scales.
   void need_config3();
@@ -73,8 +87,22 @@ class Link {
   std::optional<std::uint16_t> stream() const { return stream_; }
   LinkLosses losses() const;
 
-  // When the first of the frames came that wait for a configuration, or `end_of_time`.
-  Instant holds_from() const { return decoder_ ? decoder_->holds_from() : end_of_time; }
+  Sender last_sender() const;
+  bool has_config() const { return decoder_->config() != nullptr; }
+  bool has_same_config(const Sender& sender) const {
+    return decoder_->last_config() == sender.config;
+  }
+
+  // As the decoder's, of the frames that wait for a configuration.
+  std::size_t frames_held() const { return decoder_->held(); }
+  std::uint64_t frames_released() const { return earlier_frames_ + decoder_->released(); }
+  std::deque<c37::HeldFrames::Held> held_from(std::uint64_t number) const {
+    return decoder_->held_from(number - std::min(number, earlier_frames_));
+  }
+  Instant held_arrival(std::uint64_t number) const {
+    return decoder_->held_arrival(number - std::min(number, earlier_frames_));
+  }
+
   bool buffer_capped() const { return buffer_capped_; }
 
   // Where the settings name no host, only the first that is heard counts. Otherwise it is empty.
@@ -86,6 +114,7 @@ class Link {
 
  private:
   std::unique_ptr<c37::StreamDecoder> make_decoder();
+  void replace_decoder();
   void await_config3(Uptime now);
   bool find_places(Uptime now);
   Result<> open_udp(const Places& places);
@@ -133,6 +162,8 @@ class Link {
   c37::FrameCutter segments_;
   c37::FrameCutter datagrams_;
   std::unique_ptr<c37::StreamDecoder> decoder_;
+  std::uint64_t earlier_frames_ = 0;  // That former decoders took.
+  std::optional<Sender> former_;      // An earlier run's, until a frame comes.
   std::optional<std::uint16_t> stream_;
   std::string sender_;
   SocketAddress last_from_;  // An address that is known to be the sender's.

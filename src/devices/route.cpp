@@ -126,7 +126,6 @@ void Router::on_clock_set(Instant from, Instant to) {
   }
 }
 
-// Frames that wait for a configuration still come with arrivals by the first clock.
 Instant Router::retimed(Instant arrival) const {
   return set_by_ > 0ns && arrival <= set_from_ ? arrival + set_by_ : arrival;
 }

@@ -99,6 +99,9 @@ class Router {
   // in between, and then what has come so far did not wait for that much longer, or shorter.
   void on_clock_set(Instant from, Instant to);
 
+  // Frames that wait for a configuration still have arrivals by the first clock.
+  Instant retimed(Instant arrival) const;
+
   // ---- One turn ----
 
   // With no intake, every record waits.
@@ -118,7 +121,6 @@ class Router {
  private:
   std::uint8_t* offer(Route& route, const Reading& reading);
   std::uint8_t* enqueue(Route& route, const Reading& reading);
-  Instant retimed(Instant arrival) const;
   void take_off(Route& route, std::size_t bytes);
 
   std::vector<RoutePtr> routes_;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <charconv>
+#include <map>
 
 #include "runtime/clock.h"
 #include "runtime/whole_file.h"
@@ -12,12 +13,18 @@ namespace freezeframe::devices {
 
 namespace fs = std::filesystem;
 
-std::vector<fs::path> RunFile::all_in(const fs::path& folder, std::string_view extension) {
-  std::vector<fs::path> paths;
+std::vector<fs::path> RunFile::all_in(const std::vector<fs::path>& folders,
+                                      std::string_view extension) {
+  std::map<fs::path, fs::path> by_name;
   std::error_code error;
-  for (const auto& entry : fs::directory_iterator(folder, error)) {
-    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  for (const fs::path& folder : folders) {
+    for (const auto& entry : fs::directory_iterator(folder, error)) {
+      if (entry.path().extension() == extension) by_name[entry.path().filename()] = entry.path();
+    }
   }
+  std::vector<fs::path> paths;
+  paths.reserve(by_name.size());
+  for (const auto& [name, path] : by_name) paths.push_back(path);
   return paths;
 }
 

@@ -12,8 +12,9 @@
 namespace freezeframe::devices {
 
 struct RunFile {
-  static std::vector<std::filesystem::path> all_in(const std::filesystem::path& folder,
-                                                   std::string_view extension);
+  // Oldest first.
+  static std::vector<std::filesystem::path> all_in(
+      const std::vector<std::filesystem::path>& folders, std::string_view extension);
   static Result<RunFile> create(const std::filesystem::path& folder, std::string_view extension);
 
   // Nothing if its gateway still runs.

@@ -24,10 +24,8 @@ std::uint64_t size_in(const std::vector<fs::path>& folders, const std::string& n
 
 RunMarker::RunMarker(const std::vector<fs::path>& folders, Now now)
     : folder_(folders.back()), opened_(now) {
-  for (const fs::path& folder : folders) {
-    for (const std::string_view kind : {extension, stopped_extension}) {
-      for (const fs::path& path : RunFile::all_in(folder, kind)) take_up(path, folders);
-    }
+  for (const std::string_view kind : {extension, stopped_extension}) {
+    for (const fs::path& path : RunFile::all_in(folders, kind)) take_up(path, folders);
   }
 }
 

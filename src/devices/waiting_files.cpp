@@ -59,13 +59,10 @@ WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Fe
       feed_(feed),
       stated_(statement_of(feed.now(), feed.both_clocks(), false)),
       marker_(folders, feed.both_clocks()),
+      held_(folders, feed),
       own_(folder_, extension) {
-  std::map<std::filesystem::path, std::filesystem::path> by_name;  // Oldest first.
-  for (const std::filesystem::path& folder : folders) {
-    for (const std::filesystem::path& path : RunFile::all_in(folder, extension))
-      by_name[path.filename()] = path;
-  }
-  for (const auto& [name, path] : by_name) take_up(path);
+  marker_.add_to_lost_span(held_.lost_from());
+  for (const std::filesystem::path& path : RunFile::all_in(folders, extension)) take_up(path);
   std::ignore = state();  // Each `store` tries again, and tells.
 }
 
@@ -88,7 +85,10 @@ std::vector<std::filesystem::path> WaitingFiles::unused_folders(
   std::vector<std::filesystem::path> folders;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(spool, error)) {
-    if (std::ranges::any_of(RunFile::all_in(entry, extension), is_unused)) folders.push_back(entry);
+    const auto has_unused = [&](std::string_view kind) {
+      return std::ranges::any_of(RunFile::all_in({entry.path()}, kind), is_unused);
+    };
+    if (has_unused(extension) || has_unused(HeldFiles::extension)) folders.push_back(entry);
   }
   return folders;
 }
@@ -111,10 +111,14 @@ void WaitingFiles::take_up(const std::filesystem::path& path) {
 }
 
 Result<> WaitingFiles::store(Duration waited) {
-  const Result<> stored = store_due(waited);
-  note_moment(stored.has_value());
+  // The records of frames that no longer wait may be on any route.
+  HeldFiles::Counts released = held_.released();
+  const Result<> stored = store_due(released.empty() ? waited : 0s);
+  const Result<> held = held_.store(waited);
+  if (!stored || own_.torn()) released.clear();
+  note_moment(stored.has_value(), std::move(released));
   const Result<> stated = use_moments();
-  return stored ? stated : stored;
+  return !stored ? stored : !held ? held : stated;
 }
 
 Result<> WaitingFiles::store_due(Duration waited) {
@@ -144,11 +148,10 @@ Result<> WaitingFiles::store_due(Duration waited) {
   return own_.write();
 }
 
-void WaitingFiles::note_moment(bool stored) {
+void WaitingFiles::note_moment(bool stored, HeldFiles::Counts released) {
   const Now now = feed_.both_clocks();
   feed_.visit([&](Feed::State& state) {
-    Instant heard = state.read_through;
-    for (const auto& device : state.devices) heard = std::min(heard, device->link.holds_from());
+    Instant heard = std::min(state.read_through, held_.unstored_from(state));
     bool spent = true;
     for (const RoutePtr& route : state.router.routes()) {
       heard = std::min(heard, earliest_arrival(*route, std::max(route->first, route->stored)));
@@ -157,25 +160,29 @@ void WaitingFiles::note_moment(bool stored) {
     const bool known = heard != beginning_of_time && (spent || (stored && !own_.torn()));
     // The feed takes on the gateway's clock as it is polled.
     const bool confirmed = state.offered_at > clock_confirmed_at_.load();
-    moments_.add(state.offered_at, {known ? statement_of(heard, now, confirmed) : stated_,
-                                    spent ? std::optional(entries_) : std::nullopt});
+    moments_.add(state.offered_at,
+                 {known ? statement_of(heard, now, confirmed) : stated_,
+                  spent ? std::optional(entries_) : std::nullopt, std::move(released)});
   });
 }
 
 Result<> WaitingFiles::use_moments() {
   const Uptime through = spool_safe_through_;
   std::vector<EntryFile> spent;
+  Result<> settled;
   if (const std::optional<Moment> moment = moments_.take_through(through)) {
     stated_ = moment->statement;
+    settled = held_.settle(moment->released);
     if (moment->spent_after == entries_ && through > long_ago) {
       spent = std::exchange(inherited_, {});
       spent.push_back(std::exchange(own_, {folder_, extension}));
       numbers_.clear();
     }
   }
-  Result<> stated = state();
+  std::ranges::move(held_.take_spent(), std::back_inserter(spent));
+  const Result<> stated = state();
   for (EntryFile& file : spent) file.remove();
-  return stated;
+  return settled ? stated : settled;
 }
 
 Result<> WaitingFiles::state() {
@@ -183,6 +190,7 @@ Result<> WaitingFiles::state() {
   gateway::Statement statement = stated_;
   for (const EntryFile& file : inherited_) file.list_in(statement, now);
   own_.list_in(statement, now);
+  held_.list_in(statement, now);
   const std::lock_guard lock(marker_mutex_);
   if (spool_safe_through_.load() > long_ago) marker_.on_span_handed_over();
   return marker_.state(std::move(statement), now);

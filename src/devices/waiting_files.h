@@ -1,5 +1,6 @@
 // Keeps on disk the records that wait on a route, as they do while the cluster cannot register
-// their sensor. The next run takes them up, and reports the span that a kill may have lost.
+// their sensor, and the frames that wait for a configuration. The next run takes them up, and
+// reports the span that a kill may have lost.
 // docs/stored-formats.md has the format.
 #pragma once
 
@@ -9,6 +10,7 @@
 
 #include "devices/entry_file.h"
 #include "devices/feed.h"
+#include "devices/held_files.h"
 #include "devices/run_marker.h"
 #include "gateway/spool/safety.h"
 
@@ -41,11 +43,12 @@ class WaitingFiles {
   struct Moment {
     gateway::Statement statement;
     std::optional<std::uint64_t> spent_after;  // This many entries, all their records had left.
+    HeldFiles::Counts released;
   };
 
   void take_up(const std::filesystem::path& path);
   Result<> store_due(Duration waited);
-  void note_moment(bool stored);
+  void note_moment(bool stored, HeldFiles::Counts released);
   Result<> use_moments();
   Result<> state();
 
@@ -54,6 +57,7 @@ class WaitingFiles {
   gateway::Statement stated_;  // Less its files.
   std::mutex marker_mutex_;
   RunMarker marker_;
+  HeldFiles held_;
   std::atomic<Uptime> clock_confirmed_at_ = never;
   std::atomic<Uptime> spool_safe_through_ = long_ago;
   gateway::Moments<Moment> moments_;

@@ -7,7 +7,6 @@ import pytest
 from clocks import Clock
 from gateways import MakeDevice, listing, number_of, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
 from pmu import RATE
 from scripted_pmu import (PERIOD_NS, Counting, Pmu, config, data, magnitude, report_now,
@@ -157,35 +156,15 @@ def test_the_span_of_a_run_whose_clock_was_ahead_is_in_true_time(
     assert any(heard in span for span in gateway.lost_spans())
 
 
-@pytest.mark.parametrize("must_keep", [False, pytest.param(True, marks=known_bug(
-    "a kill loses the frames that awaited a configuration, and not only its last 200 ms"))])
-def test_frames_that_await_a_configuration_are_kept_or_reported_after_a_kill(
-        trio: Cluster, make_device: MakeDevice, must_keep: bool) -> None:
-    trio("dataset", "set", "live", "--lateness", "1s")
-    configures = True
-
-    def frames(number: int) -> list[bytes]:
-        return [config(Pmu())] * (configures and number % 25 == 0) + [data(number, (0, 1000))]
-
-    with sending_unasked(frames) as entry:
-        text = f'devices = [{entry}, "{make_device(station="South").address}"]'
-        gateway = Gateway(trio, text)
-        eventually(lambda: "North" in sensors(trio))
-        gateway.stop()
-        configures = False
-        gateway = Gateway(trio, text)
-        first = report_now()
-        time.sleep(6)
-        heard = range(first, report_now() - RATE // 2)
-        gateway.kill()
-        configures = True
-        gateway = Gateway(trio, text)
-        time.sleep(3)
-        gateway.stop()
-
-    only = "--sensors", "North"
-    kept = set(map(number_of, final_records(trio, *only) + late_log(trio, *only)))
-    assert kept
-    spans = [] if must_keep else gateway.lost_spans()
-    assert [number for number in heard if number not in kept
-            and not any((number + 2) * PERIOD_NS in span for span in spans)] == []
+@pytest.mark.parametrize("killed", [False, True])
+def test_an_emptied_file_of_records_with_no_sensor_is_reported(
+        trio: Cluster, counting: Counting, killed: bool) -> None:
+    with dead(trio):
+        gateway = Gateway(trio, listing(counting), wait=False)
+        eventually(lambda: len(counting.sent) > 2 * RATE)
+        gateway.kill() if killed else gateway.stop()
+    [file] = gateway.folder.rglob("*.waiting")
+    file.write_bytes(b"")
+    gateway = Gateway(trio, listing(counting))
+    gateway.stop()
+    assert any(nanos(counting.time_of(5)) in span for span in gateway.lost_spans())

@@ -49,6 +49,8 @@ class ChangeWatch {
   // Whether it comes too long after the last frame, or before it.
   bool lapses(const Frame& frame, Instant arrival) const;
 
+  bool has_lapsed_by(Instant arrival) const;
+
   bool has_seen_a_bit() const { return has_seen_a_bit_; }
 
  private:
@@ -61,7 +63,6 @@ class ChangeWatch {
     bool leaving = false;   // They are still announcing it.
   };
 
-  bool has_lapsed_by(Instant arrival) const;
   Sign follow(Watched& pmu, const Frame& frame);
 
   ConfigPtr config_;

@@ -1,4 +1,5 @@
-// What a configuration frame (CFG-2 or CFG-3) says about the data frames that follow it.
+// What a configuration frame (CFG-2 or CFG-3) says about the data frames that follow it. A
+// gateway stores these structs, so new fields go at the end.
 #pragma once
 
 #include <string>

@@ -38,8 +38,45 @@ Result<> StreamDecoder::take(const Frame& frame, Instant arrival) {
   }
   if (frame.kind == FrameKind::config2) return take_config(frame.kind, frame.body, arrival);
   if (frame.kind == FrameKind::config3) return take_fragment(frame.body, arrival);
-  if (frame.kind == FrameKind::data) take_data(frame, arrival);
+  if (frame.kind != FrameKind::data) return {};
+  ++numbered_;
+  take_data(frame, arrival);
   return {};
+}
+
+void StreamDecoder::resume(ConfigPtr former, const std::deque<HeldFrames::Held>& frames) {
+  former_ = std::move(former);
+  numbered_ += frames.size();
+  for (const HeldFrames::Held& held : frames) {
+    Frame frame = held.frame;
+    frame.body = held.body;
+    dropped_ += held_.add(frame, held.arrival, held.interrupted);
+  }
+}
+
+ConfigPtr StreamDecoder::last_config() const {
+  const ConfigPtr& last = config_ ? config_ : former_;
+  return last && deferred_ && *deferred_ != *last && !retells(*deferred_, *last) ? nullptr : last;
+}
+
+const HeldFrames::Held& StreamDecoder::held_at(std::size_t place) const {
+  const std::size_t before = held_.all().size();
+  return place < before ? held_.all()[place] : behind_.all()[place - before];
+}
+
+std::deque<HeldFrames::Held> StreamDecoder::held_from(std::uint64_t number) const {
+  std::deque<HeldFrames::Held> frames;
+  for (std::size_t place = std::max(number, released()) - released(); place < held(); ++place) {
+    HeldFrames::Held& copy = frames.emplace_back(held_at(place));
+    copy.frame.body = copy.body;
+    if (place == held_.all().size()) copy.interrupted = deferred_after_interruption_;
+  }
+  return frames;
+}
+
+Instant StreamDecoder::held_arrival(std::uint64_t number) const {
+  const std::size_t place = std::max(number, released()) - released();
+  return place < held() ? held_at(place).arrival : end_of_time;
 }
 
 Result<> StreamDecoder::take_fragment(ByteSpan body, Instant arrival) {
@@ -183,15 +220,24 @@ void StreamDecoder::confirm() {
 void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
   ChangeWatch watch(config, options_.silence_max, options_.live);
   if (config_) watch.succeed(watch_);
+  const ConfigPtr former = std::exchange(former_, nullptr);
+  const bool as_before = former && *former == *config;
   std::size_t undescribed = 0;
+  std::size_t before_break = 0;
   for (std::size_t place = 0; const HeldFrames::Held& held : held_.all()) {
-    if (held.interrupted) watch.interrupt();
-    if (watch.follow(held.frame, held.arrival) != Sign::none || held.interrupted)
-      undescribed = place + (watch.fits(held.frame) ? 0 : 1);
+    if (held.interrupted && !as_before) watch.interrupt();
+    const Sign sign = watch.follow(held.frame, held.arrival);
+    if (sign != Sign::none || held.interrupted) before_break = place;
+    if (sign == Sign::change) undescribed = place;
+    if (!watch.fits(held.frame)) undescribed = place + 1;
     ++place;
   }
+  if (interrupted_ || (as_before && watch.has_lapsed_by(arrival)))
+    before_break = held_.all().size();
   if (interrupted_) watch.interrupt();
-  if (!watch.note_configuration(arrival) || interrupted_) undescribed = held_.all().size();
+  const bool spans_break = as_before && before_break > undescribed;
+  if (!spans_break) undescribed = std::max(undescribed, before_break);
+  if (!watch.note_configuration(arrival)) undescribed = held_.all().size();
   dropped_ += undescribed;
   const std::deque<HeldFrames::Held> frames = held_.take();
   for (std::size_t place = undescribed; place < frames.size(); ++place)
@@ -203,6 +249,7 @@ void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
   watch_ = std::move(watch);
   config_ = config;
   listener_.on_config(config_);
+  if (spans_break) release_held();
 }
 
 void StreamDecoder::take_data(const Frame& frame, Instant arrival) {

@@ -35,7 +35,6 @@ class HeldFrames {
   std::size_t add(const Frame& frame, Instant arrival, bool interrupted);
 
   const std::deque<Held>& all() const { return held_; }
-  Instant first_arrival() const { return held_.empty() ? end_of_time : held_.front().arrival; }
   std::deque<Held> take() {
     bytes_ = 0;
     return std::exchange(held_, {});
@@ -88,6 +87,14 @@ class StreamDecoder {
   // The latest CFG-3s that have come, oldest first.
   const std::vector<Retelling>& retellings() const { return retellings_; }
 
+  // Before any frame: holds again what an earlier decoder of the stream was holding. `former` is
+  // its `last_config`. If that comes again it describes them, in spite of any break.
+  void resume(ConfigPtr former, const std::deque<HeldFrames::Held>& frames);
+
+  // The last that is known, unless a CFG-2 that is not used yet tells of another.
+  ConfigPtr last_config() const;
+  const ConfigPtr& config() const { return config_; }
+
   // The configuration may have changed, as it may while a device is disconnected.
   void interrupt();
   bool wants_config() const { return in_doubt_; }
@@ -112,7 +119,13 @@ class StreamDecoder {
 
   // Data frames that wait for a configuration.
   std::size_t held() const { return held_.all().size() + behind_.all().size(); }
-  Instant holds_from() const { return std::min(held_.first_arrival(), behind_.first_arrival()); }
+
+  // Data frames are numbered as they come, and those that wait are the last. So this many do not.
+  std::uint64_t released() const { return numbered_ - held(); }
+
+  // Those that wait, from this number on; and when the first of them came, or `end_of_time`.
+  std::deque<HeldFrames::Held> held_from(std::uint64_t number) const;
+  Instant held_arrival(std::uint64_t number) const;
 
   // Data frames that were never matched with a configuration.
   std::uint64_t dropped() const { return dropped_; }
@@ -130,6 +143,7 @@ class StreamDecoder {
   void confirm();
   void change_to(const ConfigPtr& config, Instant arrival);
   void take_data(const Frame& frame, Instant arrival);
+  const HeldFrames::Held& held_at(std::size_t place) const;
   void release_held();
   void drop_held();
   void give(const Frame& frame, Instant arrival);
@@ -138,6 +152,7 @@ class StreamDecoder {
   Options options_;
 
   ConfigPtr config_;
+  ConfigPtr former_;  // An earlier decoder's, until there is that.
   ConfigPtr second_;  // The last CFG-2, unless a CFG-3 has come since.
   std::vector<Retelling> retellings_;
   bool retold_ = false;  // The last of those is in force.
@@ -166,6 +181,7 @@ class StreamDecoder {
 
   Bytes fragments_;
   std::uint16_t fragment_count_ = 0;
+  std::uint64_t numbered_ = 0;
   std::uint64_t dropped_ = 0;
   std::uint64_t mistimed_ = 0;
 };

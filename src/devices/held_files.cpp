@@ -1,0 +1,208 @@
+#include "devices/held_files.h"
+
+#include "base/codec.h"
+#include "devices/held_entries.h"
+#include "formats/characters.h"
+#include "runtime/log.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe::devices {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t segment_size_max = 8 << 20;
+constexpr const char* configurations_name = "configurations";
+
+// It only spares frames that would be left out, so one that cannot be read is passed over.
+std::map<std::string, Link::Sender> read_configurations(const std::vector<fs::path>& folders) {
+  std::map<std::string, Link::Sender> senders;
+  for (const fs::path& folder : folders) {
+    const std::string text = read_whole_file(folder / configurations_name, SIZE_MAX).value_or("");
+    const auto all = deserialize<std::vector<StoredSender>>(formats::as_bytes(text));
+    if (!all) continue;
+    for (const StoredSender& each : *all) senders[each.device] = each.sender();
+  }
+  return senders;
+}
+
+}  // namespace
+
+HeldFiles::HeldFiles(const std::vector<fs::path>& folders, Feed& feed)
+    : folder_(folders.back()), feed_(feed), run_(wall_now().time_since_epoch().count()) {
+  const Now now = feed_.both_clocks();
+  HeldRemains read;
+  for (const fs::path& path : RunFile::all_in(folders, extension)) {
+    std::optional<EntryFile> file =
+        EntryFile::take_up(path, now, [&](ByteSpan entry) { return read.add(entry, now); });
+    read.end_file();
+    if (!file) continue;
+    if (file->damaged()) lost_from_ = std::min(lost_from_, file->heard_after(now));
+    inherited_.push_back(std::move(*file));
+  }
+  std::map<std::string, HeldRemains::OfDevice> remains = read.take();
+  std::map<std::string, Link::Sender> senders = read_configurations(folders);
+  feed_.visit([&](Feed::State& state) {
+    for (const auto& device : state.devices) {
+      labels_.push_back(device->label);
+      progress_.push_back({.noted = senders[device->label]});
+      auto left = remains.extract(device->label);
+      if (left) {
+        device->link.resume(left.mapped().sender, left.mapped().frames, left.mapped().left_out);
+      } else {
+        device->link.resume(progress_.back().noted, {}, 0);
+      }
+    }
+    for (const auto& [label, left] : remains) {
+      const std::uint64_t count = left.frames.size() + left.left_out;
+      state.undescribed += count;
+      log_event(Level::error, "held_frames_lost",
+                {{"device", label},
+                 {"why", fmt::format("{} of its frames awaited a configuration, and it is no "
+                                     "longer among the devices",
+                                     count)}});
+    }
+  });
+}
+
+// A new one repeats what is settled, so that an older may go while a yet older stays.
+HeldFiles::Segment& HeldFiles::segment() {
+  if (segments_.empty() || segments_.back().file.size() >= segment_size_max) {
+    segments_.push_back({{folder_, extension}});
+    for (std::size_t device = 0; device < progress_.size(); ++device) {
+      progress_[device].described.reset();
+      if (segments_.size() > 1 && progress_[device].settled > 0) add_settled(device);
+    }
+  }
+  return segments_.back();
+}
+
+void HeldFiles::add_settled(std::size_t device) {
+  const Now now = feed_.both_clocks();
+  const HeldEntry entry{run_, labels_[device], progress_[device].settled, {}, 0, {}, now};
+  segments_.back().file.add(serialize(entry), end_of_time, now);
+}
+
+Result<> HeldFiles::store(Duration waited) {
+  stored_ = false;
+  // What a failed write left comes first, so that memory does not grow while the disk is full.
+  if (!segments_.empty()) TRY(segments_.back().file.write());
+  struct Due {
+    std::size_t device = 0;
+    Link::Sender sender;
+    std::uint64_t first = 0;
+    std::vector<StoredFrame> frames;
+  };
+  std::vector<Due> all;
+  const Now now = feed_.both_clocks();
+  const Instant arrived_by = waited > 0s && inherited_.empty() ? now.wall - waited : end_of_time;
+  feed_.visit([&](Feed::State& state) {
+    for (std::size_t device = 0; device < progress_.size(); ++device) {
+      const Link& link = state.devices[device]->link;
+      Progress& progress = progress_[device];
+      if (link.has_config() && !link.has_same_config(progress.noted)) {
+        configurations_changed_ = configurations_changed_ || link.last_sender() != progress.noted;
+        progress.noted = link.last_sender();
+      }
+      const std::uint64_t first = std::max(progress.stored, link.frames_released());
+      if (link.held_arrival(first) == end_of_time || link.held_arrival(0) > arrived_by) continue;
+      Due& due = all.emplace_back(Due{device, link.last_sender(), first});
+      for (const c37::HeldFrames::Held& held : link.held_from(first))
+        due.frames.push_back(StoredFrame::of(held, state.router.retimed(held.arrival)));
+    }
+  });
+  Segment* last = all.empty() ? nullptr : &segment();
+  for (Due& due : all) {
+    Progress& progress = progress_[due.device];
+    const std::string& label = labels_[due.device];
+    std::optional<StoredSender> sender;
+    if (std::exchange(progress.described, due.sender) != due.sender)
+      sender = StoredSender::of(label, due.sender);
+    last->ends[due.device] = progress.stored = due.first + due.frames.size();
+    const Instant arrival = due.frames.front().arrival;
+    last->file.add(serialize(HeldEntry{run_, label, progress.settled, std::move(sender), due.first,
+                                       std::move(due.frames), now}),
+                   arrival, now);
+  }
+  if (last != nullptr) TRY(last->file.write());
+  stored_ = true;
+  configurations_changed_ = configurations_changed_ && !store_configurations();
+  return {};
+}
+
+Result<> HeldFiles::store_configurations() {
+  std::vector<StoredSender> all;
+  for (std::size_t device = 0; device < progress_.size(); ++device) {
+    const Link::Sender& noted = progress_[device].noted;
+    if (noted.config) all.push_back(StoredSender::of(labels_[device], noted));
+  }
+  TRY(make_folders(folder_));
+  return replace_whole_file(folder_ / configurations_name, formats::as_text(serialize(all)),
+                            Secrecy::owner_only);
+}
+
+Instant HeldFiles::unstored_from(const Feed::State& state) const {
+  const bool sound = stored_ && std::ranges::none_of(segments_, [](const Segment& each) {
+                       return each.file.torn();
+                     });
+  Instant from = end_of_time;
+  for (std::size_t device = 0; device < progress_.size(); ++device) {
+    const std::uint64_t first = sound ? progress_[device].stored : 0;
+    from = std::min(from, state.devices[device]->link.held_arrival(first));
+  }
+  return from;
+}
+
+HeldFiles::Counts HeldFiles::released() const {
+  if (segments_.empty()) return {};
+  Counts counts;
+  bool news = false;
+  feed_.visit([&](Feed::State& state) {
+    for (std::size_t device = 0; device < progress_.size(); ++device) {
+      const Progress& progress = progress_[device];
+      counts.push_back(std::min(progress.stored, state.devices[device]->link.frames_released()));
+      news = news || counts.back() > progress.settled;
+    }
+  });
+  return news ? counts : Counts();
+}
+
+Result<> HeldFiles::settle(const Counts& released) {
+  if (segments_.empty()) return {};
+  for (std::size_t device = 0; device < released.size(); ++device) {
+    if (released[device] <= progress_[device].settled) continue;
+    progress_[device].settled = released[device];
+    add_settled(device);
+  }
+  return segments_.back().file.write();
+}
+
+bool HeldFiles::is_spent(const Segment& segment) const {
+  return std::ranges::all_of(
+      segment.ends, [this](const auto& end) { return end.second <= progress_[end.first].settled; });
+}
+
+// The inherited ones were copied by the first `store` that succeeded.
+std::vector<EntryFile> HeldFiles::take_spent() {
+  const auto spent = [this](const Segment& each) { return is_spent(each); };
+  const bool all = std::ranges::all_of(segments_, spent);
+  std::vector<EntryFile> files;
+  if (!all && (!stored_ || segments_.back().file.torn())) return files;
+  if (stored_) files = std::exchange(inherited_, {});
+  for (auto each = segments_.begin(); each != segments_.end();) {
+    if (spent(*each) && (all || each + 1 != segments_.end())) {
+      files.push_back(std::move(each->file));
+      each = segments_.erase(each);
+    } else {
+      ++each;
+    }
+  }
+  return files;
+}
+
+void HeldFiles::list_in(gateway::Statement& statement, Now now) const {
+  for (const EntryFile& file : inherited_) file.list_in(statement, now);
+  for (const Segment& each : segments_) each.file.list_in(statement, now);
+}
+
+}  // namespace freezeframe::devices
