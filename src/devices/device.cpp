@@ -1,6 +1,8 @@
 #include "devices/device.h"
 
 #include "formats/c37/data.h"
+#include "runtime/log.h"
+#include "text/time_text.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -91,6 +93,16 @@ void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
     measuring_ = measurement.span() + 2 * config->period() < measuring_time_;
     if (!measuring_) router_.note_news();
   }
+}
+
+void Device::on_unannounced_change(Instant from, Instant to) {
+  const std::string first =
+      format_instant(router_.retimed(from) - std::max<Duration>(last_delay, 0s));
+  const std::string last = format_instant(router_.retimed(to));
+  misread =
+      fmt::format("its configuration changed unannounced, so its values from {} to {} may be wrong",
+                  first, last);
+  log_event(Level::error, "values_in_doubt", {{"device", label}, {"from", first}, {"to", last}});
 }
 
 Pace Device::take_pace() {

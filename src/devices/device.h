@@ -20,6 +20,7 @@ class Device : public c37::StreamDecoder::Listener {
 
   void on_config(const c37::ConfigPtr& config) override;
   void on_data(const c37::Frame& frame, Instant arrival) override;
+  void on_unannounced_change(Instant from, Instant to) override;
 
   // Discards what its present sender has sent, and hears only this host.
   void change_sender(const std::string& host);
@@ -45,6 +46,7 @@ class Device : public c37::StreamDecoder::Listener {
   Duration last_delay{};  // Arrival minus the frame's time.
   bool locked = false;    // As every PMU in the last frame said.
   std::string too_slow;   // Why the lateness cannot take its records, with the remedy.
+  std::string misread;    // Which of its values may be wrong, by its latest unannounced change.
 
  private:
   PmuFacts describe(const c37::Pmu& pmu) const;

@@ -27,6 +27,7 @@ DeviceReport report_of(const Device& device) {
   }
   if (!device.link.trouble().empty() && !retired) report.troubles.push_back(device.link.trouble());
   if (!device.too_slow.empty()) report.troubles.push_back(device.too_slow);
+  if (!device.misread.empty()) report.troubles.push_back(device.misread);
   if (const auto& others = device.link.refused_senders(); !others.empty()) {
     report.troubles.push_back(fmt::format(
         "{} frames from {} were refused, since it is heard from {}: `from` chooses another host",

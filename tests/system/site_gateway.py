@@ -55,9 +55,11 @@ class Gateway:
         return self._log.read_text()
 
     def lost_spans(self) -> list[range]:
+        return self.spans("span_may_be_lost")
+
+    def spans(self, event: str) -> list[range]:
         """In nanoseconds."""
-        events = [json.loads(line) for line in self.log().splitlines()
-                  if '"span_may_be_lost"' in line]
+        events = [json.loads(line) for line in self.log().splitlines() if f'"{event}"' in line]
         return [range(nanos(each["from"]), nanos(each["to"]) + 1) for each in events]
 
     def spool_files(self) -> set[Path]:

@@ -107,3 +107,33 @@ def test_the_loss_of_kept_frames_is_reported(site: Site) -> None:
     gateway = site.run_until_read()
     gateway.stop()
     assert any(heard[0] * PERIOD_NS in span for span in gateway.lost_spans())
+
+
+@pytest.mark.parametrize("scale", [2, 4])
+def test_a_device_that_sends_unasked_may_have_changed_in_a_short_silence(
+        site: Site, scale: int) -> None:
+    gateway = site.run_until_read()
+    site.sends = site.configures = False
+    time.sleep(1.5)
+    site.scale, site.sends = scale, True
+    first = report_now() + 5
+    time.sleep(1.5)
+    site.configures, last = True, report_now()
+    eventually(lambda: max(site.records()) > last)
+    gateway.stop()
+    assert set(site.records().values()) == {VOLTS}
+    assert set(range(first, last)) <= set(site.records())
+
+
+def test_values_that_a_change_with_no_sign_may_have_made_wrong_are_reported(site: Site) -> None:
+    gateway = site.run_until_read()
+    site.configures = False
+    time.sleep(0.5)
+    site.scale = 4
+    time.sleep(1)
+    site.configures = True
+    eventually(lambda: "may be wrong" in site.cluster("status", expect=None).stdout)
+    gateway.stop()
+    [span] = gateway.spans("values_in_doubt")
+    wrong = [number for number, volts in site.records().items() if volts != VOLTS]
+    assert [number for number in wrong if number * PERIOD_NS not in span] == []

@@ -27,6 +27,9 @@ void ChangeWatch::succeed(const ChangeWatch& former) {
     pmus_[i].up = former.pmus_[i].up;
     pmus_[i].is_news = retimed || config_->pmus[i] != former.config_->pmus[i];
     pmus_[i].replaces = pmus_[i].is_news && !retold;
+    Pmu recounted = former.config_->pmus[i];
+    recounted.change_count = config_->pmus[i].change_count;
+    pmus_[i].differs = retimed || recounted != config_->pmus[i];
     pmus_[i].marked = !last_;
   }
 }
@@ -53,7 +56,7 @@ bool ChangeWatch::lapses(const Frame& frame, Instant arrival) const {
 
 ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
   const std::optional<Instant> described = std::exchange(configuration_arrival_, {});
-  broke_with_earlier_ = false;
+  broke_with_earlier_ = found_unannounced_ = false;
   if (!fits(frame)) {
     for (Watched& pmu : pmus_) pmu.marked = true;
     return Sign::lapse;
@@ -70,6 +73,7 @@ ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
     pmu.marked = pmu.marked || lapsed;
     outdated = outdated || pmu.leaving;
   }
+  found_unannounced_ = found_unannounced_ && !lapsed;
   last_ = frame;
   last_->body = {};
   last_arrival_ = arrival;
@@ -83,6 +87,7 @@ ChangeWatch::Sign ChangeWatch::follow(Watched& pmu, const Frame& frame) {
   has_seen_a_bit_ = has_seen_a_bit_ || up;
   const bool was_marked = std::exchange(pmu.marked, pmu.marked || marks);
   if (!configured_) return marks ? Sign::change : Sign::none;
+  if (pmu.replaces && pmu.differs && !pmu.marked && !up) found_unannounced_ = true;
   // A device may give its new configuration just before the first frame that is sent under it.
   const bool foretold = (std::exchange(pmu.replaces, false) && !was_marked) || pmu.leaving;
   broke_with_earlier_ = (std::exchange(pmu.is_news, false) && marks) || broke_with_earlier_;

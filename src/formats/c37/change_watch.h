@@ -46,6 +46,9 @@ class ChangeWatch {
   // is described anew, or ended a silence. Then the frames before may have had another.
   bool broke_with_earlier() const { return broke_with_earlier_; }
 
+  // Whether it was that first frame, and some PMU is now read otherwise with no sign of when.
+  bool found_unannounced() const { return found_unannounced_; }
+
   // Whether it comes too long after the last frame, or before it.
   bool lapses(const Frame& frame, Instant arrival) const;
 
@@ -59,6 +62,7 @@ class ChangeWatch {
     bool up = false;
     bool is_news = true;    // It is described anew, and no frame has come since.
     bool replaces = false;  // Likewise, in place of another description.
+    bool differs = false;   // In more than its count of changes.
     bool marked = false;    // The frames have shown where that change may be.
     bool leaving = false;   // They are still announcing it.
   };
@@ -77,6 +81,7 @@ class ChangeWatch {
   std::uint32_t configured_at_ = 0;               // The second of the last frame before it.
   std::optional<Instant> configuration_arrival_;  // Until the next frame.
   bool broke_with_earlier_ = false;
+  bool found_unannounced_ = false;
   bool has_seen_a_bit_ = false;
 };
 

@@ -132,6 +132,7 @@ Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arriv
     interrupted_ = true;  // The device has changed between the two, and nothing says where.
   }
   apply(told, arrival);
+  if (kind == FrameKind::config3) told_at_ = arrival;
   return {};
 }
 
@@ -190,6 +191,7 @@ void StreamDecoder::apply(const ConfigPtr& config, Instant arrival) {
   } else if (in_doubt_) {
     confirm();
   }
+  if (config->kind == FrameKind::config2) told_at_ = arrival;
   watch_.note_configuration(arrival);
   needs_config3_ = config->kind == FrameKind::config3 &&
                    std::ranges::any_of(config->pmus, has_scales_of_config3);
@@ -246,6 +248,8 @@ void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
   changed_ = config_ ? changed_ || !retells(*config_, *config) : undescribed > 0;
   has_changed_ = has_changed_ || changed_;
   described_from_.reset();
+  former_told_at_ = told_at_;
+  replaced_at_ = arrival;
   watch_ = std::move(watch);
   config_ = config;
   listener_.on_config(config_);
@@ -257,6 +261,7 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
   if (!in_doubt_) {
     before_ = watch_;
     const Sign sign = watch_.follow(frame, arrival);
+    if (watch_.found_unannounced()) listener_.on_unannounced_change(former_told_at_, replaced_at_);
     watch_.broke_with_earlier() ? drop_held() : release_held();
     if (sign == Sign::outdated) return void(++dropped_);
     if (sign == Sign::none) return give(frame, arrival);

@@ -62,6 +62,10 @@ class StreamDecoder {
 
     // Its body has the size that the last configuration gives.
     virtual void on_data(const Frame& frame, Instant arrival) = 0;
+
+    // The configuration changed between these arrivals, and no frame showed where. So those in
+    // between may have been read wrongly.
+    virtual void on_unannounced_change(Instant /*from*/, Instant /*to*/) {}
   };
 
   struct Options {
@@ -158,6 +162,10 @@ class StreamDecoder {
   bool retold_ = false;  // The last of those is in force.
   std::vector<Retelling> expected_;
   bool needs_config3_ = false;
+
+  Instant told_at_;         // When `config_` last came, other than as a CFG-2 that it retells.
+  Instant former_told_at_;  // Likewise for the one before it,
+  Instant replaced_at_;     // and when that was replaced.
 
   ChangeWatch watch_;   // It has seen all but the frames that are in doubt.
   ChangeWatch before_;  // That, before the last frame. A member, so that its memory is used again.

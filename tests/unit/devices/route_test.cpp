@@ -157,7 +157,7 @@ class Waiting : public testing::Test {
     }
     files.close();
     EXPECT_THAT(inherited(), IsEmpty()) << "it is still in use";
-    path = RunFile::all_in(folder, ".waiting").at(0);
+    path = RunFile::all_in({folder}, ".waiting").at(0);
     const std::string text = read_whole_file(path).value();
     return {text.begin(), text.end()};
   }

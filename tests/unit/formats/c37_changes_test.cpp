@@ -62,7 +62,17 @@ class Wire : public StreamDecoder::Listener {
     }
   }
 
+  void on_unannounced_change(Instant from, Instant to) override { doubts.emplace_back(from, to); }
+
+  // Takes up what the decoder of another held, as after a restart of a minute.
+  void resume(const Wire& former) {
+    decoder.resume(former.decoder.last_config(), former.decoder.held_from(0));
+    sent = static_cast<int>(former.decoder.held());
+    second = former.second + 100;
+  }
+
   StreamDecoder decoder;
+  std::vector<std::pair<Instant, Instant>> doubts;
   std::array<int, 2> scales{2, 2};
   std::array<bool, 2> up{};
   std::uint32_t second = 1000;
@@ -75,6 +85,65 @@ class Wire : public StreamDecoder::Listener {
   std::uint8_t version_;
   ConfigPtr config_;
 };
+
+TEST(Changes, ResumedFramesAreReadOnlyIfTheFormerConfigurationComesAgain) {
+  for (const int kind : {0, 1, 2, 3, 4, 5, 6, 7}) {
+    const bool changes = (kind & 1) != 0;
+    const int before_configuration = (kind & 4) != 0 ? 2 : 0;
+    Wire first;
+    first.configure();
+    first.report(2);
+    first.decoder.interrupt();
+    first.report(5);
+    Wire second;
+    second.resume(first);
+    if ((kind & 2) != 0) second.decoder.interrupt();
+    if (changes) second.scales[1] = 4;
+    second.report(before_configuration);
+    second.configure();
+    second.report(3);
+    EXPECT_EQ(second.finish(), (changes ? 0 : 5) + before_configuration + 3) << kind;
+  }
+}
+
+TEST(Changes, ResumedFramesFromBeforeAnAnnouncedChangeAreLeftOut) {
+  Wire first;
+  first.configure();
+  first.decoder.interrupt();
+  first.scales[0] = 4;
+  first.up[0] = true;
+  first.report(5);
+  Wire second;
+  second.resume(first);
+  second.report(2);
+  second.configure();
+  second.report(3);
+  EXPECT_EQ(second.finish(), 5);
+}
+
+TEST(Changes, OnlyAChangeWithNoSignPutsValuesInDoubt) {
+  Wire wire;
+  wire.configure();
+  wire.up[0] = true;
+  wire.report(3);
+  wire.up[0] = false;
+  wire.scales[0] = 4;
+  wire.report(2);
+  wire.configure();
+  wire.report(2);
+  wire.second += 100;
+  wire.scales[0] = 2;
+  wire.configure();
+  wire.report(2);
+  wire.configure();
+  EXPECT_TRUE(wire.doubts.empty());
+  const Instant from{std::chrono::seconds(wire.second)};
+  wire.report(5);
+  wire.scales[1] = 4;
+  wire.configure();
+  wire.report(2);
+  EXPECT_THAT(wire.doubts, testing::ElementsAre(std::pair(from, from + 5s)));
+}
 
 TEST(Changes, OnePmusAnnouncementDoesNotHideAnothersChange) {
   Wire wire;
