@@ -5,12 +5,11 @@ from pathlib import Path
 
 import pytest
 from clocks import Clock
-from gateways import MakeDevice, listing, number_of, sensors
+from gateways import MakeDevice, listing, sensors
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
 from pmu import RATE
-from scripted_pmu import (PERIOD_NS, Counting, Pmu, config, data, magnitude, report_now,
-                          sending_unasked)
+from scripted_pmu import Counting, magnitude
 from site_gateway import Gateway, final_records, late_log
 from usage import nanos, record, save, verdict, within
 
