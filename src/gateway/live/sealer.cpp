@@ -98,6 +98,7 @@ Pacer::State Sealer::pace(bool prompt) {
 Uptime Sealer::cut_if_due(bool prompt) {
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   group_.drafts.set_deaf(group_.stream.writer()->is_deaf(context_.now.steady));
+  group_.drafts.set_stuck(questions_.stuck_for() >= context_.grace());
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
   if (hands_over() && group_.drafts.open().empty()) return never;

@@ -20,6 +20,11 @@ constexpr std::size_t unacked_batches_max = 512;
 // So it goes on while it has memory to spare, for minutes of the batches that it then cuts.
 constexpr std::size_t deaf_unacked_batches_max = 2048;
 
+// But it is more likely that its group is down, and a spool is then to keep its memory level. So
+// with one it goes past the usual bytes only to these, and only for a while.
+constexpr std::size_t deaf_unacked_bytes_max = 64 << 20;
+constexpr Duration short_deafness = 4s;
+
 // A script may come in a flood, and every picture waits for the seal that is queued behind that.
 constexpr std::size_t script_unacked_bytes_max = 1 << 20;
 
@@ -227,11 +232,17 @@ void Drafts::spool(GroupId group, Uptime arrived_by) {
 }
 
 bool Drafts::is_saturated() const {
-  if (deaf_ && context_.has_memory_to_spare && !context_.is_script())
-    return unacked_batches() >= deaf_unacked_batches_max;
-  std::size_t most = context_.is_script() ? script_unacked_bytes_max : unacked_bytes_max;
+  const bool long_deaf = deaf_ && unacked_for(short_deafness);
+  if (long_deaf && stuck_) return true;
+  std::size_t most = unacked_bytes_max;
+  if (deaf_ && context_.has_memory_to_spare) {
+    if (!long_deaf) most = deaf_unacked_bytes_max;
+    if (context_.spool == nullptr) most = SIZE_MAX;
+  }
+  if (context_.is_script()) most = script_unacked_bytes_max;
   if (context_.dataset->archive) most = context_.setup.options.buffer_bytes;
-  return unacked_bytes_ >= most || unacked_batches() >= unacked_batches_max;
+  return unacked_bytes_ >= most ||
+         unacked_batches() >= (deaf_ ? deaf_unacked_batches_max : unacked_batches_max);
 }
 
 bool Drafts::unacked_for(Duration span) const {

@@ -191,6 +191,7 @@ class Drafts {
   // Whether no more should be judged until some are acked.
   bool is_saturated() const;
   void set_deaf(bool deaf) { deaf_ = deaf; }
+  void set_stuck(bool stuck) { stuck_ = stuck; }
 
   std::size_t unacked_batches() const { return sent_.size() - acked_; }
   std::size_t unacked_bytes() const { return unacked_bytes_ + open_->bytes(); }
@@ -210,7 +211,8 @@ class Drafts {
   std::deque<std::unique_ptr<Draft>> sent_;
   std::size_t acked_ = 0;  // How many of `sent_`.
   std::size_t unacked_bytes_ = 0;
-  bool deaf_ = false;  // No replica is heard, so the batches may be delivered all the same.
+  bool deaf_ = false;   // No replica is heard, so the batches may be delivered all the same.
+  bool stuck_ = false;  // An effect has waited for a grace, which a deaf stream does not outlast.
   std::vector<std::unique_ptr<Draft>> spare_;
 };
 

@@ -54,7 +54,22 @@ TEST_F(Pressure, AGatewayThatIsDeafForManySecondsHasNothingRejected) {
   EXPECT_EQ(gateway->count(Verdict::saved), sent);
 }
 
+TEST_F(Pressure, ABusyGatewayWithASpoolThatIsDeafForManySecondsHasNothingRejected) {
+  MemoryDisk spool;
+  rig.spool = &spool;
+  start({.slot = "north", .grace = 100ms});
+  run(20);
+  gateway->seat.deaf = true;
+  run(6000);
+  gateway->seat.deaf = false;
+  ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
+  const ExpectedToFail known;
+  EXPECT_EQ(gateway->count(Verdict::saved), sent);
+}
+
 TEST_F(Pressure, AGatewayThatIsDeafForMinutesHoldsTheFrontierForLessThanItsGrace) {
+  MemoryDisk spool;
+  rig.spool = &spool;
   const SensorId sensor = rig.add_sensor(0, {.rate = 50, .rising = true});
   Station& station = rig.add_gateway({sensor});
   station.seat.deaf = true;
