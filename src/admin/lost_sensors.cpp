@@ -13,6 +13,15 @@ struct Trace {
 };
 using Traces = std::map<SensorId, Trace>;
 
+Result<> note_traces(const SharedBytes& records, GroupId group, std::size_t known, Traces& traces) {
+  Records rows;
+  TRY(decode_records(records.span(), rows));
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (raw(rows.sensor[row]) >= known) traces[rows.sensor[row]] = {group, *rows[row].layout};
+  }
+  return {};
+}
+
 Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus& status,
                      std::size_t known, Traces& traces) {
   const ReplicaStatus* best = best_informed(status);
@@ -24,11 +33,19 @@ Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus&
     const QueryAnswer answer = TRY(calls.read(node, group, PictureQuery{replica.frontier}));
     const auto* picture = std::get_if<PictureAnswer>(&answer.body);
     if (picture == nullptr) return fail(ErrorCode::invalid, "a picture came in the wrong form");
-    Records rows;
-    TRY(decode_records(picture->records.span(), rows));
-    for (std::size_t row = 0; row < rows.size(); ++row) {
-      if (raw(rows.sensor[row]) >= known) traces[rows.sensor[row]] = {group, *rows[row].layout};
-    }
+    TRY(note_traces(picture->records, group, known, traces));
+    if (claimed <= known) continue;
+    // One may have only late records.
+    LateQuery late{{beginning_of_time, end_of_time, std::vector<SensorId>()}};
+    for (auto id = static_cast<std::uint32_t>(known); id < claimed; ++id)
+      late.range.sensors->push_back(SensorId{id});
+    do {
+      const QueryAnswer logged = TRY(calls.read(node, group, late));
+      const auto* page = std::get_if<RangeAnswer>(&logged.body);
+      if (page == nullptr) return fail(ErrorCode::invalid, "late records came in the wrong form");
+      TRY(note_traces(page->records, group, known, traces));
+      late.range.after = page->next;
+    } while (late.range.after);
   }
   return {};
 }
@@ -82,6 +99,12 @@ Result<std::map<std::string, std::size_t>> keep_ids_of_lost_sensors(Admin& admin
     const CatalogPtr after = TRY(admin.catalog(Admin::default_patience));
     const Dataset& present = *TRY(after->dataset(name));
     if (admin.stale() || raw(traces.rbegin()->first) < present.sensors.size()) continue;
+    for (const GroupId group : dataset.groups) {
+      if (best_informed(status[group]) != nullptr) continue;
+      return fail(ErrorCode::unavailable,
+                  "the directory has lost sensors of '{}', and {} must be running to tell which",
+                  name, describe_group(group));
+    }
     counts[name] = TRY(register_stand_ins(admin, present, std::move(traces)));
   }
   return counts;

@@ -90,7 +90,7 @@ Result<Group> new_group(const Catalog& catalog, const std::string& dataset, cons
   }
   for (const NodeId node : roster) TRY(check_node(catalog, node));
   const std::size_t count = catalog.groups.size() - catalog.groups.count(directory_group) + index;
-  const std::size_t id = count + catalog.dropped_groups.size();
+  const std::size_t id = next_group_id(catalog) + index;
   if (count >= groups_max) {
     return fail(ErrorCode::invalid, "a cluster has at most {} groups", groups_max);
   }
@@ -327,6 +327,15 @@ Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now) 
   return edits;
 }
 
+// Ids have gaps where the directory has lost groups.
+std::uint32_t next_group_id(const Catalog& catalog) {
+  const auto above = [](const auto& groups) {
+    const auto end = groups.lower_bound(directory_group);
+    return end == groups.begin() ? 0 : raw(std::prev(end)->first) + 1;
+  };
+  return std::max(above(catalog.groups), above(catalog.dropped_groups));
+}
+
 Result<> check_has_no_hold(const DatasetHead& dataset) {
   if (dataset.holds.empty()) return {};
   return fail(ErrorCode::unsafe, "hold {} keeps a part of '{}' ({}); see `freezeframe hold list`",
@@ -345,21 +354,6 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
   for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   return settings;
-}
-
-DatasetHead with_settings_of(DatasetHead dataset, const Settings& later) {
-  dataset.settings_version = later.version + 1;
-  dataset.lateness = later.lateness;
-  dataset.max_skew = later.max_skew;
-  dataset.retention = later.retention;
-  dataset.majority_frontier = later.majority_frontier;
-  for (const Hold& hold : later.holds) {
-    const auto is_same = [&](const EventHold& each) { return hold == Hold{each.from, each.to}; };
-    if (std::ranges::any_of(dataset.holds, is_same)) continue;
-    dataset.holds.push_back(
-        {++dataset.holds_made, hold.from, hold.to, "the directory had lost it"});
-  }
-  return dataset;
 }
 
 bool settings_agree(const Settings& held, const Settings& wanted) {

@@ -15,9 +15,8 @@ Settings settings_for(const DatasetHead& dataset, GroupId group);
 // adding a group, which concerns the anchor alone, makes no work for the others.
 bool settings_agree(const Settings& held, const Settings& wanted);
 
-// A directory that has lost changes takes back what a group still knows of them. Otherwise the
-// group would go by settings that the catalogue does not show, and take no others.
-DatasetHead with_settings_of(DatasetHead dataset, const Settings& later);
+// Above the id of every group that the catalogue has or had.
+std::uint32_t next_group_id(const Catalog& catalog);
 
 // A hold forbids dropping a dataset.
 Result<> check_has_no_hold(const DatasetHead& dataset);

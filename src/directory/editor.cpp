@@ -4,9 +4,11 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/overloaded.h"
 #include "directory/decide.h"
 #include "directory/names.h"
 #include "directory/registration.h"
+#include "directory/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
@@ -76,12 +78,11 @@ Uptime Editor::on_turn(Now now) {
     if (!edits.empty())
       CHECK(write({.edits = std::move(edits)}, now), "the reconciler's edits fit");
     next = now.steady;
-  } else if (const Uptime due = next_request_due(); now.steady < due) {
-    next = writer_.unacked().empty() ? std::min(due, reconciler_.due()) : due;
-  } else if (!requests_.empty() && writer_.unacked().size() < unacked_batches_max &&
+  } else if (const auto request = next_request(now);
+             request != requests_.end() && writer_.unacked().size() < unacked_batches_max &&
              writer_.unacked_bytes() < unacked_bytes_max) {
-    serve(requests_.front(), now);
-    requests_.pop_front();
+    serve(*request, now);
+    requests_.erase(request);
     next = now.steady;
   } else if (writer_.unacked().empty()) {
     next = reconciler_.due();
@@ -89,12 +90,42 @@ Uptime Editor::on_turn(Now now) {
   return std::min(next, writer_.on_turn(now));
 }
 
-// A new writer gives out no sensor's id before the groups have had time to say which they know.
-Uptime Editor::next_request_due() const {
-  const auto* registration =
-      requests_.empty() ? nullptr : std::get_if<RegisterSensors>(&requests_.front().asked.change);
-  const Dataset* dataset = registration != nullptr ? catalog_.find(registration->dataset) : nullptr;
-  return dataset != nullptr ? reconciler_.hears_all_at(*dataset) : long_ago;
+// Those that wait for a group let the others pass. The reconciler's rounds bring the next turn.
+std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
+  return std::ranges::find_if(requests_, [&](Request& request) {
+    if (served_.contains(request.id) || may_give_ids(request.asked.change)) return true;
+    request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
+    return now.steady >= request.waits_until;
+  });
+}
+
+// The catalogue may have lost ids that it gave out, and only the groups can tell.
+Result<> Editor::may_give_ids(const Change& change) const {
+  const Losses& losses = reconciler_.losses();
+  const auto check = [&](const Dataset* dataset) -> Result<> {
+    if (dataset == nullptr || dataset->state != Dataset::State::open) return {};
+    std::optional<GroupId> unheard = losses.unheard_of(*dataset);
+    if (!unheard) unheard = losses.lost_group(*dataset);
+    if (!unheard) return {};
+    return fail(
+        ErrorCode::unavailable,
+        "'{}' takes no new sensor or group until two replicas of {} have told the directory "
+        "which ids are taken; see `freezeframe status`",
+        dataset->name, describe_group(*unheard));
+  };
+  if (const auto* adding = std::get_if<AddGroup>(&change))
+    return check(catalog_.find(adding->dataset));
+  if (const auto* registration = std::get_if<RegisterSensors>(&change)) {
+    const Dataset* dataset = catalog_.find(registration->dataset);
+    const Result<> heard = check(dataset);
+    const auto is_new = [&](const SensorSpec& spec) { return dataset->find(spec.name) == nullptr; };
+    if (!heard && std::ranges::any_of(registration->sensors, is_new)) return heard;
+  } else if (is_one_of<CreateDataset>(change)) {
+    for (const auto& [name, dataset] : catalog_.datasets) {
+      if (!dataset.archive) TRY(check(&dataset));
+    }
+  }
+  return {};
 }
 
 void Editor::replay_some() {
@@ -104,6 +135,7 @@ void Editor::replay_some() {
     const Result<Entry> entry = deserialize<Entry>(encoded);
     CHECK(entry && apply_entry(*entry, catalog_), "the directory's own log replays");
     served_.insert(entry->request);
+    reconciler_.recall(*entry);
     bytes += encoded.size();
   }
 }
@@ -125,9 +157,11 @@ Result<> Editor::make_change(const Request& request, Now now) {
   const auto& [change, author] = request.asked;
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
   Entry entry{request.id, TRY(decide(catalog_, change, now.wall)), now.wall, author};
+  // A new dataset is the way out when a group is gone. Its life keeps it apart, whatever its ids.
+  if (!is_one_of<CreateDataset>(change)) TRY(may_give_ids(change));
   if (const auto* registration = std::get_if<RegisterSensors>(&change)) {
     const Dataset& dataset = *catalog_.find(registration->dataset);
-    TRY(check_ids_are_new(dataset, entry.edits, reconciler_.sensors_claimed(dataset)));
+    TRY(check_ids_are_new(dataset, entry.edits, reconciler_.losses().sensors_shown(dataset)));
   }
   if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
   if (const auto* restored = std::get_if<RestoreEntry>(&change); restored && restored->is_history) {

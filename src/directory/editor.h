@@ -33,6 +33,7 @@ class Editor {
     Peer from{};
     RequestId id{};
     AskChange asked;
+    Uptime waits_until = never;
   };
 
   struct Reply {
@@ -42,7 +43,8 @@ class Editor {
     std::optional<Error> error;
   };
 
-  Uptime next_request_due() const;
+  std::deque<Request>::iterator next_request(Now now);
+  Result<> may_give_ids(const Change& change) const;
   void replay_some();
   void serve(const Request& request, Now now);
   Result<> make_change(const Request& request, Now now);

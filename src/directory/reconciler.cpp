@@ -95,56 +95,46 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (status.role != ReplicaStatus::Role::failed) heard_at_[from] = now.steady;
   if (status.dropped) deleted_.emplace(group, from);
   const auto found = watches_.find(group);
-  if (found == watches_.end() || !found->second.silent_for.contains(from)) return;
+  if (found == watches_.end()) return losses_.on_stray(group, status);
+  if (!found->second.silent_for.contains(from)) return;
   Watch& watch = found->second;
   ReplicaStatus& kept = watch.status[from] = status;
   if (kept.config) kept.config->streams = std::vector<Stream>();
   watch.silent_for[from] = {};
   discount_if_foreign(kept, watch.life);
-  if (kept.config) {
-    watch.sensors_claimed = std::max(watch.sensors_claimed, kept.config->sensors_claimed);
-    watch.first_answer_due = long_ago;
-  }
+  losses_.on_status(from, group, kept);
   if (kept.role != ReplicaStatus::Role::failed) watch.dead_for[from] = {};
   watch.news = true;
   awake_.insert(group);
   due_ = long_ago;
 }
 
-std::uint64_t Reconciler::sensors_claimed(const Dataset& dataset) const {
-  std::uint64_t most = 0;
-  for (const GroupId id : dataset.groups) {
-    const auto watch = watches_.find(id);
-    if (watch != watches_.end()) most = std::max(most, watch->second.sensors_claimed);
-  }
-  return most;
-}
-
-Uptime Reconciler::hears_all_at(const Dataset& dataset) const {
-  Uptime due = long_ago;
-  for (const GroupId id : dataset.groups) {
-    const auto watch = watches_.find(id);
-    if (watch != watches_.end()) due = std::max(due, watch->second.first_answer_due);
-  }
-  return due;
-}
-
 void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
+  losses_.on_entry(entry);
   catalog_changed_ = true;
   if (watches_[directory_group].life != catalog.life) hasten(directory_group);
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
     if (std::holds_alternative<PutNodes>(edit)) due_ = place_at_ = long_ago;
     if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
+    if (const auto* added = std::get_if<AddSensors>(&edit)) {
+      for (const SensorFacts& facts : added->sensors) hasten(facts.group);
+    }
+    if (const auto* put = std::get_if<PutSensor>(&edit)) {
+      if (lacks_listing(watches_[put->facts.group].status, *catalog.find(put->dataset)))
+        hasten(put->facts.group);
+    }
     if (const auto* put = std::get_if<PutDataset>(&edit)) {
       if (put->head.state == Dataset::State::dropped) {
         std::erase_if(watches_, [&](const auto& each) { return !catalog.find(each.first); });
+        listings_.forget(put->head.name);
         due_ = drop_at_ = long_ago;
         continue;
       }
       for (const GroupId id : put->head.groups) {
         const Config* config = config_of(watches_[id].status);
-        if (!std::holds_alternative<AskStatus>(request_for(catalog, *catalog.find(id), config))) {
+        if (!is_one_of<AskStatus>(request_for(catalog, *catalog.find(id), config)) ||
+            lacks_listing(watches_[id].status, *catalog.find(put->head.name))) {
           hasten(id);
         }
       }
@@ -210,13 +200,11 @@ std::set<GroupId> Reconciler::take_awake(const Catalog& catalog, Now now) {
 }
 
 Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
+  if (Edits edits = review_losses(catalog, group, watch); !edits.empty()) return edits;
   const Config* config = config_of(watch.status);
   if (config == nullptr) return {};
   if (std::optional<Group> changed = with_roster_of(*config, group)) return {PutGroup{*changed}};
   if (const Dataset* dataset = catalog.find(group.dataset)) {
-    if (config->settings.version > dataset->settings_version) {
-      return {PutDataset{with_settings_of(*dataset, config->settings)}};
-    }
     if (dataset->state == Dataset::State::forming) return review_dataset(catalog, *dataset);
     if (dataset->state == Dataset::State::finishing) {
       if (Edits edits = review_dataset(catalog, *dataset); !edits.empty()) return edits;
@@ -233,6 +221,13 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
     if (auto fixed = fix_labels(*dataset, group.id, *best_informed(watch.status))) return {*fixed};
   }
   return replace_the_dead(catalog, group, watch, now);
+}
+
+Edits Reconciler::review_losses(const Catalog& catalog, const Group& group, const Watch& watch) {
+  const Dataset* dataset = catalog.find(group.dataset);
+  if (dataset == nullptr) return {};
+  if (auto head = losses_.take_back_settings(*dataset, watch.status)) return {PutDataset{*head}};
+  return losses_.take_back_group(catalog, *dataset);
 }
 
 // A reader with the old list may have been answered up to the bound of the anchor's term that
@@ -353,6 +348,32 @@ Uptime Reconciler::rests_until(const Catalog& catalog, const Group& group, const
   return watch.asked_at + timing::between_archives * static_cast<std::int64_t>(turns);
 }
 
+GroupMessage Reconciler::next_request(const Catalog& catalog, const Group& group,
+                                      const Watch& watch) const {
+  const Dataset* dataset = catalog.find(group.dataset);
+  const Config* config = config_of(watch.status);
+  GroupMessage request = request_for(catalog, group, config);
+  if (dataset == nullptr) return request;
+  // E2. After a restart, full disks may keep every replica from being verified.
+  if (config == nullptr && is_one_of<AskStatus>(request) &&
+      std::ranges::any_of(watch.status, [](const auto& each) { return each.second.full; })) {
+    request = Amend{.settings = settings_for(*dataset, group.id)};
+  }
+  // The catalogue's must not take the place of any that it has lost.
+  auto* amend = std::get_if<Amend>(&request);
+  if (amend != nullptr &&
+      (!losses_.has_heard(group.id) || losses_.take_back_settings(*dataset, watch.status))) {
+    amend->settings.reset();
+  }
+  return request;
+}
+
+void Reconciler::seek_lost_group(const Catalog& catalog, const Dataset& dataset) {
+  const std::optional<GroupId> lost = losses_.lost_group(dataset);
+  if (!lost || catalog.find(*lost) != nullptr) return;
+  for (const auto& [node, rack] : catalog.racks) network_.send(peer_of(node), {*lost, AskStatus{}});
+}
+
 // Silence is counted in rounds of asking, so that a pause of this process condemns nobody.
 void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
   watch.ask_at = rests_until(catalog, group, watch);
@@ -367,26 +388,27 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   }
 
   const Config* config = config_of(watch.status);
-  GroupMessage request = request_for(catalog, group, config);
+  GroupMessage request = next_request(catalog, group, watch);
   if (auto* create = std::get_if<Create>(&request)) create->clock = now.wall;
-  // E2. After a restart, full disks may keep every replica from being verified.
   const Dataset* dataset = catalog.find(group.dataset);
-  if (config == nullptr && dataset != nullptr && is_one_of<AskStatus>(request) &&
-      std::ranges::any_of(watch.status, [](const auto& each) { return each.second.full; })) {
-    request = Amend{.settings = settings_for(*dataset, group.id)};
-  }
   watch.life = catalog.life_of(group.id);
   // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
   const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;
   for (const NodeId node : replicas) {
-    network_.send(peer_of(node), {group.id, request, watch.life});
+    AskStatus telling;
+    if (dataset != nullptr) telling.listed = listings_.next_for(node, watch.status, *dataset);
+    network_.send(peer_of(node), {group.id, telling, watch.life});
+    if (!is_one_of<AskStatus>(request))
+      network_.send(peer_of(node), {group.id, request, watch.life});
     watch.silent_for[node] += round;
     watch.dead_for[node] += round;
   }
+  if (dataset != nullptr && dataset->groups.front() == group.id) seek_lost_group(catalog, *dataset);
   if (std::exchange(watch.hastened, false)) watch.interval = {};
 
   const bool quiet = config != nullptr && group.state == Group::State::ready &&
-                     std::holds_alternative<AskStatus>(request);
+                     is_one_of<AskStatus>(request) && losses_.has_heard(group.id) &&
+                     (dataset == nullptr || !lacks_listing(watch.status, *dataset));
   if (quiet) {
     // A little apart for each group, so that the answers do not all come at once.
     const Duration interval = quiet_interval(catalog);
@@ -395,7 +417,6 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     watch.interval =
         std::clamp(watch.interval * 3 / 2, timing::busy_interval_min, timing::repeat_every);
   }
-  if (watch.asked_at == long_ago) watch.first_answer_due = now.steady + timing::status_life;
   watch.asked_at = now.steady;
   watch.ask_at = now.steady + watch.interval;
 }

@@ -5,7 +5,8 @@
 
 #include "base/host.h"
 #include "directory/edit.h"
-#include "directory/health.h"
+#include "directory/listings.h"
+#include "directory/losses.h"
 
 namespace freezeframe::directory {
 
@@ -19,11 +20,10 @@ class Reconciler {
   // `catalog` has just taken `entry`: looks soon at the groups that this concerns.
   void notice(const Entry& entry, const Catalog& catalog);
 
-  // How many sensors the dataset's groups show that it has had, as far as they have answered.
-  std::uint64_t sensors_claimed(const Dataset& dataset) const;
+  // Give it the entries of earlier writers, before any other call.
+  void recall(const Entry& entry) { losses_.on_entry(entry); }
 
-  // Until then some group of the dataset has not answered this writer, and still may.
-  Uptime hears_all_at(const Dataset& dataset) const;
+  const Losses& losses() const { return losses_; }
 
   Uptime due() const { return due_; }
 
@@ -38,8 +38,6 @@ class Reconciler {
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
     std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
     Life life{};
-    std::uint64_t sensors_claimed = 0;
-    Uptime first_answer_due = long_ago;
     Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
     Duration interval{};  // Planned between the last round of asking and the next.
@@ -49,17 +47,22 @@ class Reconciler {
 
   std::set<GroupId> take_awake(const Catalog& catalog, Now now);
   Edits review(const Catalog& catalog, const Group& group, Watch& watch, Now now);
+  Edits review_losses(const Catalog& catalog, const Group& group, const Watch& watch);
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
   Edits replace_the_dead(const Catalog& catalog, const Group& group, const Watch& watch, Now now);
   std::set<NodeId> running_spares(const Catalog& catalog, Now now);
   static Uptime rests_until(const Catalog& catalog, const Group& group, const Watch& watch);
+  GroupMessage next_request(const Catalog& catalog, const Group& group, const Watch& watch) const;
   void ask(const Catalog& catalog, const Group& group, Watch& watch, Now now);
+  void seek_lost_group(const Catalog& catalog, const Dataset& dataset);
   void hasten(GroupId group);
   void send_placements(const Catalog& catalog, Now now);
   void send_drops(const Catalog& catalog, Now now);
 
   Network& network_;
+  Losses losses_;
+  Listings listings_;
   std::map<GroupId, Watch> watches_;
   // Only these groups are looked at, so that a thousand archives do not slow each turn.
   std::set<GroupId> awake_;

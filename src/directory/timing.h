@@ -36,6 +36,11 @@ constexpr Duration sweep_every = give_way_after;
 // What reads and ingest wait for the catalogue, since they go on while the directory is down.
 constexpr Duration brief_wait = 4 * survey_interval_max;
 
+// --- editor.cpp
+
+// For so long a change that gives out ids waits for groups that this writer has not heard.
+constexpr Duration groups_awaited = 3s;
+
 // --- reconciler.cpp
 
 // A group with something to do is asked at once, then less and less often, down to `repeat_every`.

@@ -30,12 +30,12 @@ Result<> check_alone(const Batch& batch) {
 
 }  // namespace
 
-Result<> Intake::offer(Batch batch, Now now) {
+Result<> Intake::offer(Batch batch, WriterId writer, Now now) {
   const Readiness readiness = readiness_of(batch, now);
   if (readiness == Readiness::useless) return {};
   TRY(check_alone(batch));
   if (readiness == Readiness::ready) return append(batch);
-  keep(std::move(batch));
+  keep(std::move(batch), writer);
   return {};
 }
 
@@ -54,6 +54,8 @@ Intake::Readiness Intake::readiness_of(const Batch& batch, Now now) const {
   const std::uint64_t next = state_.store.appended(batch.stream).count + 1;
   if (batch.number < next || is_past_end(batch)) return Readiness::useless;
   const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr;
+  // A majority has what belongs to it, and a writer's word for that could no longer be checked.
+  if (stream != nullptr && stream->closed) return Readiness::useless;
   if (stream == nullptr || batch.number > next || !has_room()) return Readiness::early;
   if (stream->slot == clock_slot || !state_.in_roster()) return Readiness::useless;
   if (is_too_far_ahead(batch, now.wall)) {
@@ -95,6 +97,11 @@ bool Intake::is_past_end(const Batch& batch) const {
   return stream == nullptr || (stream->closed && batch.number > stream->cut.count);
 }
 
+bool Intake::is_anothers(StreamId stream, WriterId sender) const {
+  const Stream* known = state_.committed ? state_.committed->find(stream) : nullptr;
+  return known != nullptr && !known->takes_from(sender);
+}
+
 bool Intake::has_room() const { return state_.store.unsynced_bytes() < unsynced_bytes_max; }
 
 std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
@@ -121,10 +128,12 @@ Result<> Intake::append(const Batch& batch) {
 // hears of it. Another replica may refuse a sound batch, and then fetches it (D2).
 Result<> Intake::check_content(const Batch& batch) const {
   const Stream* stream = state_.committed->find(batch.stream);
-  if (stream->closed) return {};  // It has no claims now, and its batches are on a majority.
   const Stream* next = state_.latest()->find(batch.stream);
   if (next != nullptr && next->claims.size() > stream->claims.size()) stream = next;
-  return check_claims(batch, stream->claims);
+  Scope scope{stream->claims, state_.group, state_.sensors_limit()};
+  if (const Listed* listed = state_.listing.current(state_.running)) scope.groups = listed->groups;
+  scope.layouts = &state_.listing.last();
+  return check_claims(batch, scope);
 }
 
 Result<> Intake::check_place(const Batch& batch) const {
@@ -144,13 +153,13 @@ Result<> Intake::check_place(const Batch& batch) const {
   return {};
 }
 
-void Intake::keep(Batch batch) {
+void Intake::keep(Batch batch, WriterId writer) {
   const std::size_t memory = memory_of(batch);
   const std::pair key(batch.stream, batch.number);
-  if (early_.try_emplace(key, std::move(batch)).second) early_bytes_ += memory;
+  if (early_.try_emplace(key, std::move(batch), writer).second) early_bytes_ += memory;
   while (early_bytes_ > early_bytes_max) {
     RARE_PATH("intake: an early batch dropped");
-    early_bytes_ -= memory_of(early_.begin()->second);
+    early_bytes_ -= memory_of(early_.begin()->second.first);
     early_.erase(early_.begin());
   }
 }
@@ -158,8 +167,9 @@ void Intake::keep(Batch batch) {
 Uptime Intake::on_turn(Now now) {
   Uptime next = never;
   for (auto kept = early_.begin(); kept != early_.end();) {
-    const Batch& batch = kept->second;
-    const Readiness readiness = readiness_of(batch, now);
+    const auto& [batch, writer] = kept->second;
+    const Readiness readiness =
+        is_anothers(batch.stream, writer) ? Readiness::useless : readiness_of(batch, now);
     if (readiness == Readiness::early) {
       if (batch.seal > now.wall || is_too_far_ahead(batch, now.wall))
         next = now.steady + timing::clock_step;

@@ -13,7 +13,10 @@ class Intake {
 
   // From a writer. Stores the batch, or keeps it until it can be stored. An error means that the
   // batch is invalid or that the disk is full. Here and in `on_turn`, `now` is a vouched one.
-  Result<> offer(Batch batch, Now now);
+  Result<> offer(Batch batch, WriterId writer, Now now);
+
+  // D10. The stream's own writer would be acked for a batch that is not the one stored.
+  bool is_anothers(StreamId stream, WriterId sender) const;
 
   // From a peer, which has already held its seal against the clock (D2).
   Result<> take_fetched(const Batch& batch);
@@ -38,12 +41,12 @@ class Intake {
   Result<> append(const Batch& batch);
   Result<> check_place(const Batch& batch) const;
   Result<> check_content(const Batch& batch) const;
-  void keep(Batch batch);
+  void keep(Batch batch, WriterId writer);
 
   const ReplicaState& state_;
   // Without these, a replica that fetches to close a gap would drop the live batches meanwhile,
   // and so open the next gap.
-  std::map<std::pair<StreamId, std::uint64_t>, Batch> early_;
+  std::map<std::pair<StreamId, std::uint64_t>, std::pair<Batch, WriterId>> early_;
   std::size_t early_bytes_ = 0;
   // By checksum. A batch that waits is looked at on every turn.
   mutable std::map<std::uint64_t, Instant> own_times_;

@@ -180,6 +180,7 @@ Duration Proposer::vouchable_silence(StreamId stream, Now now) const {
 Circumstances Proposer::circumstances(Now now) const {
   Circumstances known{state_.self, peers_.present(now),
                       [this](StreamId stream) { return silence_.of(stream); }};
+  known.sensors_listed = state_.listing.last().sensors;
   if (state_.committed && std::ranges::all_of(state_.committed->next_roster, [this](NodeId node) {
         const Row* row = state_.rows.latest_row(node);
         return row != nullptr && row->epoch.term == state_.committed->term;

@@ -71,6 +71,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    publisher_.follow(from, open, now);
                    const bool up_to_date = open.known == state_.committed_term();
                    if (!open.after_silence || !up_to_date) publisher_.tell_config(from);
+                   drop_unlisted(open.claims);
                    proposer_.on_request(std::move(open), now);
                  },
                  [&](Poll& poll) {
@@ -96,13 +97,24 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    }
                    proposer_.on_request(amend, now);
                  },
-                 [&](AskStatus& ask) { clock_.on_client_clock(ask.clock.value_or(end_of_time)); },
+                 [&](AskStatus& ask) {
+                   clock_.on_client_clock(ask.clock.value_or(end_of_time));
+                   if (ask.listed && is_node(from))
+                     state_.listing.tell(*ask.listed, state_.running);
+                 },
                  [](auto& /*other*/) {},
              },
              message);
 }
 
+// A sound writer repeats its claims, and by then the directory has told of its new sensors.
+void Replica::drop_unlisted(std::vector<SensorId>& claims) const {
+  const std::uint64_t limit = state_.sensors_limit();
+  std::erase_if(claims, [limit](SensorId sensor) { return raw(sensor) >= limit; });
+}
+
 void Replica::on_append(Peer from, Append& append, Now now) {
+  if (intake_.is_anothers(append.batch.stream, append.writer)) return;
   for (const Row& row : append.rows) {
     if (peers_.is_genuine(row)) delivery_.on_row(row);
   }
@@ -119,7 +131,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   }
   // What an old batch says of its writer's hearing is no news of the present.
   const bool deaf = append.deaf && !is_old(append, now);
-  const Result<> taken = intake_.offer(std::move(append.batch), clock_.vouched(now));
+  const Result<> taken = intake_.offer(std::move(append.batch), append.writer, clock_.vouched(now));
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
   silence_.on_batch(stream, unfit ? Silence::Sign::unfit : sign);
@@ -365,6 +377,8 @@ ReplicaStatus Replica::status(Now now) const {
   status.uptime = now.steady - started_at_;
   status.life = state_.vote.origin.life;
   status.branch = state_.vote.origin.branch;
+  const Listed& listed = state_.listing.last();
+  status.listed = {listed.sensors, listed.groups, listed.described};
   status.trouble = stopped_ ? stopped_->message : lives_.trouble(now);
   if (!status.config) return status;
   for (const Stream& stream : status.config->streams) {

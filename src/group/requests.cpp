@@ -15,6 +15,9 @@ namespace {
 constexpr std::size_t opens_max = 4 * open_streams_max;
 constexpr std::size_t amends_max = 32;
 
+// Each config has the owners of its streams, and must fit a message.
+constexpr std::size_t owner_size_max = 2 << 10;
+
 void close(Stream& stream) {
   stream.closed = true;
   stream.claims = {};
@@ -48,6 +51,7 @@ bool open_side_stream(Config& config, Nonce nonce, const Open& writer) {
   stream.nonce = nonce;
   stream.grace = writer.grace;
   stream.owner = writer.owner;
+  stream.writer = writer.writer;
   stream.side = true;
   return true;
 }
@@ -69,7 +73,9 @@ bool apply_open(Config& config, const Open& open, std::optional<Duration> after_
   if (open.side) return open_side_stream(config, open.nonce, open);
   if (const auto mine = std::ranges::find(config.streams, open.nonce, &Stream::nonce);
       mine != config.streams.end()) {
-    if (mine->closed || !extend_claims(config, *mine, open.claims)) return false;
+    if (mine->closed || !mine->takes_from(open.writer) ||
+        !extend_claims(config, *mine, open.claims))
+      return false;
     mine->hears_from = std::max(mine->hears_from, open.hears_from);
     end_absences(config, *mine);
     return true;
@@ -92,6 +98,7 @@ bool apply_open(Config& config, const Open& open, std::optional<Duration> after_
   stream.hears_from = open.hears_from;
   stream.answers_for_causes = open.answers_for_causes;
   stream.run = open.run;
+  stream.writer = open.writer;
   stream.claims = open.claims;
   end_absences(config, stream);
   open_side_stream(config, open.with_side, open);
@@ -173,6 +180,7 @@ bool has_sane_durations(const Settings& settings) {
 
 void Requests::add(Open open, Now now) {
   if (open.slot == clock_slot || open.nonce == Nonce{}) return;
+  if (open.owner.size() > owner_size_max) open.owner.resize(owner_size_max);
   if (opens_.size() >= opens_max && !opens_.contains(open.nonce)) return;
   if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
   const Nonce nonce = open.nonce;
@@ -213,6 +221,8 @@ bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   for (const auto* open : opens) {
     changed |= apply_open(config, open->request, silence_before(open->request), circumstances);
   }
+  // A sensor that nobody has claimed may have late records, or records in a spool.
+  config.sensors_claimed = std::max(config.sensors_claimed, circumstances.sensors_listed);
   for (const Stream& stream : config.streams) {
     if (stream.claims.empty()) continue;
     config.sensors_claimed =

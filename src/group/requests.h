@@ -18,6 +18,7 @@ struct Circumstances {
   // The term of a committed config, once all of its `next_roster` have accepted it.
   std::optional<Term> accepted_by_next_roster;
   Nodes know_side_streams;  // By the Hellos of the incarnations that the term names.
+  std::uint64_t sensors_listed = 0;
 };
 
 // Each is added to instants or taken from them, which must not overflow.

@@ -51,6 +51,12 @@ bool ReplicaState::in_roster() const {
          (contains(config->roster, self) || contains(config->next_roster, self));
 }
 
+std::uint64_t ReplicaState::sensors_limit() const {
+  const Listed* listed = listing.current(running);
+  if (listed == nullptr) return sensors_max;
+  return std::max(listed->sensors, latest() != nullptr ? latest()->sensors_claimed : 0);
+}
+
 Prefix ReplicaState::held(const Stream& stream) const {
   const Prefix prefix = store.held(stream.id);
   return prefix.count == 0 ? Prefix{0, stream.floor} : prefix;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/host.h"
+#include "group/listing.h"
 #include "log/store.h"
 #include "stream/row_table.h"
 #include "wire/group_messages.h"
@@ -44,6 +45,7 @@ struct ReplicaState {
   std::optional<Config> current;    // The highest committed one whose cuts are held.
   Term retired_in;                  // R2. It outlasts the data that was deleted then.
   RowTable rows;
+  Listing listing;
   bool peers_lack_room = false;             // No majority could store another record.
   std::optional<Instant> revision_awaited;  // Someone here waits for side streams to seal past it.
 
@@ -73,6 +75,7 @@ struct ReplicaState {
   // The latest config heard of, accepted or committed. Null on an empty disk.
   const Config* latest() const;
   bool in_roster() const;
+  std::uint64_t sensors_limit() const;  // Above every id that the dataset can have given out.
   Term committed_term() const { return committed ? committed->term : Term{}; }
 
   // What is synced of the stream. With no batch, the seal is the floor.

@@ -111,6 +111,7 @@ void Node::send_status(Peer to, GroupId group, Now now) {
   const HostedGroup* hosted = find(group);
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
+  if (!is_node(to)) status.listed.reset();
   if (group == directory_group) {
     status.warnings = warnings_;
     if (!former_folders_.empty()) status.warnings.push_back(warning_of(former_folders_));

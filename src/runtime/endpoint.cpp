@@ -5,6 +5,7 @@
 #include "runtime/log.h"
 #include "runtime/timing.h"
 #include "runtime/whole_file.h"
+#include "runtime/writer_id.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -116,7 +117,9 @@ std::vector<std::string> Endpoint::warnings() {
 Greeting Endpoint::greeting_to(std::optional<NodeId> peer) const {
   // To the nodes, a collector is a client like any other.
   const bool as_client = peer && self && is_collector(*self);
-  return {wire_version, cluster_.id, as_client ? std::nullopt : self, peer, ::getpid()};
+  const bool may_write = !self && peer && !is_collector(*peer);
+  return {wire_version, cluster_.id, as_client ? std::nullopt : self,
+          peer,         ::getpid(),  may_write ? own_secret() : 0};
 }
 
 Result<Greeting> Endpoint::read_greeting(ByteSpan payload, bool dialled) const {

@@ -25,6 +25,7 @@ struct Greeting {
   std::optional<NodeId> from;  // Empty from a client.
   std::optional<NodeId> to;
   std::int32_t process = 0;
+  std::uint64_t secret = 0;  // From a client to a node (D10).
 };
 
 // Cuts a stream of bytes into frames. One that arrives in pieces is gathered in memory of its own,

@@ -1,6 +1,7 @@
 #include "runtime/visitor.h"
 
 #include "runtime/log.h"
+#include "runtime/writer_id.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -106,6 +107,7 @@ Result<> Visitor::on_frame(FrameKind kind, ByteSpan payload) {
     auto* asked = std::get_if<AskChange>(&directory->body);
     if (asked != nullptr) asked->author.certificate = endpoint_.tls ? identity_.name : "";
   }
+  name_writer(*message, writer_);
   endpoint_.deliver(peer_, std::move(*message));
   return {};
 }
@@ -123,6 +125,7 @@ Result<> Visitor::on_greeting(ByteSpan payload) {
     }
     peer_ = peer_of(*greeting.from);
   }
+  writer_ = writer_with(greeting.secret);
   stage_ = Stage::messages;
   frames_.allow_messages();
   connection_.outbox().add(endpoint_.greeting_to(greeting.from));

@@ -51,6 +51,7 @@ class Visitor {
   Uptime arrived_;
   Stage stage_ = Stage::silent;
   Identity identity_{Role::node};  // Without TLS nobody is told from anybody.
+  WriterId writer_{};
   FrameReader frames_;
   std::string request_;
   bool flush_due_ = false;

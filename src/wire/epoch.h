@@ -16,6 +16,9 @@ enum class Incarnation : std::uint64_t {};
 // Drawn at random for each opening of a stream.
 enum class Nonce : std::uint64_t {};
 
+// D10. A writer's process, as the node that it has dialled names it. Zero for an earlier release.
+enum class WriterId : std::uint64_t {};
+
 // A writer's place in a group, usually a hash of its name. It has at most one open stream.
 enum class Slot : std::uint64_t {};
 constexpr Slot clock_slot{0};
@@ -93,7 +96,9 @@ struct Stream {
   bool side = false;
   bool answers_for_causes = false;  // As in its Open.
   std::uint64_t run = 0;            // Likewise.
+  WriterId writer{};                // Likewise.
 
+  bool takes_from(WriterId sender) const { return writer == WriterId{} || writer == sender; }
   bool holds_frontier() const { return !closed && !side; }
   bool writer_holds_frontier() const { return holds_frontier() && slot != clock_slot; }
 };
@@ -147,7 +152,7 @@ struct Config {
   std::optional<Instant> revisions_from;
   std::vector<Absence> absences;     // The latest, oldest first. No rule depends on them.
   std::optional<Recovery> recovery;  // The last. Empty if an earlier release built this config.
-  // Above every id that a stream has claimed. A catalogue with fewer sensors has lost some.
+  // Above every id that was claimed or listed. A catalogue with fewer sensors has lost some.
   std::uint64_t sensors_claimed = 0;
 
   bool shares_branch(const Config& other) const {

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "wire/epoch.h"
+#include "wire/listed.h"
 
 namespace freezeframe {
 
@@ -27,6 +28,7 @@ struct Open {
   Nonce with_side{};                // Of a side stream to open in the same term, if the group can.
   bool answers_for_causes = false;  // The writer says whether it holds one, if asked.
   std::uint64_t run = 0;            // Higher for a later run of the slot. Zero if it is not known.
+  WriterId writer{};                // The node fills it in.
 };
 
 // How long a replica took to ack a batch. Only the writer can time all the replicas alike.
@@ -46,6 +48,7 @@ struct Append {
   // These two tell a slow link from a writer that cannot hear, when a stream makes no progress.
   Instant sent_at = end_of_time;
   bool deaf = false;  // It has heard none of the roster for `deaf_after`.
+  WriterId writer{};  // The node fills it in.
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.
@@ -230,6 +233,7 @@ struct AskStatus {
   // From the directory's writer, which then wants no answer: the replicas that the node must have.
   std::optional<std::vector<Placed>> placed;
   std::optional<Instant> clock;  // The asker's (C2).
+  std::optional<Listed> listed;  // From the directory's writer.
 };
 
 // From a node: the group's dataset was dropped, so delete its files. The answer is a ReplicaStatus.
@@ -284,6 +288,7 @@ struct ReplicaStatus {
   std::optional<Term> branch;    // As in a Report.
   bool node_was_used = false;    // When asked about the directory: it has had any group at all.
   bool missing = false;  // For the node's own monitoring: the catalogue has it here, and it is not.
+  std::optional<Listed> listed;  // For a node: what this replica has been told, but the layouts.
 };
 
 using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,

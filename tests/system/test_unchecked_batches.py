@@ -6,10 +6,11 @@ from collections.abc import Callable, Iterator
 
 import pytest
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import start_nodes
-from usage import MakeCluster, save
-from wire import (NONE, Line, append, constant, dial, i64, listed, open_stream, sized, some, table,
-                  u8, u32)
+from usage import MakeCluster, digests, now, rows, save
+from wire import (NONE, Line, append, constant, dial, i64, listed, open_stream, sized, some,
+                  table, u8, u32, writers_at)
 
 
 @pytest.fixture
@@ -67,6 +68,76 @@ def test_a_bad_batch_leaves_pictures_readable(
 
     restart(cluster)
     assert_pictures_are_read(cluster)
+
+
+def rejection(sensor: int, stamp: int, reason: int) -> bytes:
+    return sized(sized(table(sensor, 1, stamp, 1)), listed([u8(reason)]), listed([]), sized())
+
+
+def late_record_of_an_unknown_sensor(stream: int, stamp: int) -> bytes:
+    return append(stream, 1, stamp, u32(0), rest=rejection(5, stamp - 10**9, 1))
+
+
+def late_record_with_no_reason(stream: int, stamp: int) -> bytes:
+    return append(stream, 1, stamp, u32(0), rest=rejection(0, stamp - 10**9, 200))
+
+
+def record_with_no_value(stream: int, stamp: int) -> bytes:
+    return append(stream, 1, stamp, table(0, 1, stamp), stamp)
+
+
+@pytest.mark.parametrize("make", [unknown_sensor, move_of_an_unclaimed_sensor, record_with_no_value,
+                                  late_record_of_an_unknown_sensor, late_record_with_no_reason])
+def test_claims_allow_nothing_that_the_catalogue_lacks(
+        cluster: Cluster, lines: list[Line], make: Callable[[int, int], bytes]) -> None:
+    stream = open_stream(lines, claims=[0, 5])
+    batch = make(stream.id, max(stream.floor + 1, time.time_ns()))
+    for line in lines:
+        line.send(batch)
+    time.sleep(1.5)
+
+    assert_pictures_are_read(cluster)
+    rows(cluster, "late", "@0", now())
+    save(cluster, "relay", 43)
+    save(cluster, "another")
+
+
+def test_long_names_of_writers_stop_no_group(cluster: Cluster, lines: list[Line]) -> None:
+    for _ in range(9):
+        open_stream(lines, owner=b"x" * (4 << 20), grace_s=3)
+
+    save(cluster, "relay", 43)
+    assert_pictures_are_read(cluster)
+
+
+@pytest.mark.parametrize("its_secret", [0, 2])
+def test_no_writer_puts_a_batch_into_the_stream_of_another(
+        cluster: Cluster, its_secret: int) -> None:
+    with contextlib.ExitStack() as stack:
+        own, others = ([stack.enter_context(dial(cluster, node, "writer", secret=secret))
+                        for node in cluster.nodes] for secret in (1, its_secret))
+        stream = open_stream(own, claims=[0], grace_s=3)
+        stamp = max(stream.floor + 1, time.time_ns())
+        for sender, value in (others, 666), (own, 43):
+            for line in sender:
+                line.send(append(stream.id, 1, stamp, table(0, 1, stamp, value), stamp))
+            time.sleep(0.3)
+
+        assert [row["values"]["v"] for row in rows(cluster, "range", "@0", f"@{stamp}")] == [42, 43]
+
+
+def test_the_streams_of_a_real_writer_are_its_own(lines: list[Line]) -> None:
+    assert any(writers_at(lines[0]))
+
+
+@known_bug("a writer that sends each replica another batch makes their answers differ")
+def test_replicas_agree_whatever_a_writer_sends_each(cluster: Cluster, lines: list[Line]) -> None:
+    stream = open_stream(lines, claims=[0])
+    stamp = max(stream.floor + 1, time.time_ns())
+    for value, line in enumerate(lines):
+        line.send(append(stream.id, 1, stamp, table(0, 1, stamp, value), stamp))
+
+    assert len(set(digests(cluster, now(2)))) == 1
 
 
 def test_batches_of_millions_of_sensors_abort_no_replica(

@@ -62,10 +62,10 @@ def message(name: str, *fields: bytes) -> bytes:
     return u8(MESSAGE) + sized(sized(u32(0), u8(family), u8(number), sized(*fields)))
 
 
-def greeting(cluster: Cluster, sender: int | None, receiver: int | None) -> bytes:
+def greeting(cluster: Cluster, sender: int | None, receiver: int | None, secret: int = 0) -> bytes:
     name = tomllib.loads(cluster.file.read_text())["id"].encode()
     ends = [NONE if node is None else some(u32(node)) for node in (sender, receiver)]
-    return u8(GREETING) + sized(sized(u16(1), sized(name), *ends, u32(0)))
+    return u8(GREETING) + sized(sized(u16(1), sized(name), *ends, u32(0), u64(secret)))
 
 
 def constant(value: int) -> bytes:
@@ -174,12 +174,13 @@ class Line:
         self.closed = not more
 
 
-def dial(cluster: Cluster, node: int, credential: str, sender: int | None = None) -> Line:
+def dial(cluster: Cluster, node: int, credential: str, sender: int | None = None,
+         secret: int = 0) -> Line:
     """Its greeting has been answered, or it is `closed`."""
     link = socket.create_connection(address_of(cluster, node), PATIENCE_S)
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     line = Line(tls(cluster, credential).wrap_socket(link))
-    line.send(greeting(cluster, sender, node))
+    line.send(greeting(cluster, sender, node, secret))
     if not line.wait_for("greeting", 20):
         line.closed = True
     return line
@@ -201,23 +202,45 @@ class Stream(NamedTuple):
     term: bytes
 
 
-def stream_in(config: Fields, nonce: int) -> Stream | None:
-    term = sized(config.inner().data)
+def streams_in(config: Fields) -> list[Fields]:
+    config.inner()
     config.ids()
     config.ids()
     config.each(config.inner)
     config.ids()
     config.number("q")
-    for stream in config.each(config.inner):
+    return config.each(config.inner)
+
+
+def stream_in(config: Fields, nonce: int) -> Stream | None:
+    term = sized(Fields(config.data).inner().data)
+    for stream in streams_in(config):
         number, _, its_nonce, floor = map(stream.number, "QQQq")
         if its_nonce == nonce:
             return Stream(number, floor, term)
     return None
 
 
-def open_stream(lines: Sequence[Line], claims: Sequence[int] = (), grace_s: int = 1) -> Stream:
+def writers_at(line: Line) -> list[int]:
+    """Of each stream in the config, as the nodes name them."""
+    line.send(message("Finish", u64(0)))
+    committed = line.wait_for("Committed", 20)
+    assert committed
+    writers = []
+    for stream in streams_in(committed.inner()):
+        for codes in "QQQq", "Bq":
+            list(map(stream.number, codes))
+            stream.inner()
+        stream.ids()
+        list(map(stream.number, "qBBQ"))
+        writers.append(stream.number("Q"))
+    return writers
+
+
+def open_stream(lines: Sequence[Line], claims: Sequence[int] = (), grace_s: int = 1,
+                owner: bytes = b"a test") -> Stream:
     nonce = random.getrandbits(63) | 1
-    ask = message("Open", u64(nonce), u64(nonce), u64(0), i64(grace_s * 10**9), sized(b"a test"),
+    ask = message("Open", u64(nonce), u64(nonce), u64(0), i64(grace_s * 10**9), sized(owner),
                   listed(map(u32, claims)))
     deadline = time.monotonic() + PATIENCE_S
     while True:

@@ -79,7 +79,7 @@ class Restore {
       entry.edits.emplace_back(directory::PutDataset{std::move(head)});
     }
     TRY(choose_rosters(*present));
-    renumber_.offset = present->groups.size() - 1 + present->dropped_groups.size();
+    renumber_.offset = directory::next_group_id(*present);
     return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present->version});
   }
 

@@ -20,8 +20,9 @@ Records records_of(const Sensors& sensors) {
   return records;
 }
 
-std::string refusal_of(const BatchContent& content, const Sensors& claims) {
-  const Result<> checked = check_claims(encode_batch(StreamId{1}, 1, {}, content), claims);
+std::string refusal_of(const BatchContent& content, const Sensors& claims, Scope scope = {}) {
+  scope.claims = claims;
+  const Result<> checked = check_claims(encode_batch(StreamId{1}, 1, {}, content), scope);
   return checked ? "" : checked.error().message;
 }
 
@@ -54,6 +55,29 @@ TEST(ClaimCheck, LogsRejectionsOfAnySensorThatCanExist) {
   };
   EXPECT_EQ(refusal_of(rejection_of(sensors_max - 1), {}), "");
   EXPECT_THAT(refusal_of(rejection_of(sensors_max), {}), HasSubstr("no sensor can have"));
+}
+
+TEST(ClaimCheck, LogsOnlyRejectionsThatCanBeShown) {
+  const auto refusal_at = [](std::uint32_t id, Verdict reason) {
+    return refusal_of({.rejected = records_of({SensorId{id}}), .reasons = {reason}}, {},
+                      {.sensors = 3});
+  };
+  EXPECT_EQ(refusal_at(2, Verdict::late), "");
+  EXPECT_THAT(refusal_at(3, Verdict::late), HasSubstr("told of no sensor 3"));
+  EXPECT_THAT(refusal_at(2, Verdict::saved), HasSubstr("for reason 0"));
+  EXPECT_THAT(refusal_at(2, Verdict{200}), HasSubstr("for reason 200"));
+}
+
+TEST(ClaimCheck, TakesAMoveOnlyToAnotherGroupOfTheDataset) {
+  const std::vector groups{GroupId{4}, GroupId{5}};
+  const auto refusal_at = [&](std::uint32_t group, Instant after = {}) {
+    return refusal_of({.notes = {{SensorId{7}, SensorNote::Move{GroupId{group}, after}}}},
+                      {SensorId{7}}, {.group = GroupId{4}, .groups = groups});
+  };
+  EXPECT_EQ(refusal_at(5), "");
+  EXPECT_THAT(refusal_at(6), HasSubstr("told of no group 6"));
+  EXPECT_THAT(refusal_at(4), HasSubstr("impossible move"));
+  EXPECT_THAT(refusal_at(5, Instant::max()), HasSubstr("impossible move"));
 }
 
 TEST(ClaimCheck, RefusesAClaimedIdThatNoSensorCanHave) {

@@ -1,0 +1,130 @@
+#include "directory/losses.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "directory/decide.h"
+
+namespace freezeframe::directory {
+namespace {
+
+std::uint64_t checksum_of(const std::string& dataset, const Settings& settings) {
+  const Settings keeping{.retention = settings.retention, .holds = settings.holds};
+  return checksum(serialize(keeping), checksum(serialize(dataset)));
+}
+
+// An operator may have changed the catalogue since the loss, so neither is simply the later.
+// Returns whether it keeps more now.
+bool keep_all_of(const Settings& lost, DatasetHead& dataset) {
+  bool more = dataset.retention && lost.retention.value_or(Duration::max()) > *dataset.retention;
+  if (more) dataset.retention = lost.retention;
+  for (const Hold& hold : lost.holds) {
+    const auto is_same = [&](const EventHold& each) { return hold == Hold{each.from, each.to}; };
+    if (std::ranges::any_of(dataset.holds, is_same)) continue;
+    dataset.holds.push_back(
+        {++dataset.holds_made, hold.from, hold.to, "the directory had lost it"});
+    more = true;
+  }
+  return more;
+}
+
+}  // namespace
+
+void Losses::on_entry(const Entry& entry) {
+  for (const Edit& edit : entry.edits) {
+    const auto* put = std::get_if<PutDataset>(&edit);
+    if (put == nullptr || put->head.groups.empty()) continue;
+    const Settings settings = settings_for(put->head, put->head.groups.back());
+    issued_[checksum_of(put->head.name, settings)] = settings.version;
+  }
+}
+
+void Losses::on_status(NodeId from, GroupId group, const ReplicaStatus& status) {
+  if (!status.config) return;
+  Shown& shown = shown_[group];
+  shown.sensors = std::max(shown.sensors, status.config->sensors_claimed);
+  if (status.listed) shown.sensors = std::max(shown.sensors, status.listed->sensors);
+  if (status.config->settings.groups.size() > shown.groups.size())
+    shown.groups = status.config->settings.groups;
+  if (!status.intact || shown.by_majority) return;
+  if (!contains(shown.by, from)) shown.by.push_back(from);
+  shown.by_majority = status.config->is_majority(shown.by);
+}
+
+void Losses::on_stray(GroupId group, const ReplicaStatus& status) {
+  if (is_verified(status))
+    strays_[group] = {status.life, status.config->term, status.config->roster};
+}
+
+const Losses::Shown& Losses::shown_by(GroupId group) const {
+  static const Shown nothing;
+  const auto found = shown_.find(group);
+  return found != shown_.end() ? found->second : nothing;
+}
+
+bool Losses::has_heard(GroupId group) const { return shown_by(group).by_majority; }
+
+std::optional<GroupId> Losses::unheard_of(const Dataset& dataset) const {
+  for (const GroupId group : dataset.groups) {
+    if (!has_heard(group)) return group;
+  }
+  return std::nullopt;
+}
+
+std::uint64_t Losses::sensors_shown(const Dataset& dataset) const {
+  std::uint64_t most = 0;
+  for (const GroupId group : dataset.groups) most = std::max(most, shown_by(group).sensors);
+  return most;
+}
+
+std::optional<GroupId> Losses::lost_group(const Dataset& dataset) const {
+  for (const GroupId group : shown_by(dataset.groups.front()).groups) {
+    if (std::ranges::count(dataset.groups, group) == 0) return group;
+  }
+  return std::nullopt;
+}
+
+Edits Losses::take_back_group(const Catalog& catalog, const Dataset& dataset) const {
+  const std::optional<GroupId> id = lost_group(dataset);
+  const auto stray = id ? strays_.find(*id) : strays_.end();
+  if (stray == strays_.end() || stray->second.life != dataset.life ||
+      catalog.find(*id) != nullptr || catalog.dropped_groups.contains(*id)) {
+    return {};
+  }
+  const auto& [life, term, roster] = stray->second;
+  const Group group{
+      *id, dataset.name, Group::State::joining, {roster.begin(), roster.end()}, term.counter};
+  DatasetHead head = dataset;
+  head.groups.push_back(*id);
+  ++head.settings_version;
+  return {PutGroup{group}, PutDataset{std::move(head)}};
+}
+
+// A version alone does not show it, since those that were lost are given out again.
+bool Losses::was_issued(const std::string& dataset, const Settings& settings) const {
+  const auto found = issued_.find(checksum_of(dataset, settings));
+  return found != issued_.end() && found->second >= settings.version;
+}
+
+std::optional<DatasetHead> Losses::take_back_settings(const DatasetHead& dataset,
+                                                      const GroupStatus& status) const {
+  for (const auto& [node, replica] : status) {
+    if (!replica.config || was_issued(dataset.name, replica.config->settings)) continue;
+    const Settings& lost = replica.config->settings;
+    DatasetHead head = dataset;
+    // Otherwise the group would go by settings that the catalogue does not show, and take no
+    // others.
+    const bool is_later = lost.version >= dataset.settings_version;
+    if (!keep_all_of(lost, head) && !is_later) continue;
+    if (is_later) {
+      head.lateness = lost.lateness;
+      head.max_skew = lost.max_skew;
+      head.majority_frontier = lost.majority_frontier;
+    }
+    head.settings_version = std::max(head.settings_version, lost.version) + 1;
+    return head;
+  }
+  return std::nullopt;
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,56 @@
+// A directory that was forced to go on, or was put back from old disks, may have lost changes. It
+// cannot tell by itself, so each of its writers goes by what the groups show.
+#pragma once
+
+#include "directory/edit.h"
+#include "directory/health.h"
+
+namespace freezeframe::directory {
+
+class Losses {
+ public:
+  // Give it each entry of the log, and each status that is of the group's life.
+  void on_entry(const Entry& entry);
+  void on_status(NodeId from, GroupId group, const ReplicaStatus& status);
+  // The same for a group that the catalogue lacks.
+  void on_stray(GroupId group, const ReplicaStatus& status);
+
+  // Whatever a group has agreed on, one of any majority shows.
+  bool has_heard(GroupId group) const;
+  std::optional<GroupId> unheard_of(const Dataset& dataset) const;
+
+  // How many sensors the dataset has had, as far as its groups have been heard.
+  std::uint64_t sensors_shown(const Dataset& dataset) const;
+
+  // The first group that the dataset's anchor lists, and the catalogue does not give it.
+  std::optional<GroupId> lost_group(const Dataset& dataset) const;
+  // Nothing, until a replica of that group has been found.
+  Edits take_back_group(const Catalog& catalog, const Dataset& dataset) const;
+
+  // The dataset with all that these replicas keep by lost settings, if it does not keep that yet.
+  std::optional<DatasetHead> take_back_settings(const DatasetHead& dataset,
+                                                const GroupStatus& status) const;
+
+ private:
+  struct Shown {
+    Nodes by;
+    bool by_majority = false;
+    std::uint64_t sensors = 0;
+    std::vector<GroupId> groups;
+  };
+  struct Stray {
+    Life life{};
+    Term term;
+    Nodes roster;
+  };
+
+  const Shown& shown_by(GroupId group) const;
+  bool was_issued(const std::string& dataset, const Settings& settings) const;
+
+  std::map<GroupId, Shown> shown_;
+  std::map<GroupId, Stray> strays_;
+  // By a checksum of a dataset's name, retention and holds: the last version that had them.
+  std::map<std::uint64_t, std::uint64_t> issued_;
+};
+
+}  // namespace freezeframe::directory

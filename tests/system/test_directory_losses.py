@@ -1,0 +1,104 @@
+"""A directory that has lost changes gives out no id again, and undoes nothing that keeps data."""
+
+import shutil
+
+from harness import Cluster, eventually
+from nodes import dead, settle
+from usage import MakeCluster, agreed_digests, digests, now, place, record, rows, save, verdict
+
+DIRECTORY = 0, 1, 2
+
+
+def copy_directory(cluster: Cluster) -> None:
+    cluster("replace", "--after", "never")
+    with dead(cluster, *DIRECTORY):
+        for node in DIRECTORY:
+            shutil.copytree(cluster.data_dir(node) / "directory", cluster.dir / f"old-{node}")
+    settle(cluster)
+
+
+def put_directory_back(cluster: Cluster) -> None:
+    with dead(cluster, *DIRECTORY):
+        for node in DIRECTORY:
+            shutil.rmtree(cluster.data_dir(node) / "directory")
+            (cluster.dir / f"old-{node}").rename(cluster.data_dir(node) / "directory")
+    settle(cluster, *DIRECTORY)
+
+
+def test_no_id_is_given_while_a_group_that_may_know_it_is_down(cluster: Cluster) -> None:
+    place(cluster, "first", 0)
+    copy_directory(cluster)
+    place(cluster, "forgotten", 1)
+    stamp = save(cluster, "forgotten", 5)
+    with dead(cluster, 3, 4, 5):
+        put_directory_back(cluster)
+        refusal = cluster("sensors", "newcomer", "--add", "v", expect=5).stderr
+        assert "until two replicas of group 1" in refusal
+        cluster("sensors", "first", "--add", "v", "--tag", "bay=7")
+    settle(cluster)
+
+    cluster("recover", "--trust-disks", "--yes")
+    read = "range", "@0", save(cluster, "newcomer", 7)
+    assert [row["values"] for row in rows(cluster, *read, "--sensors", "newcomer")] == [{"v": 7}]
+    assert [row["stamp"] for row in rows(cluster, *read, "--sensors", "lost-1")] == [stamp]
+
+
+def test_the_id_of_a_sensor_that_no_stream_has_claimed_is_not_given_again(trio: Cluster) -> None:
+    """Its records may be in a spool."""
+    save(trio, "first")
+    copy_directory(trio)
+    trio("sensors", "forgotten", "--add", "v")
+    save(trio, "first")
+    put_directory_back(trio)
+
+    assert "the directory has lost sensors" in verdict(trio, record("newcomer"))
+
+
+def test_a_lost_sensor_with_only_late_records_leaves_the_late_log_readable(trio: Cluster) -> None:
+    save(trio, "first")
+    copy_directory(trio)
+    assert verdict(trio, record("forgotten", True, time=now(-60))) == "late"
+    put_directory_back(trio)
+
+    trio("recover", "--trust-disks", "--yes")
+    assert [row["sensor"] for row in rows(trio, "late", "@0", now())] == ["lost-1"]
+
+
+def test_later_changes_undo_no_hold_or_retention_that_was_lost(cluster: Cluster) -> None:
+    west = "--dataset", "west"
+    for name in "east", "west":
+        cluster("dataset", "create", name, "--retention", "1h")
+    [group] = cluster.json("status", "--json", *west)["groups"]
+    assert sorted(group["members"] + group["learners"]) == [3, 4, 5]
+    copy_directory(cluster)
+    cluster("dataset", "set", "west", "--retention", "30d")
+    cluster("hold", "add", now(-1), now(), "--why", "a fault", *west)
+    with dead(cluster, 3, 4, 5):
+        put_directory_back(cluster)
+        for lateness in "11ms", "12ms", "13ms":
+            cluster.spawn("dataset", "set", "west", "--lateness", lateness)
+            eventually(lambda: lateness in cluster("dataset", "list").stdout)
+    settle(cluster)
+
+    eventually(lambda: "30d" in cluster("dataset", "list").stdout, 15)
+    assert "the directory had lost it" in cluster("hold", "list", *west).stdout
+    cluster("hold", "drop", 1, *west)
+    cluster("dataset", "set", "west", "--retention", "2h", "--yes")
+    assert "2h" in cluster("dataset", "list").stdout
+    assert "had lost" not in cluster("hold", "list", *west).stdout
+
+
+def test_a_group_that_was_lost_comes_back_with_its_records(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=3)
+    save(cluster, "relay", 1)
+    copy_directory(cluster)
+    cluster("rebalance", "--add-groups", 1)
+    place(cluster, "relay", 1)
+    save(cluster, "relay", 2)
+    stamp = save(cluster, "relay", 3)
+    before = agreed_digests(cluster, stamp)
+    put_directory_back(cluster)
+
+    eventually(lambda: digests(cluster, stamp, wait="1s") == before, 15)
+    read = "range", "@0", save(cluster, "relay", 4)
+    assert [row["values"]["v"] for row in rows(cluster, *read)] == [1, 2, 3, 4]
