@@ -93,6 +93,14 @@ void Admin::keep_entries() { link_->keep_entries(); }
 std::vector<SharedBytes> Admin::entries() { return link_->entries(); }
 bool Admin::stale() const { return link_->stale(); }
 
+bool Admin::recall(std::span<const SharedBytes> log, Duration wait) {
+  const Result<> refreshed = link_->refresh(wait);
+  const bool recalled =
+      !refreshed && refreshed.error().code == ErrorCode::unavailable && link_->recall(log);
+  link_->publish();
+  return recalled;
+}
+
 Result<CatalogPtr> Admin::catalog(Duration wait) {
   const Result<> refreshed = link_->refresh(wait);
   CatalogPtr catalog = link_->publish();

@@ -56,6 +56,9 @@ class Admin {
   void keep_entries();
   std::vector<SharedBytes> entries();
 
+  // If the directory is silent for `wait`, this goes by such a log for whatever it has not fetched.
+  bool recall(std::span<const SharedBytes> log, Duration wait);
+
   // ---- Changes. Each returns once the groups concerned show it ----
 
   // Gives the ids, in order; `cached` has the rest. A sensor that exists keeps its id.

@@ -93,6 +93,11 @@ std::vector<SharedBytes> DirectoryLink::entries() {
   return client_.entries();
 }
 
+bool DirectoryLink::recall(std::span<const SharedBytes> log) {
+  const std::scoped_lock lock(turn_);
+  return client_.recall(log);
+}
+
 CatalogPtr DirectoryLink::publish() {
   const std::scoped_lock lock(turn_);
   CatalogPtr latest = client_.snapshot();

@@ -40,6 +40,7 @@ class DirectoryLink final : private Machine {
   // As in a DirectoryClient.
   void keep_entries();
   std::vector<SharedBytes> entries();
+  bool recall(std::span<const SharedBytes> log);
 
   // Lets `cached` see what has been fetched.
   CatalogPtr publish();

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "admin/admin.h"
+#include "client/catalog_copy.h"
 #include "client/gateway_thread.h"
 #include "client/timing.h"
 #include "runtime/clock.h"
@@ -87,9 +88,10 @@ Result<CatalogPtr> fetch_catalog_with(Admin& admin,
 // Adds to the core's thread the one that keeps in touch with the directory.
 class Gateway::Impl {
  public:
-  Impl(std::unique_ptr<Admin> admin, std::unique_ptr<EventLoop> loop, ClusterFile cluster,
-       GatewayOptions options)
+  Impl(std::unique_ptr<Admin> admin, gateway::CatalogCopy copy, std::unique_ptr<EventLoop> loop,
+       ClusterFile cluster, GatewayOptions options)
       : admin_(std::move(admin)),
+        copy_(std::move(copy)),
         cluster_(std::move(cluster)),
         dataset_(options.dataset),
         is_script_(options.slot.empty()),
@@ -194,7 +196,7 @@ class Gateway::Impl {
   }
 
   void keep_in_touch() {
-    while (rest()) {
+    for (copy_.keep(); rest(); copy_.keep()) {
       const Result<CatalogPtr> fetched = admin_->catalog(timing::refresh_wait);
       if (!fetched && fetched.error().code == ErrorCode::not_found) {
         thread_.call([&](Core& core, Now /*now*/) { core.stop(fetched.error()); });
@@ -205,6 +207,7 @@ class Gateway::Impl {
       }
       send_report(false);
     }
+    copy_.remove();
   }
 
   // A report that is lost is made up for by the next.
@@ -218,6 +221,7 @@ class Gateway::Impl {
   }
 
   std::unique_ptr<Admin> admin_;
+  gateway::CatalogCopy copy_;
   ClusterFile cluster_;
   std::string dataset_;
   bool is_script_;
@@ -247,6 +251,8 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
       {.role = Role::writer, .hooks = hooks_of(options), .must_be_heard = !options.slot.empty()}));
   std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
   admin->set_patience(options.patience);
+  gateway::CatalogCopy copy(options, *admin);
+  copy.recall(options.hooks != nullptr && options.hooks->directory_is_silent);
   const CatalogPtr catalog = TRY(fetch_catalog_with(
       *admin, [&](const CatalogPtr& held) { return held->find(options.dataset) != nullptr; }));
   const Dataset* dataset = TRY(catalog->dataset(options.dataset));
@@ -257,8 +263,8 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
                 dataset->name);
   }
   const std::string metrics_address = options.metrics_address;
-  auto impl = std::make_unique<Impl>(std::move(admin), std::move(loop), std::move(cluster),
-                                     std::move(options));
+  auto impl = std::make_unique<Impl>(std::move(admin), std::move(copy), std::move(loop),
+                                     std::move(cluster), std::move(options));
   TRY(impl->start(metrics_address));
   return std::unique_ptr<Gateway>(new Gateway(std::move(impl)));
 }

@@ -181,9 +181,12 @@ class SpoolDisk final : public Disk {
 
 }  // namespace
 
+std::string spool_stem(const GatewayOptions& options, std::string_view cluster) {
+  return stem_of(options.spool, cluster, options.dataset, options.slot);
+}
+
 std::unique_ptr<Disk> open_spool(const GatewayOptions& options, std::string_view cluster) {
-  return std::make_unique<SpoolDisk>(
-      stem_of(options.spool, cluster, options.dataset, options.slot));
+  return std::make_unique<SpoolDisk>(spool_stem(options, cluster));
 }
 
 Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& options,

@@ -8,6 +8,9 @@
 
 namespace freezeframe::gateway {
 
+// How the paths of this cluster, dataset and slot begin.
+std::string spool_stem(const GatewayOptions& options, std::string_view cluster);
+
 // A folder within `options.spool` that is of this cluster, dataset and slot, and that no other
 // gateway is using. If there can be none, every use of the disk fails with the reason, so that the
 // gateway goes on and reports a failing spool.

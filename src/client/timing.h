@@ -5,6 +5,14 @@
 
 namespace freezeframe::timing {
 
+// --- catalog_copy.cpp
+
+// Half of the default grace.
+constexpr Duration copy_used_after = 250ms;
+
+// Beyond a grace that is given. It covers the default one, and two slow refreshes.
+constexpr Duration copy_fresh_for = 3s;
+
 // --- dataset_reads.cpp
 
 // A change of labels is fixed as soon as the directory has asked its group again.

@@ -1,5 +1,6 @@
 #include "devices/device_gateway.h"
 
+#include "client/catalog_copy.h"
 #include "devices/timing.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
@@ -61,8 +62,11 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
 }
 
 Result<> DeviceGateway::connect() {
+  gateway::CatalogCopy copy(
+      {.dataset = settings_.dataset, .slot = settings_.slot, .spool = settings_.spool}, *admin_);
+  hooks_.directory_is_silent = copy.recall();
   // It gives up sooner than the gateway would, and so does a stop.
-  const CatalogPtr known = TRY(admin_->catalog());
+  const CatalogPtr known = TRY(admin_->catalog(hooks_.directory_is_silent ? 0s : 1s));
   if (const Dataset* dataset = known->find(settings_.dataset))
     await_config3s(*feed_, SensorChooser(*dataset, settings_, former_->gateways()));
   hooks_.metrics = [this](Metrics& page) {

@@ -83,11 +83,10 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
   if (!refreshing_) return;
   if (entries.after == catalog_->version && !entries.entries.empty()) {
     for (const SharedBytes& entry : entries.entries) {
-      if (const Result<> taken = take(entry.span()); !taken) {
+      if (const Result<> taken = take(entry); !taken) {
         trouble_ = taken.error();
         return cancel();
       }
-      if (entries_) entries_->push_back(entry);
     }
     pull_at_ = long_ago;
   }
@@ -109,18 +108,30 @@ bool DirectoryClient::is_of_another_life(const Entries& entries) const {
           entries.last_skipped.value_or(last_checksum_) != last_checksum_);
 }
 
-Result<> DirectoryClient::take(ByteSpan encoded) {
-  const Result<Entry> entry = deserialize<Entry>(encoded);
+bool DirectoryClient::recall(std::span<const SharedBytes> log) {
+  const std::vector<SharedBytes>& own = entries();
+  const std::size_t common = std::min(own.size(), log.size());
+  for (std::size_t nth = 0; nth < common; ++nth) {
+    if (!std::ranges::equal(own[nth].span(), log[nth].span())) return false;
+  }
+  return std::ranges::all_of(log.subspan(common),
+                             [this](const SharedBytes& entry) { return take(entry).has_value(); });
+}
+
+Result<> DirectoryClient::take(const SharedBytes& encoded) {
+  const Result<Entry> entry = deserialize<Entry>(encoded.span());
   if (!entry) {
     return fail(
         ErrorCode::invalid,
         "entry {} of the catalogue cannot be read; this program may be older than the nodes",
         catalog_->version + 1);
   }
-  last_checksum_ = checksum(encoded);
+  last_checksum_ = checksum(encoded.span());
   if (catalog_->version == 0) first_checksum_ = last_checksum_;
   if (std::exchange(shared_, false)) catalog_ = std::make_shared<Catalog>(*catalog_);
-  return apply_entry(*entry, *catalog_);
+  TRY(apply_entry(*entry, *catalog_));
+  if (entries_) entries_->push_back(encoded);
+  return {};
 }
 
 void DirectoryClient::on_disconnect(Peer peer, Now now) {

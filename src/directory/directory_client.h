@@ -38,8 +38,13 @@ class DirectoryClient final : public Machine {
   const Catalog& catalog() const { return *catalog_; }
 
   // From now on, keeps each entry that it fetches.
-  void keep_entries() { entries_.emplace(); }
+  void keep_entries() {
+    if (!entries_) entries_.emplace();
+  }
   const std::vector<SharedBytes>& entries() const { return entries_.value(); }
+
+  // Takes what it lacks of a log that was kept earlier. False if that is another directory's.
+  bool recall(std::span<const SharedBytes> log);
 
   // One that never changes.
   CatalogPtr snapshot();
@@ -52,7 +57,7 @@ class DirectoryClient final : public Machine {
   void begin(Now now);
   void on_entries(NodeId from, const Entries& entries, Now now);
   bool is_of_another_life(const Entries& entries) const;
-  Result<> take(ByteSpan encoded);
+  Result<> take(const SharedBytes& encoded);
   void give_up_on(NodeId replica, Now now);
   Nodes known_replicas() const;
   void survey(Now now);

@@ -27,6 +27,7 @@ struct Hooks {
   std::function<std::optional<Duration>(SensorId)> path_delay;
   // Likewise. The source's earlier runs may have lost what they heard from this on.
   std::optional<Instant> lost_from;
+  bool directory_is_silent = false;  // Likewise. The source has just waited for it.
   // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.
   std::function<void(Uptime, bool)> on_spool_safe;
 };

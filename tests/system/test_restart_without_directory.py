@@ -1,0 +1,57 @@
+"""A gateway that is killed while the directory is out starts from its copy of the catalogue."""
+
+import os
+import time
+from pathlib import Path
+
+from gateways import MakeDevice, listing, number_of, stored, wait_for_frames
+from harness import Cluster, eventually
+from nodes import paused
+from site_gateway import Gateway
+
+
+def killed_gateways_copy(cluster: Cluster, text: str) -> Path:
+    for name in ("beside", "grid"):  # The second gets nodes 3 to 5, apart from the directory.
+        cluster("dataset", "create", name, "--lateness", "2s")
+    gateway = Gateway(cluster, text)
+    eventually(lambda: stored(cluster, "North", dataset="grid"))
+    copy: Path = eventually(lambda: next(gateway.folder.rglob("*.catalogue"), None))
+    eventually(lambda: b"North" in copy.read_bytes())
+    gateway.kill()
+    return copy
+
+
+def logs(gateway: Gateway, event: str, copy: Path, age_s: float = 0) -> bool:
+    """However long the gateway takes to start, the copy is that old."""
+    os.utime(copy, (time.time() - age_s,) * 2)
+    return event in gateway.log()
+
+
+def test_it_saves_frames_before_the_directory_is_back(cluster: Cluster,
+                                                      make_device: MakeDevice) -> None:
+    device = make_device()
+    text = 'dataset = "grid"\n' + listing(device)
+    copy = killed_gateways_copy(cluster, text)
+    with paused(cluster, 0, 1, 2):
+        gateway = Gateway(cluster, text, wait=False)
+        eventually(lambda: logs(gateway, "stream_opened", copy), timeout=20)
+        gateway.wait_until_ready()
+        wait_for_frames(device)
+        heard = device.sent[-1]
+    eventually(lambda: heard in map(number_of, stored(cluster, "North", dataset="grid")))
+    gateway.stop()
+    assert not copy.exists()
+
+
+def test_an_old_or_damaged_copy_is_not_used(cluster: Cluster, make_device: MakeDevice) -> None:
+    text = 'dataset = "grid"\n' + listing(make_device())
+    copy = killed_gateways_copy(cluster, text)
+    whole = copy.read_bytes()
+    with paused(cluster, 0, 1, 2):
+        for content, age_s in ((whole, 60), (whole.replace(b"North", b"South"), 0)):
+            copy.write_bytes(content)
+            os.utime(copy, (time.time() - age_s,) * 2)
+            gateway = Gateway(cluster, text, wait=False)
+            eventually(lambda: logs(gateway, "cluster_unreachable", copy, age_s))
+            assert "stream_opened" not in gateway.log()
+            gateway.kill()
