@@ -11,6 +11,8 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(FREEZEFRAME_TESTS "Build the tests" ON)
+# Finds bad memory accesses and races. Off, since the program is then slower; neither gain nor cost
+# was measured. scripts/sanitize turns it on, as CI does. No journal entry is about it.
 set(FREEZEFRAME_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused-result

@@ -299,6 +299,9 @@ int main(int argc, char** argv) {
   app.add_subcommand("live", "The cost of a batch and of a recent picture")
       ->callback([&] { live(options); })
       ->add_option("--replicas", options.replicas);
+  // `--keep-log` makes pictures 15 times faster. Off, as in the product, since records then take 28
+  // bytes for 15 and one sensor's minute 580 ms for 14. Turn it on to compare the two layouts. See
+  // journal/history-layout.md.
   app.add_subcommand("past", "Reads of history, its size, and a restart")
       ->callback([&] { past(options); })
       ->add_flag("--keep-log", options.keep_log, "Never rewrite the log into blocks");

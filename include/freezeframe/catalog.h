@@ -63,7 +63,15 @@ enum class ClockKind : std::uint8_t {
 // When a sensor reports, and how far its clock can be believed.
 struct Timing {
   double rate = 0;  // Records a second; zero if it reports only when something happens.
+  // Tracking puts a drifting sensor's records at their true time. Off, since it would shift a
+  // locked clock's exact times, and takes one to three more cores at full load. Turn it on for a
+  // clock that drifts and does not say so. The gain has no single figure; see
+  // journal/tracking-a-clock.md and journal/tracking-at-full-load.md.
   ClockKind clock = ClockKind::trusted;
+  // Its group can then be sealed as soon as all have reported, and not `lateness` later; that gain
+  // was not measured alone. Off, since a record whose time falls may then be `late`. Turn it on for
+  // a device with one clock and an ordered path. No journal entry is about it alone; see
+  // docs/time.md and journal/a-thousand-connections.md.
   bool rising = false;                 // Its times and sequence numbers only ever rise.
   std::optional<Duration> path_delay;  // From the sensor to its gateway, if known.
   bool operator==(const Timing&) const = default;
@@ -204,6 +212,9 @@ struct DatasetHead {
   // `home` it is last got new labels.
   std::vector<std::uint64_t> labels_versions;
   // An instant is stable once any two replicas hold it. An ack still needs every member.
+  // No answer then waits for an eviction: on 30 machines the median run's p99 was 11 ms against 16,
+  // though one run on 300 was worse. Off, since by default "stable" means that every member holds
+  // it. Turn it on where stragglers set the lag. See journal/passing-a-straggler.md.
   bool majority_frontier = false;
   // The `settings_version` at which a sensor's `pictured_until` last changed.
   std::uint64_t omissions_version = 0;

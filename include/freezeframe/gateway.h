@@ -29,11 +29,17 @@ struct GatewayOptions {
   // Set it on BOTH gateways of a pair that share a slot and hear the same records, with the same
   // keys. Whichever is not writing takes over once the other has been silent for `takeover_after`.
   // It drops, with no verdict, the records that the group is seen to have, and logs the others.
+  // A killed gateway then holds pictures for about 13 ms on one machine, not for its grace. Off,
+  // since it needs a second process that hears the same sensors; 20 of those took 1.7 cores. Turn
+  // it on where that stall matters. See journal/standby-gateways.md.
   bool standby = false;
   Duration takeover_after = std::chrono::milliseconds(10);
 
   // For an archive: a promise that each key is only ever offered with one time and no causes. A
   // retry is then sought at that time alone, however much the archive holds.
+  // A rerun of 6 million rows then took 6 s, against 40,000 rows a second without. Off, since a key
+  // that is reused at another time would be stored twice. Turn it on if keys follow from the rows,
+  // as `import` does. See journal/reading-field-files.md.
   bool keys_fix_times = false;
 
   // How often batches are cut while a reader, an effect or a script waits for them, and while
@@ -62,11 +68,17 @@ struct GatewayOptions {
   // A folder for the records that have waited 100 ms for a verdict. They then need no memory, and
   // the next gateway with this folder and slot takes them on, and gives them verdicts with ticket
   // 0.
+  // It lets records outlive a kill during an outage, a gain that has no measured figure. Off, since
+  // a library cannot choose a folder. Set it for sources that cannot send again, as `gateway` does.
+  // See journal/two-lanes-and-a-spool.md.
   std::string spool;
   std::uint64_t spool_bytes = std::uint64_t{8} << 30;
 
   // A promise that a rising sensor's records are over half its period apart. The seal then goes
   // that far past its latest, so a subscription's picture need not wait for its next.
+  // On a path of 80 ms that took a picture from 98.6 ms to 81.8. Off, since a sensor that sends two
+  // records close together would have the second `late`. Turn it on for devices with a fixed rate,
+  // as `gateway` does. See journal/a-thousand-connections.md.
   bool evenly_spaced = false;
 
   // For keys that follow from their records' times: the session that a record is offered in. One

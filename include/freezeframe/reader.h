@@ -37,11 +37,16 @@ struct ReadOptions {
 
   // Names, tags and rates are those of the read's instant, or of its span's end, so that it gives
   // the same for ever. This takes the present ones instead.
+  // Off, since the answer then changes with each rename. Turn it on to find old data by a new name,
+  // or to see a finished archive's changes. It changes what is read; no gain in speed was measured.
+  // See journal/names-of-the-instant.md.
   bool current_names = false;
 
   // The view with late records, for pictures, ranges, summaries and events. It adds the late log,
   // each record at its own base time and with `flag::late`, as it had been logged by `revision`.
   // One revision gives the same for ever. With none, the read takes one that has all so far.
+  // Off, since without a revision the answer can grow, and a picture took 1.26 times as long. Turn
+  // it on to study an outage; its gain is the records, and has no figure. See journal/late-log.md.
   bool with_late = false;
   std::optional<Instant> revision;
 

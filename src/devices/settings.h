@@ -15,6 +15,9 @@ struct DeviceSettings {
   std::optional<Address> from;      // The host that those come from, if not that of `address`.
   std::string interface;            // Where a multicast group is joined.
   std::optional<std::uint16_t> id;  // The stream's IDCODE.
+  // Asks for CFG-3, which alone has the scales of analogs and floats. Off, since the standard lets
+  // a device lack it. Turn it on for one that has such scales. Its gain is right values, and has no
+  // figure. See journal/a-late-cfg3-did-not-prevail.md.
   bool config3 = false;
 
   std::string name;      // In place of the station's.
@@ -45,7 +48,7 @@ struct BadDevice {
 struct GatewaySettings {
   std::string dataset;  // Empty if the file does not say.
   std::string slot;
-  bool standby = false;
+  bool standby = false;  // `GatewayOptions::standby` says what it gains, and when.
   std::string metrics;
   std::optional<Duration> correction_max;
   std::filesystem::path spool;

@@ -8,9 +8,13 @@
 namespace freezeframe {
 
 struct ImportOptions {
-  std::string dataset;     // Created as an archive if need be.
+  std::string dataset;  // Created as an archive if need be.
+  // Lets later runs add files. Off, since an open archive cannot be read. Turn it on for all but
+  // the last run of a load. No gain in speed was measured. See journal/reading-field-files.md.
   bool keep_open = false;  // Otherwise the archive is finished, and so readable and final.
   // The user has said that the files are of one sensor, so they may overlap in time.
+  // Off, since two devices' files would be merged unseen. `--sensor` turns it on, for one device's
+  // overlapping logs. It has no measured gain. See journal/a-changed-file-was-stored-twice.md.
   bool one_source = false;
 
   // Called on the importing thread, with the rows that are saved so far and their total.

@@ -23,7 +23,10 @@ struct ClusterFile {
   std::vector<NodeEntry> nodes;      // By id.
   std::string certificates;          // A folder, relative to the file's. If set, mutual TLS is on.
   std::vector<std::string> revoked;  // Serial numbers, or names, that are no longer accepted.
-  bool insecure = false;             // Allows listening beyond loopback without TLS.
+  // Allows listening beyond loopback without TLS, which saves certificates, 0.15 ms and the 15%
+  // that TLS adds to CPU (journal/waiting-and-sending.md). Off, since whoever connects may then do
+  // anything. Turn it on only on a network that nobody else can reach.
+  bool insecure = false;
 
   std::vector<NodeEntry> collectors;  // By id. Each has its `collector_id`.
 

@@ -46,6 +46,8 @@ void describe(const Message& message, EventRing::Event& event) {
 }  // namespace
 
 Result<std::unique_ptr<EventRing>> EventRing::open(std::string_view name) {
+  // The rings show where a slow answer's time went, as in journal/collectors.md. Off, since each
+  // loop takes a file of 8 MB; the cost in time was not measured. Turn it on to explain a stall.
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
   const char* folder = std::getenv("FREEZEFRAME_TRACE");
   if (folder == nullptr || *folder == '\0') return nullptr;

@@ -10,6 +10,9 @@ struct LocalPlan {
   std::uint32_t nodes = 0;
   std::uint16_t port = 7400;  // Node N listens at port + N, and is in rack N % 3.
   std::string host = "127.0.0.1";
+  // Keeps out the machine's other users. Off, since a local cluster listens only on loopback, and
+  // TLS cost 0.15 ms and 15% more CPU. Turn it on where others can log in. See
+  // journal/waiting-and-sending.md.
   bool tls = false;
   std::uint32_t collectors = 0;  // Collector N listens at port - 1 - N.
 };

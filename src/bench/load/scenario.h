@@ -31,6 +31,8 @@ struct ClusterShape {
   std::uint32_t spares = 0;
   std::uint32_t gateways = 20;
   std::optional<std::uint32_t> collectors;  // None: as `init` advises.
+  // These three are off as in the product. `GatewayOptions`, `LocalPlan` and `Dataset` say what
+  // each gains and costs, and name its journal entry. Turn one on to measure it.
   bool standby = false;  // Each gateway has a second process that hears the same sensors.
   bool tls = false;
   bool majority_frontier = false;

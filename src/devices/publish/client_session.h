@@ -17,6 +17,9 @@ struct Publication {
   std::uint16_t stream = 1;     // IDCODE.
   std::optional<Instant> from;  // Each client starts after it. Otherwise, at the present.
   std::optional<Instant> to;
+  // A broken connection then loses no frame, a gain that has no measured figure. Off, since all
+  // clients of a host share one place, and one that wants the present would get stale frames. Turn
+  // it on for one client on each host that needs every frame. See journal/publishing.md.
   bool resume = false;  // A host that connects again goes on from where it was.
 };
 
