@@ -222,6 +222,7 @@ class KeySearch {
   }
 
   Result<> describe_kept(Retained& retained) {
+    retained.horizon = sources_.tree.base().horizon;
     for (const Hold& span : boost::adaptors::reverse(sources_.tree.base().kept)) {
       if (span.to == end_of_time) {
         retained.after = span.from;

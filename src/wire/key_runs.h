@@ -57,9 +57,10 @@ struct Retained {
     std::vector<Key> latest;  // Of each sensor, at its end.
   };
 
-  Instant after = end_of_time;  // The verdict of any record with a later time is still kept.
-  std::vector<Held> held;       // The latest few holds before that.
-  KeyRuns lapsed;               // But these are known to have been rejected.
+  Instant after = end_of_time;    // The verdict of any record with a later time is still kept.
+  std::vector<Held> held;         // The latest few holds before that.
+  KeyRuns lapsed;                 // But these are known to have been rejected.
+  Instant horizon = end_of_time;  // Keys are taken for expired by the records up to this.
 };
 
 // A key that is in neither has no verdict in the group.

@@ -125,9 +125,12 @@ bool Lookup::take(const FoundVerdicts& found) {
 
 bool Lookup::is_retained(const Key& key, Instant from, Instant to) const {
   const auto covers = [&](const Retained::Held& held) {
+    if (held.span.from >= from || to > held.span.to) return false;
+    // A device's frame names no cause and follows none with a later time, so nothing lifts it.
+    if (context_.setup.options.session_of) return true;
     const auto later = std::ranges::lower_bound(held.latest, key);
-    return held.span.from < from && to <= held.span.to && later != held.latest.end() &&
-           later->sensor == key.sensor && is_of_one_count(*later, key) && !is_automatic(key);
+    return later != held.latest.end() && later->sensor == key.sensor &&
+           is_of_one_count(*later, key) && !is_automatic(key);
   };
   return std::ranges::all_of(round_->retained, [&](const Retained& each) {
     return !contains(each.lapsed, key) &&
@@ -153,11 +156,19 @@ bool Lookup::has_expired(const Offer& offer, Instant base, const Arrival& arriva
       return false;
   }
   const Duration margin = (offer.flags & flag::corrected) != 0 ? context_.dataset->max_skew : 0ns;
-  if (!timed || !is_retained(offer.key, base - margin, base + margin)) return true;
-  // One that came on time and behind its count is an old key with a new time.
+  return !timed || !is_retained(offer.key, base - margin, base + margin) ||
+         is_old_key_with_new_time(offer, base, arrival);
+}
+
+// It came on time, and yet its count had passed it at an earlier time. That the count has passed it
+// by now shows nothing, since the record may have waited.
+bool Lookup::is_old_key_with_new_time(const Offer& offer, Instant base,
+                                      const Arrival& arrival) const {
+  const auto is_before = [&](const Retained& each) { return each.horizon < base; };
   const Sensors& sensors = group_.sensors;
   const std::optional<std::uint32_t> index = sensors.find(offer.key.sensor);
-  return index && sensors.is_ready(*index) && (offer.flags & came_early) == 0 &&
+  return !context_.setup.options.session_of && std::ranges::all_of(round_->retained, is_before) &&
+         index && sensors.is_ready(*index) && (offer.flags & came_early) == 0 &&
          base >= context_.clock_at(arrival.latest) - group_.stream.lateness() &&
          !sensors.fits(*index, offer.key, group_.drafts.seal());
 }

@@ -70,6 +70,7 @@ class Lookup {
   bool take(const FoundVerdicts& found);
   bool is_retained(const Key& key, Instant from, Instant to) const;
   bool has_expired(const Offer& offer, Instant base, const Arrival& arrival) const;
+  bool is_old_key_with_new_time(const Offer& offer, Instant base, const Arrival& arrival) const;
 
   Context& context_;
   GroupState& group_;

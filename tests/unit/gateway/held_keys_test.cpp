@@ -1,0 +1,48 @@
+// What a hold keeps has not expired, however long its look-up has waited.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Only the standby hears a record, and it is cut off for longer than the retention.
+class OnlyTheStandbyHeard : public testing::Test {
+ protected:
+  std::string_view verdict_under(Duration held_for, Duration writer_deaf_for, bool of_a_device) {
+    const Instant start = Rig::Plan().start;
+    Rig rig({.retention = 300ms, .holds = {{start, start + held_for}}});
+    const SensorId sensor = rig.add_sensor(0);
+    GatewayOptions pair{.slot = "north", .standby = true};
+    if (of_a_device) pair.session_of = [](auto&&...) { return 1U; };
+    Station& writer = rig.add_gateway({sensor}, pair);
+    Station& standby = rig.add_gateway({sensor}, pair);
+    writer.write({sensor, 1, rig.now()});
+    standby.seat.deaf = standby.seat.mute = true;
+    rig.run_for(100ms);
+    const std::uint64_t ticket = standby.send({sensor, 2, rig.now()});
+    rig.run_for(writer_deaf_for);
+    rig.run_rounds(3000, [&](std::uint64_t round) { writer.send({sensor, 2 + round, rig.now()}); });
+    writer.kill();
+    rig.run_for(1s);
+    standby.seat.deaf = standby.seat.mute = false;
+    rig.run_for(1s);
+    EXPECT_TRUE(rig.verdict_in_group({sensor, 1, 2}));
+    return name_of(standby.answer(ticket).verdict);
+  }
+};
+
+TEST_F(OnlyTheStandbyHeard, ARecordUnderAHoldIsLogged) {
+  EXPECT_EQ(verdict_under(500ms, 1ms, false), "late");
+}
+
+TEST_F(OnlyTheStandbyHeard, ARecordUnderAHoldThatGoesOnIsLogged) {
+  EXPECT_EQ(verdict_under(1h, 1ms, false), "late");
+}
+
+TEST_F(OnlyTheStandbyHeard, TheLastFrameOfAHoldIsLogged) {
+  EXPECT_EQ(verdict_under(500ms, 600ms, true), "late");
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
