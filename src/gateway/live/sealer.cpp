@@ -34,6 +34,23 @@ Instant limit_by_rivals(GroupState& group) {
   return any ? std::max(writer.stable(), writer.config()->bound) + lead_over_rivals : end_of_time;
 }
 
+// By then a source has taken on the sensors of every device that answers.
+constexpr Duration sources_start_within = 5s;
+
+// A spool's leftovers open streams at once. Their sensors count as released until a source takes
+// them on, and that may be hearing them already.
+bool may_be_starting(const Context& context, Duration within) {
+  return context.spool != nullptr && context.spool->had_remains() &&
+         context.now.steady < context.started_at + within;
+}
+
+bool any_released(const Sensors& sensors) {
+  for (std::uint32_t index = 0; index < sensors.size(); ++index) {
+    if (sensors[index].released && sensors[index].is_here()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void Sealer::on_opened() {
@@ -72,6 +89,7 @@ bool Sealer::hands_over() const {
 
 Instant Sealer::furthest_seal() {
   if (hands_over() || !context_.clock_confirmed) return seal();
+  if (may_be_starting(context_, context_.grace()) && any_released(group_.sensors)) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
   const Instant limit = std::min(group_.waiting.seal_limit(), limit_by_rivals(group_));
   // Just past the floor, so that two groups with one floor do not wait for each other.
@@ -133,7 +151,9 @@ void Sealer::tend_some_sensors() {
     ClockTracker& clock = group_.sensors.clock(index);
     group_.sensors.set_rising(index, clock.timing().rising && !sensor.released &&
                                          now >= sensor.distrusted_at + distrust_for);
-    if (sensor.released && group_.backlog.empty()) group_.sensors.set_reported(index, end_of_time);
+    if (sensor.released && group_.backlog.empty() &&
+        !may_be_starting(context_, sources_start_within))
+      group_.sensors.set_reported(index, end_of_time);
     const std::optional<Duration> jump = clock.take_jump();
     if (jump) context_.log({Event::Kind::sensor_clock_estimated, group_.id, sensor.id, jump});
     if (!clock.corrects()) continue;

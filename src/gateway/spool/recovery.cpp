@@ -191,7 +191,8 @@ void Spool::order_what_is_left() {
     left->file->newest = order;
     context_.counts.offered += dated->second.count;
   }
-  if (!all.empty()) RARE_PATH("gateway: a spool is recovered");
+  had_remains_ = !all.empty();
+  if (had_remains_) RARE_PATH("gateway: a spool is recovered");
 }
 
 // An earlier release wrote down no life. Its dataset at least cannot be younger than its records.

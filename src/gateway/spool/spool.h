@@ -75,6 +75,7 @@ class Spool {
   // another life of the dataset. Such files are never sent, and never removed.
   std::map<GroupId, Remains> take_remains();
   bool has_remains() const { return !left_.empty(); }
+  bool had_remains() const { return had_remains_; }
   const std::vector<std::string>& unsent_files() const { return unsent_files_; }
 
   // Whether such records are to be written in this review. After a failed write, any may be
@@ -171,6 +172,7 @@ class Spool {
   Instant started_;
   Uptime started_at_;
   std::vector<Left> left_;
+  bool had_remains_ = false;
   std::vector<std::string> unsent_files_;
   LostSpan lost_;
 
