@@ -11,5 +11,4 @@ within 40 ms, and 1,616 on-time records that only the paused one had heard were 
 
 **Cost.** If the other is really dead, and died before this one was listening, reads stall for 375 ms and not about 30.
 
-**What remains.** It cannot wait the whole grace, or the stream would close and its own records would be late. So an outage
-of the other that lasts from 375 to 500 ms, while this one restarts, still makes records late.
+It could not wait the whole grace, or the stream would have closed. [That came later](each-of-a-pair-has-a-grace.md).

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/host.h"
+#include "world/world.h"
 
 namespace freezeframe::sim {
 namespace {
@@ -56,7 +57,8 @@ void Outages::await_storage(Instant now, bool has_claims) {
 
 bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
   const std::vector<Span>& spans = spans_.at(1 - gateway);
-  return !has_moves_ && (spans.empty() || spans.back().until + reopening < since);
+  // One that has just started waits for the whole grace.
+  return !has_moves_ && (spans.empty() ? start_of_run : spans.back().until) + reopening < since;
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {

@@ -18,6 +18,11 @@ constexpr std::size_t amends_max = 32;
 // Each config has the owners of its streams, and must fit a message.
 constexpr std::size_t owner_size_max = 2 << 10;
 
+// Whatever grace an Open names, since it has not been judged.
+constexpr Duration standby_awaited_max = 10s;
+
+bool is_of_a_pair(const Open& open) { return open.after_silence && open.run == 0 && !open.side; }
+
 void close(Stream& stream) {
   stream.closed = true;
   stream.claims = {};
@@ -184,11 +189,13 @@ void Requests::add(Open open, Now now) {
   if (opens_.size() >= opens_max && !opens_.contains(open.nonce)) return;
   if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
   const Nonce nonce = open.nonce;
+  silent_standbys_.erase(nonce);
   opens_[nonce] = {std::move(open), now.steady + timing::open_lifetime};
 }
 
 void Requests::add(Finish finish, Now now) {
   opens_.erase(finish.withdrawn);
+  silent_standbys_.erase(finish.withdrawn);
   if (finishes_.size() < opens_max) {
     finishes_[{finish.stream, finish.withdrawn}] = {finish, now.steady + timing::request_lifetime};
   }
@@ -201,7 +208,16 @@ void Requests::add(const Amend& amend, Now now) {
 }
 
 void Requests::expire(Now now) {
+  for (const auto& [nonce, open] : opens_) {
+    const Open& lapsed = open.request;
+    if (open.until > now.steady || !is_of_a_pair(lapsed) || silent_standbys_.size() >= opens_max)
+      continue;
+    silent_standbys_[nonce] = {lapsed.replaces, open.until - timing::open_lifetime +
+                                                    std::min(lapsed.grace, standby_awaited_max)};
+  }
   std::erase_if(opens_, [&](const auto& entry) { return entry.second.until <= now.steady; });
+  std::erase_if(silent_standbys_,
+                [&](const auto& entry) { return entry.second.until <= now.steady; });
   std::erase_if(finishes_, [&](const auto& entry) { return entry.second.until <= now.steady; });
   std::erase_if(amends_, [&](const auto& pending) { return pending.until <= now.steady; });
 }
@@ -242,8 +258,9 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
   bool changed = false;
   for (Stream& stream : config.streams) {
     if (stream.closed || stream.slot == clock_slot) continue;
-    const bool silent =
-        closes_if_silent(stream, config) && circumstances.silent_for(stream.id) >= stream.grace;
+    const bool silent = closes_if_silent(stream, config) &&
+                        circumstances.silent_for(stream.id) >= stream.grace &&
+                        !awaits_standby(stream, config);
     if (silent) RARE_PATH("term: silent stream closed");
     const bool finished =
         finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
@@ -255,6 +272,20 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
     }
   }
   return changed;
+}
+
+// Each of a pair has a grace of its own. Closing the stream would let the frontier pass what its
+// standby has heard, so it is left to be taken over.
+bool Requests::awaits_standby(const Stream& stream, const Config& config) const {
+  const auto is_silent = [&](const auto& entry) { return entry.second.request == stream.id; };
+  const auto takes_over = [&](const auto& entry) {
+    const Open& open = entry.second.request;
+    return is_of_a_pair(open) && open.slot == stream.slot && open.replaces == stream.id &&
+           silence_before(open) <= stream.grace && config.find(open.nonce) == nullptr &&
+           !obstacle_to(open, config);
+  };
+  return std::ranges::any_of(silent_standbys_, is_silent) ||
+         std::ranges::any_of(opens_, takes_over);
 }
 
 // A standby does not go before the other of its pair if that one has heard more, however their

@@ -49,9 +49,11 @@ class Requests {
   };
 
   bool close_streams(Config& config, const Circumstances& circumstances) const;
+  bool awaits_standby(const Stream& stream, const Config& config) const;
   std::optional<Duration> silence_before(const Open& open) const;
 
   std::map<Nonce, Pending<Open>> opens_;
+  std::map<Nonce, Pending<StreamId>> silent_standbys_;  // With the stream that each would replace.
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;
   Uptime trust_until_ = long_ago;

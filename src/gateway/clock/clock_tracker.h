@@ -62,6 +62,7 @@ class ClockTracker {
 
   const Timing& timing() const { return past_->timing; }
   bool corrects() const { return corrects_; }
+  Instant last_arrival() const { return last_arrival_; }
 
   // False while an estimate is being made, since base times may then be about to jump.
   bool steady() const { return !acquiring_; }

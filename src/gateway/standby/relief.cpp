@@ -11,11 +11,6 @@ constexpr Duration try_every = 10min;
 
 }  // namespace
 
-void Relief::hear(SensorId sensor) {
-  unheard_.erase(sensor);
-  if (listening_since_) heard_.insert(sensor);
-}
-
 bool Relief::is_due(std::span<const SensorId> missed, std::span<const SensorId> claims,
                     Uptime now) {
   const auto is_claimed = [&](SensorId sensor) {
@@ -35,7 +30,6 @@ bool Relief::is_due(std::span<const SensorId> missed, std::span<const SensorId> 
 void Relief::end(Uptime now) {
   if (std::exchange(trying_, false)) tried_at_ = now;
   listening_since_.reset();
-  unheard_.clear();
   heard_.clear();
 }
 

@@ -15,12 +15,8 @@ namespace freezeframe::gateway {
 
 class Relief {
  public:
-  bool listens() const { return listening_since_.has_value() || may_be_deaf(); }
-  void hear(SensorId sensor);
-
-  // The other has taken over from this gateway, perhaps because it lacks some of these.
-  void doubt(std::set<SensorId> sensors) { unheard_ = std::move(sensors); }
-  bool may_be_deaf() const { return !unheard_.empty(); }
+  bool listens() const { return listening_since_.has_value(); }
+  void hear(SensorId sensor) { heard_.insert(sensor); }
 
   // Both are sorted: the sensors that the writer misses, and all that it has.
   bool is_due(std::span<const SensorId> missed, std::span<const SensorId> claims, Uptime now);
@@ -31,7 +27,6 @@ class Relief {
  private:
   std::optional<Uptime> listening_since_;
   std::set<SensorId> heard_;
-  std::set<SensorId> unheard_;  // Since it was replaced.
   bool trying_ = false;
   Uptime tried_at_ = long_ago;
 };

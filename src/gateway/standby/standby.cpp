@@ -19,6 +19,9 @@ constexpr Duration lately = 30s;
 constexpr Duration old_backlog = 5s;
 constexpr Duration review_every = 100ms;
 
+// Beyond a sensor's period. Only some arrivals are noted, and they may come in bursts.
+constexpr Duration silent_after = 200ms;
+
 }  // namespace
 
 // Sources that have offered nothing yet may be waiting for the gateway to be ready.
@@ -28,17 +31,20 @@ Uptime Standby::hearing_since() const {
 
 bool Standby::begin() {
   hearing_since_ = hearing_since();
-  if (std::exchange(has_written_, false)) relief_.doubt(regular_sensors());
   return !std::exchange(stood_by_, true);
 }
 
-std::set<SensorId> Standby::regular_sensors() const {
-  std::set<SensorId> regular;
-  for (const SensorId sensor : own_sensors()) {
-    const std::optional<std::uint32_t> index = group_.sensors.find_here(sensor);
-    if (index && group_.sensors.clock(*index).timing().rate >= 1) regular.insert(sensor);
+// Of 1 Hz or more. It cannot tell whether the other hears that one.
+bool Standby::lacks_a_sensor() const {
+  const Sensors& sensors = group_.sensors;
+  for (std::uint32_t index = 0; index < sensors.size(); ++index) {
+    const ClockTracker& clock = sensors.clock(index);
+    const Duration overdue = context_.clock - clock.last_arrival() - silent_after;
+    if (overdue <= 0ns || !sensors[index].is_here() || sensors[index].released) continue;
+    const double rate = clock.timing().rate;
+    if (rate >= 1 && overdue > std::chrono::duration<double>(1 / rate)) return true;
   }
-  return regular;
+  return false;
 }
 
 void Standby::on_adopted() {
@@ -115,7 +121,10 @@ void Standby::on_frontier() {
   if (context_.now.steady >= reviewed_at_ + review_every) {
     reviewed_at_ = context_.now.steady;
     draining_ = late_.oldest() < reviewed_at_ - old_backlog;
+    may_be_deaf_ = lacks_a_sensor();
     review_misses();
+  } else if (may_be_deaf_) {
+    may_be_deaf_ = lacks_a_sensor();
   }
   if (relief_.listens()) listen();
   listened_at_ = context_.now.steady;
@@ -130,7 +139,6 @@ void Standby::on_frontier() {
 
 void Standby::end() {
   hearing_since_ = hearing_since();
-  has_written_ = true;
   if (!std::exchange(stood_by_, false)) return;
   RARE_PATH("gateway: a standby took over");
   took_over_at_ = context_.now.steady;
@@ -156,10 +164,8 @@ Duration Standby::patience() const {
   }
   Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
-  // Otherwise each short stall of the other would make that one's records late again.
-  if (relief_.may_be_deaf()) wanted = context_.grace();
-  // And taking over before it hears everything would make late what only the other has.
-  if (frontier < hears_from()) wanted = context_.grace();
+  // Taking over before it hears everything would make late what only the other has.
+  if (may_be_deaf_ || frontier < hears_from()) return std::max(least, context_.grace());
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 

@@ -46,13 +46,12 @@ class Standby {
   bool has_unwritten_record(const Parcel& parcel);
   void review_misses();
   void listen();
-  std::set<SensorId> regular_sensors() const;
+  bool lacks_a_sensor() const;
 
   Context& context_;
   GroupState& group_;
   const FrontierWatch& watch_;
   const LateLane& late_;
-  bool has_written_ = false;
   bool stood_by_ = false;
   Uptime adopted_at_ = context_.now.steady;
   std::optional<Uptime> hearing_since_;
@@ -64,6 +63,7 @@ class Standby {
   Uptime took_over_at_ = long_ago;
   Uptime reviewed_at_ = long_ago;
   bool draining_ = false;  // As of then.
+  bool may_be_deaf_ = false;
 };
 
 }  // namespace freezeframe::gateway

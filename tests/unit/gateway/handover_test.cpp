@@ -119,9 +119,10 @@ TEST_F(Handover, CausesThatAStandbyOverheardRunOutTogether) {
   for (std::uint64_t seq = 1; seq <= 8; ++seq) {
     last = standby.send({sensors[0], seq, rig.now(), 0, {rig.token({sensors[2], 100 + seq})}});
   }
-  const Instant start = rig.now();
+  ASSERT_TRUE(rig.run_until([&] { return standby.core().status().groups_writing > 0; }, 510ms));
+  const Instant took_over = rig.now();
   EXPECT_EQ(standby.answer(last).verdict, Verdict::cause_rejected);
-  EXPECT_LT(rig.now() - start, 400ms);
+  EXPECT_LT(rig.now() - took_over, 25ms);
 }
 
 TEST_F(Handover, ASensorMovesThereAndBackWithNoRecordLate) {

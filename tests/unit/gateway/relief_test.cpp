@@ -55,6 +55,28 @@ TEST_F(Deafness, TheOneThatWasReplacedDoesNotComeBackAtAShortStall) {
   EXPECT_TRUE(standby_writes);
 }
 
+TEST_F(Deafness, AStandbyThatHasLostASensorDoesNotTakeOverAtAShortStall) {
+  EXPECT_EQ(run(1s, {}, {}) + run(400ms, {}, {0}), 0);
+  writer.seat.paused = true;
+  EXPECT_EQ(run(100ms, {}, {0}), 0);
+  writer.seat.paused = false;
+  EXPECT_EQ(run(500ms, {}, {0}), 0);
+  EXPECT_EQ(writer.count(Verdict::late), 0U);
+}
+
+TEST_F(Deafness, AStandbyThatHearsAllAgainTakesOverAtOnce) {
+  EXPECT_EQ(run(1s, {}, {0}) + run(200ms, {}, {}), 0);
+  writer.kill();
+  EXPECT_EQ(run(50ms, {}, {}), 1);
+}
+
+TEST_F(Deafness, AStandbyThatLacksASensorStillReplacesADeadWriter) {
+  EXPECT_EQ(run(1s, {}, {0}), 0);
+  writer.kill();
+  EXPECT_EQ(run(600ms, {}, {0}), 1);
+  EXPECT_EQ(standby.count(Verdict::late), 0U);
+}
+
 TEST_F(Deafness, AShortLossMovesNothing) {
   for (int round = 0; round < 4; ++round) EXPECT_EQ(run(700ms, {0}, {}) + run(100ms, {}, {}), 0);
 }

@@ -54,5 +54,21 @@ TEST(Stall, AWriterThatWaitsForALiveOnesSensorHoldsNoFrontier) {
   EXPECT_LT(stall, 10ms);
 }
 
+TEST(Stall, AStandbyThatPausesAsTheOthersGraceRunsOutLosesNothing) {
+  Rig rig({});
+  const SensorId pmu = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  const GatewayOptions paired{.slot = "north", .standby = true, .takeover_after = 375ms};
+  Station& first = rig.add_gateway({pmu}, paired);
+  Station& second = rig.add_gateway({pmu}, paired);
+  std::uint64_t round = 0;
+  rig.run_rounds(1200, [&](std::uint64_t seq) {
+    for (Station* each : {&first, &second}) each->send({pmu, seq, rig.now()});
+    if (++round == 200) first.kill();
+    second.seat.paused = round > 400 && round < 800;
+  });
+  rig.run_for(50ms);
+  EXPECT_EQ(rig.stored().size(), 1200U);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway

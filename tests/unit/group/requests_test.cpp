@@ -54,5 +54,24 @@ TEST_F(Takeover, AStandbyThatNoLongerAsksGivesWayToItsSuccessor) {
   EXPECT_EQ(writer_after(30ms), newer);
 }
 
+// With no stream in the slot, the frontier would pass all that the standby holds.
+TEST_F(Takeover, NoStreamClosesWhileItsStandbyIsOutForLessThanItsOwnGrace) {
+  config_.settings.kind = DatasetKind::live;
+  const auto closes_at = [&](Duration now) {
+    requests_.expire(Now{.steady = Uptime{now}});
+    Config config = config_;
+    requests_.apply(config, {.silent_for = [=](StreamId) { return now; }});
+    return config.find(writer)->closed;
+  };
+  ask(older, 370ms, 375ms, 0ms);
+  EXPECT_FALSE(closes_at(500ms));
+  EXPECT_FALSE(closes_at(860ms));
+  EXPECT_TRUE(closes_at(870ms));
+  ask(older, 900ms, 375ms, 0ms);
+  EXPECT_EQ(writer_after(900ms), older);
+  requests_.add(Finish{.withdrawn = older}, Now{.steady = Uptime{901ms}});
+  EXPECT_TRUE(closes_at(902ms));
+}
+
 }  // namespace
 }  // namespace freezeframe::protocol
