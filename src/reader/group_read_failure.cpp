@@ -24,10 +24,13 @@ bool GroupRead::is_permanent(ErrorCode code) {
   return code == ErrorCode::expired || code == ErrorCode::lost;
 }
 
-// How long silence may last. A group that has never been heard may still be connecting.
+// How long silence may last. A group that has never been heard may still be connecting, and after a
+// promise a large answer may be on its way.
 Duration GroupRead::patience() const {
-  if (terms_.wait == 0ns || promised_ || link_.frontier() == beginning_of_time)
-    return timing::silence_patience;
+  if (terms_.wait == 0ns) return timing::silence_patience;
+  if (promised_) return std::clamp(terms_.wait, timing::working_patience, timing::silence_patience);
+  if (link_.frontier() == beginning_of_time)
+    return terms_.collected ? timing::prompt_patience : timing::silence_patience;
   return live_ ? timing::last_word_of_two : timing::prompt_patience;
 }
 

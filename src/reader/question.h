@@ -11,9 +11,10 @@ struct ReadTerms {
   Uptime deadline = long_ago;       // For the instant to become stable.
   std::optional<unsigned> replica;  // Ask only this roster position.
   bool frontier_only = false;       // Skip the query, and find out how far the group has got.
-  bool live = false;  // The instant is the present, whatever this machine's clock says.
-  bool wide = false;  // It has enough groups to be worth asking the collectors.
-  Duration wait{};    // If the caller chose the deadline, and so wants to hear soon after it.
+  bool live = false;       // The instant is the present, whatever this machine's clock says.
+  bool wide = false;       // It has enough groups to be worth asking the collectors.
+  Duration wait{};         // If the caller chose the deadline, and so wants to hear soon after it.
+  bool collected = false;  // The group has answered this reader before, by way of a collector.
 };
 
 }  // namespace freezeframe::reads

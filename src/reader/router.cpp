@@ -230,6 +230,7 @@ void Router::swap_collectors(Share& share) {
 void Router::ask_replicas(const ShareReadPtr& read) {
   read->replicas_asked_at = now_;
   for (std::size_t i = 0; i < read->tasks.size(); ++i) {
+    read->tasks[i].terms.collected = read->share->answered_at != long_ago;
     asker_.ask({read->tasks[i].question, read->tasks[i].terms, [this, read, i](auto answer) {
                   finish(read->tasks[i], std::move(answer));
                   const auto is_over = [](const Asker::Task& task) { return !task.done; };

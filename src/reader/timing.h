@@ -98,6 +98,9 @@ constexpr Duration silence_patience = 4 * backoff_max;
 // a live read gets only `last_word_of_two`, and one of the past twice that.
 constexpr Duration prompt_patience = 2 * last_word_of_two;
 
+// A replica at work speaks only when it is asked again, so it gets that long from then.
+constexpr Duration working_patience = backoff_max + prompt_patience;
+
 // A replica that has been reading its disk for this long is joined by another. It is given up on
 // only if it gets nowhere, for longer than a busy machine keeps it off the cores.
 constexpr Duration working_alone_max = 2 * backoff_max;

@@ -38,6 +38,16 @@ TEST_F(Collectors, SpareTheReaderEveryMessageToAReplica) {
   EXPECT_EQ(cluster.requests_by_reader, 0);
 }
 
+TEST_F(Collectors, AChosenWaitIsKeptWhenEveryNodeFallsSilent) {
+  expect_right_picture(report());
+  for (std::uint32_t id = 0; id < 3 * groups; ++id) cluster.node(id).paused = true;
+  ReadTerms terms = cluster.within(50ms);
+  terms.wait = 50ms;
+  const Duration began = cluster.elapsed();
+  EXPECT_FALSE(cluster.picture({cluster.now().wall}, terms));
+  EXPECT_LE(cluster.elapsed() - began, 251ms);
+}
+
 TEST_F(Collectors, ServeAllWhoWantOneInstantFromOneCopy) {
   expect_right_picture(report());
   const Instant at = report();

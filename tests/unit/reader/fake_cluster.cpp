@@ -126,7 +126,7 @@ void FakeCluster::take_request(Machine* from, Peer to, const Message& message) {
     const ReadReply parked{read.id, ReadReply::Outcome::parked};
     letters_.push_back({to, from, {message.group, ReadMessage(parked)}});
   }
-  if (now_.steady < replica.works_until && !read.notice_only) {
+  if (!replica.paused && now_.steady < replica.works_until && !read.notice_only) {
     const ReadReply working{.id = read.id,
                             .outcome = ReadReply::Outcome::working,
                             .progress = replica.gets_on ? replica.requests : 0};

@@ -425,6 +425,32 @@ TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupThatHasAnsweredFallsSilent) {
   EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
 }
 
+TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupFallsSilentAtItsWork) {
+  ASSERT_TRUE(cluster.picture({past}, cluster.within(1s)));
+  for_nodes({0, 1, 2}, [](auto& replica) {
+    replica.works_until = never;
+    replica.gets_on = true;
+  });
+  ReadTerms terms = cluster.within(50ms);
+  terms.wait = 50ms;
+  std::optional<ErrorCode> refusal;
+  const auto read = [&] {
+    refusal.reset();
+    cluster.reader().pictures().read({past}, terms,
+                                     [&](auto picture) { refusal = picture.error().code; });
+  };
+  for (const Duration works_for : {10ms, 3000ms}) {
+    for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = false; });
+    read();
+    cluster.run(works_for);
+    EXPECT_FALSE(refusal);
+    for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = true; });
+    cluster.run(460ms);
+    EXPECT_EQ(refusal, ErrorCode::unavailable);
+    cluster.run(1s);
+  }
+}
+
 TEST_F(OneGroup, AReplicaWhoseDiskHasStalledIsJoinedByAnother) {
   for (const Instant at : {past, live}) {
     for (std::uint32_t stalled = 0; stalled < 3; ++stalled) {
