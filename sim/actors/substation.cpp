@@ -66,6 +66,9 @@ class Substation::Station final : public Machine, private Source {
     for (const auto& [key, heard] : site.unanswered_) {
       if ((heard.by >> index & 1) != 0) arrive(key, heard.at);
     }
+    // A sensor's order is causal too. By session, it would put effects before their causes.
+    std::ranges::stable_sort(
+        arrived_, {}, [](const Arrived& each) { return std::pair(each.key.sensor, each.at); });
   }
 
   void stop() {

@@ -131,7 +131,11 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
     return;
   }
   // If the nodes' clocks are far behind too, the read that it names cannot have been made yet.
-  if (any_wrong_clock_ && rules_.had_several_wild_clocks()) return;
+  const auto is_a_read = [](const Token& cause) { return !cause.key; };
+  if (any_wrong_clock_ && rules_.had_several_wild_clocks() &&
+      std::ranges::any_of(sample.causes, is_a_read)) {
+    return;
+  }
   REQUIRE(std::ranges::any_of(sample.causes, [](const Token& cause) { return !!cause.key; }),
           "{} is cause_rejected, but names no record", show(key));
   const auto excuses = [&](const Token& cause) {
@@ -162,19 +166,21 @@ bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
   return sample.arrival < effect.first_heard + rules_.lateness && sample.outages != nullptr;
 }
 
-// Within a session that is by number. Any other may have been offered first.
+// Within a session that is by number, and otherwise by arrival, where that is known.
 void Samples::add_earlier(const Sample& sample, std::vector<Key>& keys) const {
   const Key& key = sample.key;
+  const Instant came_by = sample.outages != nullptr ? sample.arrival : sample.logged_at;
   for (auto each = samples_.lower_bound({key.sensor});
        each != samples_.end() && each->first.sensor == key.sensor; ++each) {
     const Sample& other = each->second;
     const bool earlier =
-        other.key.session == key.session ? other.key < key : other.taken <= sample.logged_at;
+        other.key.session == key.session ? other.key < key : other.first_heard <= came_by;
     if (earlier && other.logged_at >= sample.first_heard) keys.push_back(other.key);
   }
 }
 
-// A record waits for its causes, and for the earlier ones of its sensor.
+// Whether a cause waits for it. A record waits for its causes, and for the earlier ones of its
+// sensor.
 bool Samples::is_in_a_cycle(const Key& effect) const {
   std::set<Key> seen;
   for (std::vector<Key> next{effect}; !next.empty();) {
@@ -185,7 +191,7 @@ bool Samples::is_in_a_cycle(const Key& effect) const {
     for (const Token& cause : found->second.causes) {
       if (cause.key) awaited.push_back(*cause.key);
     }
-    add_earlier(found->second, awaited);
+    if (found->first != effect) add_earlier(found->second, awaited);
     if (std::ranges::count(awaited, effect) > 0) return true;
     std::ranges::copy_if(awaited, std::back_inserter(next),
                          [&](const Key& key) { return seen.insert(key).second; });
