@@ -75,8 +75,8 @@ std::string explain(const Rejection& rejection, const Dataset& dataset) {
           key());
     case Verdict::cause_rejected:
       return fmt::format(
-          "{} names a cause that was rejected, or was never saved in {}: write the cause again and "
-          "name its new token",
+          "{} names a cause that was rejected, or was not saved in {} in time: retry the cause "
+          "under its own key, and if that is rejected write it anew and name its new token",
           record(), dataset.name);
     case Verdict::conflict:
       return fmt::format(
