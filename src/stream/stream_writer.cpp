@@ -1,6 +1,7 @@
 #include "stream/stream_writer.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/check.h"
 #include "stream/opening.h"
@@ -12,6 +13,9 @@ namespace {
 
 // A resend that fills the replica's queue would only be dropped again.
 constexpr std::size_t resend_bytes_max = 2 << 20;
+
+// No slot has this for its latest. So a claim opens no stream, even once its own is forgotten.
+constexpr StreamId no_such_stream{std::numeric_limits<std::underlying_type_t<StreamId>>::max()};
 
 void sort_unique(std::vector<SensorId>& sensors) {
   std::ranges::sort(sensors);
@@ -117,6 +121,7 @@ void StreamWriter::take_over_after(Duration silence, Instant hears_from) {
 Open StreamWriter::opening() const {
   Open open = open_;
   open.claims = wanted_;
+  if (state_ != State::opening) open.replaces = no_such_stream;
   if (config_ && state_ == State::opening) open.known = config_->term;
   return open;
 }

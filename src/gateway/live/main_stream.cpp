@@ -6,6 +6,13 @@ namespace {
 // After a refusal, such as for too many writers.
 constexpr Duration reopen_after = 20ms;
 
+// For a stream of its slot. A request that was held up can open one long after its writer has gone
+// on to another nonce. One of a pair cannot tell, and takes it over as it would the other's.
+bool is_own(const Stream& stream, const Context& context) {
+  return context.is_script() ||
+         (context.run != 0 && stream.run == context.run && stream.owner == context.setup.owner);
+}
+
 }  // namespace
 
 Nodes MainStream::replicas() const {
@@ -35,6 +42,7 @@ void MainStream::start(std::vector<SensorId> claims, Duration patience, Nonce si
 // G3. A later run pushes an earlier aside, and never the other way. A pair, or an earlier release,
 // has no number, and then only a gateway's first stream in the group may.
 std::optional<Duration> MainStream::silence_before_opening(const Stream* latest) const {
+  if (latest != nullptr && is_own(*latest, context_)) return std::nullopt;
   const bool numbered = latest != nullptr && latest->run != 0;
   const bool pushes = numbered ? latest->run < context_.run : last_stream_ == StreamId{};
   return pushes ? std::nullopt : std::optional(context_.grace());
@@ -130,7 +138,7 @@ bool MainStream::standing_by() const {
   if (!writer_ || opened_ || !writer_->taken_over()) return false;
   // A replica that is behind may still show this gateway's own last stream as open.
   const Stream* latest = writer_->config()->latest_in(context_.slot);
-  return latest->id > last_stream_ &&
+  return latest->id > last_stream_ && !is_own(*latest, context_) &&
          (context_.setup.options.standby ||
           (last_stream_ != StreamId{} && silence_before_opening(latest)));
 }
