@@ -25,7 +25,7 @@ constexpr Duration repeat_for_age_max = Causes::ask_every_max / 2;
 // Repeating more questions than this would leave no time to hear the answers.
 constexpr std::size_t under_way_max = 2048;
 
-// Nothing closes the stream of an archive's writer, so this stands in for its grace.
+// No frontier waits for an archive's effect, and no grace says when its cause's writer has gone.
 constexpr Duration absent_writer_patience = 4s;
 
 // The greatest effect of a cycle gives way. Only invented causes can make one.
@@ -368,10 +368,10 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   // A script's token may outrun the opening of its stream. Another script waits for that, if it
   // delays nobody and no other group has the writer.
   const bool patient =
-      (context_.is_script() || context_.dataset->archive) && !inquiry.effect.holds_seal &&
+      context_.is_script() && !inquiry.effect.holds_seal &&
       std::ranges::none_of(inquiry.groups, [](const auto& each) { return each.second.had_writer; });
-  Duration patience = patient ? context_.grace() : 0ns;
-  if (has_writer) patience = context_.dataset->archive ? absent_writer_patience : context_.grace();
+  Duration patience = patient || has_writer ? context_.grace() : 0ns;
+  if (context_.dataset->archive) patience = absent_writer_patience;
   if (span >= inquiry.effect.lateness + patience) evidence.ruled_out = true;
 }
 

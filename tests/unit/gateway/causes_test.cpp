@@ -91,16 +91,32 @@ TEST(Causes, OneReplicaOfAnArchiveCannotShowThatThereIsNoWriter) {
   const Token token = rig.token({rig.add_sensor(0), 1});
   Context context(rig.node(0), {.options = {.dataset = "live"}}, rig.catalog());
   Causes causes(context);
-  const auto state_after_a_second_of = [&](std::uint32_t replicas) {
+  const auto state_after_seconds_of = [&](std::uint32_t replicas) {
     causes.outcome_of(token, {});
-    for (std::uint32_t nth = 1; nth <= 1000; ++nth) {
+    for (std::uint32_t nth = 1; nth <= 5000; ++nth) {
       context.now.steady += 1ms;
       causes.on_news(NodeId{nth % replicas}, GroupId{0}, CauseNews{.missing = {{*token.key, nth}}});
     }
     return causes.outcome_of(token, {}).state;
   };
-  EXPECT_EQ(state_after_a_second_of(1), Causes::Outcome::State::waiting);
-  EXPECT_EQ(state_after_a_second_of(2), Causes::Outcome::State::failed);
+  EXPECT_EQ(state_after_seconds_of(1), Causes::Outcome::State::waiting);
+  EXPECT_EQ(state_after_seconds_of(2), Causes::Outcome::State::failed);
+}
+
+// It has closed its stream, and its request for another is held up for less than its grace.
+TEST(Causes, OneIsAwaitedFromAnArchivesIdleScript) {
+  Rig rig({.archive = true});
+  const SensorId breaker = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(0);
+  Station& script = rig.add_gateway({breaker}, {.grace = 500ms});
+  rig.run_for(1200ms);
+  Station& effects = rig.add_gateway({relay}, {});
+  script.seat.mute = true;
+  script.send({breaker, 1, rig.now()});
+  const std::uint64_t ticket = effects.send({relay, 1, rig.now(), 0, {rig.token({breaker, 1})}});
+  rig.run_for(300ms);
+  script.seat.mute = false;
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
 }
 
 TEST(Causes, AGatewayThatIsStoppingGivesNoneUpForLost) {
