@@ -75,19 +75,30 @@ class Run {
     faults_.heal();
   }
 
-  // A group that starts cold has only its clocks to go by. If they were wrong it waits, until the
-  // time has come or it is started again. It must still delete nothing early.
-  bool waits_for_the_time() {
-    if (!may_have_started_wrong()) return false;
+  // A group that starts cold has only clocks to go by. If they were behind, it takes the right time
+  // for a jump, and the operator does as `status` says.
+  void restart_groups_that_are_behind() {
+    if (!may_have_started_wrong()) return;
     world_.run_for(600ms);
-    for (const auto& [group, checker] : cluster_.checkers()) {
-      if (is_live(checker) && checker.reach() > world_.now() + 1s) return true;
-      for (const NodeId node : checker.latest().roster) {
-        const auto status = cluster_.status(node, group);
-        if (status && status->clock_jump > 0ns) return true;
-      }
+    if (std::ranges::none_of(cluster_.checkers(), [this](const auto& each) {
+          return std::ranges::any_of(each.second.latest().roster, [&](NodeId node) {
+            const auto status = cluster_.status(node, each.first);
+            return status && status->clock_jump > 0ns;
+          });
+        })) {
+      return;
     }
-    return false;
+    world_.note("the operator stops all the nodes, and starts them");
+    for (Process* node : cluster_.nodes()) node->kill();
+    for (Process* node : cluster_.nodes()) node->start();
+  }
+
+  // If they were ahead, what it has sealed cannot be taken back.
+  bool waits_for_the_time() {
+    return may_have_started_wrong() &&
+           std::ranges::any_of(cluster_.checkers(), [this](const auto& each) {
+             return is_live(each.second) && each.second.reach() > world_.now() + patience / 2;
+           });
   }
 
   void recover() {
@@ -97,7 +108,7 @@ class Run {
         return !is_live(checker) || checker.stable() >= since - 1s;
       });
     }
-    demand("the operator's changes", [this] { return !cluster_.amending(); });
+    demand_the_operators_changes();
     demand_progress("after the faults");
     workload_->review();
     demand_whole_replicas();
@@ -128,6 +139,18 @@ class Run {
       demand("the archive's end", [&checker = checker] { return checker.stable() == end_of_time; });
     }
     demand_whole_replicas();
+  }
+
+  void demand_the_operators_changes() {
+    demand("the operator's changes", [this] { return !cluster_.amending(); });
+  }
+
+  void demand_whole_replicas() {
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      for (const NodeId node : Nodes(checker.latest().roster)) {
+        demand(show(node) + "'s whole history", cluster_.audit(node, group));
+      }
+    }
   }
 
  private:
@@ -183,14 +206,6 @@ class Run {
     }
   }
 
-  void demand_whole_replicas() {
-    for (const auto& [group, checker] : cluster_.checkers()) {
-      for (const NodeId node : Nodes(checker.latest().roster)) {
-        demand(show(node) + "'s whole history", cluster_.audit(node, group));
-      }
-    }
-  }
-
   World& world_;
   Cluster cluster_;
   Faults faults_;
@@ -214,7 +229,12 @@ void run(World& world, Faults::Reach reach) {
     world.run_for(600ms);  // It may well stay stuck. It must not answer wrongly.
     return;
   }
-  if (run.waits_for_the_time()) return;
+  run.restart_groups_that_are_behind();
+  if (run.waits_for_the_time()) {
+    run.demand_the_operators_changes();
+    run.demand_whole_replicas();
+    return;
+  }
   run.recover();
   if (world.random().one_in(2)) run.outlive_one_node();
   run.finish_archive();
