@@ -306,6 +306,7 @@ Instant Substation::watch(Instant sealed) {
     }
     if (!gateway.up() || gateway.paused() || !blocks.empty()) {
       outages_.on_out(index, now, gateway.up() ? Outages::Kind::silent : Outages::Kind::dead);
+      if (former_) outages_.hold_until(std::min(now, former_->holds_frontier_until()));
     }
   }
   return std::max(outages_.held_until(), reads_slowly_until_);

@@ -60,6 +60,7 @@ class Outages {
 
   // Up to when the frontier has had a reason to wait for this site.
   Instant held_until() const { return held_until_; }
+  void hold_until(Instant until) { held_until_ = std::max(held_until_, until); }
 
  private:
   struct Span {
