@@ -8,7 +8,10 @@ namespace freezeframe::protocol {
 
 void Proposer::on_promised(Now now) {
   if (proposal_ && proposal_->term < state_.vote.promised) proposal_.reset();
-  ++promises_since_commit_;
+  // Only a term that has had its time shows that the timeout is too short. Wedges that come out of
+  // a queue, or from a replica that keeps restarting, would raise it to seconds at once.
+  if (promises_since_commit_ == 0 || now.steady >= promised_at_ + timeout() / 2)
+    ++promises_since_commit_;
   promised_at_ = now.steady;
   propose_at_ = never;
   review_soon();
