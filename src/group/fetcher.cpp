@@ -68,7 +68,9 @@ Uptime Fetcher::on_turn(Duration patience, Now now) {
     give_up_on(std::exchange(request_, std::nullopt)->source, now);
   }
   const Config* config = goal();
-  if (config == nullptr || state_.store.copying() || !intake_.has_room()) return never;
+  // A verified replica may be copying only a hold or a damaged file, and its group may need it.
+  const bool awaits_a_base = state_.store.copying() && !state_.verified;
+  if (config == nullptr || awaits_a_base || !intake_.has_room()) return never;
   if (now.steady < resting_until_) return resting_until_;
 
   if (state_.store.late_settled() < config->forgotten) {
