@@ -30,11 +30,15 @@ std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) 
   }
   const auto needed = std::chrono::ceil<std::chrono::milliseconds>(
       rejection.path_delay.value_or(dataset.lateness + behind) * 3 / 2);
-  return fmt::format("if its path is that slow, run `dataset set {} --lateness {}`{}", dataset.name,
-                     format_duration(needed),
-                     (rejection.flags & flag::corrected) != 0
-                         ? ""
-                         : "; if its clock is slow, set it or have it tracked");
+  return fmt::format(
+      "if its path is that slow, run `dataset set {} --lateness {}`{}{}", dataset.name,
+      format_duration(needed),
+      (rejection.flags & flag::corrected) != 0
+          ? ""
+          : "; if its clock is slow, set it or have it tracked",
+      rejection.path_delay
+          ? ""
+          : "; if this writer began the sensor while nodes were out, no setting needs a change");
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace freezeframe::protocol {
 
 Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Instant wanted,
-                          Now now) {
+                          bool has_heard_writers, Now now) {
   const Stream* stream = state.working() ? state.current->latest_in(clock_slot) : nullptr;
   if (stream == nullptr || now.wall == beginning_of_time) return never;
   const auto count_by = [&](Instant instant) -> std::uint64_t {
@@ -26,8 +26,10 @@ Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Ins
   std::uint64_t due = have + timing::idle_clock_step / timing::clock_step;
   if (wanted > seal_of(have)) due = std::min(due, count_by(wanted - 1ns) + 1);
 
+  // P10. A writer may have been asking for its first stream all through an outage.
+  std::uint64_t target = allowed >= due && has_heard_writers ? allowed : have;
+
   // Keep step with the peers, or this replica would look like a straggler.
-  std::uint64_t target = allowed >= due ? allowed : have;
   for (const NodeId node : state.current->replicas()) {
     const Row* row = state.rows.latest_row(node);
     if (row != nullptr && row->epoch.term == state.current->term) {
@@ -39,7 +41,8 @@ Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Ins
     state.store.skip_to(stream->id, {target, seal_of(target)});
     return now.steady + timing::idle_clock_step;
   }
-  return now.steady + std::clamp<Duration>(seal_of(due) - limit, 50us, timing::idle_clock_step);
+  const Duration soonest = has_heard_writers ? 50us : timing::clock_step;
+  return now.steady + std::clamp<Duration>(seal_of(due) - limit, soonest, timing::idle_clock_step);
 }
 
 }  // namespace freezeframe::protocol

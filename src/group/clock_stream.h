@@ -10,6 +10,6 @@ namespace freezeframe::protocol {
 // Raises the stream if it is open. `wanted` is the least instant that a reader waits for, and
 // `now` is a vouched one.
 Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Instant wanted,
-                          Now now);
+                          bool has_heard_writers, Now now);
 
 }  // namespace freezeframe::protocol

@@ -293,7 +293,7 @@ Uptime Replica::on_turn(Now now) {
       publisher_.on_turn(advice_.ask, awaited, now),
       intake_.on_turn(vouched),
       fetcher_.on_turn(delivery_.patience(), now),
-      raise_clock_stream(state_, peers_, awaited.held, vouched),
+      raise_clock_stream(state_, peers_, awaited.held, has_heard_writers(now), vouched),
       terms_.on_turn(now),
       peers_.on_turn(silence_.witness_needed_in(), now),
       now.steady + advice_.review_in,

@@ -1,6 +1,7 @@
 // What a script holds, and for how long.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -21,6 +22,37 @@ TEST(IdleScript, LosesNoRecordToAnOutageOfItsGroup) {
     script.seat.cut_off_from.reset();
     EXPECT_EQ(script.answer(ticket).verdict, Verdict::saved);
   }
+}
+
+// The script has written only another group, when this one goes out.
+Verdict verdict_on_a_first_record_in_an_outage(Rig& rig) {
+  const SensorId relay = rig.add_sensor(0);
+  const SensorId known = rig.add_sensor(1);
+  Station& script = rig.add_gateway({known}, {});
+  script.write({known, 1, rig.now()});
+  rig.pause_group(0, true);
+  script.seat.cut_off_from = GroupId{0};
+  rig.run_for(100ms);
+  EXPECT_TRUE(script.core().adopt({&relay, 1}, script.seat.now()));
+  const std::uint64_t ticket = script.send({relay, 1, rig.now()});
+  rig.run_for(1s);
+  rig.pause_group(0, false);
+  rig.run_for(10ms);
+  script.seat.cut_off_from.reset();
+  return script.answer(ticket).verdict;
+}
+
+TEST(FirstRecordInAnOutage, IsNotPassedByTheClock) {
+  Rig rig({.groups = 2, .lateness = 20ms});
+  EXPECT_EQ(verdict_on_a_first_record_in_an_outage(rig), Verdict::saved);
+}
+
+TEST(FirstRecordInAnOutage, IsNotPassedByAnotherWriter) {
+  Rig rig({.groups = 2, .lateness = 20ms});
+  rig.add_gateway({rig.add_sensor(0)});
+  const Verdict verdict = verdict_on_a_first_record_in_an_outage(rig);
+  const ExpectedToFail known;
+  EXPECT_EQ(verdict, Verdict::saved);
 }
 
 TEST(IdleScript, IsWaitedForBesideRisingSensorsAndYetLetsGoOfItsOwn) {
