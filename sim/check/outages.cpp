@@ -37,7 +37,8 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   unbroken.until = now;
   unbroken.dead = dead;
   Instant held = std::min(now, unbroken.from + site_.grace);
-  if (dead && site_.gateways > 1 && has_sound_partner(gateway, spans.back().from)) {
+  if (dead && site_.gateways > 1 &&
+      has_sound_partner(gateway, std::min(spans.back().from, spans.back().sealed))) {
     const Duration patience = std::max(site_.takeover_after, site_.grace * 3 / 4);
     held = unbroken.from + std::min(patience, site_.grace);
   } else if (dead && (site_.script || site_.gateways > 1)) {
@@ -55,10 +56,10 @@ void Outages::await_storage(Instant now, bool has_claims) {
   }
 }
 
-bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
+bool Outages::has_sound_partner(std::size_t gateway, Instant sealed) const {
   const std::vector<Span>& spans = spans_.at(1 - gateway);
-  // One that has just started waits for the whole grace.
-  return !has_moves_ && (spans.empty() ? start_of_run : spans.back().until) + reopening < since;
+  // It waits for the whole grace until the frontier is well past its start.
+  return !has_moves_ && (spans.empty() ? start_of_run : spans.back().until) + reopening < sealed;
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {

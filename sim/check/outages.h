@@ -74,7 +74,7 @@ class Outages {
 
   bool may_close_streams(const Span& span) const;
   bool excuse(Instant arrival, const std::function<bool(const Span&)>& finds_it_unsaved) const;
-  bool has_sound_partner(std::size_t gateway, Instant since) const;
+  bool has_sound_partner(std::size_t gateway, Instant sealed) const;
 
   Site site_;
   bool has_moves_ = false;
