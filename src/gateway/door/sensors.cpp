@@ -204,14 +204,16 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
 }
 
 // Two gateways may differ on a tracked clock for as long as one has not measured it, and must still
-// agree on keys.
+// agree on keys. They cannot differ on a time that no correction would bring back.
 void Sensors::set_came_early(std::uint32_t index, Offer& offer, bool early) const {
   offer.flags = early ? offer.flags | came_early : offer.flags & ~came_early;
   const auto& session_of = context_.setup.options.session_of;
-  const Timing& timing = clocks_[index].timing();
-  if (session_of && timing.clock == ClockKind::trusted) {
-    offer.key.session = early ? 0 : session_of(offer, timing);
-  }
+  if (!session_of) return;
+  const ClockTracker& clock = clocks_[index];
+  const bool is_sure =
+      clock.timing().clock == ClockKind::trusted || clock.steady() ||
+      context_.came_ahead(offer, instant_of(offer.time) - context_.limits.correction_max);
+  offer.key.session = early && is_sure ? 0 : session_of(offer, clock.timing());
 }
 
 // Only its own clock, or the gateway's, having since been set right changes how it came.

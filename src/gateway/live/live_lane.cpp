@@ -187,7 +187,8 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
   Stamper& stamper = sensors.stamper(index);
   const bool timed = !is_untimed(offer.flags);
   const std::optional<Stamp> stamp =
-      stamper.place(offer.key, base, timed, std::max(Stamp{base}, least));
+      stamper.place(offer.key, base, timed, std::max(Stamp{base}, least),
+                    bool(context_.setup.options.session_of));
   if (!stamp) return reject(index, offer, base, Verdict::out_of_order);
   Hot& hot = sensors.hot(index);
   const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;

@@ -39,10 +39,11 @@ std::uint64_t Stamper::next_seq_in_count_of(const Key& key) const {
   return count != nullptr ? count->greatest.seq + 1 : 0;
 }
 
-Stamp Stamper::last_through_session(std::uint32_t session) const {
+Stamp Stamper::last_through_session(std::uint32_t session, bool with_automatic) const {
   Stamp last{beginning_of_time};
   for (const Count& count : others_.kept) {
-    if (count.greatest.session <= session) last = std::max(last, count.last);
+    if (count.greatest.session <= session && (with_automatic || !is_automatic(count.greatest)))
+      last = std::max(last, count.last);
   }
   return last;
 }
@@ -64,15 +65,20 @@ bool Stamper::is_in_gap(const Key& key, Instant seal) const {
   return gap != gaps_.end() && gap->above.instant > seal;
 }
 
-std::optional<Stamp> Stamper::place(const Key& key, Instant base, bool timed, Stamp least) {
+std::optional<Stamp> Stamper::place(const Key& key, Instant base, bool timed, Stamp least,
+                                    bool keyed_by_time) {
   pass(key);
   if (!is_ahead(key)) return fill_gap(key, base, least);
   const bool counted = !is_automatic(key);
-  const bool lower = timed && counted && key.session < session_;
-  const Stamp below = lower ? last_through_session(key.session) : stamp_;
+  const bool lower =
+      timed && counted && (key.session < session_ || (keyed_by_time && is_automatic(latest({}))));
+  Stamp below = lower ? last_through_session(key.session, !keyed_by_time) : stamp_;
+  if (keyed_by_time && !counted && base < below.instant) below = {beginning_of_time};
   const std::uint64_t next = counted ? next_seq_in_count_of(key) : key.seq;
   const Stamp stamp = least > below ? least : successor_of(below, next > 0 ? key.seq - next : 0);
-  if (key.seq > next) open_gap({key.session, next, key.seq - 1, below, stamp, base_});
+  if (key.seq > next)
+    open_gap({key.session, next, key.seq - 1, below, stamp,
+              keyed_by_time ? std::min(base_, below.instant) : base_});
   note_saved(key, base, stamp);
   return stamp;
 }

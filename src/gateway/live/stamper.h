@@ -34,7 +34,9 @@ class Stamper {
   // Gives the key its verdict: the least stamp from `least` on that is above the sensor's records
   // of lower number, or nothing if that is not below those of higher number in its session. One
   // with no time of its own is above those of every other session too.
-  std::optional<Stamp> place(const Key& key, Instant base, bool timed, Stamp least);
+  // Where keys follow from times, an automatic one says nothing of its order among the others.
+  std::optional<Stamp> place(const Key& key, Instant base, bool timed, Stamp least,
+                             bool keyed_by_time = false);
 
   // The key got its verdict without being placed.
   void pass(const Key& key) { seen_.add(key); }
@@ -77,7 +79,7 @@ class Stamper {
   bool continues(const Key& key) const;
   bool is_ahead_in_another_count(const Key& key) const;
   std::uint64_t next_seq_in_count_of(const Key& key) const;
-  Stamp last_through_session(std::uint32_t session) const;
+  Stamp last_through_session(std::uint32_t session, bool with_automatic) const;
   std::vector<Gap>::const_iterator gap_from(const Key& key) const;
   void open_gap(const Gap& gap);
   std::optional<Stamp> fill_gap(const Key& key, Instant base, Stamp least);

@@ -248,6 +248,40 @@ TEST_F(KeyedByTime, AFalseTimeLeavesItsKeyToTheTrueFrame) {
   EXPECT_EQ(gateway.count(Verdict::saved), 550U);
 }
 
+TEST_F(KeyedByTime, SoDoesAFalseTimeOfATrackedClock) {
+  sensor = rig.add_sensor(0, {.rate = 1000, .clock = ClockKind::tracked});
+  Station& gateway = rig.add_gateway({sensor}, options());
+  rig.run_rounds(900,
+                 [&](std::uint64_t round) { gateway.send(frame(round / 50 == 8 ? 150ms : 0ms)); });
+  rig.run_for(300ms);
+  EXPECT_EQ(gateway.count(Verdict::future), 50U);
+  EXPECT_EQ(gateway.count(Verdict::saved), 850U);
+}
+
+// A frame that is off its rate's grid has its time for a number, in session 0.
+TEST_F(KeyedByTime, NoOrderOfArrivalMovesAFrameWhicheverAreOffTheGrid) {
+  Station& gateway = rig.add_gateway({sensor}, options());
+  for (unsigned uneven = 0; uneven < 16; ++uneven) {
+    std::array<unsigned, 4> order{0, 1, 2, 3};
+    do {
+      rig.run_for(4ms);
+      for (const unsigned place : order) {
+        Reading reading = frame(1ms * place - 4ms);
+        if ((uneven >> place & 1) != 0) {
+          reading.session = 0;
+          reading.seq = reading.time->time_since_epoch().count();
+        }
+        gateway.send(reading);
+      }
+    } while (std::ranges::next_permutation(order).found);
+  }
+  rig.run_for(500ms);
+  const Records stored = rig.stored();
+  EXPECT_EQ(stored.size(), 16U * 24 * 4);
+  EXPECT_EQ(
+      std::ranges::count_if(stored.flags, [](auto each) { return (each & flag::lifted) != 0; }), 0);
+}
+
 TEST_F(KeyedByTime, AFrameThatIsInNoLogIsCountedAsLost) {
   Station& gateway = rig.add_gateway({sensor}, options());
   Reading reading = frame();
