@@ -28,6 +28,29 @@ Result<> add_sensors(const std::string& dataset, const std::vector<const SensorS
   return {};
 }
 
+bool has_tag(const std::vector<Tag>& tags, std::string_view key) {
+  return std::ranges::count(tags, key, &Tag::key) > 0;
+}
+
+// A gateway knows a PMU's sensor by its tags and rate, keys its frames by its timing, and declares
+// all of them afresh at each start.
+bool is_a_gateways(const Sensor& sensor) {
+  const auto is_address = [](const Tag& tag) {
+    return tag.value.starts_with("tcp://") || tag.value.starts_with("udp://");
+  };
+  return has_tag(sensor.tags, "idcode") && has_tag(sensor.tags, "gateway") &&
+         std::ranges::any_of(sensor.tags, is_address);
+}
+
+bool says_nothing_new(const SensorSpec& spec, const Sensor& sensor) {
+  const auto is_known = [&](const Tag& tag) { return std::ranges::count(sensor.tags, tag) > 0; };
+  const Timing& given = spec.timing;
+  return std::ranges::all_of(spec.tags, is_known) &&
+         (given.rate == 0 || given.rate == sensor.timing.rate) &&
+         (given.clock == ClockKind::trusted || given.clock == sensor.timing.clock) &&
+         (!given.path_delay || given.path_delay == sensor.timing.path_delay);
+}
+
 }  // namespace
 
 Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSpec& spec) {
@@ -44,8 +67,15 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
                 describe_channels(spec.channels));
   }
   SensorFacts facts = facts_of(sensor);
-  if (!spec.tags.empty()) facts.tags = spec.tags;
-  if (spec.timing != Timing{}) facts.timing = spec.timing;
+  if (!is_a_gateways(sensor) || has_tag(spec.tags, "idcode")) {
+    if (!spec.tags.empty()) facts.tags = spec.tags;
+    if (spec.timing != Timing{}) facts.timing = spec.timing;
+  } else if (!says_nothing_new(spec, sensor)) {
+    return fail(ErrorCode::invalid,
+                "sensor '{}' has its rate from its device, and its tags and clock from its "
+                "gateway: set `tags` or `clock` in that gateway's file",
+                sensor.name);
+  }
   if (spec.installation != Installation{}) facts.installation = spec.installation;
   for (const RecordingFacts& recording : spec.recordings) {
     if (std::ranges::count(sensor.recordings, recording) == 0)

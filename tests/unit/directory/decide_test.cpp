@@ -28,6 +28,17 @@ TEST_F(Decide, RegisteringAgainChangesNothing) {
   EXPECT_THAT(*decide(catalog, RegisterSensors{"live", make_specs("a", 10, 0)}), IsEmpty());
 }
 
+// Whether it is rising decides how both of a pair key its frames.
+TEST_F(Decide, DeclaringAPmusRateAgainChangesNothing) {
+  const SensorSpec pmu{"bus",
+                       {{"v", volts}},
+                       {{"idcode", "1"}, {"device", "tcp://10.0.0.5:4712"}, {"gateway", "north"}},
+                       {.rate = 50, .rising = true}};
+  ASSERT_TRUE(change(RegisterSensors{"live", {pmu}}));
+  const SensorSpec again{pmu.name, pmu.channels, {pmu.tags.back()}, {.rate = 50}};
+  EXPECT_THAT(*decide(catalog, RegisterSensors{"live", {again}}), IsEmpty());
+}
+
 TEST_F(Decide, ANewDatasetHasNoMoreGroupsThanThereAreNodes) {
   const Nodes roster{NodeId{0}, NodeId{1}, NodeId{2}};
   EXPECT_THAT(refusal_of(CreateDataset{"large", true, {}, std::vector(7, roster)}).message,
