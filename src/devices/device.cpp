@@ -19,7 +19,9 @@ Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration me
       label(settings.label()),
       link(settings, host, *this),
       router_(router),
-      measuring_time_(measuring_time) {}
+      measuring_time_(measuring_time) {
+  link.on_former_host = [this](const std::string& former) { change_sender(former); };
+}
 
 PmuFacts Device::describe(const c37::Pmu& pmu) const {
   SensorSpec spec = sensor_of(pmu, *config);

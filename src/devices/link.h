@@ -112,6 +112,9 @@ class Link {
   // Hears only this host, and counts as foreign all that the former sender sent.
   void change_sender(const std::string& host, std::uint64_t frames_given);
 
+  // Is told when the last run's host turns out to send too, and should call `change_sender`.
+  std::function<void(const std::string& host)> on_former_host;
+
  private:
   std::unique_ptr<c37::StreamDecoder> make_decoder();
   void replace_decoder();
@@ -128,6 +131,7 @@ class Link {
   void close_sockets();
   bool read(const Descriptor& socket, c37::FrameCutter& cutter, Instant not_before);
   bool is_own(const c37::Frame& frame, const SocketAddress& from);
+  void look_out_for_former_host(const SocketAddress& from);
   void take(const c37::Frame& frame, Instant arrival);
   bool is_from_sender(const SocketAddress& from) const;
   void ask(Uptime now);
@@ -164,6 +168,8 @@ class Link {
   std::unique_ptr<c37::StreamDecoder> decoder_;
   std::uint64_t earlier_frames_ = 0;  // That former decoders took.
   std::optional<Sender> former_;      // An earlier run's, until a frame comes.
+  std::optional<Sender> displaced_;   // The same, if that came from another host;
+  Uptime displaced_until_;            // but only for a while.
   std::optional<std::uint16_t> stream_;
   std::string sender_;
   SocketAddress last_from_;  // An address that is known to be the sender's.
@@ -174,6 +180,7 @@ class Link {
   LinkLosses losses_;
 
   bool heard_ = false;  // Data has come since the last tick.
+  int check_requests_ = 0;
   bool asked_ = false;  // For the configuration, which has not come yet.
   bool started_ = false;
   Uptime quiet_since_;

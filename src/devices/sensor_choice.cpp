@@ -42,6 +42,12 @@ bool continues(const SensorSpec& spec, const Sensor& sensor) {
   return continues(spec, sensor.schema->channels, sensor.tags, sensor.timing);
 }
 
+// Whether that is the sensor's name or its prefix, as depends on the number of a device's PMUs.
+bool is_named_after(const Sensor& sensor, const std::string& name) {
+  return sensor.name == name || sensor.name.starts_with(name + "/") ||
+         sensor.name.starts_with(name + "~");
+}
+
 }  // namespace
 
 std::string_view origin_of(const std::vector<Tag>& tags) {
@@ -203,8 +209,11 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   const Installation& site = pmu.spec.installation;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
-    if (!named || match_of(*each->second) == Match::operators_word)
-      consider(*each->second, Match::address);
+    const Sensor& sensor = *each->second;
+    const bool is_its_own = is_own(sensor) && device_of(sensor) == pmu.device;
+    if (!named || (is_its_own && is_named_after(sensor, device->second->name)) ||
+        match_of(sensor) == Match::operators_word)
+      consider(sensor, Match::address);
   }
 
   if (choice.known != nullptr) choice.spec.name = choice.known->name;

@@ -58,10 +58,12 @@ Bytes draw_data(FuzzedDataProvider& in, std::uint32_t second) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider in(data, size);
   Counter counter;
-  StreamDecoder decoder(counter, {.held_bytes_max = 1000, .live = in.ConsumeBool()});
+  StreamDecoder decoder(
+      counter, {.held_bytes_max = 1000, .live = in.ConsumeBool(), .checks = in.ConsumeBool()});
   std::uint64_t sent = 0;
   for (std::uint32_t second = 1000; in.remaining_bytes() > 0;) {
-    const int step = in.ConsumeIntegralInRange(0, 9);
+    const int step = in.ConsumeIntegralInRange(-1, 9);
+    if (step == -1) decoder.stop_checking();
     if (step == 0) decoder.interrupt();
     if (step == 1) decoder.accept_deferred();
     if (step == 2) decoder.need_config3();

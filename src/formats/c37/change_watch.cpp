@@ -56,7 +56,7 @@ bool ChangeWatch::lapses(const Frame& frame, Instant arrival) const {
 
 ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
   const std::optional<Instant> described = std::exchange(configuration_arrival_, {});
-  broke_with_earlier_ = found_unannounced_ = false;
+  broke_with_earlier_ = found_unannounced_ = began_afresh_ = false;
   if (!fits(frame)) {
     for (Watched& pmu : pmus_) pmu.marked = true;
     return Sign::lapse;
@@ -65,6 +65,7 @@ ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
   const bool lapsed = lapses(frame, arrival) ||
                       (live_ && !last_ && described && arrival - *described > silence_max_);
   broke_with_earlier_ = lapsed && described;
+  began_afresh_ = described && (lapsed || !last_);
   const bool just_described = described && std::chrono::abs(arrival - *described) <= silence_max_;
   Sign sign = lapsed && !just_described ? Sign::lapse : Sign::none;
   bool outdated = false;

@@ -49,6 +49,10 @@ class ChangeWatch {
   // Whether it was that first frame, and some PMU is now read otherwise with no sign of when.
   bool found_unannounced() const { return found_unannounced_; }
 
+  // Whether it was that first frame, and none came just before it. Then no bit can have been seen
+  // to fall since the configuration.
+  bool began_afresh() const { return began_afresh_; }
+
   // Whether it comes too long after the last frame, or before it.
   bool lapses(const Frame& frame, Instant arrival) const;
 
@@ -82,6 +86,7 @@ class ChangeWatch {
   std::optional<Instant> configuration_arrival_;  // Until the next frame.
   bool broke_with_earlier_ = false;
   bool found_unannounced_ = false;
+  bool began_afresh_ = false;
   bool has_seen_a_bit_ = false;
 };
 

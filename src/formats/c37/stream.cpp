@@ -15,6 +15,11 @@ constexpr std::size_t retellings_max = 64;
 
 using Sign = ChangeWatch::Sign;
 
+bool has_scales_of_its_own(const StreamConfig& config) {
+  return config.kind == FrameKind::config3 &&
+         std::ranges::any_of(config.pmus, has_scales_of_config3);
+}
+
 }  // namespace
 
 std::size_t HeldFrames::add(const Frame& frame, Instant arrival, bool interrupted) {
@@ -46,6 +51,7 @@ Result<> StreamDecoder::take(const Frame& frame, Instant arrival) {
 
 void StreamDecoder::resume(ConfigPtr former, const std::deque<HeldFrames::Held>& frames) {
   former_ = std::move(former);
+  needs_config3_ = needs_config3_ || (former_ && has_scales_of_its_own(*former_));
   numbered_ += frames.size();
   for (const HeldFrames::Held& held : frames) {
     Frame frame = held.frame;
@@ -122,6 +128,7 @@ Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arriv
     return fail(std::move(parsed.error()));
   }
   const auto config = std::make_shared<const StreamConfig>(std::move(*parsed));
+  checking_ = false;
   if (kind == FrameKind::config2 && defer(config, arrival)) return {};
   const ConfigPtr second = deferred_;
   const ConfigPtr told = fullest_telling(config);
@@ -181,6 +188,14 @@ void StreamDecoder::interrupt() {
   if (deferred_) needs_config3_ ? forget_deferred() : accept_deferred();
   if (!in_doubt_) drop_held();
   in_doubt_ = interrupted_ = true;
+  checking_ = false;
+}
+
+void StreamDecoder::stop_checking() {
+  options_.checks = false;
+  if (!std::exchange(checking_, false)) return;
+  in_doubt_ = false;
+  for (const HeldFrames::Held& held : held_.take()) take_data(held.frame, held.arrival);
 }
 
 void StreamDecoder::apply(const ConfigPtr& config, Instant arrival) {
@@ -193,8 +208,7 @@ void StreamDecoder::apply(const ConfigPtr& config, Instant arrival) {
   }
   if (config->kind == FrameKind::config2) told_at_ = arrival;
   watch_.note_configuration(arrival);
-  needs_config3_ = config->kind == FrameKind::config3 &&
-                   std::ranges::any_of(config->pmus, has_scales_of_config3);
+  needs_config3_ = has_scales_of_its_own(*config);
   in_doubt_ = interrupted_ = false;
 }
 
@@ -264,7 +278,8 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
     if (watch_.found_unannounced()) listener_.on_unannounced_change(former_told_at_, replaced_at_);
     watch_.broke_with_earlier() ? drop_held() : release_held();
     if (sign == Sign::outdated) return void(++dropped_);
-    if (sign == Sign::none) return give(frame, arrival);
+    checking_ = sign == Sign::none && options_.checks && watch_.began_afresh();
+    if (sign == Sign::none && !checking_) return give(frame, arrival);
     in_doubt_ = true;
     watch_ = before_;
   }

@@ -74,6 +74,8 @@ class StreamDecoder {
     Duration silence_max = announcement;    // A longer one may hide a change.
     // A CFG-3 may be about to follow the first CFG-2. Otherwise arrivals are the frames' seconds.
     bool live = false;
+    // The device can be asked, so a configuration that came before any frame is wanted once more.
+    bool checks = false;
   };
 
   StreamDecoder(Listener& listener, Options options)
@@ -102,6 +104,10 @@ class StreamDecoder {
   // The configuration may have changed, as it may while a device is disconnected.
   void interrupt();
   bool wants_config() const { return in_doubt_; }
+
+  // Whether it is wanted only for that check; and the end of all checks, if the device ignores it.
+  bool is_checking() const { return checking_; }
+  void stop_checking();
 
   // Whether the device is known to have scales that only a CFG-3 gives.
   bool needs_config3() const { return needs_config3_; }
@@ -170,6 +176,7 @@ class StreamDecoder {
   ChangeWatch watch_;   // It has seen all but the frames that are in doubt.
   ChangeWatch before_;  // That, before the last frame. A member, so that its memory is used again.
   bool in_doubt_ = true;
+  bool checking_ = false;
   bool interrupted_ = false;  // Since the last data frame.
 
   // Unless they are in doubt, the next frame will show whether `config_` came after their change.

@@ -16,8 +16,8 @@ constexpr int volts = 240;  // Of every line, throughout.
 // A concentrator of two PMUs, each with one integer analog, that reports once a second.
 class Wire : public StreamDecoder::Listener {
  public:
-  explicit Wire(bool live = true, std::uint8_t version = 2)
-      : decoder(*this, {.live = live}), version_(version) {}
+  explicit Wire(bool live = true, std::uint8_t version = 2, bool checks = false)
+      : decoder(*this, {.live = live, .checks = checks}), version_(version) {}
 
   void configure(FrameKind kind = FrameKind::config3) {
     StreamConfig config{.kind = kind, .data_rate = 1};
@@ -118,6 +118,21 @@ TEST(Changes, ResumedFramesFromBeforeAnAnnouncedChangeAreLeftOut) {
   second.report(2);
   second.configure();
   second.report(3);
+  EXPECT_EQ(second.finish(), 5);
+}
+
+TEST(Changes, ACfg2SettlesNothingIfTheLastRunHadScalesOfACfg3) {
+  Wire first;
+  first.configure();
+  Wire second;
+  second.resume(first);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    second.configure(FrameKind::config2);
+    second.report(2);
+  }
+  EXPECT_EQ(second.read, 0);
+  second.configure();
+  second.report();
   EXPECT_EQ(second.finish(), 5);
 }
 
@@ -222,6 +237,52 @@ TEST(Changes, ASilenceBeforeTheFirstFrameMayHideAChange) {
   wire.report(2);
   wire.configure();
   EXPECT_EQ(wire.finish(), 2);
+}
+
+TEST(Changes, ADeviceMayChangeBetweenItsConfigurationAndItsFirstFrame) {
+  for (const int before : {0, 1, 2}) {
+    Wire wire(true, 2, true);
+    if (before > 0) {
+      wire.report();
+      wire.configure();
+      wire.report();
+      before == 1 ? wire.decoder.interrupt() : void(wire.second += 70);
+    }
+    wire.configure();
+    wire.scales[0] = 4;
+    wire.report(2);
+    EXPECT_TRUE(wire.decoder.is_checking());
+    wire.configure();
+    wire.report(2);
+    EXPECT_FALSE(wire.decoder.wants_config());
+    EXPECT_EQ(wire.finish(), wire.sent);
+  }
+}
+
+TEST(Changes, ADeviceMayChangeBetweenItsFirstFrameAndTheCheck) {
+  Wire wire(true, 2, true);
+  wire.configure();
+  wire.up[0] = true;
+  wire.report();
+  wire.up[0] = false;
+  wire.scales[0] = 4;
+  wire.configure();
+  wire.report(2);
+  wire.configure();
+  EXPECT_EQ(wire.finish(), 2);
+}
+
+TEST(Changes, ADeviceThatIgnoresTheCheckIsReadUpToASignOfChange) {
+  Wire wire(true, 2, true);
+  wire.configure();
+  wire.up[0] = true;
+  wire.report(3);
+  wire.up[0] = false;
+  wire.scales[0] = 4;
+  wire.report(2);
+  wire.decoder.stop_checking();
+  EXPECT_EQ(wire.read, 3);
+  EXPECT_TRUE(wire.decoder.wants_config());
 }
 
 TEST(Changes, ADeviceMayChangeAndChangeBackBetweenTwoConfigurations) {
