@@ -20,9 +20,9 @@ Result<> ignore(FrameKind /*kind*/, ByteSpan /*payload*/) { return {}; }
 
 TEST(Frames, AGreetingHasTheseBytes) {
   Outbox outbox;
-  outbox.add(Greeting{1, "ab", std::nullopt, NodeId{7}, 9});
-  EXPECT_EQ(drain(outbox), (Bytes{0xF1, 22,  0,   0, 0, 18, 0, 0, 0, 1, 0, 2, 0, 0,
-                                  0,    'a', 'b', 0, 1, 7,  0, 0, 0, 9, 0, 0, 0}));
+  outbox.add(Greeting{1, "ab", std::nullopt, NodeId{7}, 9, 5});
+  EXPECT_EQ(drain(outbox), (Bytes{0xF1, 30, 0, 0, 0, 26, 0, 0, 0, 1, 0, 2, 0, 0, 0, 'a', 'b', 0,
+                                  1,    7,  0, 0, 0, 9,  0, 0, 0, 5, 0, 0, 0, 0, 0, 0,   0}));
 }
 
 TEST(Frames, ComeOutTheSameHoweverTheStreamIsCut) {

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "runtime/certificates.h"
+#include "runtime/writer_id.h"
 #include "test_cluster.h"
 
 namespace freezeframe::runtime {
@@ -41,7 +42,9 @@ TEST_P(TransportTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   const std::vector<Station::Arrival> echoes = client->arrivals();
   for (std::uint32_t i = 0; i < sizes.size(); ++i) {
     EXPECT_EQ(echoes[i].from, node_0);
-    EXPECT_TRUE(serialize(echoes[i].message) == serialize(cargo(i, sizes[i]))) << "message " << i;
+    Message sent = cargo(i, sizes[i]);
+    name_writer(sent, writer_with(own_secret()));
+    EXPECT_TRUE(serialize(echoes[i].message) == serialize(sent)) << "message " << i;
   }
 }
 
