@@ -12,4 +12,7 @@ so a discard, a forgotten stream and a restart all go one way. A base takes only
 
 **Cost.** None; no format changed.
 
-**What is left.** A base that an earlier release wrote may hold such a move, and nothing in it tells it from a real one. Wiping that replica gives it its peers' list.
+**Bases of earlier releases.** One may hold such a move, and nothing in it tells it from a real one. The sensor's last delivered move, which it also has,
+does not: the next writer carries out the same move later. But a replica never forgets a real move. So at each start, and every ten minutes, one whose
+base has moves asks its peers for theirs, and drops any that a peer lacks although it is past that instant (`src/node/move_check.cpp`). The test is `OldMoves`
+in the directory's unit tests, which have real nodes. It costs two messages. If all three bases have the move, they agree, and it stays.

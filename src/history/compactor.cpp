@@ -100,7 +100,8 @@ std::optional<Instant> Compactor::past_closed_streams() const {
 bool Compactor::needs_saving_again() const {
   const Base& base = *holdings_.base;
   return kept_after(base, retention_.spans_to_keep(base), base.horizon) != base.kept ||
-         holdings_.could_release_log() || retention_.has_outrun(base);
+         holdings_.could_release_log() || retention_.has_outrun(base) ||
+         holdings_.base_has_false_moves();
 }
 
 bool Compactor::start_next(bool thorough) {

@@ -115,11 +115,14 @@ void Holdings::follow_moves() {
     return each.number <= state.base.count || each.number > state.appended.count;
   });
   moves = {base->moves.begin(), base->moves.end()};
+  for (const MovedSensor& move : false_moves_) moves.erase(move);
   for (const MoveInLog& each : moves_in_log_) moves.insert(each.move);
 }
 
 void Holdings::add_moves(Base& next) const {
   std::ranges::copy(base->moves, std::back_inserter(next.moves));
+  std::erase_if(next.moves,
+                [this](const MovedSensor& move) { return false_moves_.contains(move); });
   for (const auto& [stream, number, move] : moves_in_log_) {
     const auto beneath = std::ranges::find(next.streams, stream, &StreamPrefix::stream);
     if (beneath != next.streams.end() && number <= beneath->prefix.count)
@@ -127,6 +130,19 @@ void Holdings::add_moves(Base& next) const {
   }
   std::ranges::sort(next.moves);
   next.moves.erase(std::unique(next.moves.begin(), next.moves.end()), next.moves.end());
+}
+
+void Holdings::confirm_moves(const std::vector<MovedSensor>& real, Instant before) {
+  for (const MovedSensor& move : base->moves) {
+    if (move.after < before && !std::ranges::binary_search(real, move)) false_moves_.insert(move);
+  }
+  follow_moves();
+}
+
+bool Holdings::base_has_false_moves() const {
+  return !false_moves_.empty() && std::ranges::any_of(base->moves, [this](const MovedSensor& move) {
+    return false_moves_.contains(move);
+  });
 }
 
 void Holdings::forget(StreamId stream) {

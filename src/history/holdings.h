@@ -112,6 +112,9 @@ class Holdings {
   // Adds the moves of the batches that are beneath it, and any that this replica's base has.
   void add_moves(Base& next) const;
 
+  void confirm_moves(const std::vector<MovedSensor>& real, Instant before);  // As in a History.
+  bool base_has_false_moves() const;
+
   // Whether saving the base again, as it is, would free a segment.
   bool could_release_log() const;
 
@@ -135,6 +138,7 @@ class Holdings {
   void advance_edge_in_job();
 
   std::vector<MoveInLog> moves_in_log_;
+  std::set<MovedSensor> false_moves_;
   BatchDigester digester_;
   Ring ring_;
   Sections sections_;

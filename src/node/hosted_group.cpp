@@ -10,6 +10,7 @@
 #include "history/base.h"
 #include "log/recovery.h"
 #include "node/key_service.h"
+#include "node/move_check.h"
 #include "node/read_service.h"
 #include "node/timing.h"
 #include "wire/life_marker.h"
@@ -121,7 +122,8 @@ struct HostedGroup::Parts {
         history(std::move(opened)),
         replica(host.id, group, host.network, *history, host.random(), host.row_key, now),
         reads({host.id, group, host.network, replica, *history, host.random()}),
-        keys({host.id, group, host.network, replica, *history, host.random()}) {
+        keys({host.id, group, host.network, replica, *history, host.random()}),
+        moves({host.id, group, host.network, replica, *history, 0}) {
     if (group == directory_group)
       directory.emplace(host.id, host.network, replica, *history, host.random());
   }
@@ -131,6 +133,7 @@ struct HostedGroup::Parts {
   protocol::Replica replica;
   ReadService reads;
   KeyService keys;
+  MoveCheck moves;
   std::optional<DirectoryService> directory;
 };
 
@@ -277,7 +280,12 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
   std::visit(
       Overloaded{
           [&](ReadMessage& body) { parts_->reads.on_message(from, std::move(body), now); },
-          [&](KeyMessage& body) { parts_->keys.on_message(from, std::move(body), now); },
+          [&](KeyMessage& body) {
+            const auto* frontier = std::get_if<Frontier>(&body);
+            if (frontier != nullptr && is_node(from))
+              parts_->moves.on_frontier(node_of(from), *frontier);
+            parts_->keys.on_message(from, std::move(body), now);
+          },
           [&](CopyMessage& body) { parts_->history->on_message(from, std::move(body), now); },
           [&](DirectoryMessage& body) {
             if (parts_->directory) parts_->directory->on_message(from, std::move(body), now);
@@ -323,6 +331,7 @@ Uptime HostedGroup::run_parts(Now now) {
   if (!rests) parts_->replica.advance(now);
   // One that has just been finished stays awake a while, to tell the others.
   if (!may_rest()) rest_.wake(now);
+  parts_->moves.on_turn(now);
   const protocol::GroupClock& clock = parts_->replica.clock();
   return std::min({
       rests || !may_rest() ? never : rest_.awake_until(),

@@ -59,4 +59,8 @@ static_assert(subscription_max >= reads::timing::subscription_lasts &&
 constexpr Duration combining_lasts = 10ms;
 static_assert(combining_lasts > reads::timing::majority_overdue + reads::timing::straggle_min);
 
+// A replica compares the moves in its base with its peers' at each start, and then this often.
+constexpr Duration check_moves_every = 10min;
+constexpr Duration ask_for_moves_every = 500ms;
+
 }  // namespace freezeframe::timing

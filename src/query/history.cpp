@@ -183,6 +183,10 @@ class StoredHistory final : public History {
     });
     return found;
   }
+  void confirm_moves(const std::vector<MovedSensor>& real, Instant before) override {
+    holdings_.confirm_moves(real, before);
+  }
+  bool has_moves_in_base() const override { return !holdings_.base->moves.empty(); }
   Instant horizon() const override { return holdings_.base->horizon; }
 
   Usage usage() const override {

@@ -55,6 +55,11 @@ class History : public Store {
   // The moves out of this group at instants in [since, before).
   virtual std::vector<MovedSensor> moves(Instant since, Instant before) const = 0;
 
+  // A peer whose frontier is past the base has these, in order, up to `before`. Any other that the
+  // base has never happened.
+  virtual void confirm_moves(const std::vector<MovedSensor>& real, Instant before) = 0;
+  virtual bool has_moves_in_base() const = 0;
+
   // Every instant from here on can be read. Earlier ones have expired, unless a hold keeps them.
   virtual Instant horizon() const = 0;
 
