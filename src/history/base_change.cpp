@@ -6,6 +6,7 @@
 #include "history/expired_counts.h"
 #include "history/index.h"
 #include "history/late_writer.h"
+#include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
 namespace {

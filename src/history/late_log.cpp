@@ -2,10 +2,12 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include <map>
 #include <numeric>
 #include <set>
 
 #include "base/check.h"
+#include "history/rivals.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -237,7 +239,35 @@ Result<std::shared_ptr<const FirstEntries>> LateLog::first_entries(const Section
   return made;
 }
 
+// Leaves out the amendments that have given way by that revision.
+Result<std::vector<std::uint32_t>> LateLog::rows_that_stand(const Records& records,
+                                                            std::span<const std::uint32_t> rows,
+                                                            Instant revision) {
+  Rivals rivals(records, rows);
+  if (rivals.sensors().empty()) return rivals.standing();
+  const auto [least, greatest] = rivals.span();
+  for (const Part& part : parts_in(least, greatest, revision)) {
+    const Selection sensors = rivals.sensors_in(*TRY(outline_of(part)));
+    if (sensors->empty()) continue;
+    if (!reader_.may_block()) return would_block();
+    TRY(scan_part(part, {least, greatest, sensors, revision},
+                  [&](const LateEntries& entries, std::span<const std::uint32_t> found) {
+                    rivals.add(entries.records, found);
+                    return Result<>();
+                  }));
+  }
+  return rivals.standing();
+}
+
 Result<> LateLog::scan(const Scan& scan, const Take& take) {
+  if (!scan.revision) return scan_parts(scan, take);
+  return scan_parts(scan, [&](const LateEntries& entries, auto rows) -> Result<> {
+    const auto standing = TRY(rows_that_stand(entries.records, rows, *scan.revision));
+    return standing.empty() ? Result<>() : take(entries, standing);
+  });
+}
+
+Result<> LateLog::scan_parts(const Scan& scan, const Take& take) {
   if (!scan.revision) {
     TRY(walk_blocks(scan.after, scan.through, [&](const LateEntries& entries) -> Result<bool> {
       TRY(take_wanted(entries, scan, take));
@@ -278,6 +308,37 @@ Result<> LateLog::scan_part(const Part& part, const Scan& scan, const Take& take
 
 Result<Records> LateLog::latest(const Records& picture, Instant at, const Selection& sensors,
                                 Instant revision) {
+  Records best = TRY(latest_entries(picture, at, sensors, revision));
+  std::vector<std::uint32_t> rows(best.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  const std::vector<std::uint32_t> standing = TRY(rows_that_stand(best, rows, revision));
+  if (standing.size() == best.size()) return best;
+
+  std::map<Instant, std::vector<SensorId>> gave_way;
+  for (const std::uint32_t row : rows) {
+    if (!std::ranges::binary_search(standing, row))
+      gave_way[best.stamp[row]].push_back(best.sensor[row]);
+  }
+  LatestSearch search(picture, sensors, at, revision);
+  Records kept;
+  kept.append(best, standing);
+  search.offer(kept);
+  for (const auto& [stamp, ids] : gave_way) {
+    const Instant before = stamp - same_report_within;
+    Selection rest = ids;
+    TRY(scan({before, stamp, rest, revision}, [&](const LateEntries& entries, auto found) {
+      search.offer(entries.only(found).records);
+      return Result<>();
+    }));
+    // The record that it gave way to may be just after it.
+    std::erase_if(*rest, [&](SensorId sensor) { return search.floor_of(sensor) >= before; });
+    if (!rest->empty()) search.offer(TRY(latest(picture, before, rest, revision)));
+  }
+  return search.later_than_picture();
+}
+
+Result<Records> LateLog::latest_entries(const Records& picture, Instant at,
+                                        const Selection& sensors, Instant revision) {
   std::vector<Part> parts = parts_in(beginning_of_time, at, revision);
   if (parts.empty()) return Records();
   if (!reader_.may_block() && parts.size() > spans_at_a_glance) return would_block();

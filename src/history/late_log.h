@@ -3,6 +3,8 @@
 // A key may be logged twice, as by both of a pair of gateways. Its first entry decides, in order of
 // logging stamp, stream and place in the stream, and no read shows another. The files have no
 // others. A conflict is nobody's first entry, and is never a repeat.
+//
+// A row that a file added gives way to the sensor's own record of its time, once that is logged.
 #pragma once
 
 #include "history/late_file.h"
@@ -71,6 +73,12 @@ class LateLog {
   Result<> find_with_origin(const KeySet& keys, TimeSpan span, const TakeFrom& take);
   Result<> walk_blocks(Instant after, Instant through, const LateFile::Take& take);
   Result<std::shared_ptr<const FirstEntries>> first_entries(const Section& section);
+  Result<> scan_parts(const Scan& scan, const Take& take);
+  Result<std::vector<std::uint32_t>> rows_that_stand(const Records& records,
+                                                     std::span<const std::uint32_t> rows,
+                                                     Instant revision);
+  Result<Records> latest_entries(const Records& picture, Instant at, const Selection& sensors,
+                                 Instant revision);
   Result<> scan_file(const LateRef& file, const Scan& scan, const Take& take);
   Result<> scan_part(const Part& part, const Scan& scan, const Take& take);
   Result<> offer_file(const LateRef& file, const Selection& sensors, LatestSearch& search);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "history/page.h"
+#include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -164,7 +165,7 @@ Result<> LateWriter::write(const LateEntries& sorted, bool carried) {
 
 // A picture in a kept span may show an entry from before the span, at a revision from the span's
 // start on. So such an entry stays unless a later one of its sensor is in every revision that it
-// is.
+// is. An amendment may give way, so it stands in only for other amendments.
 void LateWriter::sort_and_thin(LateEntries& entries) {
   if (const auto order = range_order(entries.records); !std::ranges::is_sorted(order)) {
     entries = entries.only(order);
@@ -173,17 +174,25 @@ void LateWriter::sort_and_thin(LateEntries& entries) {
   std::vector<std::uint32_t> kept;
   std::vector<std::uint32_t> carried;
   std::vector<std::uint32_t> expired;
-  boost::unordered_flat_map<std::pair<SensorId, const Hold*>, Instant> first_revisions;
+  struct FirstRevisions {
+    Instant of_own = end_of_time;
+    Instant of_any = end_of_time;
+  };
+  boost::unordered_flat_map<std::pair<SensorId, const Hold*>, FirstRevisions> first_revisions;
   const auto fate_of = [&](std::size_t row) -> std::vector<std::uint32_t>& {
     const Instant time = entries.records.stamp[row];
     if (next_.keeps_entry(entries.logged[row], time, entries.shows(row))) return kept;
     if (!entries.shows(row)) return expired;
+    // An amendment at the very end of a hold may have given way to it.
+    if (next_.keeps(time - same_report_within, time - same_report_within)) return kept;
     const Hold& span = *std::ranges::lower_bound(next_.kept, time, {}, &Hold::from);
     const Instant revision = std::max(entries.logged[row], span.from);
     const std::pair place(entries.records.sensor[row], &span);
-    Instant& least = first_revisions.try_emplace(place, end_of_time).first->second;
-    if (revision >= least) return expired;
-    least = revision;
+    const bool yields = gives_way(position_of(entries.records, row).key);
+    FirstRevisions& least = first_revisions[place];
+    if (revision >= (yields ? least.of_any : least.of_own)) return expired;
+    least.of_any = std::min(least.of_any, revision);
+    if (!yields) least.of_own = revision;
     return &span == &next_.kept.back() ? carried : kept;
   };
   for (auto row = static_cast<std::uint32_t>(entries.size()); row-- > 0;) {

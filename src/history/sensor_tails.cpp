@@ -3,6 +3,7 @@
 #include "base/vectorised.h"
 #include "history/in_step.h"
 #include "history/latest.h"
+#include "wire/amendment_keys.h"
 #include "wire/key_runs.h"
 
 namespace freezeframe::storage {
@@ -54,6 +55,33 @@ void add_count(SensorTails& tails, SensorTails::Keys& keys, const Count& added, 
   if (!one_count && is_latest) keys.count_began = added.first;
 }
 
+void set_latest(SensorTails::Keys& keys, const Records& records, std::size_t row) {
+  keys.stamp = records.stamp[row];
+  keys.logical = records.logical[row];
+  keys.session = records.session[row];
+  keys.seq = records.seq[row];
+  keys.time = records.time[row];
+  keys.flags = records.flags[row];
+}
+
+// Ends each count just before its first key in `left_out`, which is sorted. Automatic keys promise
+// no order, so their greatest stays.
+void end_counts(Counts& counts, SensorId sensor, Instant at, const std::vector<Key>& left_out) {
+  std::vector<Count> kept;
+  for (Count count : counts.kept) {
+    if (count.first > at) continue;
+    count.last = std::min(count.last, Stamp{at});
+    const auto first = std::ranges::lower_bound(left_out, Key{sensor, count.greatest.session});
+    if (first != left_out.end() && first->sensor == sensor && !is_automatic(*first) &&
+        is_of_one_count(*first, count.greatest)) {
+      if (first->seq == 0) continue;
+      count.greatest.seq = std::min(count.greatest.seq, first->seq - 1);
+    }
+    kept.push_back(count);
+  }
+  counts.kept = std::move(kept);
+}
+
 // An archive's stamps follow no order, so it has no use for counts.
 VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved, bool live) {
   std::vector<SensorTails::Keys>& all = tails.keys;
@@ -73,14 +101,7 @@ VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved,
         records.rank(row) > std::tie(keys.stamp, keys.logical, keys.session, keys.seq);
     const Stamp stamp{records.stamp[row], records.logical[row]};
     if (live) add_count(tails, keys, {key, stamp, stamp.instant}, is_latest);
-    if (is_latest) {
-      keys.stamp = stamp.instant;
-      keys.logical = stamp.logical;
-      keys.session = key.session;
-      keys.seq = key.seq;
-      keys.time = records.time[row];
-      keys.flags = records.flags[row];
-    }
+    if (is_latest) set_latest(keys, records, row);
   }
 }
 
@@ -119,6 +140,25 @@ Result<> SensorTails::add(const std::vector<BatchRef>& batches, BatchReader& rea
     (found == progress.end() ? progress.emplace_back() : *found) = {batch.stream, batch.number};
   }
   return {};
+}
+
+void SensorTails::cut_back(Instant at, std::vector<Key> left_out, const Records& picture) {
+  std::ranges::sort(left_out);
+  std::size_t guess = 0;
+  for (Keys& each : keys) {
+    if (each.stamp <= at) continue;
+    Counts all = counts(each.sensor);
+    end_counts(all, each.sensor, at, left_out);
+    each.stamp = beginning_of_time;
+    const auto row = std::ranges::lower_bound(picture.sensor, each.sensor);
+    if (row != picture.sensor.end() && *row == each.sensor) {
+      set_latest(each, picture, row - picture.sensor.begin());
+      const Count* count = all.find(each.count().greatest);
+      each.count_began = count != nullptr ? count->first : beginning_of_time;
+    }
+    find_or_add(others, each.sensor, guess).counts = std::move(all);
+  }
+  progress.clear();
 }
 
 std::optional<SensorTail> SensorTails::tail(SensorId sensor) const {

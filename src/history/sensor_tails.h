@@ -55,6 +55,10 @@ struct SensorTails {
   // Each stream's batches must come in order.
   Result<> add(const std::vector<BatchRef>& batches, BatchReader& reader);
 
+  // For a restore, which leaves out the saved records past `at`: those of `left_out`. Their sensors
+  // go back to `picture`, which is the base's, so the batches above the base must be added again.
+  void cut_back(Instant at, std::vector<Key> left_out, const Records& picture);
+
   std::optional<SensorTail> tail(SensorId sensor) const;
 
   // All of them, with the latest record's.

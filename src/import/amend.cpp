@@ -10,7 +10,7 @@
 #include "import/side_writers.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
-#include "wire/key_runs.h"
+#include "wire/amendment_keys.h"
 
 namespace freezeframe {
 namespace {
@@ -19,9 +19,6 @@ using formats::Recording;
 
 // Inputs beyond this are checked, dropped, and read again when their turn comes.
 constexpr std::size_t kept_bytes_max = std::size_t{4} << 30;
-
-// Files round a device's times, commonly to this.
-constexpr Duration same_time = 1us;
 
 // Sensors take turns of this many rows.
 constexpr std::size_t rows_per_turn = 16;
@@ -34,6 +31,22 @@ std::size_t bytes_of(const std::vector<Recording>& recordings) {
   for (const Recording& each : recordings) bytes += each.values.size() + each.size() * row_overhead;
   return bytes;
 }
+
+// How far a sensor's stamps have been seen to lie from its times. It may be any distance.
+struct Corrections {
+  Duration least{};
+  Duration greatest{};
+
+  void add(const Records& records, std::size_t row) {
+    if ((records.flags[row] & flag::corrected) == 0) return;
+    const Duration by = records.stamp[row] - Instant(records.time[row].time_since_epoch());
+    least = std::min(least, by);
+    greatest = std::max(greatest, by);
+  }
+  bool pass(const Corrections& bounds) const {
+    return least < bounds.least || greatest > bounds.greatest;
+  }
+};
 
 // One recording on its way to the late log.
 struct Cursor {
@@ -49,7 +62,7 @@ struct Cursor {
   // A leap second repeats the times of the second before it.
   Key key() const {
     const bool leap = (recording->flags_of(row) & flag::leap_second) != 0;
-    const Duration apart = Duration(shared_times) + (leap ? same_time / 2 : 0ns);
+    const Duration apart = Duration(shared_times) + (leap ? same_report_within / 2 : 0ns);
     return amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart);
   }
 
@@ -214,6 +227,14 @@ class Amendment {
 
   ReadOptions patient() const { return {.wait = Admin::default_patience + dataset().lateness}; }
 
+  // A sensor may have no record near its rows' times, since all are stamped far from them.
+  Result<> note_present_corrections() {
+    const Picture present = TRY(reader_.at(TRY(reader_.stable(patient())), patient()));
+    for (std::size_t row = 0; row < present.records->size(); ++row)
+      corrections_[present.records->sensor[row]].add(*present.records, row);
+    return {};
+  }
+
   // A record's stamp may differ from its time by a correction of the sensor's clock.
   Result<> mark_stored(Cursor& cursor) {
     const Recording& recording = *cursor.recording;
@@ -221,8 +242,10 @@ class Amendment {
     std::uint64_t differing = 0;
     const auto mark = [&](const Records& records) -> Result<> {
       for (std::size_t row = 0; row < records.size(); ++row) {
-        auto time = std::ranges::upper_bound(recording.times, records.time[row] - same_time);
-        for (; time != recording.times.end() && *time < records.time[row] + same_time; ++time) {
+        auto time =
+            std::ranges::upper_bound(recording.times, records.time[row] - same_report_within);
+        for (; time != recording.times.end() && *time < records.time[row] + same_report_within;
+             ++time) {
           const std::size_t own = time - recording.times.begin();
           if (cursor.stored[own]) continue;
           cursor.stored[own] = true;
@@ -240,9 +263,19 @@ class Amendment {
     const Instant first = recording.stamp_of(0);
     const Instant last = recording.stamp_of(recording.size() - 1);
     const Duration margin = dataset().max_skew;
-    Result<> read = reader_.range(first - margin, last + margin, options, mark);
-    if (!read && read.error().code == ErrorCode::expired) {
-      read = reader_.range(first, last, options, mark);
+    Corrections& corrections = corrections_[cursor.sensor->id];
+    const auto each = [&](const Records& records) {
+      for (std::size_t row = 0; row < records.size(); ++row) corrections.add(records, row);
+      return mark(records);
+    };
+    // The records that are read may show a greater correction than was allowed for.
+    Result<> read;
+    for (std::optional<Corrections> allowed; read && (!allowed || corrections.pass(*allowed));) {
+      allowed = {corrections.least - margin, corrections.greatest + margin};
+      const Instant to = last + allowed->greatest;
+      read = reader_.range(first + allowed->least, to, options, each);
+      if (!read && read.error().code == ErrorCode::expired)
+        read = reader_.range(first, to, options, each);
     }
     if (differing > 0) {
       report_.notes.push_back(
@@ -256,6 +289,7 @@ class Amendment {
   // In order of time, as a gateway would have logged them, so that one file of the late log has a
   // whole picture. A sensor's first group is one that every reader asks.
   Result<> write(std::vector<Recording> recordings) {
+    TRY(note_present_corrections());
     std::vector<Cursor> cursors;
     for (Recording& recording : recordings) {
       const Sensor* sensor = dataset().find(recording.sensor.name);
@@ -305,6 +339,7 @@ class Amendment {
   std::vector<Recording> kept_;
   std::multimap<std::string, std::size_t> kept_by_name_;
   std::size_t sources_kept_ = 0;
+  std::map<SensorId, Corrections> corrections_;
   std::unique_ptr<SideWriters> writers_;
   std::uint64_t done_ = 0;  // Rows.
   ImportReport report_;

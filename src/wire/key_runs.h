@@ -30,17 +30,6 @@ using KeyRuns = std::vector<KeyRun>;
 // In one request: ten seconds of a group at full load.
 constexpr std::uint64_t keys_asked_max = 1 << 22;
 
-// The key of a row that a file adds to the late log. It follows from the row's time, so a rerun
-// logs the same keys. It says nothing of how far its sensor has counted.
-constexpr Key amendment_key(SensorId sensor, Instant time) {
-  constexpr std::uint64_t first = std::uint64_t{1} << 63;
-  return {sensor, UINT32_MAX,
-          first + static_cast<std::uint64_t>((time - beginning_of_time).count())};
-}
-constexpr bool is_amendment(const Key& key) {
-  return key >= amendment_key(key.sensor, beginning_of_time);
-}
-
 // What a replica is to search for. None was stamped, or rejected, outside [since, until].
 struct KeySought {
   KeyRuns keys;

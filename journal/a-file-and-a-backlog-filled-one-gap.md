@@ -1,0 +1,16 @@
+# A file and a backlog filled the same gap
+
+**How it showed.** A tester cut a gateway off, filled the gap with `import --amend`, and let the gateway return. `--with-late` then had each report twice, and a picture gave the file's value for the PMU's.
+
+**Cause.** Only the import looked for records at its rows' times. A row's key is not the frame's, so the late log took both, and the row's sorts last.
+
+**Fix.** A row gives way, from the revision at which the sensor's own record of that time is logged (`src/history/rivals.h`). `late` still lists both.
+Rows that 0.3.0 added do not, since a revision must keep its answer: new rows have keys in a range that was unused. Expiry keeps a record that a row has given way to for as long as the row.
+
+**Not taken.** The frame's key for the row: the PMU's own value would then be a `conflict`, and lost. Refusing rows while their gateway is away: that is when they are needed, and nothing shows when its backlog has ended.
+
+**Tests.** `test_a_backlog_takes_the_place_of_the_rows_that_filled_its_gap`, and `ARowOfAFileGivesWayToItsSensorsOwnRecord` against the model, with retention and a hold.
+
+**Cost.** A read of rows that a file added also reads the other late records of their span.
+
+**What is left.** A replica compares only its own group's entries, by stamp. So both are still shown if the sensor has moved, since rows go to its first group, or if its clock was being corrected.

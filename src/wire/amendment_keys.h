@@ -1,0 +1,31 @@
+// The keys of the rows that a file adds to the late log. One follows from its row's time, so a
+// rerun logs the same keys. It says nothing of how far its sensor has counted.
+#pragma once
+
+#include "freezeframe/ids.h"
+#include "freezeframe/time.h"
+
+namespace freezeframe {
+
+// Files round a device's times, commonly to this.
+constexpr Duration same_report_within = std::chrono::microseconds(1);
+
+constexpr std::uint64_t amendment_seq_min = std::uint64_t{1} << 63;
+
+constexpr bool is_amendment(const Key& key) {
+  return key.session == UINT32_MAX && key.seq >= amendment_seq_min;
+}
+
+// The lower half of these keys gives way to the sensor's own record of that time. Up to 0.3.0 all
+// counted from 1823, and so are in the upper half: their revisions stay as they were.
+constexpr bool gives_way(const Key& key) {
+  return is_amendment(key) && key.seq - amendment_seq_min < std::uint64_t{1} << 62;
+}
+
+constexpr Key amendment_key(SensorId sensor, Instant time) {
+  const Instant origin = time < Instant{} ? beginning_of_time : Instant{};
+  return {sensor, UINT32_MAX,
+          amendment_seq_min + static_cast<std::uint64_t>((time - origin).count())};
+}
+
+}  // namespace freezeframe
