@@ -83,14 +83,14 @@ Result<> check_node(const Catalog& catalog, NodeId node) {
 
 // The `index`th new group of one change.
 Result<Group> new_group(const Catalog& catalog, const std::string& dataset, const Nodes& roster,
-                        std::size_t index) {
+                        std::uint32_t least_id, std::size_t index) {
   if (roster.size() != roster_size ||
       std::set(roster.begin(), roster.end()).size() != roster_size) {
     return fail(ErrorCode::invalid, "a group needs three different nodes");
   }
   for (const NodeId node : roster) TRY(check_node(catalog, node));
   const std::size_t count = catalog.groups.size() - catalog.groups.count(directory_group) + index;
-  const std::size_t id = next_group_id(catalog) + index;
+  const std::size_t id = std::max(next_group_id(catalog), least_id) + index;
   if (count >= groups_max) {
     return fail(ErrorCode::invalid, "a cluster has at most {} groups", groups_max);
   }
@@ -116,7 +116,8 @@ Result<Edits> edits_for(const Catalog& /*catalog*/, const SetReplaceAfter& chang
   return Edits{change};
 }
 
-Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change) {
+Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change,
+                        std::uint32_t least_id) {
   TRY(check_text("a dataset's name", change.name));
   if (catalog.find(change.name) != nullptr) {
     return fail(ErrorCode::invalid, "dataset '{}' exists already", change.name);
@@ -130,7 +131,7 @@ Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change) {
   TRY(take_options(change.options, head));
   Edits edits;
   for (const Nodes& roster : change.rosters) {
-    Group group = TRY(new_group(catalog, change.name, roster, edits.size()));
+    Group group = TRY(new_group(catalog, change.name, roster, least_id, edits.size()));
     head.groups.push_back(group.id);
     edits.emplace_back(PutGroup{std::move(group)});
   }
@@ -252,9 +253,9 @@ Result<Edits> edits_for(const Catalog& catalog, const MoveSensors& change) {
   return edits;
 }
 
-Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change) {
+Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change, std::uint32_t least_id) {
   TRY(live_dataset(catalog, change.dataset));
-  return Edits{PutGroup{TRY(new_group(catalog, change.dataset, change.roster, 0))}};
+  return Edits{PutGroup{TRY(new_group(catalog, change.dataset, change.roster, least_id, 0))}};
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const ReplaceReplica& change) {
@@ -315,12 +316,15 @@ Result<Edits> edits_for(const Catalog& catalog, const RestoreEntry& change) {
 
 }  // namespace
 
-Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now) {
+Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now,
+                     std::uint32_t least_group_id) {
   if (const auto* restore = std::get_if<RestoreEntry>(&change)) return edits_for(catalog, *restore);
   if (!is_one_of<PutNodes, ReplaceReplica, NoteRecovery>(change))
     TRY(catalog.check_not_restoring());
   const Overloaded decide_it{
       [&](const RetireSensors& retire) { return edits_for(catalog, retire, now); },
+      [&](const CreateDataset& create) { return edits_for(catalog, create, least_group_id); },
+      [&](const AddGroup& add) { return edits_for(catalog, add, least_group_id); },
       [&](const auto& other) { return edits_for(catalog, other); }};
   Edits edits = TRY(std::visit(decide_it, change));
   TRY(announce_labels(catalog, edits, now));

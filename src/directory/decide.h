@@ -6,7 +6,8 @@
 namespace freezeframe::directory {
 
 // The edits that make `change`, none if it has been made already; or why it is refused.
-Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now = {});
+Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now = {},
+                     std::uint32_t least_group_id = 0);
 
 // The settings that one of the dataset's groups should hold.
 Settings settings_for(const DatasetHead& dataset, GroupId group);

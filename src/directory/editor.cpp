@@ -156,8 +156,11 @@ void Editor::serve(const Request& request, Now now) {
 Result<> Editor::make_change(const Request& request, Now now) {
   const auto& [change, author] = request.asked;
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
-  Entry entry{request.id, TRY(decide(catalog_, change, now.wall)), now.wall, author};
-  // A new dataset is the way out when a group is gone. Its life keeps it apart, whatever its ids.
+  const std::uint32_t least_group_id =
+      is_one_of<CreateDataset, AddGroup>(change) ? reconciler_.losses().free_group_id(catalog_) : 0;
+  Entry entry{request.id, TRY(decide(catalog_, change, now.wall, least_group_id)), now.wall,
+              author};
+  // A new dataset is the way out when a group is gone, so it cannot wait for that group.
   if (!is_one_of<CreateDataset>(change)) TRY(may_give_ids(change));
   if (const auto* registration = std::get_if<RegisterSensors>(&change)) {
     const Dataset& dataset = *catalog_.find(registration->dataset);

@@ -8,6 +8,9 @@
 namespace freezeframe::directory {
 namespace {
 
+// While an anchor cannot say which groups were added. It is ten times the full-size cluster's.
+constexpr std::uint32_t ids_skipped_in_doubt = 1000;
+
 std::uint64_t checksum_of(const std::string& dataset, const Settings& settings) {
   const Settings keeping{.retention = settings.retention, .holds = settings.holds};
   return checksum(serialize(keeping), checksum(serialize(dataset)));
@@ -82,6 +85,18 @@ std::optional<GroupId> Losses::lost_group(const Dataset& dataset) const {
     if (std::ranges::count(dataset.groups, group) == 0) return group;
   }
   return std::nullopt;
+}
+
+std::uint32_t Losses::free_group_id(const Catalog& catalog) const {
+  std::uint32_t id = next_group_id(catalog);
+  bool in_doubt = false;
+  for (const auto& [name, dataset] : catalog.datasets) {
+    if (dataset.archive || dataset.state != Dataset::State::open) continue;
+    in_doubt = in_doubt || !has_heard(dataset.groups.front());
+    for (const GroupId group : shown_by(dataset.groups.front()).groups)
+      id = std::max(id, raw(group) + 1);
+  }
+  return in_doubt ? id + ids_skipped_in_doubt : id;
 }
 
 Edits Losses::take_back_group(const Catalog& catalog, const Dataset& dataset) const {

@@ -24,6 +24,8 @@ class Losses {
 
   // The first group that the dataset's anchor lists, and the catalogue does not give it.
   std::optional<GroupId> lost_group(const Dataset& dataset) const;
+  // Above the ids of all groups that may have been lost, so that those can come back.
+  std::uint32_t free_group_id(const Catalog& catalog) const;
   // Nothing, until a replica of that group has been found.
   Edits take_back_group(const Catalog& catalog, const Dataset& dataset) const;
 
