@@ -1,12 +1,16 @@
 """A directory that has lost changes gives out no id again, and undoes nothing that keeps data."""
 
+import contextlib
 import shutil
 
+import pytest
 from harness import Cluster, eventually
 from nodes import dead, settle
-from usage import MakeCluster, agreed_digests, digests, now, place, record, rows, save, verdict
+from usage import (MakeCluster, agreed_digests, digests, import_text, now, place, record, rows,
+                   save, verdict)
 
 DIRECTORY = 0, 1, 2
+TABLE = "time,v\n2020-01-01T00:00:00Z,1\n"
 
 
 def copy_directory(cluster: Cluster) -> None:
@@ -102,3 +106,41 @@ def test_a_group_that_was_lost_comes_back_with_its_records(make_cluster: MakeClu
     eventually(lambda: digests(cluster, stamp, wait="1s") == before, 15)
     read = "range", "@0", save(cluster, "relay", 4)
     assert [row["values"]["v"] for row in rows(cluster, *read)] == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("anchor_is_down", [False, True])
+def test_a_new_dataset_does_not_take_a_lost_groups_id(make_cluster: MakeCluster,
+                                                      anchor_is_down: bool) -> None:
+    cluster = make_cluster(groups=2, spares=3)
+    west = "--dataset", "west"
+    for name in "east", "west":
+        cluster("dataset", "create", name)
+    copy_directory(cluster)
+    cluster("rebalance", *west, "--add-groups", 1)
+    anchor, added = (group["members"]
+                     for group in cluster.json("status", *west, "--all", "--json")["groups"])
+    assert not {*anchor, *added} & {*DIRECTORY}
+    with dead(cluster, *added, *(anchor if anchor_is_down else ())):
+        put_directory_back(cluster)
+        import_text(cluster, "relay.csv", TABLE, "--dataset", "event")
+    eventually(lambda: cluster("at", "now", *west, expect=None).returncode == 0)
+
+
+@pytest.mark.parametrize("lost", ["a group", "sensors", "the finish"])
+def test_no_backup_is_made_of_a_catalogue_that_has_lost_changes(make_cluster: MakeCluster,
+                                                                lost: str) -> None:
+    cluster = make_cluster(groups=1, spares=3)
+    import_text(cluster, "relay.csv", TABLE, "--dataset", "event", "--keep-open")
+    save(cluster, "relay")
+    copy_directory(cluster)
+    changes: dict[str, tuple[object, ...]] = {"a group": ("rebalance", "--add-groups", 1),
+                                              "sensors": ("sensors", "other", "--add", "v"),
+                                              "the finish": ("dataset", "finish", "event")}
+    cluster(*changes[lost])
+    save(cluster, "other" if lost == "sensors" else "relay")
+    with dead(cluster, 3, 4, 5) if lost == "a group" else contextlib.nullcontext():
+        put_directory_back(cluster)
+        assert f"has lost {lost}" in cluster("backup", "--to", cluster.dir / "v", expect=8).stderr
+    if lost != "a group":
+        cluster(*(("recover", "--trust-disks", "--yes") if lost == "sensors" else changes[lost]))
+    eventually(lambda: cluster("backup", "--to", cluster.dir / "v", expect=None).returncode == 0)

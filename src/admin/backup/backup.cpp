@@ -65,9 +65,11 @@ class Backup {
       const auto is_covered = [&](const auto& each) {
         return each.second.archive || covers(*catalog, each.second);
       };
-      if (std::ranges::all_of(catalog->datasets, is_covered) && TRY(copy_archives(*catalog))) {
+      if (std::ranges::all_of(catalog->datasets, is_covered)) {
+        const bool agrees = TRY(copy_archives(*catalog));
         const CatalogPtr after = TRY(fetch_catalog());
-        if (!import_has_begun(*catalog, *after)) break;
+        TRY(check_nothing_lost(*after));
+        if (agrees && !import_has_begun(*catalog, *after)) break;
         catalog = after;
       }
       std::this_thread::sleep_for(timing::agreement_pause);
@@ -97,6 +99,30 @@ class Backup {
                 "the backup there is of a former life of this cluster, which has since started "
                 "again, been restored or lost a part of its catalogue. Keep that backup, and give "
                 "another folder");
+  }
+
+  // A catalogue that was taken after the copies shows all that they do, unless it has lost changes.
+  // A restore would then lack records.
+  Result<> check_nothing_lost(const Catalog& catalog) const {
+    for (const auto& [id, copier] : copiers_) {
+      const Group* group = catalog.find(id);
+      if (group == nullptr) continue;
+      const Dataset& dataset = *catalog.find(group->dataset);
+      const Config& config = copier.copy().config;
+      const auto lost = [&](std::string_view what, std::string_view remedy) {
+        return fail(ErrorCode::unsafe, "the directory has lost {} of '{}'; {}", what, dataset.name,
+                    remedy);
+      };
+      if (config.settings.groups.size() > dataset.groups.size())
+        return lost("a group", "start that group's nodes");
+      if (config.sensors_claimed > dataset.sensors.size()) {
+        return lost("sensors", dataset.archive ? "drop that archive, and import its files again"
+                                               : "run `freezeframe recover --trust-disks`");
+      }
+      if (config.finished() && dataset.state == Dataset::State::open)
+        return lost("the finish", "run `freezeframe dataset finish` again");
+    }
+    return {};
   }
 
   // One that is still being made has no records.
@@ -146,6 +172,7 @@ class Backup {
     std::atomic<bool> agrees = true;
     TRY(in_parallel(wanted.size(), archive_threads_max, [&](std::size_t i) -> Result<> {
       const auto [copier, dataset] = wanted[i];
+      if (dataset->state != Dataset::State::finished) copier->survey();
       TRY(copier->catch_up(true));
       const bool finished = copier->copy().config.finished();
       if (finished != (dataset->state == Dataset::State::finished)) agrees = false;
@@ -160,12 +187,11 @@ class Backup {
     const GroupCopy* copy = last_.find(group.id);
     if (copy == nullptr || !copy->config.finished()) return false;
     const Result<storage::Base> base = folder_.load<storage::Base>(group.id, copy->base);
-    const auto has = [&](FileName name) { return folder_.has(group.id, name); };
+    const auto has = [&](const Piece& file) { return folder_.has(group.id, file); };
     return base &&
-           std::ranges::all_of(copy->log,
-                               [&](const LogPiece& piece) { return has(piece.file.name); }) &&
+           std::ranges::all_of(copy->log, [&](const LogPiece& piece) { return has(piece.file); }) &&
            folder_.walk(group.id, *base, [&](const storage::FileRef& file) -> Result<> {
-             if (has(file.name)) return {};
+             if (has({file.name, file.size})) return {};
              return fail(Error{ErrorCode::not_found, {}});
            });
   }

@@ -92,6 +92,7 @@ Result<> BackupFolder::tidy() {
 Result<std::map<std::string, std::uint64_t>> BackupFolder::files_of(const GroupCopy& copy) const {
   std::map<std::string, std::uint64_t> files;
   const auto count = [&](const auto& file) -> Result<> {
+    if (!has(copy.id, {file.name, file.size})) return blame(copy.id, file.name, "it is not whole");
     files[storage::file_name(file.name)] = file.size;
     return {};
   };
@@ -103,8 +104,9 @@ Result<std::map<std::string, std::uint64_t>> BackupFolder::files_of(const GroupC
 
 storage::Folder BackupFolder::of(GroupId group) const { return {disk_.get(), folder_of(group)}; }
 
-bool BackupFolder::has(GroupId group, FileName name) const {
-  return disk_->open(of(group).path_of(storage::file_name(name))).has_value();
+bool BackupFolder::has(GroupId group, const Piece& file) const {
+  const auto opened = disk_->open(of(group).path_of(storage::file_name(file.name)));
+  return opened && (*opened)->size().value_or(0) == file.size;
 }
 
 Result<> BackupFolder::keep_only(GroupId group, const std::set<std::string>& names) const {

@@ -32,7 +32,7 @@ class BackupFolder {
 
   // The directory's log is kept under `directory_group`.
   storage::Folder of(GroupId group) const;
-  bool has(GroupId group, FileName name) const;
+  bool has(GroupId group, const Piece& file) const;  // By its size alone.
   Result<> keep_only(GroupId group, const std::set<std::string>& names) const;
 
   Result<> write(GroupId group, FileName name, ByteSpan bytes);
@@ -53,7 +53,7 @@ class BackupFolder {
   Result<> walk(GroupId group, const storage::Base& base, const Prepare& prepare,
                 const std::set<FileName>& skipped = {}) const;
 
-  // The sizes of all the files of the copy, by name.
+  // The sizes of all the files of the copy, by name. It fails if one is missing.
   Result<std::map<std::string, std::uint64_t>> files_of(const GroupCopy& copy) const;
 
   std::uint64_t bytes_written() const { return bytes_written_; }

@@ -50,19 +50,27 @@ GroupCopier::GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& gr
   copy_.digest.reset();
 }
 
-std::vector<Instant> GroupCopier::choose_source(Duration slack) {
+GroupStatus GroupCopier::survey() {
   std::vector<std::optional<ReplicaStatus>> statuses(roster_.size());
   std::ignore = in_parallel(roster_.size(), roster_.size(), [&](std::size_t i) -> Result<> {
     if (Result<ReplicaStatus> status = status_of(roster_[i])) statuses[i] = std::move(*status);
     return {};
   });
+  GroupStatus verified;
+  for (std::size_t i = 0; i < roster_.size(); ++i) {
+    if (std::optional<ReplicaStatus>& status = statuses[i])
+      verified[roster_[i]] = std::move(*status);
+  }
+  yardstick_ = Yardstick(verified, roster_.size());
+  return verified;
+}
+
+std::vector<Instant> GroupCopier::choose_source(Duration slack) {
   std::vector<Instant> clocks;
   std::map<NodeId, Instant> frontiers;
-  for (std::size_t i = 0; i < roster_.size(); ++i) {
-    const std::optional<ReplicaStatus>& status = statuses[i];
-    if (!status) continue;
-    clocks.push_back(status->clock);
-    frontiers[roster_[i]] = status->frontier;
+  for (const auto& [node, status] : survey()) {
+    clocks.push_back(status.clock);
+    frontiers[node] = status.frontier;
   }
   for (const auto& [node, frontier] : frontiers) {
     const auto present = frontiers.find(copy_.source);
@@ -82,6 +90,7 @@ Result<> GroupCopier::catch_up(bool new_base) {
   for (std::size_t failures = 0;; ++failures) {
     // Each replica gets two tries in a row, since its base may just have moved.
     const NodeId node = roster_[(position + failures / 2) % roster_.size()];
+    if (failures > 0 && failures % (2 * roster_.size()) == 0) survey();
     const Uptime began = steady_now();
     Result<> done = catch_up_with(node, new_base || !base_ || failures > 0);
     if (done) return {};
@@ -122,6 +131,8 @@ Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
   }
   const ReplicaStatus status = TRY(status_of(node));
   if (base_->at() < status.config->forgotten) return moved_on(node);
+  TRY(yardstick_.check_holds(*base_));
+  TRY(yardstick_.check_archive(status));
   if (status.config->term < copy_.config.term) {
     return fail(ErrorCode::unavailable, "{} is behind the last backup", name_of(node));
   }
@@ -151,10 +162,12 @@ Result<> GroupCopier::copy_base(NodeId node) {
   const Result<ByteSpan> encoded = storage::unwrap(wrapped);
   if (!encoded) return moved_on(node);
   storage::Base base = TRY(deserialize<storage::Base>(*encoded));
+  // Beneath an index, only what its base kept was copied.
+  if (base_ && !storage::without(base.kept, base_->kept).empty()) complete_.clear();
   std::set<FileName> seen;
   const auto copy_file = [&](const storage::FileRef& file) -> Result<> {
     seen.insert(file.name);
-    if (folder_.has(copy_.id, file.name)) return {};
+    if (folder_.has(copy_.id, {file.name, file.size})) return {};
     const Bytes bytes = TRY(download(node, file.name));
     if (!storage::TreeFile::check(file, bytes)) return moved_on(node);
     return folder_.write(copy_.id, file.name, bytes);
@@ -169,7 +182,7 @@ Result<> GroupCopier::copy_base(NodeId node) {
   std::vector<LogPiece> pieces = std::exchange(copy_.log, {});
   for (const LogPiece& piece : pieces) {
     const std::uint64_t next = held(piece.stream).count + 1;
-    if (piece.first <= next && next <= piece.last.count && folder_.has(copy_.id, piece.file.name)) {
+    if (piece.first <= next && next <= piece.last.count && folder_.has(copy_.id, piece.file)) {
       copy_.log.push_back(piece);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "admin/backup/backup_folder.h"
 #include "admin/backup/node_calls.h"
+#include "admin/backup/yardstick.h"
 #include "freezeframe/catalog.h"
 
 namespace freezeframe::backup {
@@ -13,8 +14,12 @@ class GroupCopier {
   GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group, Life life,
               const GroupCopy* last);
 
-  // Turns to the replica with the highest frontier, if that is over `slack` ahead of the present
-  // one's: one that is full or cut off stays verified. Gives the clocks of those that answered.
+  // Asks the whole roster, and from then on takes no copy that has less than a majority shows.
+  GroupStatus survey();
+
+  // The same, and turns to the replica with the highest frontier, if that is over `slack` ahead of
+  // the present one's: one that is full or cut off stays verified. Gives the clocks of those that
+  // answered.
   std::vector<Instant> choose_source(Duration slack);
 
   // Goes on to what is delivered now. With `new_base` it starts from the replica's present base,
@@ -53,6 +58,7 @@ class GroupCopier {
   Life life_;
   const GroupCopy* last_;
   GroupCopy copy_;
+  Yardstick yardstick_{{}, roster_.size()};
   Instant revised_to_ = beginning_of_time;
   std::optional<storage::Base> base_;  // Once all its files are here.
   std::set<FileName> complete_;  // With all that is beneath them, so that a later pass is short.

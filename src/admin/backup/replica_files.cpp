@@ -1,6 +1,7 @@
 #include "admin/backup/replica_files.h"
 
 #include "gateway/live/notes.h"
+#include "history/checkpoint.h"
 #include "history/shape.h"
 
 namespace freezeframe::backup {
@@ -8,13 +9,18 @@ namespace {
 
 // `logged` is the logging stamp that the batch had. Without the records past the cut it may be
 // lower, and its rejections must not enter a revision that was final without them.
-Result<storage::BatchEntry> restored(Batch batch, Instant logged, Cut cut, Renumbering renumber) {
+Result<storage::BatchEntry> restored(Batch batch, Instant logged, Cut cut, Renumbering renumber,
+                                     std::vector<Key>& left_out) {
   BatchContent content;
   TRY(decode_batch(batch, content));
   std::vector<std::uint32_t> kept;
   for (std::uint32_t row = 0; row < content.saved.size(); ++row) {
-    if (content.saved.stamp[row] <= cut.at && raw(content.saved.sensor[row]) < cut.sensors)
+    if (content.saved.stamp[row] <= cut.at && raw(content.saved.sensor[row]) < cut.sensors) {
       kept.push_back(row);
+    } else {
+      left_out.push_back(
+          {content.saved.sensor[row], content.saved.session[row], content.saved.seq[row]});
+    }
   }
   bool changed = kept.size() < content.saved.size();
   if (changed) {
@@ -36,11 +42,14 @@ Result<storage::BatchEntry> restored(Batch batch, Instant logged, Cut cut, Renum
   return storage::entry_for(batch, content);
 }
 
-Result<> make_log(const BackupFolder& folder, const GroupCopy& group, const storage::Base& base,
-                  Cut cut, Renumbering renumber, const FileSink& sink) {
+// Gives the keys of the saved records that it has left out.
+Result<std::vector<Key>> make_log(const BackupFolder& folder, const GroupCopy& group,
+                                  const storage::Base& base, Cut cut, Renumbering renumber,
+                                  const FileSink& sink) {
   std::map<StreamId, std::uint64_t> beneath;
   for (const storage::StreamPrefix& each : base.streams) beneath[each.stream] = each.prefix.count;
   std::map<StreamId, Instant> logged;
+  std::vector<Key> left_out;
   Bytes segment;
   std::uint64_t segments = 0;
   std::uint64_t ordinal = 0;
@@ -54,14 +63,15 @@ Result<> make_log(const BackupFolder& folder, const GroupCopy& group, const stor
       Instant& reach = logged.try_emplace(batch.stream, batch.seal).first->second;
       reach = std::max({reach, batch.seal, batch.greatest});
       const SharedBytes body =
-          storage::frame_entry(TRY(restored(std::move(batch), reach, cut, renumber)), ordinal,
-                               ordinal, segment.size(), segment);
+          storage::frame_entry(TRY(restored(std::move(batch), reach, cut, renumber, left_out)),
+                               ordinal, ordinal, segment.size(), segment);
       segment.insert(segment.end(), body.span().begin(), body.span().end());
       ++ordinal;
       if (segment.size() >= HistoryShape().segment_bytes) TRY(end_segment());
     }
   }
-  return segment.empty() ? Result<>() : end_segment();
+  if (!segment.empty()) TRY(end_segment());
+  return left_out;
 }
 
 }  // namespace
@@ -72,7 +82,11 @@ Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, 
   TRY(folder.walk(group.id, base, [&](const storage::FileRef& file) -> Result<> {
     return sink({SeedFile::Kind::history, raw(file.name)}, TRY(folder.get(group.id, file)));
   }));
-  TRY(make_log(folder, group, base, cut, renumber, sink));
+  std::vector<Key> left_out = TRY(make_log(folder, group, base, cut, renumber, sink));
+  if (!left_out.empty()) {
+    const storage::Checkpoint checkpoint = TRY(storage::Checkpoint::from(base.checkpoint));
+    base.sensor_tails.cut_back(cut.at, std::move(left_out), checkpoint.latest.rows());
+  }
   base.first_ordinal = 0;
   base.clocks.clear();
   if (base.ages) base.ages->settings_version = 0;  // It must not be above the new group's.

@@ -47,7 +47,7 @@ class Restore {
     TRY(begin());
     for (Entry& entry : backup_.entries) TRY(replay(std::move(entry)));
     catalog_ = *admin_.cached();
-    Entry last = hold_history(outcome);
+    Entry last = TRY(hold_history(outcome));
     TRY(directory::apply_entry(last, catalog_));
 
     const std::vector<GroupCopy>& groups = backup_.manifest.groups;
@@ -146,15 +146,23 @@ class Restore {
         RestoreEntry{.restore = id_, .entry = SharedBytes(serialize(entry)), .is_history = true});
   }
 
+  // After an outage it is further back than the retention.
+  Result<Instant> least_horizon(const std::string& dataset, Instant at) const {
+    for (const GroupCopy& group : backup_.manifest.groups) {
+      if (dataset_of(group.id).name != dataset) continue;
+      at = std::min(at, TRY(backup_.folder->load<storage::Base>(group.id, group.base)).horizon);
+    }
+    return at;
+  }
+
   // An old backup would otherwise expire as soon as it was restored.
-  Entry hold_history(Outcome& outcome) const {
+  Result<Entry> hold_history(Outcome& outcome) const {
     Entry entry;
     for (Outcome::Dataset& restored : outcome.datasets) {
       DatasetHead head = *catalog_.find(restored.name);
       if (!head.retention || restored.at == beginning_of_time) continue;
       restored.hold = ++head.holds_made;
-      const Instant from =
-          std::max(restored.at, beginning_of_time + *head.retention) - *head.retention;
+      const Instant from = TRY(least_horizon(restored.name, restored.at));
       head.holds.push_back({*restored.hold, from, restored.at, "restored from a backup"});
       ++head.settings_version;
       entry.edits.emplace_back(directory::PutDataset{std::move(head)});

@@ -1,0 +1,17 @@
+# A backup took a replica's word for what its group has
+
+**How it showed.** With one node's disk full, a script wrote to an open archive and was acked by the other two. `backup` exited 0, and the restored archive
+lacked those records. By reading, a replica that had lost a held span would likewise have replaced a backup that had it. And a file of the
+backup that had been cut short, as by an interrupted copy of the folder, was reused by every later backup.
+
+**Found by** a reading of the backup's code. A tester found the first too, with a replica that was cut off from its peers: 1,000 rows of 21,000 were restored.
+
+**Cause.** A verified replica is right about what it has, and may have less than its group. A live dataset's instant covers its records, and nothing covered the rest.
+
+**Fix.** `Yardstick` is taken from the whole roster: the most that can have been acked of each stream, and the held spans that not all lack. A source that
+has less is passed over. A file is reused only if its size is right.
+
+**Tests.** `tests/system/test_backup_sources.py`, `tests/unit/admin/yardstick_test.cpp`.
+
+**Cost.** An open archive cannot be backed up from one replica alone. Damage that keeps a file's size is found only by `backup --check`, since reading every byte
+each time would make no backup incremental.

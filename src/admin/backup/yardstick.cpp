@@ -1,0 +1,53 @@
+#include "admin/backup/yardstick.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "text/time_text.h"
+
+namespace freezeframe::backup {
+
+Yardstick::Yardstick(const GroupStatus& status, std::size_t roster_size)
+    : of_majority_(status.size() > roster_size / 2) {
+  const ReplicaStatus* best = best_informed(status);
+  if (best == nullptr) return;
+  term_ = best->config->term;
+  held_ = storage::merged(best->config->settings.holds);
+  storage::Spans lost = held_;
+  std::map<StreamId, std::vector<std::uint64_t>> counts;
+  for (const auto& [node, replica] : status) {
+    // One of an earlier release cannot say.
+    if (replica.keeping) lost = storage::common(lost, replica.keeping->lacking);
+    for (const ReplicaStatus::Progress& progress : replica.streams)
+      counts[progress.stream].push_back(progress.held.count);
+  }
+  if (!of_majority_) return;
+  held_ = storage::without(held_, lost);
+  // An acked batch is on a majority, of which the silent replicas may be a part.
+  const std::size_t holders = status.size() - (roster_size - 1) / 2;
+  for (auto& [stream, each] : counts) {
+    std::ranges::sort(each, std::greater());
+    if (each.size() >= holders) acked_[stream] = each[holders - 1];
+  }
+}
+
+Result<> Yardstick::check_archive(const ReplicaStatus& source) const {
+  const Config& config = *source.config;
+  if (config.settings.kind != DatasetKind::archive || config.finished()) return {};
+  if (!of_majority_) return fail(ErrorCode::unavailable, "most of its replicas do not answer");
+  const auto lacks = [&](const ReplicaStatus::Progress& progress) {
+    const auto acked = acked_.find(progress.stream);
+    return acked != acked_.end() && progress.delivered < acked->second;
+  };
+  if (config.term >= term_ && std::ranges::none_of(source.streams, lacks)) return {};
+  return fail(ErrorCode::unavailable, "a replica is behind the others");
+}
+
+Result<> Yardstick::check_holds(const storage::Base& base) const {
+  const storage::Spans lacking = storage::without(held_, base.kept);
+  if (lacking.empty()) return {};
+  return fail(ErrorCode::unavailable, "a replica lacks the hold at {}",
+              format_instant(lacking.front().from));
+}
+
+}  // namespace freezeframe::backup

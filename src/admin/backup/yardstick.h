@@ -1,0 +1,29 @@
+// What a copy of a group must have. A replica may be verified and yet lack what the group has
+// confirmed, as when its disk is full or it was away. So the measure is taken from a majority.
+#pragma once
+
+#include "directory/health.h"
+#include "history/base.h"
+
+namespace freezeframe::backup {
+
+class Yardstick {
+ public:
+  // `status` has the replicas that are verified.
+  Yardstick(const GroupStatus& status, std::size_t roster_size);
+
+  // An open archive has no instant to go by. `unavailable` unless that replica can give every batch
+  // that had been acked.
+  Result<> check_archive(const ReplicaStatus& source) const;
+
+  // `unavailable` if it lacks a held span that some replica may have.
+  Result<> check_holds(const storage::Base& base) const;
+
+ private:
+  bool of_majority_;
+  Term term_;
+  std::map<StreamId, std::uint64_t> acked_;  // At most.
+  storage::Spans held_;
+};
+
+}  // namespace freezeframe::backup
