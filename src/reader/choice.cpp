@@ -18,14 +18,28 @@ void keep(std::deque<Item>& items, Item item) {
   items.push_front(std::move(item));
 }
 
+// A bit whose word is left out is no bit of the word that now comes before it.
+std::vector<Channel> wanted_of(const std::vector<Channel>& all,
+                               const std::vector<std::string>& globs) {
+  std::vector<Channel> channels;
+  bool has_word = true;
+  for (const Channel& channel : all) {
+    const bool wanted = is_wanted(channel, globs);
+    if (channel.field.type == ChannelType::uint16) has_word = wanted;
+    if (!wanted) continue;
+    channels.push_back(channel);
+    if (!has_word) channels.back().bit.reset();
+  }
+  return channels;
+}
+
 void keep_wanted_channels(Dataset& dataset, const std::vector<std::string>& globs,
                           Chooser::Narrowed& narrowed) {
   for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
     std::shared_ptr<const Schema>& schema = dataset.sensors.edit(id).schema;
     std::shared_ptr<const Schema>& narrow = narrowed[schema];
     if (!narrow) {
-      std::vector<Channel> channels = schema->channels;
-      std::erase_if(channels, [&](const Channel& channel) { return !is_wanted(channel, globs); });
+      const std::vector<Channel> channels = wanted_of(schema->channels, globs);
       narrow = std::make_shared<const Schema>(Schema{channels, layout_of(channels)});
     }
     schema = narrow;

@@ -15,8 +15,9 @@ from typing import Any
 
 import pytest
 from gateways import start, stop, stored
-from harness import PATIENCE_S, Cluster, private_host
-from pmu import frame
+from harness import PATIENCE_S, Cluster, eventually, private_host
+from pmu import RATE, frame
+from scripted_pmu import Scripted
 
 STOP, START, HEADER, CFG2, CFG3 = 1, 2, 3, 5, 6
 
@@ -210,3 +211,25 @@ def test_a_phasor_of_another_time_than_its_frames_is_marked(cluster: Cluster,
         client.command(START)
         stats = [struct.unpack_from(">H", each, 14)[0] for each in iter(client.frame, b"")]
     assert stats[:5] == [0, 0x1000, 0, 0x1000, 0]
+
+
+def test_a_bit_is_not_put_into_another_word(patient: Cluster) -> None:
+    names = [b"TRIP" if i == 4 else b"BRK" if i == 20 else b"" for i in range(32)]
+    config = frame(3, b"".join([
+        struct.pack(">IH16s5H", 1_000_000, 1, b"North".ljust(16), 1, 1, 0, 0, 2),
+        *(name.ljust(16) for name in names), struct.pack(">IIHHh", 0xFFFF, 0xFFFF, 1, 0, RATE)]))
+    values = struct.pack(">HhhHH", 0, 0, 0, 0x10, 0)
+    with Scripted(lambda number, _: frame(0, values, number), lambda: config) as device:
+        start(patient, f'devices = ["{device.address}"]')
+        eventually(lambda: "BRK" in patient("at", "now", "--json", "--wait", "60s").stdout)
+        with publishing(patient, "--rate", RATE, "--channels", "digital1", "--channels",
+                        "BRK") as address:
+            client = Client(address)
+            client.command(CFG2, START)
+            described, data = client.frame(), client.frame()
+            while data[14:16] != bytes(2):  # A stall left that report absent.
+                data = client.frame()
+    words = struct.unpack_from(">H", described, 44)[0]
+    bit = (described.index(b"BRK") - 46) // 16
+    sent = struct.unpack_from(f">{words}H", data, 24)
+    assert (sent[0], sent[bit // 16] >> bit % 16 & 1) == (0x10, 0)
