@@ -20,6 +20,8 @@ struct Gap {
 struct GapEffort {
   bool counts_late = true;         // Otherwise the late log is not read.
   std::optional<Duration> budget;  // Once it has passed, the search fails as `overloaded`.
+  // Goes by the rates and retirements of this catalogue, in place of the read's own.
+  std::shared_ptr<const Dataset> rates_of;
 };
 
 struct Gaps {

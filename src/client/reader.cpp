@@ -154,10 +154,12 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
   TRY(check_span(from, to));
   const Uptime deadline = effort.budget ? steady_now() + *effort.budget : never;
   const ChoicePtr choice = TRY(impl_->choose(to, of_final_view(options)));
-  Gaps found{.dataset = choice->dataset};
+  Gaps found{.dataset = effort.rates_of ? effort.rates_of : choice->dataset};
   if (choice->sensors.empty() || from == to) return found;
   ReadOptions plain{.sensors = choice->sensors, .wait = options.wait, .replica = options.replica};
-  GapFinder finder(*choice->dataset, choice->sensors, from, to);
+  if (found.dataset->find(choice->sensors.back()) == nullptr)
+    return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
+  GapFinder finder(*found.dataset, choice->sensors, from, to);
   TRY(impl_->find_stretches(finder, plain, deadline));
   if (from > beginning_of_time) finder.add_start(*TRY(at(from, plain)).records);
   Instant end = end_of_time;
@@ -173,11 +175,11 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
     const Instant first = std::ranges::min(found.gaps, {}, &Gap::from).from;
     const Instant last = std::ranges::max(found.gaps, {}, &Gap::to).to;
     TRY(rejected(first, last, plain, [&](const Records& late, auto reasons) -> Result<> {
-      count_late(*choice->dataset, late, reasons, found.gaps);
+      count_late(*found.dataset, late, reasons, found.gaps);
       return {};
     }));
   }
-  conclude_gaps(*choice->dataset, found.gaps);
+  conclude_gaps(*found.dataset, found.gaps);
   return found;
 }
 

@@ -76,25 +76,6 @@ Result<CatalogView> catalog_named_at(Reader& reader, Instant to, Instant names_a
   return catalog;
 }
 
-// Gaps follow from a sensor's rate and retirement, which are either today's or the span's.
-Result<std::vector<Gap>> gaps_named_as(const Dataset& past, Reader& reader, Instant from,
-                                       Instant to, ReadOptions options) {
-  const Gaps today = TRY(reader.gaps(from, to, options));
-  const auto has_changed = [&](const Gap& gap) {
-    const Sensor* then = past.find(gap.sensor);
-    const Sensor* now = today.dataset->find(gap.sensor);
-    return then != nullptr && now != nullptr &&
-           (then->retired != now->retired || then->timing.rate != now->timing.rate);
-  };
-  std::vector<Gap> gaps = today.gaps;
-  std::erase_if(gaps, has_changed);
-  options.current_names = false;
-  std::ranges::copy_if(TRY(reader.gaps(from, to, options)).gaps, std::back_inserter(gaps),
-                       has_changed);
-  std::ranges::stable_sort(gaps, {}, &Gap::from);
-  return gaps;
-}
-
 }  // namespace
 
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
@@ -126,8 +107,8 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
     if (sensor != nullptr && !sensor->retired && !sensor->schema->channels.empty())
       TRY(part_for(id, dataset, parts));
   }
-  excerpt.gaps = names_at ? TRY(gaps_named_as(dataset, reader, from, to, options))
-                          : TRY(reader.gaps(from, to, options)).gaps;
+  excerpt.gaps =
+      TRY(reader.gaps(from, to, options, {.rates_of = names_at ? catalog.dataset : nullptr})).gaps;
   for (const Gap& gap : excerpt.gaps)
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);
   for (auto& [id, part] : parts) {

@@ -195,3 +195,14 @@ def test_a_silence_that_the_store_has_forgotten_is_not_vouched_for(
     write_and_die()
     report = trio.json("verify", "--bundle", bundle, "--json", "--cluster", trio.file)
     assert report["store_checked"] and report["gaps_unconfirmed"] > 0
+
+
+def test_a_bundle_of_current_names_verifies_after_a_rate_changes_again(trio: Cluster,
+                                                                       tmp_path: Path) -> None:
+    stamps = [write(trio, {"sensor": "ct", "values": {"i": 1}})[0]["stamp"] for _ in range(3)]
+    trio("sensors", "ct", "--add", "i", "--rate", 1000)
+    trio("export", stamps[0], stamps[2], "--current-names", "--bundle",
+         bundle := tmp_path / "bundle", "--wait", "60s")
+    assert (bundle / "gaps.jsonl").read_text()
+    trio("sensors", "ct", "--add", "i", "--rate", 0.01)
+    assert verify(trio, bundle) == 0
