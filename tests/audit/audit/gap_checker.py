@@ -12,7 +12,9 @@ UNSEALED_MAX = 500_000_000 + MAX_SKEW
 
 def check_absences(record: Record, history: History) -> Iterator[Breach]:
     """A group has room for more absences of a few sensors than an audit makes."""
-    reads = [read for read in record.reads if read.kind == "gaps" and read.code == 0]
+    # The reader of 0.2.0 itself makes up a gap after a move, whatever the nodes tell it.
+    reads = [read for read in record.reads
+             if read.kind == "gaps" and read.code == 0 and not read.old_reader]
     for gap in {gap for read in reads for gap in read.gaps}:
         records = history.by_sensor[gap.sensor]
         first, last = (bisect_right(records, (at, 2**63))
