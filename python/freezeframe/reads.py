@@ -14,6 +14,7 @@ import numpy as np
 
 from . import _native
 from .catalog import Catalog, as_array
+from .forks import OfThisProcess
 from .table import Array, Column, Labels, Path, Sparse, Table, replacing
 
 if TYPE_CHECKING:
@@ -41,8 +42,13 @@ class Source:
     """One dataset's reader, and its catalogue as last seen."""
 
     def __init__(self, cluster: str, dataset: str) -> None:
-        self.reader = _native.Reader(cluster, dataset)
+        connect = functools.partial(_native.Reader, cluster, dataset)
+        self._reader = OfThisProcess(connect(), connect)
         self._catalog: Catalog | None = None
+
+    @property
+    def reader(self) -> _native.Reader:
+        return self._reader.get()
 
     def catalog_at(self, at: int, options: _native.ReadOptions) -> tuple[Catalog, Array]:
         """As it was then; and the sensors that the options select."""
@@ -144,7 +150,7 @@ class Subscription:
     ) -> None:
         self._source = source
         self._options = options
-        self._stream = stream
+        self._stream = OfThisProcess(stream)
         self._taken: tuple[int, int, Mapping[str, _native.Buffer]] | None = None
         self._lock = threading.Lock()
 
@@ -152,8 +158,9 @@ class Subscription:
         return self
 
     def __next__(self) -> Report:
+        stream = self._stream.get()
         with self._lock:
-            self._taken = self._taken or self._stream.next()
+            self._taken = self._taken or stream.next()
             if self._taken is None:
                 raise StopIteration
             # It may have to fetch a name, and fail.
@@ -173,7 +180,7 @@ class Range(Answer):
         present: tuple[list[str], dict[str, str]] | None
     ) -> None:
         """`present` has the globs and tags, if they go by names that may change."""
-        self._reader = source.reader
+        self._source = source
         self._span = span
         self._answers(source, span, options)
         self._catalog, selected = source.catalog_at(span[1], options)
@@ -185,7 +192,7 @@ class Range(Answer):
     @functools.cached_property
     def sensors_with_gaps(self) -> list[str] | None:
         """Those that `gaps` would list. None if that could not be found out within a second."""
-        return self._reader.sensors_with_gaps(*self._span, self._options)
+        return self._source.reader.sensors_with_gaps(*self._span, self._options)
 
     def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 18) -> None:
         """Streams it in bounded memory, about `rows` at a time. The last chunk may be empty."""
@@ -193,7 +200,7 @@ class Range(Answer):
         def convert(records: Mapping[str, _native.Buffer]) -> None:
             each(Table(*self._catalog.columns(records, self._schemas)))
 
-        self._reader.range(*self._span, self._options, rows, convert)
+        self._source.reader.range(*self._span, self._options, rows, convert)
 
     def load(self) -> Table:
         """Reads all of it into memory."""

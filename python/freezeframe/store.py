@@ -11,6 +11,7 @@ from typing import Any, Optional, TypeVar, Union, cast
 
 from . import _native
 from .errors import Invalid, Lost
+from .forks import OfThisProcess
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
 from .reads import (
@@ -60,7 +61,7 @@ def _following_the_name(read: _Read) -> _Read:
         try:
             return read(store, *args, **options)
         except Lost:
-            with store._lock:
+            with store._lock.get():
                 store._sources.pop(options.get("dataset", "live"), None)
         return read(store, *args, **options)
 
@@ -82,7 +83,7 @@ class Store:
         self._cluster = cluster
         self._zone = zone
         self._sources: dict[str, Source] = {}
-        self._lock = threading.Lock()
+        self._lock = OfThisProcess(threading.Lock(), threading.Lock)
 
     @_following_the_name
     def at(
@@ -248,7 +249,7 @@ class Store:
 
     def close(self) -> None:
         """Drops the connections. Answers that were already read stay good."""
-        with self._lock:
+        with self._lock.get():
             self._sources.clear()
 
     def __enter__(self) -> Store:
@@ -266,7 +267,7 @@ class Store:
         return source.reader.with_revision(end, options, None) if with_late else options
 
     def _source(self, dataset: str) -> Source:
-        with self._lock:
+        with self._lock.get():
             if dataset not in self._sources:
                 self._sources[dataset] = Source(self._cluster, dataset)
             return self._sources[dataset]

@@ -13,6 +13,7 @@ from . import _native
 from .catalog import as_array
 from .channels import Channel, channel_of, dtype_of, pack
 from .errors import Invalid, Rejected
+from .forks import OfThisProcess
 from .instants import Instant, array_to_nanos, to_nanos
 from .reads import Picture
 from .table import Array
@@ -23,7 +24,7 @@ class Receipt:
 
     __slots__ = ("_writer", "_receipt")
 
-    def __init__(self, writer: _native.Writer, receipt: _native.Receipt) -> None:
+    def __init__(self, writer: OfThisProcess[_native.Writer], receipt: _native.Receipt) -> None:
         self._writer = writer
         self._receipt = receipt
 
@@ -35,12 +36,12 @@ class Receipt:
     @property
     def status(self) -> str:
         """Waits for the verdict: "saved", "late", "future", "cause_rejected" and so on."""
-        return self._writer.wait(self._receipt)[0]
+        return self._writer.get().wait(self._receipt)[0]
 
     @property
     def stamp(self) -> np.datetime64:
         """Waits until the record is saved. Raises Rejected if it is not."""
-        status, stamp, why = self._writer.wait(self._receipt)
+        status, stamp, why = self._writer.get().wait(self._receipt)
         if status != "saved":
             raise Rejected(f"{status}: {why}")
         return np.datetime64(stamp, "ns")
@@ -68,11 +69,18 @@ class Writer:
     """
 
     def __init__(self, cluster: str, dataset: str, zone: str) -> None:
-        self._native = _native.Writer(cluster, dataset)
+        self._own = OfThisProcess(_native.Writer(cluster, dataset))
         self._zone = zone
         self._sensors: dict[str, tuple[int, np.dtype[np.void]]] = {}
         self._last_rows: tuple[list[str], Array, np.dtype[np.void]] | None = None
+        # The names that are known to mean their sensors in that version of the catalogue.
+        self._version = 0
+        self._current: set[str] = set()
         self._closed = False
+
+    @property
+    def _native(self) -> _native.Writer:
+        return self._own.get()
 
     def declare(
         self, sensors: str | Sequence[str], channels: Mapping[str, npt.DTypeLike], *,
@@ -91,7 +99,8 @@ class Writer:
         causes: Iterable[Cause] = _NO_CAUSES
     ) -> Receipt:
         """A new sensor is registered from its first record. With no `time`, it is never late."""
-        if sensor not in self._sensors:
+        self._follow_catalog()
+        if sensor not in self._current:
             self._take_on([sensor], values)
         sensor_id, dtype = self._sensors[sensor]
         if isinstance(causes, str):
@@ -103,7 +112,7 @@ class Writer:
         if receipt is None:  # Some value needs converting, or refusing.
             packed = pack(values, dtype, 1).tobytes()
             receipt = self._native.append(sensor_id, nanos, packed, tokens or [])
-        return Receipt(self._native, receipt)
+        return Receipt(self._own, receipt)
 
     def append_many(
         self, sensors: str | Sequence[str], values: Mapping[str, npt.ArrayLike], *,
@@ -119,7 +128,8 @@ class Writer:
             return
         ids, dtype = self._resolve(names if isinstance(names, list) else list(names), values)
         if isinstance(sensors, str):
-            ids = np.full(np.broadcast(0, time, *values.values()).size, ids[0])  # type: ignore
+            columns: list[Any] = [time, *values.values()]
+            ids = np.full(np.prod(np.broadcast_shapes(*map(np.shape, columns)), dtype=int), ids[0])
         times: Any = time
         if time is not None and np.ndim(times) == 0:
             times = np.full(len(ids), to_nanos(times, self._zone))
@@ -136,7 +146,7 @@ class Writer:
 
     def close(self) -> None:
         """Flushes, and lets go of the sensors."""
-        if not self._closed:
+        if not self._closed and not self._own.inherited:
             self._closed = True
             self._settle(finish=True)
 
@@ -167,10 +177,20 @@ class Writer:
         dtype = dtype_of(channels)
         self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))
 
+    def _follow_catalog(self) -> None:
+        version = self._native.catalog_version()
+        if version != self._version:
+            self._version, self._current, self._last_rows = version, set(), None
+
     def _take_on(self, names: Iterable[str], values: Mapping[str, Any]) -> None:
-        """Adopts the sensors that are registered, and registers the rest to fit `values`."""
-        dataset = self._native.dataset()
-        found = {name: dataset.find(name) for name in names if name not in self._sensors}
+        """Adopts the sensors that are registered, and registers the rest to fit `values`.
+
+        A name goes on meaning a sensor that was renamed, until another sensor has it.
+        """
+        dataset, current = self._native.dataset(), self._current
+        entries = {name: dataset.find(name) for name in names if name not in current}
+        found = {name: entry for name, entry in entries.items()
+                 if name not in self._sensors or (entry and entry[0] != self._sensors[name][0])}
         if None in found.values():  # It may just have been registered, with other types.
             self._native.fetch_catalog()
             dataset = self._native.dataset()
@@ -180,11 +200,13 @@ class Writer:
             self._sensors.update((name, (e[0], dtype_of(e[1]))) for name, e in known.items())
         if new := [name for name, entry in found.items() if entry is None]:
             self._declare(new, [_implied_channel(name, value) for name, value in values.items()])
+        current.update(entries)
 
     def _resolve(
         self, names: list[str], values: Mapping[str, Any]
     ) -> tuple[Array, np.dtype[np.void]]:
         # A loop gives the same names each time, and comparing them is quicker than finding them.
+        self._follow_catalog()
         last = self._last_rows
         if last is None or last[0] != names:
             self._take_on(names, values)

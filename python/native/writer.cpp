@@ -35,6 +35,8 @@ class Writer {
     return {catalog, const_cast<Dataset*>(unwrap(catalog->dataset(dataset_)))};
   }
 
+  std::uint64_t catalog_version() const { return gateway_->catalog()->version; }
+
   void fetch_catalog() {
     without_gil([&] { return gateway_->fetch_catalog(); });
   }
@@ -197,6 +199,7 @@ void bind_writer(py::module_& module) {
   py::class_<Writer>(module, "Writer")
       .def(py::init<const std::string&, const std::string&>())
       .def("dataset", &Writer::dataset)
+      .def("catalog_version", &Writer::catalog_version)
       .def("fetch_catalog", &Writer::fetch_catalog)
       .def("declare", &Writer::declare)
       .def("adopt", &Writer::adopt)

@@ -186,8 +186,13 @@ Result<> LineWriter::take_on_sensors() {
   std::vector<Line> of_new_sensors;
   for (const Line& line : lines_) {
     const std::string& name = line.record.sensor;
-    if (taken_on_.contains(name)) continue;
-    if (const Sensor* sensor = dataset.find(name); sensor != nullptr && !sensor->retired) {
+    const Sensor* sensor = dataset.find(name);
+    if (const auto taken = taken_on_.find(name); taken != taken_on_.end()) {
+      // A name goes on meaning a sensor that was renamed, until another sensor has it.
+      if (sensor == nullptr || sensor->id == taken->second) continue;
+      taken_on_.erase(taken);
+    }
+    if (sensor != nullptr && !sensor->retired) {
       known.push_back(sensor->id);
       taken_on_.emplace(name, sensor->id);
     } else if (!registering_.valid()) {

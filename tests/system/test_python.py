@@ -265,3 +265,28 @@ def test_the_wheel_works_outside_the_checkout(cluster: Cluster, tmp_path: Path) 
     assert python(cluster, tmp_path, site, "-c", script).split() == [
         str(site / "freezeframe/__init__.py"), "0"]
     assert (site / "freezeframe/py.typed").exists()
+
+
+def test_one_sensor_may_have_a_hundred_channels(store: ff.Store) -> None:
+    with store.writer() as writer:
+        writer.append_many("wide", {f"c{n}": np.arange(3.0) + n for n in range(100)})
+    assert store.range(0, "now", wait=LONG).load().to_numpy()["c99"].tolist() == [99, 100, 101]
+
+
+def test_a_forked_child_reads_and_is_refused_its_parents_writer(cluster: Cluster,
+                                                                tmp_path: Path) -> None:
+    script = """if True:
+        import os, sys, freezeframe
+        store = freezeframe.connect()
+        with store.writer() as writer:
+            stamp = writer.append("relay", {"v": 1.0}).stamp
+            before = store.range(0, stamp, wait="60s")
+            if os.fork() == 0:
+                print(len(store.at(stamp, wait="60s")), len(before.load()), flush=True)
+                try:
+                    writer.append("relay", {"v": 2.0}).status
+                except freezeframe.Invalid:
+                    sys.exit(7)
+            print(os.waitstatus_to_exitcode(os.wait()[1]), writer.append("relay", {"v": 3}).status)
+    """
+    assert python(cluster, tmp_path, FOLDER, "-c", script).split() == ["1", "1", "7", "saved"]
