@@ -19,3 +19,14 @@ The simulator found that a script which woke in one group held that seal for a g
 **What cannot be mended.** Beside rising sensors, the present is stable within milliseconds. A record that is timed before its script has
 started is then past a stable instant, and must be `late`. To save it, every picture would have to wait the `lateness` for a writer that may never come.
 Its error now says so, and no longer advises a longer `lateness`.
+
+The same holds for the first recent record of a script that has sent only old ones. In both cases there are two runs that are alike until the record comes: in
+one it comes, and in the other never. In the second, P8 or P12 demands that the present be answered at once. So it is answered in the first too, and P7 then forbids the record.
+
+| Option | Why not |
+|---|---|
+| A gateway waits `lateness` for each sensor of its group that has no writer | One sensor that was only ever named, or is written without times, would delay every picture for good. |
+| A group waits `lateness` once any script has given it a recent time | One such line would do the same, with no way back, and a new sensor's first record would still be `late`. |
+| A script's stream lingers after it ends | That helps only a script that follows another within the time, and each delays pictures for that long. |
+
+A script that is kept open has the wait, for just as long as it is wanted.

@@ -75,13 +75,27 @@ void Samples::check_stamp(const Record& record, Instant now) {
   if (std::next(added) != stamps_.end()) check_order(*added, *std::next(added));
 }
 
-// A known fault: two gateways that differ on how a record came may log it at once, each for its own
-// reason.
-bool Samples::is_told_rightly(const Sample& sample, Verdict verdict) const {
+// Two gateways that differ on how a record came may log it at once, each for its own reason.
+bool Samples::may_be_logged_as(const Sample& sample, Verdict verdict) const {
   const Verdict first = truth_.find(sample.key)->verdict;
   return first == verdict ||
          (sample.heard_by_two && is_passed(first) && is_passed(verdict) &&
           (any_wrong_clock_ || (sample.may_seem_early && sample.may_seem_sound)));
+}
+
+// A known fault: a lone gateway need not know of a key that one in another slot has logged. Nor can
+// either of a pair find the other's entry once that has expired.
+bool Samples::may_miss_first_entry(const Sample& sample) const {
+  const Instant stamp = truth_.record(*truth_.find(sample.key)).stamp.instant;
+  const Instant from = std::min(sample.taken, stamp) - rules_.lateness;
+  return sample.overheard_unawares ||
+         (sample.heard_by_two && rules_.may_have_expired(from, sample.logged_at));
+}
+
+void Samples::check_told(const Sample& sample, Verdict verdict) const {
+  const Verdict first = truth_.find(sample.key)->verdict;
+  REQUIRE(first == verdict || (may_be_logged_as(sample, verdict) && may_miss_first_entry(sample)),
+          "{} is called {}, but is {}", show(sample.key), name_of(verdict), name_of(first));
 }
 
 int Samples::links_pending_at(Instant then) const {
@@ -117,8 +131,9 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
   const Key key = record.key;
   const Sample& sample = at(key);
   check_not_early(sample, reason);
-  REQUIRE(is_told_rightly(sample, reason), "{} has two verdicts: {}, then {}", show(key),
+  REQUIRE(may_be_logged_as(sample, reason), "{} has two verdicts: {}, then {}", show(key),
           name_of(truth_.find(key)->verdict), name_of(reason));
+  if (sample.told) check_told(sample, *sample.told);
   REQUIRE(reason != Verdict::late || sample.may_be_late, "P10: {} has no time, and is late",
           show(key));
   REQUIRE(reason != Verdict::late || (record.flags & flag::corrected) != 0 ||
@@ -265,14 +280,12 @@ void Samples::check_unknown(const Sample& sample, Instant now) const {
           show(sample.key), show(sample.arrival));
 }
 
-void Samples::on_verdict(const Record& record, Verdict verdict, bool of_impostor,
-                         Instant now) const {
+void Samples::on_verdict(const Record& record, Verdict verdict, bool of_impostor, Instant now) {
   const Truth::Entry* entry = truth_.find(record.key);
-  const Sample& sample = at(record.key);
+  Sample& sample = samples_.at(record.key);
   if (verdict == Verdict::unknown) return check_unknown(sample, now);
-  // A known fault: a sensor's writer need not know of a key that another gateway has logged.
-  const bool logged_again =
-      sample.heard_by_two && entry != nullptr && is_passed(entry->verdict) && is_passed(verdict);
+  const bool logged_again = entry != nullptr && is_passed(entry->verdict) && is_passed(verdict) &&
+                            may_miss_first_entry(sample);
   if (verdict == Verdict::conflict || (of_impostor && !logged_again)) {
     REQUIRE(verdict == Verdict::conflict && sample.has_impostor,
             "{} is called {}, and is {}an impostor", show(record.key), name_of(verdict),
@@ -282,8 +295,7 @@ void Samples::on_verdict(const Record& record, Verdict verdict, bool of_impostor
   }
   REQUIRE(entry != nullptr, "P1: {} is called {}, and is in no log", show(record.key),
           name_of(verdict));
-  REQUIRE(is_told_rightly(sample, verdict), "{} is called {}, but is {}", show(record.key),
-          name_of(verdict), name_of(entry->verdict));
+  check_told(sample, sample.told.emplace(verdict));
   REQUIRE(verdict != Verdict::saved || truth_.record(*entry).stamp == record.stamp,
           "{} is acked with a stamp that it does not have", show(record.key));
 }

@@ -29,8 +29,10 @@ struct Sample {
   bool may_seem_early = false;
   bool may_seem_sound = false;
   bool may_be_corrected = false;
-  bool heard_by_two = false;  // Gateways.
-  bool has_impostor = false;  // Its key is sent again with other values.
+  bool heard_by_two = false;        // Gateways.
+  bool overheard_unawares = false;  // By another slot, while its own has no pair.
+  bool has_impostor = false;        // Its key is sent again with other values.
+  std::optional<Verdict> told;
 };
 
 std::string describe(const Sample& sample);
@@ -59,7 +61,7 @@ class Samples {
   void on_wrong_clock() { any_wrong_clock_ = true; }
 
   // What a gateway tells its caller.
-  void on_verdict(const Record& record, Verdict verdict, bool of_impostor, Instant now) const;
+  void on_verdict(const Record& record, Verdict verdict, bool of_impostor, Instant now);
 
   // It died with its gateway, so a copy that comes later is not on time.
   void on_lost(const Key& key) { samples_.at(key).outages = nullptr; }
@@ -80,7 +82,9 @@ class Samples {
   void add_earlier(const Sample& sample, std::vector<Key>& keys) const;
   bool is_in_a_cycle(const Key& effect) const;
   bool has_lapsed(const Token& cause, const Sample& effect) const;
-  bool is_told_rightly(const Sample& sample, Verdict verdict) const;
+  bool may_be_logged_as(const Sample& sample, Verdict verdict) const;
+  bool may_miss_first_entry(const Sample& sample) const;
+  void check_told(const Sample& sample, Verdict verdict) const;
   void check_unknown(const Sample& sample, Instant now) const;
   void check_stamp(const Record& record, Instant now);
   void check_not_early(const Sample& sample, Verdict verdict) const;

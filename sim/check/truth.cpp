@@ -39,9 +39,14 @@ void Truth::add(GroupId group, StreamId stream, Instant logged, const BatchConte
   for (std::size_t row = 0; row < delivered.rejected.size(); ++row) {
     const Record record = delivered.rejected[row];
     const Logged entry{logged, stream, keep(record, delivered.reasons[row])};
-    verdicts_.emplace(record.key, entry.entry);
+    Entry& verdict = verdicts_.emplace(record.key, entry.entry).first->second;
     Logged& first = first_logged_.try_emplace({record.key, group}, entry).first->second;
     if (std::tie(logged, stream) < std::tie(first.at, first.stream)) first = entry;
+    if (verdict.verdict == Verdict::saved) continue;
+    REQUIRE(verdict.group == group, "{} is logged in two groups", show(record.key));
+    const Logged& before = first_logged_.at({record.key, verdict.group});
+    verdict =
+        std::tie(first.at, group) < std::tie(before.at, verdict.group) ? first.entry : before.entry;
   }
   if (on_added) on_added(delivered);
 }

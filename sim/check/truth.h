@@ -23,7 +23,7 @@ class Truth {
   // Told of each batch once it is added.
   std::function<void(const BatchContent&)> on_added;
 
-  // A key's verdict, or null if it has none yet.
+  // A key's verdict, or null if it has none yet. Of two rejections, it is the one logged first.
   const Entry* find(const Key& key) const;
   Record record(const Entry& entry) const { return records_[entry.row]; }
 

@@ -20,13 +20,21 @@ struct GroupState {
         waiting(shared, sensors, drafts),
         claims(shared, group, sensors, waiting),
         late(shared, group),
-        side(shared, group) {}
+        untold(shared, sensors),
+        side(shared, group, untold) {}
   GroupState(const GroupState&) = delete;
   GroupState& operator=(const GroupState&) = delete;
 
   // Whether no stamp is left for a timed record with this base time (P7).
   bool is_late(std::uint32_t index, std::uint32_t flags, Instant base) const {
     return base <= std::max(drafts.seal(), sensors[index].arrived_after) && !is_untimed(flags);
+  }
+
+  // Whether a record with this base time surely has no verdict. Another gateway may have logged one
+  // from before its sensor's move in the group that it left, where no entry here would yield to it.
+  bool is_new(std::uint32_t index, const Offer& offer, Instant base) const {
+    return sensors.is_new(index, offer.key) &&
+           (base > sensors[index].arrived_after || is_untimed(offer.flags));
   }
 
   // Whether this base time is too far past the clock, as it was last read.
@@ -57,6 +65,7 @@ struct GroupState {
   Claims claims;
 
   ParcelQueue late;
+  Untold untold;
   SideStream side;
 };
 

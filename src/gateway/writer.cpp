@@ -179,7 +179,8 @@ void Writer::take_acks() {
     acked_at_ = context_.now.steady;
     Draft& draft = group_.drafts.ack();
     questions_.on_acked(draft);
-    draft.report(group_.id);
+    group_.untold.on_acked(*batch);
+    group_.untold.report(draft, group_.id);
     const Duration kept = group_.stream.lateness() + duplicate_slack;
     const bool keeps = on_acked(*batch) || questions_.are_frequent();
     group_.drafts.forget_acked(keeps ? draft.sent_at() - kept : never);

@@ -151,7 +151,8 @@ void KeyService::answer(RequestKey request, const AskVerdicts& ask) {
     if (!found) return void(requests_.erase(request));
     reply(request, FoundVerdicts{request.second, SharedBytes(encoded(found->saved)),
                                  SharedBytes(encoded(found->rejected)), std::move(found->reasons),
-                                 std::move(found->expired), std::move(found->retained)});
+                                 std::move(found->expired), std::move(found->retained),
+                                 std::move(found->logged)});
   };
   context_.history.find_keys(ask.keys, ask.since, done, ask.until, ask.paced);
 }

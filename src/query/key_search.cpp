@@ -214,7 +214,10 @@ class KeySearch {
       }
       if (verdicts_ == nullptr) return Result<>();
       verdicts_->rejected.append(entries.records, rows_);
-      for (const std::uint32_t row : rows_) verdicts_->reasons.push_back(entries.reasons[row]);
+      for (const std::uint32_t row : rows_) {
+        verdicts_->reasons.push_back(entries.reasons[row]);
+        verdicts_->logged.push_back(entries.logged[row]);
+      }
       return Result<>();
     };
     TRY(LateLog(sources_, sources_.tree, reader_).find(keys_, span_, take));

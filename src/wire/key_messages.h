@@ -63,6 +63,7 @@ struct FoundVerdicts {
   std::vector<Verdict> reasons;
   std::vector<Key> expired;  // They may have had a verdict that is now past retention.
   Retained retained;
+  std::vector<Instant> logged;  // Of each that is rejected. An earlier release did not say.
 };
 
 // Which of many keys have a verdict, saved or rejected: for a backlog, and as a standby's evidence.

@@ -237,6 +237,7 @@ struct FoundKeys {
   std::vector<Verdict> reasons;
   std::vector<Key> expired;  // Not found, but they may have had a verdict past retention.
   Retained retained;
+  std::vector<Instant> logged;  // Of each that is rejected.
 };
 
 }  // namespace freezeframe

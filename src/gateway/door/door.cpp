@@ -34,7 +34,7 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
   }
   if (!sensors.is_ready(index)) return false;
   const bool late = group_.is_late(index, offer.flags, base);
-  const bool is_new = sensors.is_new(index, offer.key);
+  const bool is_new = group_.is_new(index, offer, base);
   if (is_new && !late) return false;
   if (is_new ? reject_at_once(index, offer, base)
              : is_owed_a_verdict(arrival.origin) && repeat_at_once(index, offer)) {
@@ -54,7 +54,9 @@ bool Door::turn_away(std::uint32_t index, Frame frame) {
   return true;
 }
 
-bool Door::has_room() const { return group_.drafts.open().unsaved_bytes() < unsaved_bytes_max; }
+bool Door::has_room() const {
+  return group_.drafts.open().unsaved_bytes() < unsaved_bytes_max && !group_.untold.full();
+}
 
 // A sensor whose clock or path is slow is late every time, so its window follows that too.
 bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base) {

@@ -99,10 +99,10 @@ class Sensors {
   void pass(std::uint32_t index, const Key& key);
 
   // The same, if it is new and its sensor has gone on plainly without it. Otherwise false.
-  bool pass_if_skipped(const Key& key) {
+  bool pass_if_skipped(const Key& key, Instant base) {
     const std::optional<std::uint32_t> index = find(key.sensor);
     return index && hot_[*index].trusted && hot_[*index].window.is_saving() &&
-           stampers_[*index].take_skipped(key);
+           base > states_[*index].arrived_after && stampers_[*index].take_skipped(key);
   }
 
   // A key that cannot be looked up must not be denied, since another writer may have saved it.

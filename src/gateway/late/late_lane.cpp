@@ -1,6 +1,7 @@
 #include "gateway/late/late_lane.h"
 
 #include "base/check.h"
+#include "gateway/spool/spool.h"
 #include "stream/opening.h"
 
 namespace freezeframe::gateway {
@@ -60,10 +61,12 @@ LateLane::LateLane(GroupState& group, const FrontierWatch& watch)
       watch_(watch),
       doubtful_(context_, group.id),
       deferred_(context_, group.id),
-      lookup_(group) {}
+      lookup_(group),
+      confirmer_(group) {}
 
 void LateLane::restart() {
   lookup_.end();
+  confirmer_.restart();
   misses_.clear();
   group_.late.push_front(doubtful_.take_all());
   retry_at_ = long_ago;
@@ -80,6 +83,7 @@ std::vector<Parcel> LateLane::take_untimed() {
 
 // With no side stream, as for a script or on nodes of the last release, the live batches take them.
 bool LateLane::has_room() const {
+  if (group_.untold.full()) return false;
   if (group_.side.is_open()) return group_.side.has_room();
   return !group_.drafts.is_saturated() && group_.drafts.unacked_bytes() < 8 * Parcel::bytes_max &&
          group_.drafts.open().unsaved_bytes() < Parcel::bytes_max;
@@ -93,6 +97,8 @@ bool LateLane::may_sort() {
 }
 
 std::size_t LateLane::step() {
+  if (group_.claims.stopped()) confirmer_.give_back();
+  if (const std::size_t told = confirmer_.step(); told > 0) return told;
   const bool can_log = group_.side.is_open() || !group_.stream.standing_by();
   if (!deferred_.empty() && context_.now.steady >= retry_at_ && can_log) {
     for (Parcel& parcel : deferred_.take_all()) group_.late.push_back(std::move(parcel));
@@ -130,7 +136,7 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
   parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
     stopped = stopped || base > through ||
               (offer.flags & (own_base | flag::lifted | came_early)) != 0 ||
-              !group_.sensors.pass_if_skipped(offer.key);
+              !group_.sensors.pass_if_skipped(offer.key, base);
     passed += stopped ? 0 : 1;
   });
   return passed;
@@ -166,7 +172,7 @@ std::size_t LateLane::sort(Parcel parcel) {
       sensors.refuse(item.index, item.offer);
     } else if (!ready && !denied) {
       defer(item);
-    } else if (ready && sensors.is_new(item.index, item.offer.key)) {
+    } else if (ready && group_.is_new(item.index, item.offer, item.base)) {
       place(item, Held::Search::none, watch_.frontier());
     } else {
       doubtful_.add(item.offer, item.base, sensors.hot(item.index).layout, item.arrival);
@@ -193,7 +199,7 @@ std::size_t LateLane::resolve(Parcel parcel) {
     // A short search proves nothing, and the live lane may be about to judge another copy.
     if (origin == Origin::overheard || group_.waiting.has(item.index, key) ||
         group_.sensors[item.index].unsure_until >= lookup_.asked_at() ||
-        (origin == Origin::own && !placed_.insert(key).second)) {
+        !placed_.emplace(key.sensor, key.session, key.seq).second) {
       return defer(item);
     }
     place(item, Held::Search::found_nothing, lookup_.scope().frontier);
@@ -294,6 +300,12 @@ void LateLane::defer(const Item& item) {
 
 // ---- Look-ups ----
 
+void LateLane::on_message(GroupId from, const KeyMessage& message) {
+  if (from == group_.id) group_.side.on_heard();
+  lookup_.on_message(from, message);
+  confirmer_.on_message(from, message);
+}
+
 Uptime LateLane::on_turn() {
   Uptime next = deferred_.empty() || retry_at_ <= context_.now.steady ? never : retry_at_;
   if (lookup_.idle() && !doubtful_.empty()) {
@@ -302,7 +314,7 @@ Uptime LateLane::on_turn() {
     if (due) start_lookup();
     if (!due) next = std::min(next, ask_at_);
   }
-  return std::min(next, lookup_.on_turn());
+  return std::min({next, lookup_.on_turn(), confirmer_.on_turn()});
 }
 
 void LateLane::start_lookup() {
@@ -365,6 +377,7 @@ KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& 
 // ---- Memory ----
 
 void LateLane::spool(Uptime arrived_by) {
+  if (context_.spool->closing()) confirmer_.give_back();
   doubtful_.spool(arrived_by, false);
   deferred_.spool(arrived_by);
   group_.late.spool(arrived_by);
@@ -377,7 +390,8 @@ void LateLane::shed(std::size_t bytes) {
 }
 
 Uptime LateLane::oldest() const {
-  return std::min({group_.late.oldest(), doubtful_.oldest(), deferred_.oldest()});
+  return std::min(
+      {group_.late.oldest(), doubtful_.oldest(), deferred_.oldest(), group_.untold.oldest()});
 }
 
 }  // namespace freezeframe::gateway

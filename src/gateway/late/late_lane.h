@@ -6,8 +6,9 @@
 //              `------- surely new ---------'  `---> deferred, until the frontier has passed it
 #pragma once
 
-#include <set>
+#include <boost/unordered/unordered_flat_set.hpp>
 
+#include "gateway/late/confirmer.h"
 #include "gateway/late/frontier_watch.h"
 #include "gateway/late/lookup.h"
 #include "gateway/late/misses.h"
@@ -23,7 +24,7 @@ class LateLane {
 
   // Starts look-ups and repeats them.
   Uptime on_turn();
-  void on_message(GroupId from, const KeyMessage& message) { lookup_.on_message(from, message); }
+  void on_message(GroupId from, const KeyMessage& message);
 
   // A stream has opened or closed, so what was sorted or asked must be again.
   void restart();
@@ -34,10 +35,14 @@ class LateLane {
   void spool(Uptime arrived_by);
   void shed(std::size_t bytes);
 
-  bool empty() const { return group_.late.empty() && doubtful_.empty() && deferred_.empty(); }
-  std::size_t bytes() const { return group_.late.bytes() + doubtful_.bytes() + deferred_.bytes(); }
+  bool empty() const {
+    return group_.late.empty() && doubtful_.empty() && deferred_.empty() && group_.untold.empty();
+  }
+  std::size_t bytes() const {
+    return group_.late.bytes() + doubtful_.bytes() + deferred_.bytes() + group_.untold.bytes();
+  }
   std::uint64_t count() const {
-    return group_.late.count() + doubtful_.count() + deferred_.count();
+    return group_.late.count() + doubtful_.count() + deferred_.count() + group_.untold.count();
   }
   Uptime oldest() const;
   const Misses& misses() const { return misses_; }
@@ -72,9 +77,11 @@ class LateLane {
   ParcelQueue doubtful_;
   ParcelQueue deferred_;
   Lookup lookup_;
+  Confirmer confirmer_;
   Misses misses_;
   std::size_t asked_ = 0;  // How many of the doubtful parcels the look-up is for.
-  std::set<Key> placed_;   // Of their keys.
+  boost::unordered_flat_set<std::tuple<SensorId, std::uint32_t, std::uint64_t>>
+      placed_;  // Of their keys.
   std::vector<AskWriter::Handed> handed_;
   Uptime ask_at_ = long_ago;
   Uptime retry_at_ = long_ago;

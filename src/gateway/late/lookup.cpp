@@ -41,7 +41,8 @@ void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   const AskVerdicts& here =
-      start(AskVerdicts{.keys = std::move(keys), .paced = scope.paced}, scope);
+      start(AskVerdicts{.keys = std::move(keys), .paced = scope.paced, .revision = scope.revision},
+            scope);
   for (const Key& key : here.keys) {
     const std::optional<std::uint32_t> index = group_.sensors.find(key.sensor);
     if (!index) continue;
@@ -51,13 +52,14 @@ void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
                               .since = scope.since,
                               .until = scope.until,
                               .paced = scope.paced,
+                              .revision = scope.revision,
                               .or_delivered = std::vector<BatchId>()};
       auto& ask =
           std::get<AskVerdicts>(round_->unanswered.try_emplace(stay.group, blank).first->second);
       // Either shows that all the sensor's batches there are delivered. But the frontier may be
       // held by an effect that waits for this very key.
       ask.frontier = std::max(ask.frontier, group_.sensors[*index].arrived_after + 1ns);
-      if (!stay.last) ask.or_delivered.reset();
+      if (!stay.last || scope.revision != beginning_of_time) ask.or_delivered.reset();
       if (ask.or_delivered && std::ranges::count(*ask.or_delivered, *stay.last) == 0)
         ask.or_delivered->push_back(*stay.last);
       ask.keys.push_back(key);
@@ -91,14 +93,14 @@ void Lookup::on_message(GroupId from, const KeyMessage& message) {
   if (known != nullptr && known->request == round_->request) {
     std::tie(round_->known, round_->expired) = std::tie(known->known, known->expired);
     round_->retained = {known->retained};
-  } else if (found == nullptr || found->request != round_->request || !take(*found)) {
+  } else if (found == nullptr || found->request != round_->request || !take(from, *found)) {
     return;
   }
   round_->unanswered.erase(from);
   if (answered()) repeats_.start(0, group_.drafts.seal());
 }
 
-bool Lookup::take(const FoundVerdicts& found) {
+bool Lookup::take(GroupId from, const FoundVerdicts& found) {
   Records saved;
   Records rejected;
   if (!decode_records(found.saved.span(), saved) ||
@@ -107,7 +109,11 @@ bool Lookup::take(const FoundVerdicts& found) {
   }
   Round& round = *round_;
   for (std::size_t row = 0; row < rejected.size(); ++row) {
-    round.verdicts.try_emplace(rejected[row].key, found.reasons[row], round.rejected.size() + row);
+    const Instant logged = row < found.logged.size() ? found.logged[row] : beginning_of_time;
+    group_.untold.on_logged(logged);
+    const Found entry{found.reasons[row], round.rejected.size() + row, {logged, from}};
+    Found& first = round.verdicts.try_emplace(rejected[row].key, entry).first->second;
+    if (entry.logged < first.logged) first = entry;
   }
   for (std::size_t row = 0; row < saved.size(); ++row) {
     round.verdicts[saved[row].key] = {Verdict::saved, round.saved.size() + row};
@@ -173,16 +179,23 @@ bool Lookup::is_old_key_with_new_time(const Offer& offer, Instant base,
          !sensors.fits(*index, offer.key, group_.drafts.seal());
 }
 
+std::optional<Judged> Lookup::first_of(const Key& key) const {
+  const auto entry = round_->verdicts.find(key);
+  if (entry == round_->verdicts.end()) return std::nullopt;
+  const Found& found = entry->second;
+  const Records& table = found.verdict == Verdict::saved ? round_->saved : round_->rejected;
+  return Judged{table[found.row], found.verdict};
+}
+
 bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
                     const Arrival& arrival) {
   const Origin origin = arrival.origin;
   CHECK(answered(), "a look-up is used before its answer");
-  const auto found = round_->verdicts.find(offer.key);
-  if (found != round_->verdicts.end() && is_owed_a_verdict(origin)) {
-    const auto [verdict, row] = found->second;
-    const Records& table = verdict == Verdict::saved ? round_->saved : round_->rejected;
-    repeats_.repeat(offer, {table[row], verdict}, layout);
-  } else if (found != round_->verdicts.end() || contains(round_->known, offer.key)) {
+  const std::optional<Judged> first = first_of(offer.key);
+  if (first && is_owed_a_verdict(origin)) {
+    repeats_.include(arrival);
+    repeats_.repeat(offer, *first, layout);
+  } else if (first || contains(round_->known, offer.key)) {
     CHECK(!is_owed_a_verdict(origin), "a record is dropped that is owed a verdict");
     ++context_.answered;
   } else if (has_expired(offer, base, arrival)) {
@@ -194,7 +207,7 @@ bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
 }
 
 void Lookup::report() {
-  repeats_.report(group_.id);
+  group_.untold.report(repeats_, group_.id);
   repeats_.start(0, group_.drafts.seal());
 }
 

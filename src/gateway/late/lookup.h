@@ -15,6 +15,7 @@ class Lookup {
     Instant until = end_of_time;
     Instant frontier = beginning_of_time;  // It covers every batch up to a delivered seal here.
     bool paced = false;                    // No seal waits for it.
+    Instant revision = beginning_of_time;  // And every entry that was logged by this.
   };
 
   explicit Lookup(GroupState& group)
@@ -41,11 +42,20 @@ class Lookup {
   bool found(const Key& key) const { return contains(round_->known, key); }  // Among runs.
   bool found_all() const { return !round_->runs.empty() && round_->known == round_->runs; }
 
+  // The record that the key stands for. Only among verdicts.
+  std::optional<Judged> first_of(const Key& key) const;
+
   // False if the key has no verdict. Otherwise the offer is answered, by the next `report`.
   bool settle(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival);
   void report();
 
  private:
+  struct Found {
+    Verdict verdict = Verdict::saved;
+    std::size_t row = 0;
+    std::pair<Instant, GroupId> logged{beginning_of_time, {}};  // If it is rejected.
+  };
+
   struct Round {
     std::uint64_t request = 0;
     Scope scope;
@@ -62,12 +72,12 @@ class Lookup {
     Records saved;
     Records rejected;
     std::vector<Key> expired_keys;
-    std::map<Key, std::pair<Verdict, std::size_t>> verdicts;  // With a row of one of those tables.
+    std::map<Key, Found> verdicts;  // With a row of one of those tables.
   };
 
   template <class Ask>
   Ask& start(Ask ask, const Scope& scope);
-  bool take(const FoundVerdicts& found);
+  bool take(GroupId from, const FoundVerdicts& found);
   bool is_retained(const Key& key, Instant from, Instant to) const;
   bool has_expired(const Offer& offer, Instant base, const Arrival& arrival) const;
   bool is_old_key_with_new_time(const Offer& offer, Instant base, const Arrival& arrival) const;

@@ -10,6 +10,9 @@ constexpr std::size_t unacked_batches_max = 8;
 // A batch that is not half full follows the last by this long.
 constexpr Duration small_batch_every = 10ms;
 
+// A deaf one polls this seldom, in graces.
+constexpr int deaf_polls_every = 3;
+
 }  // namespace
 
 void SideStream::start(const Nodes& replicas) {
@@ -38,10 +41,12 @@ void SideStream::finish() {
 std::optional<std::vector<Parcel>> SideStream::on_message(NodeId from,
                                                           const GroupMessage& message) {
   if (!writer_) return std::nullopt;
+  on_heard();
   writer_->on_message(from, message, context_.now);
   while (const std::optional<Batch> batch = writer_->take_acked()) {
     if (batch->body.empty()) continue;
-    drafts_.ack().report(group_);
+    untold_.on_acked(*batch);
+    untold_.report(drafts_.ack(), group_);
     drafts_.forget_acked(never);
   }
   const StreamWriter::State state = writer_->state();
@@ -96,6 +101,11 @@ std::uint64_t SideStream::send_all() {
 
 Uptime SideStream::on_turn() {
   if (!writer_) return never;
+  // L4. It would never learn that a revision is awaited, so its polls must not keep it open.
+  if (has_stream() && context_.now.steady >= heard_at_ + context_.grace()) {
+    if (context_.now.steady < silent_until_) return silent_until_;
+    silent_until_ = context_.now.steady + deaf_polls_every * context_.grace();
+  }
   const bool due =
       context_.now.steady >= send_at_ || drafts_.open().bytes() >= Parcel::bytes_max / 2;
   if (due) send_all();

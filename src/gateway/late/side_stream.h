@@ -2,14 +2,14 @@
 // holds no frontier, so a standby has one too.
 #pragma once
 
-#include "gateway/records/draft.h"
+#include "gateway/late/untold.h"
 
 namespace freezeframe::gateway {
 
 class SideStream {
  public:
-  SideStream(Context& context, GroupId group)
-      : context_(context), group_(group), drafts_(context) {}
+  SideStream(Context& context, GroupId group, Untold& untold)
+      : context_(context), group_(group), untold_(untold), drafts_(context) {}
 
   // Asks for a stream of these nodes, unless it has one or was refused lately.
   void start(const Nodes& replicas);
@@ -21,6 +21,9 @@ class SideStream {
   // If the stream has closed, gives the records that it did not deliver.
   std::optional<std::vector<Parcel>> on_message(NodeId from, const GroupMessage& message);
   Uptime on_turn();
+
+  // Call it for each of the group's other messages.
+  void on_heard() { heard_at_ = context_.now.steady; }
 
   bool is_open() const { return has_stream() && !finishing_; }
   bool closed() const { return !writer_; }
@@ -47,11 +50,14 @@ class SideStream {
 
   Context& context_;
   const GroupId group_;
+  Untold& untold_;
   std::optional<StreamWriter> writer_;
   Nonce nonce_{};
   Drafts drafts_;  // Not of the batches that the writer cuts by itself, which are empty.
   Instant frontier_ = beginning_of_time;  // As last told.
   bool finishing_ = false;
+  Uptime heard_at_ = long_ago;
+  Uptime silent_until_ = long_ago;  // While it is deaf.
   Uptime start_at_ = long_ago;
   Uptime send_at_ = long_ago;
 };

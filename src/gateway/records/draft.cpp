@@ -75,11 +75,14 @@ void Draft::reject_all(RunTable& records, Verdict reason) {
   other_bytes_ = rejected_.table.bytes();
 }
 
+bool is_retry_of(const Offer& offer, const Record& record) {
+  const bool timed = !is_untimed(offer.flags) && !is_untimed(record.flags);
+  return std::ranges::equal(offer.values, record.values) && (!timed || offer.time == record.time);
+}
+
 void Draft::repeat(const Offer& offer, const Judged& first, std::uint32_t layout) {
   const Record& record = first.record;
-  const bool timed = !is_untimed(offer.flags) && !is_untimed(record.flags);
-  const bool same =
-      std::ranges::equal(offer.values, record.values) && (!timed || offer.time == record.time);
+  const bool same = is_retry_of(offer, record);
   Offer shown = offer;
   if (same) std::tie(shown.time, shown.flags) = std::tie(record.time, record.flags);
   add_other(repeats_, shown, record.stamp, same ? first.verdict : Verdict::conflict, layout);
@@ -102,11 +105,15 @@ void Draft::send(StreamWriter& writer, Instant seal) {
   rejected_.table.take_back(content.rejected);
 }
 
-void Draft::report(GroupId group) {
+void Draft::report(GroupId group, const Keep& keep) {
   Scratch& scratch = context_.scratch;
   Records& records = scratch.content.saved;
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
     if (part->table.size() == 0) continue;
+    if (part != &saved_ &&
+        keep(label_of(part->table), part->table, part->verdicts, seal_before_, part == &repeats_)) {
+      continue;
+    }
     if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
     part->table.list_tickets(scratch.tickets);
     part->table.lend(records);

@@ -28,6 +28,9 @@ struct Judged {
   std::uint64_t batch = 0;  // Of this gateway's open stream, if it was found in a draft.
 };
 
+// Whether the offer is that record again, and not another with its key.
+bool is_retry_of(const Offer& offer, const Record& record);
+
 class Draft {
  public:
   explicit Draft(Context& context);
@@ -77,8 +80,11 @@ class Draft {
   // Nothing may be added afterwards.
   void send(StreamWriter& writer, Instant seal);
 
-  // Gives the verdicts, in up to three calls of the listener.
-  void report(GroupId group);
+  // Gives the verdicts, in up to three calls of the listener. `keep` is first shown those of
+  // records that it does not save, and returns true if it will tell them itself.
+  using Keep = std::function<bool(Parcel label, const RunTable&, const std::vector<Verdict>&,
+                                  Instant seal, bool repeats)>;
+  void report(GroupId group, const Keep& keep);
 
   // Calls `visit(key, verdict, stamp)` for each record that it stores.
   template <class Visit>

@@ -121,9 +121,8 @@ TEST(AutomaticKey, CatchesUpWithTheNodesClocks) {
 }
 
 // It reaches one of a pair early and the other late, and the other logs it between the first's
-// look-up and its own entry. The log keeps one entry, but each tells its caller its own reason.
+// look-up and its own entry.
 TEST(BothOfAPair, ThatHearARecordAtDifferentTimesGiveOneReason) {
-  const ExpectedToFail known_fault;
   for (int answers : {1, 2, 3}) {
     Rig rig({});
     const SensorId sensor = rig.add_sensor(0);
@@ -146,7 +145,6 @@ TEST(BothOfAPair, ThatHearARecordAtDifferentTimesGiveOneReason) {
 }
 
 TEST(BothOfAPair, KnowAKeyThatTheStandbyHasLogged) {
-  const ExpectedToFail known_fault;
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
   Station& writer = rig.add_gateway({sensor}, {.slot = "north", .standby = true});

@@ -1,0 +1,132 @@
+// Two gateways, or two copies in one, may log a key at once. The entry that was logged first
+// stands.
+#include <gtest/gtest.h>
+
+#include "support/expected_to_fail.h"
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+class LoggedByAPair : public testing::Test {
+ protected:
+  // Only the standby hears it.
+  Reading log_one() {
+    const Reading reading{sensor, 1, rig.now(), 1.0};
+    EXPECT_EQ(name_of(standby.write(reading).verdict), "late");
+    return reading;
+  }
+
+  Rig rig{{.groups = 2}};
+  SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+  Station& standby = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+};
+
+TEST_F(LoggedByAPair, AKeyWithAnotherTimeIsAConflictHoweverOftenItComes) {
+  Reading other = log_one();
+  *other.time -= 1s;
+  const std::array tickets{writer.send(other), writer.send(other)};
+  for (const std::uint64_t ticket : tickets)
+    EXPECT_EQ(name_of(writer.answer(ticket).verdict), "conflict");
+  EXPECT_EQ(name_of(writer.write(other).verdict), "conflict");
+  EXPECT_EQ(writer.core().status().pending, 0U);
+}
+
+TEST_F(LoggedByAPair, AKeyIsNotLoggedAgainAfterAMove) {
+  const Reading reading = log_one();
+  rig.move_sensor(sensor, 1);
+  rig.run_for(200ms);
+  ASSERT_EQ(name_of(writer.write({sensor, 2, rig.now()}).verdict), "saved");
+  ASSERT_EQ(rig.stored(1).size(), 1U);
+  EXPECT_EQ(name_of(writer.write(reading).verdict), "late");
+  EXPECT_FALSE(rig.verdict_in_group({sensor, 1, 1}, 1));
+}
+
+TEST_F(LoggedByAPair, ALateRecordHasItsVerdictThoughTheOtherIsDead) {
+  standby.kill();
+  const Answer answer = writer.write({sensor, 1, rig.now() - 1s});
+  EXPECT_EQ(name_of(answer.verdict), "late");
+  EXPECT_FALSE(answer.repeat);
+}
+
+TEST_F(LoggedByAPair, ARecordFromTheFarFutureHasItsVerdictAtOnce) {
+  const std::uint64_t ticket = writer.send({sensor, 1, rig.now() + 1h});
+  EXPECT_TRUE(rig.run_until([&] { return writer.answers.contains(ticket); }, 100ms));
+}
+
+// Its side stream holds every revision back for as long as it is open.
+TEST_F(LoggedByAPair, ALateRecordHasItsVerdictThoughTheOtherIsDeaf) {
+  standby.seat.deaf = true;
+  const std::uint64_t ticket = writer.send({sensor, 1, rig.now() - 1s});
+  ASSERT_TRUE(rig.run_until([&] { return writer.answers.contains(ticket); }));
+  standby.seat.deaf = false;
+  rig.run_for(100ms);
+  EXPECT_EQ(name_of(standby.write({sensor, 2, rig.now()}).verdict), "late");
+}
+
+TEST_F(LoggedByAPair, LateRecordsHaveTheirVerdictsOnceTheInputHasEnded) {
+  const std::uint64_t ticket = writer.send({sensor, 1, rig.now() - 1s});
+  rig.run_for(1ms);
+  for (Station* each : {&writer, &standby}) each->core().end_input();
+  EXPECT_TRUE(rig.run_until([&] { return writer.answers.contains(ticket); }, 100ms));
+}
+
+TEST(LoggedByAPairThatStops, AnUntoldRejectionIsToldByTheNextRun) {
+  Rig rig({.lateness = 50ms});
+  MemoryDisk spool;
+  rig.spool = &spool;
+  const SensorId sensor = rig.add_sensor(0);
+  const GatewayOptions pair{.slot = "north", .standby = true};
+  Station& first = rig.add_gateway({sensor}, pair);
+  first.send({sensor, 1, rig.now() - 1s});
+  ASSERT_TRUE(rig.run_until([&] { return rig.verdict_in_group({sensor, 1, 1}).has_value(); }));
+  first.stop();
+  ASSERT_TRUE(first.answers.empty());
+  rig.run_for(1s);  // Until its stream has closed: a standby tells nothing of what the group has.
+  Station& second = rig.add_gateway({sensor}, pair);
+  rig.run_for(500ms);
+  EXPECT_EQ(second.recovered, (std::map<Key, Verdict>{{{sensor, 1, 1}, Verdict::late}}));
+}
+
+TEST(TwoCopiesInASpool, AreLoggedOnce) {
+  Rig rig({});
+  MemoryDisk spool;
+  rig.spool = &spool;
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  ASSERT_EQ(first.write({sensor, 2, rig.now()}).verdict, Verdict::saved);
+  first.seat.mute = true;
+  for (const double value : {1.0, 2.0}) first.send({sensor, 1, rig.now() - 1s, value});
+  rig.run_for(200ms);
+  first.stop();
+  Station& second = rig.add_gateway({sensor});
+  rig.run_for(500ms);
+  EXPECT_EQ(name_of(second.recovered.at({sensor, 1, 1})), "conflict");
+}
+
+class LoggedByASecondSlot : public testing::Test {
+ protected:
+  LoggedByASecondSlot() {
+    rig.spool = &spool;
+    second = &rig.add_gateway({sensor}, {.slot = "south"}, false);
+    rig.run_for(1s);
+  }
+
+  MemoryDisk spool;
+  Rig rig{{}};
+  SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  Station* second = nullptr;
+};
+
+// The first does not know that another gateway hears its sensor, and looks no new key up.
+TEST_F(LoggedByASecondSlot, AKeyIsAConflictToTheFirst) {
+  const ExpectedToFail known_fault;
+  const Instant time = rig.now();
+  second->write({sensor, 1, time, 1.0});
+  EXPECT_EQ(name_of(first.write({sensor, 1, time, 2.0}).verdict), "conflict");
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
