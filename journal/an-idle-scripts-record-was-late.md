@@ -16,6 +16,9 @@ The simulator found that a script which woke in one group held that seal for a g
 
 **Cost.** An idle script that gives times sends 40 empty batches a second, counts among a group's 256 writers, and keeps pictures `lateness` behind.
 
+**Found afterwards,** by a tester. What a script had given was noted for each group, and did not go with a sensor that moved. So in the new group one old
+record ended the wait for it. It now does. Test: `AScriptsRecentTimes.AreWaitedForAfterAMoveAndAnOldRecord`.
+
 **What cannot be mended.** Beside rising sensors, the present is stable within milliseconds. A record that is timed before its script has
 started is then past a stable instant, and must be `late`. To save it, every picture would have to wait the `lateness` for a writer that may never come.
 Its error now says so, and no longer advises a longer `lateness`.

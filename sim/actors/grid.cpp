@@ -274,11 +274,14 @@ void Grid::send(Device& device, Sample& sample) {
 
   if (reach_ >= Faults::Reach::within_model || !site.ready()) return;
   // Until a correction is in the stream, a gateway that restarts must measure it again.
-  if (device.spell <= first_spell && site.outages().last_out() >= device.spell_from) {
+  const Instant last_out = site.outages().last_out();
+  if (last_out >= device.spell_from &&
+      (device.spell <= first_spell || device.measured_by->logged_at > last_out)) {
     device.spell = 0;
     device.spell_from = now;
   }
-  if (delay <= path_delay + jitter) ++device.spell;  // A clock cannot be measured by any other.
+  // A clock cannot be measured by any other.
+  if (delay <= path_delay + jitter && ++device.spell <= first_spell) device.measured_by = &sample;
   const bool corrected =
       device.timing.clock == ClockKind::tracked || device.flags == flag::unlocked;
   sample.outages = &site.outages();

@@ -34,6 +34,7 @@ class Grid final : public Workload {
     Instant first_arrival = end_of_time;     // At all its site's gateways.
     std::uint64_t spell = 0;                 // Records sent since `spell_from`.
     Instant spell_from = start_of_run;
+    const Sample* measured_by = nullptr;      // The last of the first spell.
     Instant idles_until = beginning_of_time;  // From soon after the start.
     Substation* overheard_by = nullptr;       // A gateway with another slot.
     Keys keys = Keys::counted;

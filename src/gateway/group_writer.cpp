@@ -267,6 +267,38 @@ void GroupWriter::keep_open_for_the_other() {
     kept_open_until_ = context_.now.steady + 2 * timing::ask_every;
 }
 
+// P10. Were it closed, the clock would seal the group until the other's request is heard.
+void GroupWriter::leave_stream_to_the_other() {
+  if (!context_.setup.options.standby || !stream().is_open() || !group_.sensors.any_present() ||
+      group_.claims.stopped()) {
+    return;
+  }
+  group_.stream.leave();
+  on_closed();
+}
+
+// P10. The other of a pair may have moved a sensor here, and die before this one can learn of it.
+// But a stream of this one's own would keep the other from moving one here, so it only watches.
+Uptime GroupWriter::watch_the_other() {
+  const Nodes replicas = stream().replicas();
+  if (!watching_ || finishing_ || replicas.empty()) return never;
+  if (context_.now.steady >= watch_at_) {
+    watch_at_ = next_multiple(context_.now.steady, timing::ask_every);
+    const Poll poll{.term = watched_term_, .idle = true};
+    for (const NodeId node : replicas) context_.network.send(peer_of(node), {group_.id, poll});
+  }
+  return watch_at_;
+}
+
+// A stream with no sensor is the other's visit, unless it may be of this one's own last run.
+void GroupWriter::on_watched(const Config& config) {
+  if (!watching_ || config.term <= watched_term_) return;
+  const bool is_first = std::exchange(watched_term_, config.term) == Term{};
+  const Stream* latest = config.latest_in(context_.slot);
+  if (latest != nullptr && !latest->closed && (is_first || !latest->claims.empty()))
+    visiting_ = true;
+}
+
 void GroupWriter::start_stream() {
   group_.stream.start(group_.claims.to_open_with(), standby_.patience(), group_.side.nonce());
 }
@@ -276,6 +308,7 @@ void GroupWriter::start_or_end_streams() {
   note_activity();
   const bool wanted = wants_stream();
   if (!wanted) group_.side.finish();
+  if (!wanted) leave_stream_to_the_other();
   if (wanted && !context_.is_script()) group_.side.start(stream().replicas());
   // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
   const bool rests = is_idle() && is_quiet() && group_.sensors.any_present();
@@ -294,6 +327,8 @@ void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
     doubts_.restart();
     group_.late.push_front(std::move(*undelivered));
   }
+  if (const auto* committed = std::get_if<Committed>(&message); committed && !stream().writer())
+    on_watched(committed->config);
   Writer::on_message(from, message);
   if (stream().standing_by() && !stream().fatal() && !group_.claims.stopped() && standby_.begin()) {
     context_.log({Event::Kind::standing_by, group_.id});
@@ -357,7 +392,7 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   next = std::min(next, group_.side.on_turn());
   MainStream& stream = group_.stream;
   StreamWriter* writer = stream.writer();
-  if (writer == nullptr) return std::min(next, next_start());
+  if (writer == nullptr) return std::min({next, next_start(), watch_the_other()});
   stream.pass_on_hearing();
   if (context_.now.steady < kept_open_until_) next = std::min(next, kept_open_until_);
   // Until its clock is confirmed it takes no sensor on, and so judges no record.

@@ -67,6 +67,9 @@ class GroupWriter final : public Writer {
   // Call it for each of a script's records.
   void note_time(const Offer& offer);
 
+  // And this for a sensor that moves here.
+  void note_times_of(const GroupWriter& from) { group_.had_recent |= from.group_.had_recent; }
+
   // ---- Events ----
 
   void on_message(NodeId from, const GroupMessage& message) override;
@@ -80,6 +83,9 @@ class GroupWriter final : public Writer {
 
   // An earlier run may have died with a stream open here, which only a takeover closes at once.
   void visit() { visiting_ = true; }
+
+  // One of a pair visits only while the other has a stream here.
+  void watch() { watching_ = true; }
   void set_awaits_a_sensor(bool awaits) { awaits_a_sensor_ = awaits; }
 
   void spool(Uptime arrived_by);
@@ -142,6 +148,9 @@ class GroupWriter final : public Writer {
   bool expects_times() const;
   bool wants_stream() const;
   void keep_open_for_the_other();
+  void leave_stream_to_the_other();
+  Uptime watch_the_other();
+  void on_watched(const Config& config);
   void start_stream() override;
   void start_or_end_streams();
   void on_opened(const StreamWriter& writer) override;
@@ -165,6 +174,9 @@ class GroupWriter final : public Writer {
   Uptime kept_open_until_ = long_ago;
   bool awaits_a_sensor_ = false;
   bool visiting_ = false;
+  bool watching_ = false;
+  Term watched_term_;
+  Uptime watch_at_ = long_ago;
 };
 
 }  // namespace freezeframe::gateway

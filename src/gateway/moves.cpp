@@ -23,9 +23,14 @@ void Core::plan_move(SensorId sensor) {
   if (context_.dataset->find(sensor)->group != places_[raw(sensor)].writer->group()) {
     moves_.try_emplace(sensor);
   }
-  if (context_.is_script() || context_.setup.options.standby || context_.dataset->archive) return;
+  if (context_.is_script() || context_.dataset->archive) return;
   for (const GroupId group : context_.groups_of(sensor)) {
-    if (!writers_.contains(group) && !context_.roster_of(group).empty()) writer_of(group).visit();
+    if (context_.roster_of(group).empty()) continue;
+    if (context_.setup.options.standby) {
+      writer_of(group).watch();
+    } else if (!writers_.contains(group)) {
+      writer_of(group).visit();
+    }
   }
 }
 
@@ -39,11 +44,13 @@ void Core::advance_moves() {
   }
   for (const auto& [sensor, move] : moves_) {
     const auto listed = writers_.find(context_.dataset->find(sensor)->group);
-    if (listed != writers_.end()) listed->second.set_awaits_a_sensor(true);
+    const Place from = places_[raw(sensor)];
+    // A standby's stream there would keep the other from making the move.
+    if (listed != writers_.end() && !from.writer->stream().standing_by())
+      listed->second.set_awaits_a_sensor(true);
     if (move.to.writer != nullptr && move.after) move.to.writer->wake();  // A script is not idle.
     if (!move.after) continue;
     move.to.live().sealer().pin(*move.after);
-    const Place from = places_[raw(sensor)];
     if (from.writer->sensors()[from.index].presence == Presence::here) {
       from.live().sealer().pin(*move.after);
     }
@@ -151,6 +158,7 @@ void Core::hand_over(GroupWriter& from) {
     }
     if (context_.roster_of(to.group()).empty()) context_.log({Event::Kind::catalog_needed});
     places_[raw(id)] = {&to, to.add(*context_.dataset->find(id), Presence::expected)};
+    to.note_times_of(from);
     to.receive(places_[raw(id)].index, std::move(sensor));
     context_.log({Event::Kind::sensor_moved, to.group(), id});
     plan_move(id);
