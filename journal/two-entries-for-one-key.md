@@ -1,7 +1,7 @@
 # The two of a pair told their callers different things about one key
 
 **How it showed.** One of a pair was told `future` and the other `late`; or a key that the standby had logged came to the writer with
-other values, and was `late` and no `conflict`. After a move, the two could log one key in two groups.
+other values, and was `late` and no `conflict`. After a move, the two could log one key in two groups. The simulator found the first, and a reading of the code the others.
 
 **Cause.** A writer knows which keys it has judged, but not which its standby has logged, and the two may log at once. The late log keeps the
 entry with the earlier logging stamp. Each gateway reported its own.

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace freezeframe::storage {
+namespace {
+
+constexpr std::ptrdiff_t early_lapses_max = 8;
+
+SensorId sensor_of(const EarlyLapse& lapse) { return lapse.least.sensor; }
+
+}  // namespace
 
 Spans merged(std::vector<Hold> holds) {
   std::ranges::sort(holds, {}, &Hold::from);
@@ -59,6 +66,37 @@ void Base::add_lapsed(const KeyRun& run) {
   auto next = std::next(place);
   while (next != lapsed_runs.end() && join(*place, *next)) ++next;
   lapsed_runs.erase(std::next(place), next);
+}
+
+// Past a few, the two that are nearest in time become one.
+void Base::add_lapsed(const EarlyLapse& lapse) {
+  const auto order = [](const EarlyLapse& each) {
+    return std::pair(each.least.sensor, each.times.from);
+  };
+  early_lapses.insert(std::ranges::upper_bound(early_lapses, order(lapse), {}, order), lapse);
+  const auto first = std::ranges::lower_bound(early_lapses, lapse.least.sensor, {}, sensor_of);
+  const auto end = std::ranges::upper_bound(early_lapses, lapse.least.sensor, {}, sensor_of);
+  if (end - first <= early_lapses_max) return;
+  const auto gap_after = [](auto each) { return each[1].times.from - each->times.to; };
+  auto nearest = first;
+  for (auto each = first; each + 1 != end; ++each) {
+    if (gap_after(each) < gap_after(nearest)) nearest = each;
+  }
+  nearest->least = std::min(nearest->least, nearest[1].least);
+  nearest->greatest = std::max(nearest->greatest, nearest[1].greatest);
+  nearest->times.to = std::max(nearest->times.to, nearest[1].times.to);
+  early_lapses.erase(nearest + 1);
+}
+
+std::vector<EarlyLapse> Base::early_lapses_of(SensorId sensor) const {
+  std::vector<EarlyLapse> found;
+  const auto through = std::ranges::lower_bound(lapsed, sensor, {}, &Key::sensor);
+  if (through == lapsed.end() || through->sensor != sensor) return found;
+  for (auto each = std::ranges::lower_bound(early_lapses, sensor, {}, sensor_of);
+       each != early_lapses.end() && sensor_of(*each) == sensor; ++each) {
+    found.push_back({each->least, std::min(each->greatest, *through), each->times});
+  }
+  return found;
 }
 
 bool Base::has_lapsed(Key key) const {

@@ -76,10 +76,15 @@ struct Base {
   std::optional<Ages> ages;
   KeyRuns lapsed_runs;  // Each sensor's greatest few such keys, exactly.
   ExpiredCounts expired_counts;
+  std::vector<EarlyLapse> early_lapses;  // A few for each sensor, by sensor and then by time.
 
   void add_lapsed(Key key);
   void add_lapsed(const KeyRun& run);
+  void add_lapsed(const EarlyLapse& lapse);
   bool has_lapsed(Key key) const;  // By `lapsed` alone.
+
+  // Cut to the keys that `lapsed` stands for. Any other is in `lapsed_runs`, or is forgotten.
+  std::vector<EarlyLapse> early_lapses_of(SensorId sensor) const;
 
   // The greatest saved key of this one's count that has expired. Null if it is not listed.
   const Key* greatest_expired(const Key& key) const;

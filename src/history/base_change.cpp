@@ -98,7 +98,10 @@ Result<std::vector<FileRef>> expired_in(const Base& next, Tree& tree) {
 void Lapses::note(const Records& rejected, Instant reach, Base& base) const {
   for (std::size_t row = 0; row < rejected.size(); ++row) {
     const Key key = position_of(rejected, row).key;
-    if (is_amendment(key) || base.has_lapsed(key)) continue;
+    if (is_amendment(key)) continue;
+    const Instant time = rejected[row].stamp.instant;
+    if (base.keeps(time, time)) base.add_lapsed(EarlyLapse{key, key, {time, time}});
+    if (base.has_lapsed(key)) continue;
     base.add_lapsed(KeyRun{key});
     KeyRuns& runs = base.lapsed_runs;
     const auto least = std::ranges::lower_bound(runs, Key{key.sensor}, {}, &KeyRun::first);
@@ -159,6 +162,9 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
 }
 
 Result<std::vector<FileRef>> drop_expired(Base& next, Tree& tree, const Lapses& lapses) {
+  std::erase_if(next.early_lapses, [&](const EarlyLapse& each) {
+    return common(merged({each.times}), next.kept).empty();
+  });
   Result<std::vector<FileRef>> expired = expired_in(next, tree);
   for (const FileRef& ref : expired.value_or(std::vector<FileRef>())) {
     note_lapsed(tree, ref, lapses, next);

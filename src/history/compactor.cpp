@@ -204,6 +204,7 @@ void Compactor::adopt(Base offered) {
   // The peer may still keep what has expired here, and those files were not copied.
   for (const Key& key : own.lapsed) offered.add_lapsed(key);
   for (const KeyRun& run : own.lapsed_runs) offered.add_lapsed(run);
+  for (const EarlyLapse& lapse : own.early_lapses) offered.add_lapsed(lapse);
   busy_ = true;
   began_under_ = retention_.version();
   commit({std::move(offered), std::move(*checkpoint), {}}, true);

@@ -92,6 +92,8 @@ class KeySearch {
       }
     }
     if (!runs.expired.empty()) TRY(describe_kept(runs.retained));
+    for (const SensorId sensor : sensors_left())
+      std::ranges::copy(base.early_lapses_of(sensor), std::back_inserter(runs.retained.early));
     return runs;
   }
 

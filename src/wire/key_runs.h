@@ -38,6 +38,13 @@ struct KeySought {
   bool paced = false;  // Nothing live waits for it.
 };
 
+// Covers some of a sensor's rejections that have expired before their own times, as `future` does.
+struct EarlyLapse {
+  Key least;
+  Key greatest;
+  Hold times;
+};
+
 // What helps to tell whether a key that may have expired really has.
 struct Retained {
   // A record may have been lifted out of a hold, but not past a later key of its session.
@@ -50,6 +57,7 @@ struct Retained {
   std::vector<Held> held;         // The latest few holds before that.
   KeyRuns lapsed;                 // But these are known to have been rejected.
   Instant horizon = end_of_time;  // Keys are taken for expired by the records up to this.
+  std::vector<EarlyLapse> early;  // A retry of one of these would not be found.
 };
 
 // A key that is in neither has no verdict in the group.

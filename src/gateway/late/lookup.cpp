@@ -138,8 +138,13 @@ bool Lookup::is_retained(const Key& key, Instant from, Instant to) const {
     return later != held.latest.end() && later->sensor == key.sensor &&
            is_of_one_count(*later, key) && !is_automatic(key);
   };
+  // A device's frame from the future has left its key to the true one.
+  const auto may_be_retried = [&](const EarlyLapse& lapse) {
+    return lapse.least <= key && key <= lapse.greatest && lapse.times.from <= to &&
+           from <= lapse.times.to && !context_.setup.options.session_of;
+  };
   return std::ranges::all_of(round_->retained, [&](const Retained& each) {
-    return !contains(each.lapsed, key) &&
+    return !contains(each.lapsed, key) && std::ranges::none_of(each.early, may_be_retried) &&
            (from > each.after || std::ranges::any_of(each.held, covers));
   });
 }

@@ -1,4 +1,5 @@
-// What a hold keeps has not expired, however long its look-up has waited.
+// What a hold keeps has not expired, however long its look-up has waited. But a rejection may have
+// expired although its time is kept.
 #include <gtest/gtest.h>
 
 #include "unit/gateway/rig.h"
@@ -42,6 +43,24 @@ TEST_F(OnlyTheStandbyHeard, ARecordUnderAHoldThatGoesOnIsLogged) {
 
 TEST_F(OnlyTheStandbyHeard, TheLastFrameOfAHoldIsLogged) {
   EXPECT_EQ(verdict_under(500ms, 600ms, true), "late");
+}
+
+TEST(ExpiredRejections, AreUnknownWhenTheirTimesComeAndShutOutNoOtherTime) {
+  Rig rig({.retention = 300ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId other = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor, other});
+  const Instant due = rig.now() + 4s;
+  std::vector<Reading> early{{sensor, 1000, due + 24h}};
+  for (std::uint64_t nth = 0; nth < 30; ++nth)
+    early.push_back({sensor, 2 * nth + 2, due + 1us * static_cast<int>(nth)});
+  for (const Reading& each : early) ASSERT_EQ(gateway.write(each).verdict, Verdict::future);
+  rig.run_rounds(3000, [&](std::uint64_t seq) { gateway.send({other, seq, rig.now()}); });
+  EXPECT_EQ(name_of(gateway.write({sensor, 3, rig.now()}).verdict), "saved");
+  rig.run_for(due - rig.now());
+  for (const Reading& each : early)
+    EXPECT_EQ(name_of(gateway.write(each).verdict), "unknown") << each.seq;
+  EXPECT_EQ(name_of(gateway.write({sensor, 5, rig.now()}).verdict), "saved");
 }
 
 }  // namespace

@@ -268,7 +268,8 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   Bytes first_base = serialize(Base());
   first_base.resize(first_base.size() - serialize(LateFiles()).size() -
                     serialize(std::optional<Ages>()).size() - serialize(KeyRuns()).size() -
-                    serialize(ExpiredCounts()).size());
+                    serialize(ExpiredCounts()).size() -
+                    serialize(std::vector<EarlyLapse>()).size());
   // So have its sensor tails, which follow its checkpoint: one list.
   const std::size_t tails_at = sizeof(std::uint32_t) + serialize(CheckpointEntry()).size();
   const auto tails_size = load<std::uint32_t>(&first_base[tails_at]);
