@@ -1,10 +1,8 @@
 # A backup took a replica's word for what its group has
 
-**How it showed.** With one node's disk full, a script wrote to an open archive and was acked by the other two. `backup` exited 0, and the restored archive
-lacked those records. By reading, a replica that had lost a held span would likewise have replaced a backup that had it. And a file of the
+**How it showed.** A tester cut one replica of an open archive off from its peers. `backup` copied that one and exited 0, and 1,000 rows of 21,000 were restored.
+A backup from a replica that had lost a held span likewise lacked it. A reading of the code had found both, and also that a file of the
 backup that had been cut short, as by an interrupted copy of the folder, was reused by every later backup.
-
-**Found by** a reading of the backup's code. A tester found the first too, with a replica that was cut off from its peers: 1,000 rows of 21,000 were restored.
 
 **Cause.** A verified replica is right about what it has, and may have less than its group. A live dataset's instant covers its records, and nothing covered the rest.
 
@@ -15,3 +13,5 @@ has less is passed over. A file is reused only if its size is right.
 
 **Cost.** An open archive cannot be backed up from one replica alone. Damage that keeps a file's size is found only by `backup --check`, since reading every byte
 each time would make no backup incremental.
+
+**Wrong guess.** The first test filled one replica's disk, and the second paused it. Both passed without the fix too.

@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 from disks import small_disks
 from harness import Cluster, Program, private_host
+from namespaces import own_network
 from pmu import Device
 from scripted_pmu import Counting
 
@@ -71,6 +72,16 @@ def make_cramped(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
             return cluster
 
         yield make
+
+
+@pytest.fixture
+def isolated(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster in a network of its own, whose packets a test may filter."""
+    if not shutil.which("nft"):
+        pytest.skip("needs nftables")
+    with own_network(), contextlib.closing(Cluster(tmp_path / "isolated")) as cluster:
+        cluster.up()
+        yield cluster
 
 
 @pytest.fixture

@@ -32,6 +32,16 @@ def own_network() -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def dropping(*matches: str) -> Iterator[None]:
+    """The packets that are sent and fit any of these, in nftables' words. Only in `own_network`."""
+    rules = "".join(f"{match} drop; " for match in matches)
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
+        f"table ip cut {{ chain out {{ type filter hook output priority 0; {rules} }}; }}\n"))
+    yield
+    subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
+
+
+@contextlib.contextmanager
 def host_named(name: str) -> Iterator[None]:
     with _unshared("uts"):
         socket.sethostname(name)

@@ -1,35 +1,45 @@
 """A backup has all that its groups have confirmed, whichever replica and old files it goes by."""
 
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import numpy
 import pytest
-from disks import MB, fill
 from harness import PATIENCE_S, Cluster, eventually
-from nodes import settle, start_nodes, state_of
+from namespaces import dropping
+from nodes import settle, start_nodes
 from python_package import freezeframe
-from usage import (MakeCluster, Script, archived, import_text, now, picture, record, save,
-                   sleep_until, within, write)
+from usage import (MakeCluster, archived, import_text, now, picture, record, save, sleep_until,
+                   within, write)
 
 
-def test_an_open_archive_is_whole_although_one_disk_is_full(
-        make_cramped: MakeCluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
-    cluster = make_cramped({2: 300})
-    cluster("dataset", "create", "event", "--archive")
-    script = Script(cluster, "--dataset", "event")
-    script.save("relay", 0, time="2020-01-01T00:00:00Z")
-    fill(cluster.data_dir(2), leaving=20 * MB)
-    eventually(lambda: state_of(cluster, 2) == "full")
-    for value in range(1, 4):
-        script.save("relay", value, time=f"2020-01-01T00:00:0{value}Z")
-    cluster("backup", "--to", tmp_path / "vault")
+def test_an_open_archive_is_not_copied_from_a_replica_that_missed_an_import(
+        isolated: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    def add(name: str) -> None:
+        import_text(isolated, f"{name}.csv", "time,v\n2020-01-01T00:00:00Z,1\n", "--dataset",
+                    "event", "--keep-open")
+
+    of_node_2, of_backup = 4242, 4243  # Group ids, which mark their packets.
+    isolated.kill(2)
+    isolated.spawn("node", "--id", 2, "--dir", isolated.data_dir(2), group=of_node_2,
+                   stderr=subprocess.DEVNULL)
+    settle(isolated)
+    add("north")
+    [group] = isolated.json("status", "--dataset", "event", "--all", "--json")["groups"]
+    assert 2 in group["members"] + group["learners"]
+    ports = [isolated.address(node)[1] for node in isolated.nodes]
+    with dropping(f"meta skgid {of_node_2} tcp dport {ports[0]}-{ports[-1]}",
+                  f"meta skgid != {of_backup} tcp dport {ports[2]}"):
+        add("south")
+        backup = isolated.spawn("backup", "--to", tmp_path / "vault", group=of_backup)
+        assert backup.wait(PATIENCE_S) == 0
 
     restored = make_cluster(groups=1)
     restored("restore", "--from", tmp_path / "vault")
     restored("dataset", "finish", "event")
-    assert [row["values"]["v"] for row in archived(restored, "event")] == [0, 1, 2, 3]
+    assert [row["sensor"] for row in archived(restored, "event")] == ["north", "south"]
 
 
 def test_files_that_were_cut_short_are_copied_again(trio: Cluster, tmp_path: Path) -> None:

@@ -2,17 +2,14 @@
 
 import contextlib
 import os
-import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
-import pytest
 from harness import PROGRAM, Cluster
-from namespaces import own_network
+from namespaces import dropping
 from nodes import settle
 from usage import (MS, SECOND, Script, import_text, nanos, now, picture, place, record, rows,
                    shifted)
@@ -119,16 +116,6 @@ def test_an_older_late_record_of_a_moved_sensor_gives_no_notice(cluster: Cluster
 APART = 4242  # The group id of the processes that are to be cut off, which marks their packets.
 
 
-@pytest.fixture
-def isolated(tmp_path: Path) -> Iterator[Cluster]:
-    """A cluster in a network of its own, whose packets a test may filter."""
-    if not shutil.which("nft"):
-        pytest.skip("needs nftables")
-    with own_network(), contextlib.closing(Cluster(tmp_path / "isolated")) as cluster:
-        cluster.up()
-        yield cluster
-
-
 @contextlib.contextmanager
 def cut_off_with_node_3(cluster: Cluster, script: Script) -> Iterator[None]:
     """The script and node 3 reach neither node 4 nor node 5, and nobody else reaches node 3."""
@@ -139,12 +126,10 @@ def cut_off_with_node_3(cluster: Cluster, script: Script) -> Iterator[None]:
         own, peer = (int(end.rsplit(":")[1]) for end in line.split()[3:5])
         if peer in (far if any(f"pid={pid}," in line for pid in inside) else [near]):
             ports.add(str(own))
-    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip cut {{
-        chain out {{ type filter hook output priority 0; tcp dport {{ {", ".join(ports)} }} drop;
-        meta skgid {APART} tcp dport {{ {far[0]}, {far[1]} }} drop;
-        meta skgid {os.getgid()} tcp dport {near} drop; }}; }}""")
-    yield
-    subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
+    with dropping(f"tcp dport {{ {', '.join(ports)} }}",
+                  f"meta skgid {APART} tcp dport {{ {far[0]}, {far[1]} }}",
+                  f"meta skgid {os.getgid()} tcp dport {near}"):
+        yield
 
 
 def test_a_move_that_was_never_delivered_ends_no_gap(isolated: Cluster) -> None:
