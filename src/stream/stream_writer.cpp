@@ -229,7 +229,9 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   if (follower == followers_.end() || from != row.from) return;
   const std::uint64_t held = row.held(stream_);
   if (held > follower->held) {
-    follower->resend_at = now.steady + timing::resend_after;
+    // If no ack follows, a member's rows may not reach this writer. A poll brings them from others.
+    if (now.steady < waits_since_ + timing::resend_after)
+      follower->resend_at = now.steady + timing::resend_after;
     follower->slowest_ack =
         std::max(follower->slowest_ack, ack_timer_.age_of(follower->held + 1, now.steady));
   }
