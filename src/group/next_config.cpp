@@ -75,17 +75,6 @@ bool is_superseded(const Config& base, const Reports& reports) {
   return true;
 }
 
-std::uint64_t batches_lacking(const Report& report, const Config& config) {
-  std::uint64_t lacking = report.intact ? 0 : 1;
-  for (const Stream& stream : config.streams) {
-    if (stream.slot == clock_slot) continue;
-    const Report::Entry* entry = entry_for(report, stream.id);
-    lacking +=
-        stream.cut.count - std::min(stream.cut.count, entry != nullptr ? entry->held.count : 0);
-  }
-  return lacking;
-}
-
 // All that lack nothing, and as few others as make a majority: the term waits for each of them.
 Nodes first_members(const Config& config, const Reports& reports) {
   std::vector<std::pair<std::uint64_t, NodeId>> candidates;
@@ -165,6 +154,17 @@ Recovery latest_branch_in(const Reports& reports) {
 }
 
 }  // namespace
+
+std::uint64_t batches_lacking(const Report& report, const Config& config) {
+  std::uint64_t lacking = report.intact ? 0 : 1;
+  for (const Stream& stream : config.streams) {
+    if (stream.slot == clock_slot) continue;
+    const Report::Entry* entry = entry_for(report, stream.id);
+    lacking +=
+        stream.cut.count - std::min(stream.cut.count, entry != nullptr ? entry->held.count : 0);
+  }
+  return lacking;
+}
 
 Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream) {
   Duration silence = Duration::max();

@@ -18,6 +18,9 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
                                   const Requests& requests, Circumstances circumstances,
                                   bool trust_disks);
 
+// Of the config's cuts. A disk that is not intact lacks one at least.
+std::uint64_t batches_lacking(const Report& report, const Config& config);
+
 // The proposer's own count, unless another reporter has heard from the stream much more lately.
 Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream);
 

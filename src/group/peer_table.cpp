@@ -75,7 +75,7 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
   hello.keeping = state_.store.keeping();
-  hello.full = state_.store.room() == Store::Room::none;
+  hello.full = is_full(state_.self);
   hello.branch = state_.vote.origin.branch;
   hello.accepted = state_.accepted_term();
   silence_.tell(hello);
@@ -247,9 +247,15 @@ std::optional<NodeId> PeerTable::better_keeper(Now now) const {
   return best;
 }
 
+bool PeerTable::is_full(NodeId node) const {
+  if (node == state_.self) return state_.store.room() == Store::Room::none;
+  const auto found = entries_.find(node);
+  return found != entries_.end() && found->second.hello.full;
+}
+
 bool PeerTable::lack_room(Now now) const {
-  const auto is_full = [](const auto& entry) { return entry.second.hello.full; };
-  if (!state_.committed || std::ranges::none_of(entries_, is_full)) return false;
+  const auto says_full = [](const auto& entry) { return entry.second.hello.full; };
+  if (!state_.committed || std::ranges::none_of(entries_, says_full)) return false;
   Nodes roomy{state_.self};
   bool some_are_full = false;
   for (const auto& [node, peer] : entries_) {

@@ -74,6 +74,8 @@ class PeerTable {
   // E4. A peer that has lost less of the same holds.
   std::optional<NodeId> better_keeper(Now now) const;
 
+  bool is_full(NodeId node) const;  // This replica, or a peer by its last word.
+
   // Whether some are full, and too few of the others are up to make a majority with this replica.
   bool lack_room(Now now) const;
 

@@ -5,6 +5,24 @@
 #include "base/check.h"
 
 namespace freezeframe::protocol {
+namespace {
+
+// A term waits for each first member to fetch its cuts, which a full one may never do. With nothing
+// else to write, it is also the quickest to report.
+bool awaits_a_better_member(const Config& config, const Reports& reports, const PeerTable& peers,
+                            const Voters& present) {
+  const auto may_never_accept = [&](NodeId node) {
+    return peers.is_full(node) && batches_lacking(reports.at(node), config) > 0;
+  };
+  const auto may_yet_report = [&](const Voter& voter) {
+    return voter.verified && !reports.contains(voter.node) && !peers.is_full(voter.node) &&
+           contains(config.roster, voter.node);
+  };
+  return std::ranges::any_of(config.first_members, may_never_accept) &&
+         std::ranges::any_of(present, may_yet_report);
+}
+
+}  // namespace
 
 void Proposer::on_promised(Now now) {
   if (proposal_ && proposal_->term < state_.vote.promised) proposal_.reset();
@@ -60,7 +78,7 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
         return reports_.contains(voter.node) || !contains(peers_.replicas(), voter.node);
       });
   std::optional<Config> config = next_config(*proposal_, reports_, requests_, known, trust);
-  if (!config) return config;
+  if (!config || awaits_a_better_member(*config, reports_, peers_, known.present)) return {};
   proposal_.reset();  // T4: never a second config for a term.
   note_overruled_silences(*config, now);
   return config;

@@ -1,0 +1,14 @@
+# One full replica made term after term fail
+
+**How it showed.** The simulator's sweep, with faults on one node only: five terms in a row never committed, though two replicas were sound.
+
+**Cause.** A proposer builds its config from the first majority that reports, and the term waits until those hold its cuts. A full replica still has room to vote, and
+with nothing else to write it is the quickest. But it could not fetch what it had missed.
+
+**Fix.** If a first member would be full and behind, the proposer waits for the report of another that is up, verified and not full.
+
+**Test.** The story `full-replica-is-no-first-member`.
+
+**Cost.** If that other has just stopped too, the term waits up to 350 ms until it counts as down.
+
+**Considered.** Always waiting for the third report would let one paused replica delay every term.
