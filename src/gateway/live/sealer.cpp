@@ -26,12 +26,16 @@ constexpr Duration lead_over_rivals = 100ms;
 // frontier until then, for as long as its group is out, so a seal far past that would only make
 // them late.
 Instant limit_by_rivals(GroupState& group) {
-  const bool any = std::ranges::any_of(group.claims.unsettled(), [&](std::uint32_t index) {
-    return group.sensors[index].rival &&
-           Waiting::hold_of(group.waiting.line_of(index)) != end_of_time;
-  });
+  Instant oldest = end_of_time;
+  for (const std::uint32_t index : group.claims.unsettled()) {
+    if (group.sensors[index].rival)
+      oldest = std::min(oldest, Waiting::hold_of(group.waiting.line_of(index)));
+  }
+  if (oldest == end_of_time) return end_of_time;
+  // It may be this very seal that holds the frontier, at a floor that is far in the past.
   const StreamWriter& writer = *group.stream.writer();
-  return any ? std::max(writer.stable(), writer.config()->bound) + lead_over_rivals : end_of_time;
+  return std::max(std::max(writer.stable(), writer.config()->bound) + lead_over_rivals,
+                  oldest - lead_over_rivals);
 }
 
 // By then a source has taken on the sensors of every device that answers.
