@@ -157,12 +157,15 @@ bool GroupWriter::replay() {
   for (std::size_t done = 0;
        (may_judge(live_.bytes_blocked()) || refusing) && group_.backlog.fetch();) {
     if (done >= replayed_per_turn) return true;
+    // A record after a gap must not take the rest of its own parcel for read.
+    const Instant drained = std::exchange(context_.drained, group_.backlog.drained());
     Parcel parcel = group_.backlog.pop_front();
     parcel.records->for_each_frame([&](std::span<Offer> frame, Instant stamp) {
       for (Offer& offer : frame.subspan(replay_plain(frame, stamp, parcel.arrival))) {
         replay(offer, stamp, parcel.arrival);
       }
     });
+    context_.drained = drained;
     done += parcel.count + 1;
     context_.give_back(std::move(parcel.records));
     if (group_.backlog.empty()) group_.drafts.open().hurry();
