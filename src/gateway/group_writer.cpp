@@ -359,7 +359,8 @@ void GroupWriter::on_opened(const StreamWriter& writer) {
 void GroupWriter::on_loaded() {
   loaded_ = true;
   standby_.end();
-  group_.backlog.push_front(late_.take_untimed());
+  // A gateway that takes over can save these, but not after later ones.
+  group_.backlog.push_front(late_.take_if(&Parcel::has_untimed));
   pass_beneath_seal();
 }
 
@@ -371,10 +372,21 @@ void GroupWriter::pass_beneath_seal() {
   }
 }
 
+// What was turned away since the oldest unacked record came may be a retry of one, whose key is new
+// again. So it goes back too, behind those, and is not passed beneath a floor any sooner than they.
+void GroupWriter::take_back_retries() {
+  const Uptime since = group_.drafts.oldest();
+  std::vector<Parcel> retries =
+      late_.take_if([&](const Parcel& parcel) { return parcel.arrival.latest >= since; });
+  for (Parcel& parcel : retries) parcel.greatest_base = end_of_time;
+  take(std::move(retries));
+}
+
 void GroupWriter::on_closed() {
+  late_.restart();
+  take_back_retries();
   Writer::on_closed();
   noted_moves_.clear();
-  late_.restart();
   sealer_.on_closed();
 }
 

@@ -156,6 +156,7 @@ class GroupWriter final : public Writer {
   void on_opened(const StreamWriter& writer) override;
   void on_loaded();
   void pass_beneath_seal();
+  void take_back_retries();
   void on_closed() override;
   void on_config() override { standby_.on_sensors_changed(); }
   bool on_acked(const Batch& batch) override;

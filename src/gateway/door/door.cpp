@@ -62,7 +62,8 @@ bool Door::has_room() const {
 bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base) {
   Sensors& sensors = group_.sensors;
   sensors.check_rising(index, offer.key, base);
-  if (!has_room()) return false;
+  // A script's late lane is short, and may have an earlier record with this key.
+  if (!has_room() || (context_.is_script() && !group_.late.empty())) return false;
   Hot& hot = sensors.hot(index);
   if (!hot.window.reject(offer.key)) {
     sensors.pass(index, offer.key);

@@ -72,9 +72,9 @@ void LateLane::restart() {
   retry_at_ = long_ago;
 }
 
-std::vector<Parcel> LateLane::take_untimed() {
-  std::vector<Parcel> taken = deferred_.take_if(&Parcel::has_untimed);
-  std::ranges::move(group_.late.take_if(&Parcel::has_untimed), std::back_inserter(taken));
+std::vector<Parcel> LateLane::take_if(const std::function<bool(Parcel&)>& take) {
+  std::vector<Parcel> taken = deferred_.take_if(take);
+  std::ranges::move(group_.late.take_if(take), std::back_inserter(taken));
   std::ranges::stable_sort(taken, {}, [](const Parcel& parcel) { return parcel.arrival.earliest; });
   return taken;
 }

@@ -29,8 +29,8 @@ class LateLane {
   // A stream has opened or closed, so what was sorted or asked must be again.
   void restart();
 
-  // In order of arrival. A gateway that takes over can save these, but not after later ones.
-  std::vector<Parcel> take_untimed();
+  // In order of arrival.
+  std::vector<Parcel> take_if(const std::function<bool(Parcel&)>& take);
 
   void spool(Uptime arrived_by);
   void shed(std::size_t bytes);
