@@ -90,6 +90,7 @@ Result<> VerdictReceiver::on_report(Caller& caller, VerdictReport report) {
   if (!caller.reported_at) on_successor(*caller.who, report.now);
   caller.reported_at = report.now;
   caller.unreported = report.unreported;
+  figures_.unreported += report.unreported_before;
   // A machine may freeze a process without any event asking for it.
   if (report.frozen_for > stream_may_close_after) {
     if (scenario.cluster.standby) ++figures_.interruptions;

@@ -26,7 +26,8 @@ struct Switches {
   std::array<std::atomic<int>, party_count> deaf_to;
   std::array<std::atomic<int>, party_count> mute_to;
   std::atomic<int> disk_full;
-  std::atomic<bool> writing;  // Set by a gateway that is not standing by.
+  std::atomic<bool> writing;              // Set by a gateway that is not standing by.
+  std::atomic<std::uint64_t> unreported;  // Of its `News::old`. This outlives a kill.
   sem_t power_fails;
   std::atomic<std::optional<int>> cpu;
   Trace trace;

@@ -7,6 +7,7 @@
 #include "base/fail.h"
 #include "base/vectorised.h"
 #include "bench/check/downtime.h"
+#include "bench/check/outages.h"
 #include "bench/load/run_length.h"
 
 namespace freezeframe::bench {
@@ -83,8 +84,10 @@ Instant choose_origin(const Scenario& scenario, Instant now) {
 
 Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
     const std::string& cluster_file, GatewayOptions options, const Fleet& fleet,
-    std::span<const SensorId> ids, std::uint32_t index, const TrueClock& clock) {
+    std::span<const SensorId> ids, std::uint32_t index, const TrueClock& clock,
+    std::atomic<std::uint64_t>* old_verdicts) {
   std::unique_ptr<SimulatedGateway> self(new SimulatedGateway(fleet, ids, index, clock));
+  self->old_verdicts_ = old_verdicts;
   const ClusterShape& cluster = fleet.scenario().cluster;
   options.slot = fmt::format("{}-gateway-{}", fleet.scenario().sensors.front().name, index);
   if (cluster.batch_period) options.batch_period = options.unawaited_period = *cluster.batch_period;
@@ -196,11 +199,16 @@ void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const std::lock_guard lock(mutex_);
   news_.runs.add(verdicts, ids_);
-  if (!start_) return;  // `open` may not even have set `gateway_`.
+  if (!start_) return count_old(verdicts.tickets.size());  // `gateway_` may not even be set.
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
     news_.rejection = gateway_->explain(verdicts, 0);
   }
   time_acks(verdicts);
+}
+
+void SimulatedGateway::count_old(std::size_t count) {
+  news_.old += count;
+  if (old_verdicts_ != nullptr) *old_verdicts_ += count;
 }
 
 void SimulatedGateway::time_acks(const Verdicts& verdicts) {
@@ -210,6 +218,7 @@ void SimulatedGateway::time_acks(const Verdicts& verdicts) {
     const std::size_t length = equal_tickets(tickets.subspan(first));
     const Elapsed arrival{tickets[first]};
     if (fleet_.scenario().measures(arrival)) news_.ack.add(now - arrival, length);
+    if (now - arrival > unspooled) count_old(length);
     first += length;
   }
 }

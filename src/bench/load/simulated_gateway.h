@@ -30,14 +30,15 @@ class SimulatedGateway : private Source {
     VerdictRuns runs;
     Histogram ack;          // From arrival to verdict, after the warm-up.
     std::string rejection;  // The gateway's words on one rejected record.
+    std::uint64_t old = 0;  // Verdicts on records that had waited too long for a death to excuse.
   };
 
-  // Returns once the gateway is ready for on-time records.
-  static Result<std::unique_ptr<SimulatedGateway>> open(const std::string& cluster_file,
-                                                        GatewayOptions options, const Fleet& fleet,
-                                                        std::span<const SensorId> ids,
-                                                        std::uint32_t index,
-                                                        const TrueClock& clock);
+  // Returns once the gateway is ready for on-time records. Each of `News::old` is also added to
+  // `old_verdicts` at once.
+  static Result<std::unique_ptr<SimulatedGateway>> open(
+      const std::string& cluster_file, GatewayOptions options, const Fleet& fleet,
+      std::span<const SensorId> ids, std::uint32_t index, const TrueClock& clock,
+      std::atomic<std::uint64_t>* old_verdicts = nullptr);
 
   // Offers what arrives from now on, of the records taken before `until`.
   Result<> start(Instant origin, Elapsed until);
@@ -60,6 +61,7 @@ class SimulatedGateway : private Source {
   std::span<const Token> causes_of(const Arrival& record, Token& room) const;
   void note_lost(std::span<const Arrival> lost);
   void on_verdicts(const Verdicts& verdicts);
+  void count_old(std::size_t count);
   void time_acks(const Verdicts& verdicts);
 
   const Fleet& fleet_;
@@ -68,6 +70,7 @@ class SimulatedGateway : private Source {
   const IdTable ids_;
   std::optional<RunStart> start_;  // The verdicts on a former self's spool can come before it.
   Elapsed until_{};
+  std::atomic<std::uint64_t>* old_verdicts_ = nullptr;
   std::size_t values_size_max_ = 0;
 
   // Of the gateway's thread.

@@ -42,8 +42,9 @@ struct Start {
 struct VerdictReport {
   SimulatedGateway::News news;
   std::uint64_t pending = 0;     // Records offered that have no verdict yet.
-  std::uint64_t unreported = 0;  // See `GatewayFigures`.
-  bool writing = false;          // Rather than standing by.
+  std::uint64_t unreported = 0;  // See `GatewayFigures`. A guess, should this report be the last.
+  std::uint64_t unreported_before = 0;  // As counted, by the gateway's former processes.
+  bool writing = false;                 // Rather than standing by.
   bool full = false;
   Duration behind{};
   Duration frozen_for{};  // For so long before `now`, no thread of the process ran.

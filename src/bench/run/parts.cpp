@@ -53,8 +53,13 @@ std::string spool_folder(const GatewayPart& part) {
 class Reporter {
  public:
   // `switches` is null if the run did not start this process.
-  Reporter(CoordinatorLink& link, const TrueClock& clock, Instant origin, Switches* switches)
-      : link_(link), clock_(clock), origin_(origin), switches_(switches) {}
+  Reporter(CoordinatorLink& link, const TrueClock& clock, Instant origin, Switches* switches,
+           std::uint64_t unreported_before)
+      : link_(link),
+        clock_(clock),
+        origin_(origin),
+        switches_(switches),
+        unreported_before_(unreported_before) {}
 
   // Only a sleep that overran while no other thread worked is a freeze. A gateway that is too busy
   // to answer has no excuse.
@@ -71,23 +76,28 @@ class Reporter {
     const Elapsed now = clock_.now() - origin_;
     if (switches_ != nullptr) switches_->writing = status.groups_writing > 0;
     SimulatedGateway::News news = gateway.take_news();
-    // Records that had waited this long are beyond what a death excuses by their time of arrival.
-    const std::uint64_t unreported = news.ack.max > unspooled ? 4 * news.ack.count : 0;
+    // With no switches, nothing outlives this process to count them.
+    const std::uint64_t unreported = switches_ == nullptr ? 4 * news.old : 0;
+    const std::uint64_t before = std::exchange(unreported_before_, 0);
+    const std::uint64_t told = before + news.old;
     acks_.merge(std::exchange(news.ack, {}));
     if (last || ++reports_ % reports_per_histogram == 0) std::swap(news.ack, acks_);
     const bool shares_the_readers_link = clock_.is_of_another_machine();
     if (shares_the_readers_link) news.runs.take_differences();
-    return link_.tell(VerdictReport{.news = std::move(news),
-                                    .pending = status.pending,
-                                    .unreported = unreported,
-                                    .writing = status.groups_writing > 0,
-                                    .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
-                                    .behind = gateway.behind(),
-                                    .frozen_for = std::exchange(frozen_for_, {}),
-                                    .now = now,
-                                    .clock_error_bound = link_.clock_error_bound(),
-                                    .last = last},
-                      shares_the_readers_link);
+    TRY(link_.tell(VerdictReport{.news = std::move(news),
+                                 .pending = status.pending,
+                                 .unreported = unreported,
+                                 .unreported_before = before,
+                                 .writing = status.groups_writing > 0,
+                                 .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
+                                 .behind = gateway.behind(),
+                                 .frozen_for = std::exchange(frozen_for_, {}),
+                                 .now = now,
+                                 .clock_error_bound = link_.clock_error_bound(),
+                                 .last = last},
+                   shares_the_readers_link));
+    if (switches_ != nullptr) switches_->unreported -= told;
+    return {};
   }
 
  private:
@@ -95,6 +105,7 @@ class Reporter {
   const TrueClock& clock_;
   Instant origin_;
   Switches* switches_;
+  std::uint64_t unreported_before_;
   Duration frozen_for_{};
   Histogram acks_;
   std::uint64_t reports_ = 0;
@@ -164,17 +175,19 @@ Result<> run_bench_gateway(const GatewayPart& part) {
                                .patience = 24h,
                                .hooks = &hooks,
                                .spool = spool_folder(part)};
+  Switches* const switches = board ? &(*board)[part.process] : nullptr;
+  const std::uint64_t unreported_before = switches != nullptr ? switches->unreported.load() : 0;
   // A gateway that restarts while the directory is down keeps trying, as its supervisor would.
   Result<std::unique_ptr<SimulatedGateway>> opened;
   const Uptime deadline = steady_now() + CoordinatorLink::patience;
   do {
-    opened =
-        SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway, clock);
+    opened = SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway,
+                                    clock, switches != nullptr ? &switches->unreported : nullptr);
   } while (!opened && opened.error().code == ErrorCode::unavailable && steady_now() < deadline);
   const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
   const Instant origin = TRY(TRY(link->report_ready()).get());
   TRY(gateway->start(origin, fleet.scenario().end() + run_on));
-  return serve({*link, clock, origin, board ? &(*board)[part.process] : nullptr}, *gateway);
+  return serve({*link, clock, origin, switches, unreported_before}, *gateway);
 }
 
 }  // namespace freezeframe::bench
