@@ -15,6 +15,9 @@ constexpr Duration span_kept = 10s;
 // A record that is further out of order is left to the log.
 constexpr std::ptrdiff_t overtakes_max = 64;
 
+// But a batch's rejections come after all that it saves, and so an effect after its whole line.
+constexpr std::ptrdiff_t line_max = 8192;
+
 }  // namespace
 
 [[gnu::always_inline]] inline bool AckedVerdicts::Run::lengthen(const Key& key, Verdict its_verdict,
@@ -47,9 +50,10 @@ void AckedVerdicts::add(const Draft& draft, const Sensors& sensors) {
 
 void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {
   if (runs.size() == runs.capacity()) make_room(runs);
+  const std::ptrdiff_t most = run.verdict == Verdict::cause_rejected ? line_max : overtakes_max;
   auto place = runs.end();
   for (; place != runs.begin() && run.number() < std::prev(place)->number(); --place) {
-    if (runs.end() - place == overtakes_max) return;
+    if (runs.end() - place == most) return;
   }
   runs.insert(place, run);
 }

@@ -52,6 +52,29 @@ class CatchingUp : public testing::Test {
   std::uint64_t last = 0;
 };
 
+// As after a gateway's kill. Uneven stamps make each record of the line a run of its own.
+TEST_F(CatchingUp, TheWriterRemembersAnEffectThatItRejectedAheadOfALongLine) {
+  const SensorId lost = sensors[0][0];
+  const SensorId effect = sensors[1][0];
+  // A writer remembers only once it has been asked.
+  gateways[1]->send({sensors[1][1], 1, rig.now()});
+  gateways[0]->write({sensors[0][1], 1, rig.now(), 0, {rig.token({sensors[1][1], 1})}});
+  gateways[0]->seat.paused = true;
+  rig.run_rounds(300, [&](std::uint64_t seq) {
+    Reading reading{effect, seq, rig.now() - 1us * (seq * seq % 97)};
+    if (seq == 1) reading.causes = {rig.token({lost, 1})};
+    gateways[1]->send(std::move(reading));
+  });
+  gateways[0]->seat.paused = false;
+  ASSERT_TRUE(rig.run_until([&] { return gateways[1]->answers.size() == 301; }));
+  ASSERT_EQ(gateways[1]->count(Verdict::cause_rejected), 1U);
+  rig.run_for(100ms);
+  const std::size_t searches = rig.carried<AwaitCauses>();
+  EXPECT_EQ(gateways[0]->write({lost, 2, rig.now(), 0, {rig.token({effect, 1})}}).verdict,
+            Verdict::cause_rejected);
+  EXPECT_EQ(rig.carried<AwaitCauses>(), searches);
+}
+
 TEST_F(CatchingUp, ABacklogWithChainsShrinksThoughMessagesAreSlow) {
   run(60);
   pause(true);
