@@ -57,8 +57,9 @@ Result<> VerdictReceiver::hear(Caller& caller) {
     const std::lock_guard lock(mutex_);
     caller.who = *join;
   }
-  TRY(caller.line->send(
-      Welcome{welcome_.scenario, welcome_.ids, welcome_.dataset, fleet_.hops_of(join->gateway)}));
+  Welcome welcome{welcome_.scenario, welcome_.ids, welcome_.dataset};
+  if (!join->has_hops) welcome.hops = fleet_.hops_of(join->gateway);
+  TRY(caller.line->send(std::move(welcome)));
   for (Duration counted{};;) {
     Note note = TRY(caller.line->receive());
     if (const auto* question = std::get_if<AskTime>(&note)) {

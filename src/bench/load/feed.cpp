@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 
 #include "base/vectorised.h"
 
@@ -19,6 +20,10 @@ constexpr std::uint16_t in_step_max = 0xFFFF;
 constexpr std::size_t records_at_once = 1 << 13;
 
 constexpr Arrival no_hop{.taken = forever};
+
+bool is_later(const Arrival& one, const Arrival& other) {
+  return std::tie(one.taken, one.sensor) > std::tie(other.taken, other.sensor);
+}
 
 // Copied whole, a record that was just made goes through memory, and the processor stalls on it.
 void place(const Arrival& record, Arrival& into) {
@@ -75,22 +80,34 @@ void Feed::start(Cursor& cursor) {
   const Elapsed since = (script != nullptr ? script->held_since(from_) : from_) -
                         fleet_[cursor.sensor].latest_arrival(0s);
   cursor.regulars = fleet_[cursor.sensor].regular_before(since);
-  const auto first_hop = static_cast<std::uint32_t>(hops_.size());
+  std::vector<Arrival> next_hops;
   for (SensorIndex sensor = cursor.sensor; sensor < cursor.sensor + cursor.sensors; ++sensor) {
-    for (const Hop& hop : fleet_[sensor].hops()) {
-      if (hop.taken < since) {
-        ++hops_taken_[sensor];
-      } else {
-        hops_.push_back({sensor, hop.number, hop.taken, {}, cursor.cohort, 1});
-      }
-    }
+    const std::span<const Hop> hops = fleet_[sensor].hops();
+    hops_taken_[sensor] =
+        static_cast<Number>(std::ranges::lower_bound(hops, since, {}, &Hop::taken) - hops.begin());
+    next_hops.push_back(next_hop_of(sensor, cursor.cohort));
   }
-  if (hops_.size() > first_hop) {
-    std::ranges::stable_sort(std::span(hops_).subspan(first_hop), {}, &Arrival::taken);
-    hops_.push_back(no_hop);
-    cursor.next_hop = first_hop;
+  std::ranges::make_heap(next_hops, is_later);
+  if (next_hops.front().taken != forever) {
+    cursor.next_hop = static_cast<std::uint32_t>(hops_.size());
+    hops_.insert(hops_.end(), next_hops.begin(), next_hops.end());
   }
   aim(cursor, fleet_[cursor.sensor]);
+}
+
+Arrival Feed::next_hop_of(SensorIndex sensor, std::uint32_t cohort) const {
+  const std::span<const Hop> left = fleet_[sensor].hops().subspan(hops_taken_[sensor]);
+  return left.empty() ? no_hop : Arrival{sensor, left[0].number, left[0].taken, {}, cohort, 1};
+}
+
+void Feed::send_hop(const Cursor& cursor) {
+  const std::span<Arrival> heap = std::span(hops_).subspan(cursor.next_hop, cursor.sensors);
+  std::ranges::pop_heap(heap, is_later);
+  const Arrival hop = heap.back();
+  ++hops_taken_[hop.sensor];
+  heap.back() = next_hop_of(hop.sensor, cursor.cohort);
+  std::ranges::push_heap(heap, is_later);
+  depart(hop);
 }
 
 void Feed::aim(Cursor& cursor, const SimulatedSensor& sensor) const {
@@ -149,11 +166,7 @@ void Feed::step() {
 }
 
 void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
-  if (const Arrival& hop = hops_[cursor.next_hop]; hop.taken == cursor.taken) {
-    ++cursor.next_hop;
-    ++hops_taken_[hop.sensor];
-    return depart(hop);
-  }
+  if (hops_[cursor.next_hop].taken == cursor.taken) return send_hop(cursor);
   if (cursor.sensors > 1 && cursor.due >= from_ &&
       cursor.due == first.earliest_arrival(cursor.taken)) {
     send_in_step(cursor);

@@ -48,7 +48,7 @@ class Feed {
     Elapsed taken;
     SensorIndex sensor;
     Number regulars;         // How many each has taken.
-    std::uint32_t next_hop;  // An index of `hops_`.
+    std::uint32_t next_hop;  // In `hops_`, the top of a heap with each sensor's next.
     std::uint16_t sensors;
     std::uint16_t cohort;
   };
@@ -68,6 +68,8 @@ class Feed {
   void start(Cursor& cursor);
   void step();
   Elapsed advance(std::span<Cursor> block);
+  Arrival next_hop_of(SensorIndex sensor, std::uint32_t cohort) const;
+  void send_hop(const Cursor& cursor);
   void aim(Cursor& cursor, const SimulatedSensor& sensor) const;
   void send_next(Cursor& cursor, const SimulatedSensor& first);
   void send_in_step(Cursor cursor);

@@ -15,6 +15,7 @@ namespace freezeframe::bench {
 struct Join {
   std::uint32_t gateway = 0;
   bool standby = false;
+  bool has_hops = false;  // From its former process.
 };
 
 struct Welcome {

@@ -8,6 +8,7 @@
 #include "bench/faults/faulty_link.h"
 #include "bench/report/cpu_time.h"
 #include "bench/run/coordinator_link.h"
+#include "bench/run/kept_hops.h"
 #include "runtime/local_cluster.h"
 #include "runtime/run_server.h"
 
@@ -47,6 +48,18 @@ Hooks link_and_clock_hooks(const FaultSwitches& board, ProcessIndex process,
 std::string spool_folder(const GatewayPart& part) {
   const std::filesystem::path folder = std::filesystem::path(part.cluster_file).parent_path();
   return folder / (part.standby ? "standby-spool" : "spool");
+}
+
+// Only a run that starts its own gateways has a folder that no other run has used.
+Result<Welcome> join(CoordinatorLink& link, const GatewayPart& part) {
+  if (part.switches_file.empty()) return link.ask<Welcome>(Join{part.gateway, part.standby});
+  const std::filesystem::path file = std::filesystem::path(part.switches_file).parent_path() /
+                                     fmt::format("hops-{}", part.process);
+  std::optional<Hops> kept = kept_hops(file);
+  auto welcome = TRY(link.ask<Welcome>(Join{part.gateway, part.standby, kept.has_value()}));
+  if (!kept) TRY(keep_hops(file, welcome.hops));
+  if (kept) welcome.hops = std::move(*kept);
+  return welcome;
 }
 
 // Reports a gateway's verdicts as they come.
@@ -154,7 +167,7 @@ Result<> run_bench_collector(const std::string& cluster_file, std::uint32_t numb
 
 Result<> run_bench_gateway(const GatewayPart& part) {
   const std::unique_ptr<CoordinatorLink> link = TRY(CoordinatorLink::dial(part.coordinator));
-  auto welcome = TRY(link->ask<Welcome>(Join{part.gateway, part.standby}));
+  Welcome welcome = TRY(join(*link, part));
   std::optional<FaultSwitches> board;
   TrueClock clock;
   Hooks hooks;
