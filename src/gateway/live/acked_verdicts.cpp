@@ -39,7 +39,8 @@ void AckedVerdicts::add(const Draft& draft, const Sensors& sensors) {
   earlier_.resize(sensors.size());
   draft.for_each_verdict([&](const Key& key, Verdict verdict, Stamp stamp) {
     const std::optional<std::uint32_t> index = sensors.find(key.sensor);
-    if (!index || verdict == Verdict::future) return;
+    if (!index) return;
+    if (verdict == Verdict::future) stamp = {draft.seal_before()};  // Stamps tell what to forget.
     Run& latest = latest_[*index];
     if (latest.lengthen(key, verdict, stamp)) return;
     Run other{key.seq, stamp.instant, key.session, stamp.logical, 0, 1, verdict};

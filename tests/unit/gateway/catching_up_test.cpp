@@ -44,6 +44,21 @@ class CatchingUp : public testing::Test {
     for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, paused);
   }
 
+  // A writer remembers verdicts only once it has been asked for one.
+  void make_the_second_remember() {
+    gateways[1]->send({sensors[1][1], 1, rig.now()});
+    gateways[0]->write({sensors[0][1], 1, rig.now(), 0, {rig.token({sensors[1][1], 1})}});
+  }
+
+  void expect_rejected_with_no_search(Reading effect, const Reading& cause) {
+    rig.run_for(100ms);
+    const std::size_t searches = rig.carried<AwaitCauses>();
+    effect.time = rig.now();
+    effect.causes = {rig.token(cause)};
+    EXPECT_EQ(gateways[0]->write(std::move(effect)).verdict, Verdict::cause_rejected);
+    EXPECT_EQ(rig.carried<AwaitCauses>(), searches);
+  }
+
   Duration lag() { return rig.now() - std::min(rig.frontier(0), rig.frontier(1)); }
 
   Rig rig{{.groups = groups}};
@@ -56,9 +71,7 @@ class CatchingUp : public testing::Test {
 TEST_F(CatchingUp, TheWriterRemembersAnEffectThatItRejectedAheadOfALongLine) {
   const SensorId lost = sensors[0][0];
   const SensorId effect = sensors[1][0];
-  // A writer remembers only once it has been asked.
-  gateways[1]->send({sensors[1][1], 1, rig.now()});
-  gateways[0]->write({sensors[0][1], 1, rig.now(), 0, {rig.token({sensors[1][1], 1})}});
+  make_the_second_remember();
   gateways[0]->seat.paused = true;
   rig.run_rounds(300, [&](std::uint64_t seq) {
     Reading reading{effect, seq, rig.now() - 1us * (seq * seq % 97)};
@@ -68,11 +81,16 @@ TEST_F(CatchingUp, TheWriterRemembersAnEffectThatItRejectedAheadOfALongLine) {
   gateways[0]->seat.paused = false;
   ASSERT_TRUE(rig.run_until([&] { return gateways[1]->answers.size() == 301; }));
   ASSERT_EQ(gateways[1]->count(Verdict::cause_rejected), 1U);
-  rig.run_for(100ms);
-  const std::size_t searches = rig.carried<AwaitCauses>();
-  EXPECT_EQ(gateways[0]->write({lost, 2, rig.now(), 0, {rig.token({effect, 1})}}).verdict,
-            Verdict::cause_rejected);
-  EXPECT_EQ(rig.carried<AwaitCauses>(), searches);
+  expect_rejected_with_no_search({lost, 2}, {effect, 1});
+}
+
+TEST_F(CatchingUp, TheWriterRemembersARecordFromTheFuture) {
+  make_the_second_remember();
+  rig.run_rounds(300, [&](std::uint64_t seq) {
+    gateways[1]->send({sensors[1][0], seq, rig.now() + 2s});
+  });
+  ASSERT_TRUE(rig.run_until([&] { return gateways[1]->count(Verdict::future) == 300; }));
+  expect_rejected_with_no_search({sensors[0][0], 1}, {sensors[1][0], 100});
 }
 
 TEST_F(CatchingUp, ABacklogWithChainsShrinksThoughMessagesAreSlow) {
