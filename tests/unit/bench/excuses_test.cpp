@@ -151,6 +151,14 @@ TEST(Report, OnlyAGatewayThatIsOutForGoodOwesNoVerdicts) {
   EXPECT_THAT(failures_after(Fault::pause, std::nullopt), IsEmpty());
 }
 
+TEST(Report, ExcusesOnlyAsManyVerdictsAsAKilledGatewayHadYetToReport) {
+  Report report;
+  report.checks.findings.without_verdict = report.writes.unreported = 1000;
+  EXPECT_THAT(report.failures(), IsEmpty());
+  ++report.checks.findings.without_verdict;
+  EXPECT_THAT(report.failures(), ElementsAre("1001 records got no verdict"));
+}
+
 TEST(Report, FailsOnAStallPastTheScenariosBound) {
   Report report{.scenario = {.stall_max = 20ms}};
   report.writes.ack.add(20ms);

@@ -1,15 +1,18 @@
 #include "bench/load/fleet.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
 #include <map>
 
+#include "base/codec.h"
 #include "bench/check/verdict_runs.h"
 #include "bench/load/feed.h"
 #include "bench/load/true_clock.h"
 #include "bench/report/histogram.h"
+#include "bench/run/kept_hops.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -30,6 +33,18 @@ TEST(Fleet, EachTimingKeepsItsRateAndItsTimesRise) {
       ASSERT_LT(sensor.taken(number), sensor.taken(number + 1)) << timing << number;
     }
   }
+}
+
+TEST(Fleet, ARestartedGatewayFindsTheHopsThatItKept) {
+  const Fleet fleet(
+      scenario_of("sensors = [{count = 12}]\nchains = [{rate = 50.0, sensors = '*1'}]"));
+  const Hops hops = fleet.hops_of(0);
+  ASSERT_TRUE(hops[0].empty() && !hops[1].empty());
+  const std::filesystem::path file = testing::TempDir() + fmt::format("hops-{}", getpid());
+  EXPECT_FALSE(kept_hops(file));
+  ASSERT_TRUE(keep_hops(file, hops));
+  EXPECT_EQ(serialize(kept_hops(file).value()), serialize(hops));
+  std::filesystem::remove(file);
 }
 
 TEST(Fleet, PoissonGapsAreExponential) {
