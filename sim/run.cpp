@@ -102,12 +102,7 @@ class Run {
   }
 
   void recover() {
-    // C2: a group with no client takes a minute to believe in a long outage.
-    for (const auto& [group, checker] : cluster_.checkers()) {
-      cluster_.watch_status(group, [&checker = checker, since = world_.now()] {
-        return !is_live(checker) || checker.stable() >= since - 1s;
-      });
-    }
+    look_at_groups();
     demand_the_operators_changes();
     demand_progress("after the faults");
     workload_->review();
@@ -163,6 +158,15 @@ class Run {
             cluster_.survey());
   }
 
+  // C2: a group that starts, or is made, may wait for a client to bear its clocks out.
+  void look_at_groups() {
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      cluster_.watch_status(group, [&checker = checker, since = world_.now()] {
+        return !is_live(checker) || checker.stable() >= since - 1s;
+      });
+    }
+  }
+
   bool may_have_started_wrong() const {
     return faults_.had_several_wild_clocks() && cluster_.most_wrong_clocks_at_a_start() > 0;
   }
@@ -196,6 +200,7 @@ class Run {
     const auto awaited = workload_->expect_progress();
     REQUIRE(world_.run_until([&] { return awaited().empty(); }, patience),
             "stuck: waited in vain for {} {}\n{}", awaited(), when, cluster_.survey());
+    look_at_groups();  // The directory may have made one meanwhile.
     for (const auto& [group, checker] : cluster_.checkers()) {
       if (checker.latest().term == Term()) continue;  // The directory is still making it.
       demand("the frontier " + when,
