@@ -19,3 +19,6 @@ and two that bound the wait.
 
 **What we did not do.** Waiting for every stream's seal would deadlock, since effects hold seals. Even an idle script's can be held,
 if its buffer is full of effects for another group; hence the bound.
+
+**Found afterwards,** by the simulator's sweep. One of a pair that has taken a group over claims nothing there until it has followed its sensors' moves, and holds the frontier meanwhile.
+So the second rule now holds for any stream with no sensor, not only a script's (`Causes.OneIsAwaitedFromAGatewayThatHoldsTheFrontierWithNoSensorYet`).

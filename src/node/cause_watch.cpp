@@ -93,8 +93,9 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
 }
 
 // P10. That a sensor has no writer proves nothing while a claim may be held up on its way: after an
-// outage, or behind the batches of an idle script. Such a script holds the frontier anyway. But it
-// may be behind because it is full of these very effects, so it gets only its grace.
+// outage, behind the batches of an idle script, or while a gateway follows its sensors' moves. Such
+// a writer holds the frontier anyway. But it may be behind because it is full of these very
+// effects, so it gets only its grace.
 bool CauseWatch::may_get_a_writer(const Key& key, Awaited& awaited, Now now) const {
   const Config& config = *context_.replica.current();
   if (config.settings.kind != DatasetKind::live || claimant_of(config, key.sensor) != nullptr)
@@ -105,7 +106,6 @@ bool CauseWatch::may_get_a_writer(const Key& key, Awaited& awaited, Now now) con
   }
   const auto is_idle_and_behind = [&](const Stream& stream) {
     return stream.writer_holds_frontier() && stream.claims.empty() &&
-           stream.owner.starts_with(script_owner) &&
            now.steady < awaited.calm_from + stream.grace &&
            context_.history.held(stream.id).seal < awaited.asked_at - config.settings.lateness;
   };

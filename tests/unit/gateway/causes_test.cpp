@@ -192,6 +192,30 @@ TEST(Causes, OneIsAwaitedFromAnIdleScriptWhoseStreamIsBehind) {
   EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
 }
 
+// It has taken its slot over, and follows its sensor through a group that is slow to answer.
+TEST(Causes, OneIsAwaitedFromAGatewayThatHoldsTheFrontierWithNoSensorYet) {
+  Rig rig({.groups = 2});
+  const SensorId breaker = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(0);
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  const GatewayOptions paired{.slot = "north", .standby = true};
+  Station& first = rig.add_gateway({breaker}, paired);
+  for (const std::uint32_t group : {1, 0}) {
+    rig.move_sensor(breaker, group);
+    rig.run_for(100ms);
+  }
+  Station& next = rig.add_gateway({breaker}, paired, false);
+  next.seat.cut_off_from = GroupId{1};
+  rig.run_for(100ms);
+  first.kill();
+  rig.run_for(600ms);
+  next.send({breaker, 1});
+  const std::uint64_t ticket = effects.send({relay, 1, rig.now(), 0, {rig.token({breaker, 1})}});
+  rig.run_for(100ms);
+  next.seat.cut_off_from.reset();
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
+}
+
 TEST(Causes, AnIdleScriptDoesNotDelayTheVerdictOnOneWithNoWriter) {
   Rig rig({});
   const SensorId absent = rig.add_sensor(0);
