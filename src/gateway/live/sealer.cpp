@@ -139,6 +139,8 @@ Uptime Sealer::cut_if_due(bool prompt) {
 
 void Sealer::cut(Instant seal) {
   tend_some_sensors();
+  // Replicas take a batch that seals nothing at all for an archive's, whose records have no order.
+  if (!group_.drafts.open().empty()) seal = std::max(seal, beginning_of_time + 1ns);
   group_.drafts.cut(*group_.stream.writer(), seal);
   pacer_.on_cut();
   ++context_.counts.batches;
