@@ -105,6 +105,8 @@ bool Core::advance(SensorId sensor, Move& move) {
   const bool ended = finish_asked_at_ != never && from.writer->oldest_pending() == never;
   const bool safe = ended || after <= from.live().sealer().safe_through(from.index);
   if (!to.sensors().holds(move.to.index) || !safe) return false;
+  // The new seal stands still until the note is acked, which then may be never.
+  if (from.writer->drafts().unacked_for(context_.grace() / 2)) return false;
   if (options.standby && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
     if (to.drafts().unacked_for(patience)) return false;

@@ -1,6 +1,7 @@
 // What a writer does with records that had to wait for it to take their sensors on.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -34,6 +35,56 @@ TEST(HeldUp, AWriterThatWaitsForARivalsSensorLeavesAnOldFloorAtOnce) {
   first.seat.paused = false;
   rig.run_for(20ms);
   EXPECT_GT(rig.frontier(), rig.now() - 20ms);
+}
+
+// A new group's floor is the beginning of time. Here the lateness keeps the seal from leaving it,
+// as a spool's leftovers do.
+TEST(HeldUp, RecordsThatAreSavedBeforeAGroupsFirstSealKeepTheirOrder) {
+  using std::chrono::year;
+  Rig rig({.lateness = std::chrono::years(140),
+           .start = Instant{std::chrono::sys_days{year{1950} / 1 / 1}}});
+  const SensorId relay = rig.add_sensor(0);
+  Station& first = rig.add_gateway({relay});
+  ASSERT_EQ(first.write({relay, 20}).verdict, Verdict::saved);
+  ASSERT_EQ(first.write({.sensor = relay, .seq = 1, .session = 2}).verdict, Verdict::saved);
+  const Instant then = rig.now();
+  first.core().release({&relay, 1});
+  rig.run_for(100ms);
+  ASSERT_GT(rig.frontier(), then);
+  first.kill();
+  EXPECT_EQ(rig.add_gateway({relay}).write({relay, 19}).verdict, Verdict::out_of_order);
+}
+
+class CutOffInAMove : public testing::Test {
+ protected:
+  Duration lag_of_the_new_group_after(Duration span) {
+    rig.run_for(span);
+    return rig.now() - rig.frontier(1);
+  }
+
+  Rig rig{{.groups = 2}};
+  SensorId relay = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({relay}, {.slot = "north", .grace = 100ms});
+};
+
+TEST_F(CutOffInAMove, AGatewayBeginsNoneFromAGroupThatItCannotHear) {
+  gateway.seat.cut_off_from = GroupId{0};
+  rig.run_for(60ms);
+  rig.move_sensor(relay, 1);
+  EXPECT_LT(lag_of_the_new_group_after(1s), 200ms);
+  gateway.seat.cut_off_from.reset();
+  rig.run_for(200ms);
+  ASSERT_EQ(gateway.write({relay, 1}).verdict, Verdict::saved);
+  rig.run_for(50ms);
+  EXPECT_EQ(rig.verdict_in_group({relay, 1, 1}, 1), Verdict::saved);
+}
+
+TEST_F(CutOffInAMove, AGatewayThatHasJustNotedOneHoldsTheNewGroupOnlyForItsGrace) {
+  gateway.seat.cut_off_from = GroupId{0};
+  rig.move_sensor(relay, 1);
+  const Duration lag = lag_of_the_new_group_after(1s);
+  const ExpectedToFail known;
+  EXPECT_LT(lag, 200ms);
 }
 
 }  // namespace

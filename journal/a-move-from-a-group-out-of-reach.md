@@ -1,0 +1,16 @@
+# A move out of a group that its gateway could not hear held the new group
+
+**How it showed.** The simulator's sweep: a former run that heard nothing of its old group held another's frontier for as long as it lived.
+
+**Cause.** From the note of a move until its ack, the new group's seal stands still. The gateway wrote that note although the old group had acked nothing for long.
+In a pair, the same made the writer fall silent just after an outage, and so led to a needless takeover.
+
+**Fix.** No move is noted while the old group has left a batch unacked for half the grace.
+
+**Test.** `CutOffInAMove.AGatewayBeginsNoneFromAGroupThatItCannotHear`.
+
+**Cost.** A move waits out such a spell.
+
+**What remains.** A lone gateway that loses the old group within that half of a grace before a note, or before its ack, still holds the new group until it hears the old one
+(`CutOffInAMove.AGatewayThatHasJustNotedOneHoldsTheNewGroupOnlyForItsGrace`). It cannot tell that from an outage of the old group, in which a seal that went on would make the sensor's records late.
+Restarting the gateway where it can reach both ends it, and one of a pair makes way for the other.
