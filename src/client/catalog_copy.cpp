@@ -24,6 +24,16 @@ std::uint64_t checksum_of(const std::vector<SharedBytes>& entries) {
 
 }  // namespace
 
+Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries) {
+  return serialize(Stored{checksum_of(entries), entries});
+}
+
+std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes) {
+  Result<Stored> stored = deserialize<Stored>(bytes);
+  if (!stored || stored->checksum != checksum_of(stored->entries)) return std::nullopt;
+  return std::move(stored->entries);
+}
+
 // Past the grace it would save no stream, and its names might have changed.
 CatalogCopy::CatalogCopy(const GatewayOptions& options, Admin& admin)
     : admin_(admin), fresh_for_(options.grace.value_or(0s) + timing::copy_fresh_for) {
@@ -39,9 +49,8 @@ bool CatalogCopy::recall(bool directory_is_silent) {
     return false;
   const Result<std::string> bytes = read_whole_file(path_, SIZE_MAX);
   if (!bytes) return false;
-  const Result<Stored> stored = deserialize<Stored>(formats::as_bytes(*bytes));
-  return stored && stored->checksum == checksum_of(stored->entries) &&
-         admin_.recall(stored->entries, directory_is_silent ? 0s : timing::copy_used_after);
+  const auto entries = decode_catalog_copy(formats::as_bytes(*bytes));
+  return entries && admin_.recall(*entries, directory_is_silent ? 0s : timing::copy_used_after);
 }
 
 // Both of a pair may share it.
@@ -51,9 +60,8 @@ void CatalogCopy::keep() {
   std::error_code error;
   fs::last_write_time(path_, fs::file_time_type::clock::now(), error);
   if (!error && version == version_) return;
-  Stored stored{.entries = admin_.entries()};
-  stored.checksum = checksum_of(stored.entries);
-  if (replace_whole_file(path_, formats::as_text(serialize(stored)), Secrecy::owner_only)) {
+  const Bytes bytes = encode_catalog_copy(admin_.entries());
+  if (replace_whole_file(path_, formats::as_text(bytes), Secrecy::owner_only)) {
     version_ = version;
   } else {
     remove();

@@ -9,6 +9,10 @@
 
 namespace freezeframe::gateway {
 
+// Of the directory's entries. Nothing if the bytes are damaged.
+Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries);
+std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes);
+
 // Without a spool and a slot it does nothing. Nor does it report errors, since nothing needs it.
 class CatalogCopy {
  public:

@@ -2,7 +2,12 @@
 set(parsers runtime/cluster_file runtime/address runtime/whole_file text/time_text text/cells
             text/channel_columns bench/load/scenario bench/load/scenario_file devices/settings
             runtime/frames runtime/log write/json_record write/json_values
-            export/bundle_parsing)
+            export/bundle_parsing runtime/host_list runtime/data_folder runtime/poller
+            runtime/socket admin/backup/contents admin/backup/backup_folder client/catalog_copy
+            web/connection web/http web/query web/read_arguments devices/feed devices/device
+            devices/link devices/route devices/measurement devices/missing_frames
+            devices/waiting_files devices/held_files devices/held_entries devices/entry_file
+            devices/run_file devices/run_marker)
 list(TRANSFORM parsers REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
 file(GLOB_RECURSE formats CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/formats/*.cpp)
 file(GLOB world CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/sim/world/*.cpp)

@@ -1,7 +1,7 @@
 // The input is a list of harms to the files of a real history: its log, vote, base and blocks.
 // Whatever they are, the store opens or says why not, and each answer is right or is refused.
 #include "base/check.h"
-#include "base/codec.h"
+#include "harm.h"
 #include "query/history.h"
 #include "support/manual_workers.h"
 #include "support/memory_disk.h"
@@ -90,37 +90,13 @@ struct Original {
   }
 };
 
-void harm(std::map<std::string, Bytes>& files, codec::Reader& in) {
-  const auto pick = [&] {
-    return std::next(files.begin(), in.next<std::uint8_t>() % std::ssize(files));
-  };
-  const auto file = pick();
-  Bytes& bytes = file->second;
-  const std::size_t at = in.next<std::uint16_t>() % (bytes.size() + 1);
-  switch (in.next<std::uint8_t>() % 8) {
-    case 0:
-      files.erase(file);
-      break;
-    case 1:
-      bytes.resize(at);
-      break;
-    case 2:
-      bytes = pick()->second;
-      break;
-    default:
-      const ByteSpan patch = in.take(in.next<std::uint8_t>() % 32);
-      bytes.resize(std::max(bytes.size(), at + patch.size()));
-      std::copy(patch.begin(), patch.end(), bytes.data() + at);
-  }
-}
-
 }  // namespace
 
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   static const Original original;
   std::map<std::string, Bytes> files = original.files;
-  for (codec::Reader in({data, size}); !in.at_end() && !files.empty();) harm(files, in);
+  harm(files, {data, size});
   MemoryDisk disk;
   for (const auto& [path, bytes] : files) disk.put(path, bytes);
 
