@@ -11,7 +11,10 @@ So a standby had to take over before then, ready or not, and could not be out it
 **Fix.** Replicas remember a standby whose Open has lapsed, and leave the stream open until that one too has been unheard for a grace.
 A stream that a standby is about to take over is not closed for silence. So a standby that may lack records now waits the whole grace.
 
-**Tests.** `OneOfAPair.*`, `Stall.AStandbyThatPausesAsTheOthersGraceRunsOutLosesNothing`,
+**What failed.** With both waiting a whole grace, one lost Open of the one that had heard more let the other win. The simulator's sweep found that. One that may lack records
+now also waits out the grace of such another.
+
+**Tests.** `Takeover.OneThatMayLackRecordsWaitsForAnotherWhoseOpenWasLost`, `OneOfAPair.*`, `Stall.AStandbyThatPausesAsTheOthersGraceRunsOutLosesNothing`,
 `Takeover.NoStreamClosesWhileItsStandbyIsOutForLessThanItsOwnGrace`, and the story `standby-has-its-own-grace`.
 
 **Cost.** If the writer dies as the other starts, reads stall for 500 ms and not 375. If both die, one after the other, they stall until a grace after the second.

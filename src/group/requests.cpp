@@ -212,8 +212,9 @@ void Requests::expire(Now now) {
     const Open& lapsed = open.request;
     if (open.until > now.steady || !is_of_a_pair(lapsed) || silent_standbys_.size() >= opens_max)
       continue;
-    silent_standbys_[nonce] = {lapsed.replaces, open.until - timing::open_lifetime +
-                                                    std::min(lapsed.grace, standby_awaited_max)};
+    silent_standbys_[nonce] = {
+        {.replaces = lapsed.replaces, .hears_from = lapsed.hears_from},
+        open.until - timing::open_lifetime + std::min(lapsed.grace, standby_awaited_max)};
   }
   std::erase_if(opens_, [&](const auto& entry) { return entry.second.until <= now.steady; });
   std::erase_if(silent_standbys_,
@@ -235,6 +236,7 @@ bool Requests::apply(Config& config, const Circumstances& circumstances) const {
            std::tie(other->request.hears_from, one->until);
   });
   for (const auto* open : opens) {
+    if (gives_way(open->request)) continue;
     changed |= apply_open(config, open->request, silence_before(open->request), circumstances);
   }
   // A sensor that nobody has claimed may have late records, or records in a spool.
@@ -277,7 +279,9 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
 // Each of a pair has a grace of its own. Closing the stream would let the frontier pass what its
 // standby has heard, so it is left to be taken over.
 bool Requests::awaits_standby(const Stream& stream, const Config& config) const {
-  const auto is_silent = [&](const auto& entry) { return entry.second.request == stream.id; };
+  const auto is_silent = [&](const auto& entry) {
+    return entry.second.request.replaces == stream.id;
+  };
   const auto takes_over = [&](const auto& entry) {
     const Open& open = entry.second.request;
     return is_of_a_pair(open) && open.slot == stream.slot && open.replaces == stream.id &&
@@ -286,6 +290,17 @@ bool Requests::awaits_standby(const Stream& stream, const Config& config) const 
   };
   return std::ranges::any_of(silent_standbys_, is_silent) ||
          std::ranges::any_of(opens_, takes_over);
+}
+
+// One that waits a whole grace may lack records. So it also waits out the grace of another that has
+// heard more, whose Open may only have been lost.
+bool Requests::gives_way(const Open& open) const {
+  const auto has_heard_more = [&](const auto& entry) {
+    const Open& other = entry.second.request;
+    return other.replaces == open.replaces && other.hears_from < open.hears_from;
+  };
+  return is_of_a_pair(open) && open.after_silence >= open.grace &&
+         std::ranges::any_of(silent_standbys_, has_heard_more);
 }
 
 // A standby does not go before the other of its pair if that one has heard more, however their

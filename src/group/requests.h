@@ -50,10 +50,11 @@ class Requests {
 
   bool close_streams(Config& config, const Circumstances& circumstances) const;
   bool awaits_standby(const Stream& stream, const Config& config) const;
+  bool gives_way(const Open& open) const;
   std::optional<Duration> silence_before(const Open& open) const;
 
   std::map<Nonce, Pending<Open>> opens_;
-  std::map<Nonce, Pending<StreamId>> silent_standbys_;  // With the stream that each would replace.
+  std::map<Nonce, Pending<Open>> silent_standbys_;  // Less their claims.
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;
   Uptime trust_until_ = long_ago;

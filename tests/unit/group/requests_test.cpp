@@ -54,6 +54,17 @@ TEST_F(Takeover, AStandbyThatNoLongerAsksGivesWayToItsSuccessor) {
   EXPECT_EQ(writer_after(30ms), newer);
 }
 
+TEST_F(Takeover, OneThatMayLackRecordsWaitsForAnotherWhoseOpenWasLost) {
+  config_.settings.kind = DatasetKind::live;
+  ask(older, 470ms, 500ms, 0ms);
+  ask(newer, 495ms, 500ms, 300ms);
+  requests_.expire(Now{.steady = Uptime{500ms}});
+  EXPECT_EQ(writer_after(500ms), writer);
+  ask(newer, 965ms, 500ms, 300ms);
+  requests_.expire(Now{.steady = Uptime{970ms}});
+  EXPECT_EQ(writer_after(970ms), newer);
+}
+
 // With no stream in the slot, the frontier would pass all that the standby holds.
 TEST_F(Takeover, NoStreamClosesWhileItsStandbyIsOutForLessThanItsOwnGrace) {
   config_.settings.kind = DatasetKind::live;
