@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/fail.h"
+#include "directory/names.h"
 
 namespace freezeframe {
 namespace {
@@ -46,7 +47,9 @@ Result<NodeEntry> parse_line(std::string_view line, std::uint16_t default_port,
   if (rack.find_first_of(",;\t") != rack.npos) {
     return fail(ErrorCode::invalid, "a line has a host and a rack, and this has more");
   }
-  return NodeEntry{.address = address, .rack = rack.empty() ? address.host : std::string(rack)};
+  const std::string name = rack.empty() ? address.host : std::string(rack);
+  TRY(directory::check_text("the rack", name));
+  return NodeEntry{.address = address, .rack = name};
 }
 
 void add_to(std::vector<NodeEntry>& servers, std::span<NodeEntry> listed, NodeId first) {

@@ -26,3 +26,9 @@ foreach(source IN LISTS sources)
   target_link_libraries(fuzz-${name} PRIVATE fuzz-support)
   add_dependencies(fuzzers fuzz-${name})
 endforeach()
+
+# Beside their parsers, these files have code that needs a cluster or a device, and is never called.
+# Linking all that it names would double the build.
+foreach(name backup device_files http)
+  target_link_options(fuzz-${name} PRIVATE -Wl,--unresolved-symbols=ignore-in-object-files)
+endforeach()

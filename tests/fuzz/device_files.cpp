@@ -22,6 +22,7 @@ const c37::StreamConfig config{.pmus = {{.station = "North", .analogs = {{"v"}}}
 
 struct Original {
   Files files;
+  std::string marker;
   Instant heard;  // Nothing came before this.
 
   Original() {
@@ -41,6 +42,9 @@ struct Original {
       waiting.store(0s).value();
     }
     files = folder.files();
+    for (const auto& [name, bytes] : files) {
+      if (name.ends_with(".running")) marker = name;
+    }
     files["configurations"] =
         serialize(std::vector{StoredSender::of(parse_device("127.0.0.1")->label(), sender)});
   }
@@ -76,8 +80,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   WaitingFiles waiting({folder.path}, *feed);
   const bool whole = feed->visit(check_taken_up) >= std::size_t{2} * rounds;
   CHECK(size > 0 || whole, "sound files have everything");
-  const auto is_marker = [](const auto& file) { return file.first.ends_with(".running"); };
-  if (!whole && !replaced && std::ranges::any_of(files, is_marker))
+  if (!whole && !replaced && !has_lost_its_witness(files, original.files, original.marker))
     CHECK(waiting.lost_from().value_or(end_of_time) <= original.heard, "P11: a frame vanished");
   CHECK(waiting.store(0s), "it goes on");
   return 0;

@@ -39,4 +39,11 @@ inline bool harm(Files& files, ByteSpan input) {
   return replaced;
 }
 
+// Only a marker tells of a file that is cut or gone, so nothing can be demanded if both are harmed.
+inline bool has_lost_its_witness(Files harmed, Files sound, const std::string& marker) {
+  const auto its = harmed.extract(marker);
+  const Bytes sound_marker = sound.extract(marker).mapped();
+  return (!its || its.mapped() != sound_marker) && harmed != sound;
+}
+
 }  // namespace freezeframe

@@ -21,11 +21,11 @@ Result<> take_arguments(const Request& request, Response& response) {
   Query query(request);
   const std::string zone = query.take("tz").value_or("UTC");
   TRY(Moments::parse(query.take_all("t"), zone));
-  const ReadArguments arguments{.tags = query.take_all("tag"),
-                                .wait = query.take("wait").value_or("1s"),
-                                .replica = TRY(query.take_number("replica")),
-                                .with_late = TRY(query.take_flag("with_late")),
-                                .revision = query.take("revision").value_or("")};
+  ReadArguments arguments{.tags = query.take_all("tag"),
+                          .wait = query.take("wait").value_or("1s"),
+                          .revision = query.take("revision").value_or("")};
+  arguments.replica = TRY(query.take_number("replica"));
+  arguments.with_late = TRY(query.take_flag("with_late"));
   TRY(query.finish());
   TRY(arguments.parse(zone));
   return response.write("{}");

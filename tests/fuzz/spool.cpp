@@ -91,7 +91,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const std::array originals{files_of_a_run(false), files_of_a_run(true)};
   if (size == 0) return 0;
   const bool killed = data[0] % 2 == 1;
-  Files files = originals.at(killed ? 1 : 0);
+  const Files& sound = originals.at(killed ? 1 : 0);
+  Files files = sound;
   const bool replaced = harm(files, {data + 1, size - 1});
   Site site;
   for (const auto& [path, bytes] : files) site.disk.put(path, bytes);
@@ -105,9 +106,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::set<std::uint64_t> read = read_back(spool, site.workers);
   CHECK(size > 1 || read.size() == records, "a sound spool has every record");
 
-  // With no marker, nothing tells of a file that is gone.
-  if (replaced || !files.contains(killed ? Spool::marker_path : Spool::stopped_marker_path))
-    return 0;
+  const char* marker = killed ? Spool::marker_path : Spool::stopped_marker_path;
+  if (replaced || has_lost_its_witness(files, sound, marker)) return 0;
   const std::optional<GatewayStatus::Span>& span = context.counts.lost_span;
   std::uint64_t missing = 0;
   for (std::uint64_t seq = 0; seq < records; ++seq) {

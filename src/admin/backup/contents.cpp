@@ -5,6 +5,25 @@
 #include "admin/backup/node_calls.h"
 
 namespace freezeframe::backup {
+namespace {
+
+// Whether each has all the datasets and groups that the other needs.
+bool agree(const Manifest& manifest, const Catalog& catalog) {
+  const auto is_known = [&](const DatasetCut& cut) { return catalog.find(cut.name) != nullptr; };
+  const auto has_dataset = [&](const auto& entry) {
+    return entry.first == directory_group || catalog.find(entry.second.dataset) != nullptr;
+  };
+  const auto has_cut = [&](const GroupCopy& copy) {
+    const Group* group = copy.id != directory_group ? catalog.find(copy.id) : nullptr;
+    return group != nullptr &&
+           std::ranges::count(manifest.datasets, group->dataset, &DatasetCut::name) > 0;
+  };
+  return std::ranges::all_of(manifest.datasets, is_known) &&
+         std::ranges::all_of(catalog.groups, has_dataset) &&
+         std::ranges::all_of(manifest.groups, has_cut);
+}
+
+}  // namespace
 
 Result<Contents> Contents::open(const std::filesystem::path& path) {
   Contents contents{TRY(BackupFolder::open(path, BackupFolder::Use::read))};
@@ -24,7 +43,9 @@ Result<Contents> Contents::open(const std::filesystem::path& path) {
       TRY(directory::apply_entry(contents.entries.back(), contents.catalog));
     }
   }
-  return contents;
+  if (agree(contents.manifest, contents.catalog)) return contents;
+  return fail(ErrorCode::mismatch, "the manifest in {} does not match the catalogue there",
+              path.native());
 }
 
 Outcome outcome_of(const Manifest& manifest, const Catalog& catalog) {

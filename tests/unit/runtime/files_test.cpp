@@ -131,6 +131,7 @@ TEST(HostLists, RacksAlternateAndOldNodesKeepTheirIds) {
 
 TEST(HostLists, ErrorsNameTheLine) {
   EXPECT_THAT(error_of(parse_host_list("a\n\na:7400", "f", 7400)), HasSubstr("f:3: a:7400 is"));
+  EXPECT_THAT(error_of(parse_host_list("a,Z\xFCrich", "f", 7400)), HasSubstr("f:1: the rack"));
   EXPECT_THAT(error_of(parse_host_list("a,r,x", "f", 7400)), HasSubstr("f:1: a line has"));
   EXPECT_THAT(error_of(parse_host_list("Our nodes\rhost,rack", "f", 7400)), HasSubstr("f:2: the"));
   EXPECT_THAT(error_of(parse_host_list("a,\"r\nb\"", "f", 7400)), HasSubstr("f:1: a quote"));
