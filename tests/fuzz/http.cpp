@@ -4,6 +4,8 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <filesystem>
+#include <thread>
 
 #include "base/check.h"
 #include "runtime/descriptor.h"
@@ -31,6 +33,10 @@ Result<> take_arguments(const Request& request, Response& response) {
   return response.write("{}");
 }
 
+std::ptrdiff_t count_threads() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+}
+
 std::string answers_to(ByteSpan input) {
   std::array<int, 2> ends{};
   CHECK(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0, "makes sockets");
@@ -38,8 +44,9 @@ std::string answers_to(ByteSpan input) {
   CHECK(::write(client.get(), input.data(), input.size()) == std::ssize(input), "sends");
   ::shutdown(client.get(), SHUT_WR);
 
-  static boost::asio::io_context context;  // A request's thread may still be leaving it.
-  static const auto busy = boost::asio::make_work_guard(context);
+  const std::ptrdiff_t threads = count_threads();
+  boost::asio::io_context context;
+  const auto busy = boost::asio::make_work_guard(context);
   Connections all{take_arguments};
   serve_connection({context, boost::asio::ip::tcp::v4(), ends[1]}, nullptr, all);
   std::string answers;
@@ -51,6 +58,8 @@ std::string answers_to(ByteSpan input) {
          (size = ::recv(client.get(), piece.data(), piece.size(), MSG_DONTWAIT)) > 0;)
       answers.append(piece.data(), size);
   }
+  // A request's thread outlives it by a moment, and what it still holds would count as a leak.
+  while (count_threads() > threads) std::this_thread::yield();
   return answers;
 }
 
