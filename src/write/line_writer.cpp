@@ -11,6 +11,7 @@
 #include "base/fail.h"
 #include "base/host.h"
 #include "formats/recording.h"
+#include "runtime/clock.h"
 #include "text/time_text.h"
 #include "write/answer_printer.h"
 #include "write/registration.h"
@@ -26,8 +27,8 @@ constexpr std::size_t line_size_max = 16 << 20;
 // Lines with no answer yet. Past it, input waits.
 constexpr std::size_t unprinted_max = 1 << 17;
 
-// When no input comes for this long, the cluster is given its patience to answer what has.
-constexpr int idle_ms = 200;
+// Once a line has had no answer for this long, the cluster is given its patience to answer it.
+constexpr int overdue_ms = 200;
 
 // How often a registration is looked at, while no input comes.
 constexpr int registering_ms = 1;
@@ -44,6 +45,7 @@ class LineWriter {
 
  private:
   Result<bool> wait_for_input(int input);
+  Result<> watch_answers();
   Result<std::size_t> read_some(int input);
   void cut_lines(std::size_t fresh_from);
   void take_line(std::string_view text);
@@ -66,6 +68,8 @@ class LineWriter {
   std::vector<Line> lines_;  // Not yet appended.
   std::unordered_map<std::string, SensorId> taken_on_;
   Bytes values_;
+  Uptime next_watch_ = long_ago;
+  std::uint64_t expected_at_watch_ = 0;
 
   // P10. Whatever waits for the cluster has a thread of its own, since a line that came meanwhile
   // would be left unread while the seal passed its time.
@@ -95,21 +99,27 @@ Result<> LineWriter::read_all(int input) {
 // False if a registration ends first.
 Result<bool> LineWriter::wait_for_input(int input) {
   pollfd waiting{input, POLLIN, 0};
-  while (registering_.valid()) {
-    if (has_registered()) return false;
-    if (poll(&waiting, 1, registering_ms) > 0) return true;
+  while (!has_registered()) {
+    TRY(watch_answers());
+    const int idle_ms = printer_.unprinted() > 0 || flushing_.valid() ? overdue_ms : -1;
+    if (poll(&waiting, 1, registering_.valid() ? registering_ms : idle_ms) > 0) return true;
   }
-  bool flushes_all = false;
-  for (int ready = 0; ready == 0;) {
-    ready = poll(&waiting, 1, flushes_all && !flushing_.valid() ? -1 : idle_ms);
-    if (flushing_.valid() && flushing_.wait_for(0s) == std::future_status::ready) {
-      TRY(flushing_.get());
-    }
-    if (ready == 0 && !flushing_.valid() && !std::exchange(flushes_all, true)) {
-      flushing_ = std::async(std::launch::async, [this] { return gateway_.flush(); });
-    }
+  return false;
+}
+
+// Fails once the cluster has made no progress for its patience, whether or not lines keep coming.
+Result<> LineWriter::watch_answers() {
+  if (flushing_.valid() && flushing_.wait_for(0s) == std::future_status::ready) {
+    TRY(flushing_.get());
   }
-  return true;
+  const Uptime now = steady_now();
+  if (flushing_.valid() || now < next_watch_) return {};
+  next_watch_ = now + std::chrono::milliseconds(overdue_ms);
+  const std::uint64_t printed = printer_.expected() - printer_.unprinted();
+  if (printed < std::exchange(expected_at_watch_, printer_.expected())) {
+    flushing_ = std::async(std::launch::async, [this] { return gateway_.flush(); });
+  }
+  return {};
 }
 
 Result<std::size_t> LineWriter::read_some(int input) {
