@@ -35,6 +35,7 @@ bool store_number(std::string_view cell, std::uint8_t* to) {
 
 // `to` is zeroed. False if the cell is no value of that field.
 bool store_cell(std::string_view cell, Field field, NumberStyle style, std::uint8_t* to) {
+  if (field.type != ChannelType::text) cell = trim(cell);
   if (field.type == ChannelType::int64) return store_number<std::int64_t>(cell, to);
   if (field.type == ChannelType::uint16) return store_number<std::uint16_t>(cell, to);
   if (field.type == ChannelType::text) {
@@ -78,10 +79,26 @@ std::vector<std::size_t> heads_in(const CsvHeader& header) {
   return heads;
 }
 
+bool is_spaced(std::string_view cell) { return trim(cell) != cell; }
+
+// The program pads no cell, so a space is part of a name or of text. But an editor may have padded
+// every cell since, or the end of every line.
+RowReader::Spaces spaces_in(std::string_view text, const CsvHeader& header) {
+  Cells names;
+  Cells first;
+  RowReader({header.title.end(), text.end()}, header.separator, RowReader::Spaces::kept)
+      .next(names);
+  RowReader(header.body, header.separator, RowReader::Spaces::kept).next(first);
+  const auto is_padded = [&](std::size_t head) { return is_spaced(names[head]); };
+  const bool padded = std::ranges::any_of(heads_in(header), is_padded) ||
+                      (is_spaced(names.back()) && is_spaced(first.back()));
+  return padded ? RowReader::Spaces::trimmed : RowReader::Spaces::kept;
+}
+
 class PrintedTable {
  public:
   PrintedTable(std::string_view text, const CsvHeader& header, const FileOptions& options)
-      : text_(text), header_(header), options_(options) {}
+      : text_(text), header_(header), options_(options), spaces_(spaces_in(text, header)) {}
 
   Result<Contents> read() {
     TRY(plan());
@@ -140,12 +157,14 @@ class PrintedTable {
     style_.decimal_mark =
         options_.decimal_mark.value_or(has_commas && header_.separator != ',' ? ',' : '.');
     std::map<std::string, std::size_t> units;
+    const Cells& names = row_at(header_.title.end());
     for (std::size_t index = 0; index < headings.size(); ++index) {
-      const std::string& heading = headings[index].name;
+      const std::string heading =
+          is_spaced(names[index]) ? text_of_cell(names[index]) : headings[index].name;
       if (std::ranges::count(heads, index) > 0 || heading == "at" || heading == "state" ||
           heading == "reason")
         continue;
-      const std::string name = unguarded(headings[index].name);
+      const std::string name = unguarded(heading);
       if (name.starts_with("units.")) {
         units[name.substr(6)] = index;
       } else if (std::ranges::count(skipped, index) == 0) {
@@ -177,17 +196,19 @@ class PrintedTable {
   }
 
   const Cells& row_at(const char* place) {
-    RowReader({place, text_.end()}, header_.separator).next(row_);
+    RowReader({place, text_.end()}, header_.separator, spaces_).next(row_);
     return row_;
   }
 
   // All of each row but its values.
   Result<> read_heads() {
     std::unordered_map<std::string_view, std::size_t> by_name;
-    for (RowReader rows(header_.body, header_.separator); !rows.done();) {
+    for (RowReader rows(header_.body, header_.separator, spaces_); !rows.done();) {
       const char* place = rows.position();
       if (!rows.next(row_)) return refuse(place, "a quote is not closed at the end of its cell");
-      if (is_blank(row_) || row_ == header_.cells) continue;
+      if (std::ranges::all_of(row_, &std::string_view::empty, trim) ||
+          std::ranges::equal(row_, header_.cells, {}, trim))
+        continue;
       if (row_.size() != header_.headings.size()) {
         return refuse(place, fmt::format("the row has {} cells, but the header has {}", row_.size(),
                                          header_.headings.size()));
@@ -202,19 +223,19 @@ class PrintedTable {
         return refuse(place, head.error().message);
       sensor.places.push_back(place);
       for (std::size_t i = 0; i < columns_.size(); ++i)
-        sensor.filled[i] = sensor.filled[i] || !row_[columns_[i].index].empty();
+        sensor.filled[i] = sensor.filled[i] || !trim(row_[columns_[i].index]).empty();
     }
     return {};
   }
 
   Result<> add_head(Recording& recording) const {
-    const Instant stamp = TRY(parse_instant(row_[stamp_]));
-    const std::string_view time = row_[time_];
+    const Instant stamp = TRY(parse_instant(trim(row_[stamp_])));
+    const std::string_view time = trim(row_[time_]);
     recording.stamps.push_back(stamp);
     recording.times.emplace_back(
         (time == row_[stamp_] ? stamp : TRY(parse_instant(time))).time_since_epoch());
     std::uint32_t& flags = recording.flags.emplace_back();
-    for (std::string_view rest = row_[flags_]; !rest.empty();) {
+    for (std::string_view rest = trim(row_[flags_]); !rest.empty();) {
       const std::string_view name = rest.substr(0, rest.find(' '));
       const std::optional<std::uint32_t> bits = flag_named(name);
       if (!bits) return fail(ErrorCode::invalid, "there is no flag {}", quote(name));
@@ -266,18 +287,20 @@ class PrintedTable {
   Sources infer(const Rows& sensor) {
     std::vector<std::uint8_t> kinds(columns_.size());
     std::vector<std::size_t> sizes(columns_.size());
+    std::vector<std::size_t> spaced_sizes(columns_.size());
     std::vector<bool> blobs(columns_.size(), true);
     std::vector<bool> whole(columns_.size(), true);
     for (const char* place : sensor.places) {
       const Cells& row = row_at(place);
       for (std::size_t i = 0; i < columns_.size(); ++i) {
-        const std::string_view cell = row[columns_[i].index];
+        const std::string_view cell = trim(row[columns_[i].index]);
         std::array<std::uint8_t, 8> ignored;
         CellValue::Kind kind = parse_value(cell, style_).kind;
         if (kind == CellValue::other && store_number<double>(cell, ignored.data()))
           kind = CellValue::number;
         kinds[i] |= kind;
         sizes[i] = std::max(sizes[i], cell.size());
+        spaced_sizes[i] = std::max(spaced_sizes[i], row[columns_[i].index].size());
         blobs[i] = blobs[i] && cell.starts_with("0x");
         whole[i] = whole[i] && store_number<std::int64_t>(cell, ignored.data());
       }
@@ -292,7 +315,8 @@ class PrintedTable {
         field = field_of(ChannelType::boolean);
       } else if ((kinds[i] & (CellValue::other | CellValue::boolean)) != 0 &&
                  (kinds[i] & CellValue::number) == 0) {
-        field = field_of(ChannelType::text, std::bit_ceil(std::max<std::size_t>(sizes[i], 16)));
+        field =
+            field_of(ChannelType::text, std::bit_ceil(std::max<std::size_t>(spaced_sizes[i], 16)));
       } else if (whole[i] && (kinds[i] & CellValue::wide_integer) != 0) {
         field = field_of(ChannelType::int64);
       }
@@ -328,6 +352,7 @@ class PrintedTable {
   std::string_view text_;
   const CsvHeader& header_;
   const FileOptions& options_;
+  RowReader::Spaces spaces_;
   std::size_t sensor_ = 0;
   std::size_t stamp_ = 0;
   std::size_t time_ = 0;

@@ -44,7 +44,8 @@ bool RowReader::take_quoted(Cells& cells) {
     at_ = end_;
     return false;
   }
-  cells.push_back(trim({first, last}));
+  const std::string_view cell(first, last);
+  cells.push_back(spaces_ == Spaces::kept ? cell : trim(cell));
   at_ = end_of_cell(last + 1);
   return trim({last + 1, at_}).empty();
 }
@@ -58,7 +59,7 @@ bool RowReader::next(Cells& cells) {
     if (trimmed.starts_with('"')) {
       sound &= take_quoted(cells);
     } else {
-      cells.push_back(trimmed);
+      cells.push_back(spaces_ == Spaces::kept ? cell : trimmed);
       at_ = cell.end();
     }
     if (done()) return sound;

@@ -7,13 +7,15 @@
 
 namespace freezeframe::formats {
 
-// Trimmed, and without the quotes around them. A quote inside a cell is still doubled.
+// Without the quotes around them, and as a rule trimmed. A quote inside a cell is still doubled.
 using Cells = std::vector<std::string_view>;
 
 class RowReader {
  public:
-  RowReader(std::string_view text, char separator)
-      : at_(text.data()), end_(text.data() + text.size()), separator_(separator) {}
+  enum class Spaces { trimmed, kept };
+
+  RowReader(std::string_view text, char separator, Spaces spaces = Spaces::trimmed)
+      : at_(text.data()), end_(text.data() + text.size()), separator_(separator), spaces_(spaces) {}
 
   bool done() const { return at_ == end_; }
   const char* position() const { return at_; }
@@ -28,6 +30,7 @@ class RowReader {
   const char* at_;
   const char* end_;
   char separator_;
+  Spaces spaces_;
 };
 
 bool is_blank(const Cells& cells);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "expectations.h"
+#include "formats/characters.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -454,6 +455,25 @@ TEST(Csv, WhatAReadPrintedKeepsItsStampsFlagsAndTypes) {
   const Recording known = read(text, {.namesakes = namesakes}).value().recordings[0];
   EXPECT_EQ(known.sensor.channels, channels);
   EXPECT_EQ(values_in(known, 0), "7 0.1 0x00ff");
+}
+
+TEST(Csv, WhatAReadPrintedKeepsItsSpacesUnlessEveryCellIsPadded) {
+  const auto described = [](const char* form) {
+    const Contents contents = read(fmt::format(fmt::runtime(form), "2021-04-03T08:30:16Z")).value();
+    Lines lines;
+    for (const Recording& recording : contents.recordings) {
+      const std::string_view text = as_text(recording.values_of(0));
+      lines.push_back(fmt::format("{}|{}|{}", recording.sensor.name,
+                                  recording.sensor.channels[0].name,
+                                  text.substr(0, text.find('\0'))));
+    }
+    return lines;
+  };
+  EXPECT_THAT(described("sensor,stamp,time,flags,s, s\n a,{0},{0},,\" x, \",\na,{0},{0},,, y \n"),
+              ElementsAre(" a|s| x, ", "a| s| y "));
+  for (const char* form : {"sensor, stamp, time, flags, s\na, {0}, {0}, , x\n",
+                           "sensor,stamp,time,flags,s \na,{0},{0},,x \n"})
+    EXPECT_THAT(described(form), ElementsAre("a|s|x")) << form;
 }
 
 TEST(Csv, FlagsALeapSecond) {
