@@ -13,6 +13,7 @@
 #include "formats/c37/stream.h"
 #include "formats/packet_file.h"
 #include "formats/packets.h"
+#include "text/time_text.h"
 
 namespace freezeframe::formats::c37 {
 namespace {
@@ -29,12 +30,44 @@ struct Hindsight {
   std::map<StreamKey, Origin> described_by;  // For each stream that has joined others.
 };
 
+// The PMUs that were announcing a change in a device's last frame on TCP.
+struct Announcement {
+  ConfigPtr config;
+  std::vector<std::size_t> offsets;  // Of their STAT words.
+};
+
 // What all the streams of a capture add to.
 struct Findings {
   std::vector<Heard> heard;
   std::set<std::string> notes;
   bool has_second_config = false;
+  std::map<Origin, Announcement> announcements;
+  std::map<std::uint16_t, std::uint64_t> requests;  // For a configuration, by IDCODE.
 };
+
+bool is_announcing(const Frame& frame, std::size_t offset) {
+  return (load_big<std::uint16_t>(&frame.body[offset]) & stat::config_changing) != 0;
+}
+
+bool asks_for_configuration(const Frame& frame) {
+  if (frame.body.size() < 2) return false;
+  const CommandCode code{load_big<std::uint16_t>(frame.body.data())};
+  return code == CommandCode::config2 || code == CommandCode::config3;
+}
+
+// Whether the frame ends a CFG-2 or a CFG-3.
+bool completes_configuration(const Frame& frame) {
+  if (frame.kind != FrameKind::config3) return frame.kind == FrameKind::config2;
+  const auto fragment = frame.body.size() < 2 ? 1 : load_big<std::uint16_t>(frame.body.data());
+  return fragment == 0 || fragment == 0xFFFF;
+}
+
+bool read_alike(const StreamConfig& one, const StreamConfig& other, std::size_t place) {
+  if (one.time_base != other.time_base || place >= other.pmus.size()) return false;
+  Pmu recounted = one.pmus[place];
+  recounted.change_count = other.pmus[place].change_count;
+  return recounted == other.pmus[place];
+}
 
 void note_scales(const Pmu& pmu, const std::string& name, std::set<std::string>& notes) {
   for (const Pmu::Phasor& phasor : pmu.phasors) {
@@ -53,37 +86,82 @@ void note_scales(const Pmu& pmu, const std::string& name, std::set<std::string>&
 // The frames of one IDCODE in one flow.
 class CapturedStream : public StreamDecoder::Listener {
  public:
-  CapturedStream(Findings& findings, std::string host, std::uint16_t port,
-                 const std::string& encoding)
+  CapturedStream(Findings& findings, Origin origin, bool is_udp, const std::string& encoding)
       : decoder(*this, {.encoding = encoding}),
         findings_(findings),
-        host_(std::move(host)),
-        port_(port) {}
+        origin_(std::move(origin)),
+        announcement_(is_udp ? nullptr : &findings.announcements[origin_]),
+        requests_(findings.requests[origin_.id]) {}
+
+  Result<> take(const Frame& frame, Instant arrival) {
+    if (frame.kind == FrameKind::data && !std::exchange(has_data_, true) &&
+        follows_a_missed_change(frame)) {
+      decoder.interrupt();
+      outdated_ = true;
+    }
+    TRY(decoder.take(frame, arrival));
+    if (!completes_configuration(frame)) return {};
+    outdated_ = false;
+    if (part_.config && frame.kind == part_.config->kind) part_.told_at = part_.frames;
+    return {};
+  }
+
+  // Counts the frames that it read by the configuration from before a break.
+  std::size_t finish() {
+    decoder.finish();
+    return outdated_ ? 0 : decoder.assume_no_change();
+  }
 
   void on_config(const ConfigPtr& config) override {
-    config_ = config;
+    if (part_.frames > 0) former_ = part_;
+    part_ = {config};
     findings_.has_second_config |= config->kind == FrameKind::config2;
-    targets_.clear();
     std::map<std::string, std::size_t> namesakes;
     for (const Pmu& pmu : config->pmus) {
       Recording recording{sensor_of(pmu, *config)};
       note_scales(pmu, recording.sensor.name, findings_.notes);
-      targets_.push_back({findings_.heard.size(), recording.row_size()});
+      part_.targets.push_back({findings_.heard.size(), recording.row_size()});
       const std::size_t place = namesakes[recording.sensor.name]++;
-      findings_.heard.push_back({std::move(recording), host_, place, port_});
+      findings_.heard.push_back({std::move(recording), origin_.host, place, origin_.port});
     }
   }
 
   void on_data(const Frame& frame, Instant /*arrival*/) override {
-    const auto [time, flags] = time_of(frame, config_->time_base);
-    const std::uint8_t* from = frame.body.data();
-    for (std::size_t i = 0; i < targets_.size(); from += config_->pmus[i++].data_size()) {
-      Recording& recording = findings_.heard[targets_[i].heard].recording;
+    const StreamConfig& config = *part_.config;
+    const auto [time, flags] = time_of(frame, config.time_base);
+    if (part_.frames++ == part_.told_at) part_.requests = requests_;
+    Announcement announced{part_.config};
+    for (std::size_t i = 0, from = 0; i < config.pmus.size();
+         from += config.pmus[i++].data_size()) {
+      Recording& recording = findings_.heard[part_.targets[i].heard].recording;
       const std::size_t offset = recording.values.size();
-      recording.values.resize(offset + targets_[i].row_size);
+      recording.values.resize(offset + part_.targets[i].row_size);
       recording.times.push_back(time);
       recording.flags.push_back(
-          flags_of(decode(config_->pmus[i], from, &recording.values[offset]), flags));
+          flags_of(decode(config.pmus[i], &frame.body[from], &recording.values[offset]), flags));
+      if (frame.version > 1 && is_announcing(frame, from)) announced.offsets.push_back(from);
+    }
+    if (announcement_ != nullptr) *announcement_ = std::move(announced);
+  }
+
+  // A device that answers a request may have changed at any time since its last answer, even before
+  // its first frame. One that speaks unasked may well have changed just then.
+  void on_unannounced_change(Instant /*from*/, Instant /*to*/) override {
+    const Part former = std::exchange(former_, {});
+    if (former.frames == former.told_at) return;
+    const bool asked = requests_ != former.requests;
+    for (std::size_t i = 0; i < former.targets.size(); ++i) {
+      if (read_alike(*former.config, *part_.config, i)) continue;
+      Recording& recording = findings_.heard[former.targets[i].heard].recording;
+      findings_.notes.insert(fmt::format(
+          "'{}' changed its configuration with no sign of when, so its frames from {} to {} {}: {}",
+          recording.sensor.name, format_instant(as_instant(recording.times[former.told_at])),
+          format_instant(as_instant(recording.times.back())),
+          asked ? "are left out" : "may have been read wrongly", former.frames - former.told_at));
+      if (!asked) continue;
+      recording.times.resize(former.told_at);
+      recording.flags.resize(former.told_at);
+      recording.values.resize(former.told_at * former.targets[i].row_size);
     }
   }
 
@@ -95,11 +173,34 @@ class CapturedStream : public StreamDecoder::Listener {
     std::size_t row_size = 0;
   };
 
+  // What was read by one configuration.
+  struct Part {
+    ConfigPtr config;
+    std::vector<Target> targets;
+    std::size_t frames = 0;
+    std::size_t told_at = 0;     // How many of them there were when it last came.
+    std::uint64_t requests = 0;  // At the frame after that.
+  };
+
+  // Whether this first frame comes after a change that another connection saw announced, though
+  // its configuration is from before. The change may fall between the two.
+  bool follows_a_missed_change(const Frame& frame) const {
+    if (announcement_ == nullptr || announcement_->offsets.empty() || !part_.config ||
+        *announcement_->config != *part_.config)
+      return false;
+    return std::ranges::any_of(announcement_->offsets, [&](std::size_t offset) {
+      return offset + 2 <= frame.body.size() && !is_announcing(frame, offset);
+    });
+  }
+
   Findings& findings_;
-  std::string host_;
-  std::uint16_t port_;
-  ConfigPtr config_;
-  std::vector<Target> targets_;
+  Origin origin_;  // Its port is 0 unless it serves on TCP.
+  Announcement* announcement_;
+  const std::uint64_t& requests_;
+  Part part_;
+  Part former_;  // The last before it that had frames.
+  bool has_data_ = false;
+  bool outdated_ = false;  // No configuration has come since such a change.
 };
 
 class CaptureReader {
@@ -135,9 +236,8 @@ class CaptureReader {
     std::uint64_t undescribed = 0;
     std::uint64_t mistimed = 0;
     for (auto& [key, stream] : streams_) {
-      stream.decoder.finish();
-      doubted += stream.decoder.assume_no_change();
-      undescribed += stream.decoder.dropped();
+      doubted += stream.finish();
+      undescribed += stream.decoder.dropped() + stream.decoder.held();
       mistimed += stream.decoder.mistimed();
     }
     std::uint64_t damaged = 0;
@@ -188,7 +288,10 @@ class CaptureReader {
     if (payload.ends) flow.cutter.end();
     while (const auto frame = flow.cutter.next()) {
       ++frames_;
-      if (frame->kind == FrameKind::command) continue;
+      if (frame->kind == FrameKind::command) {
+        findings_.requests[frame->stream] += asks_for_configuration(*frame) ? 1 : 0;
+        continue;
+      }
       flow.from_device = true;
       const Result<> taken = take(payload, *frame);
       if (!taken && !refusal_)
@@ -204,14 +307,15 @@ class CaptureReader {
                    .emplace(key, Survey{{std::string(payload.sender), payload.port, frame.stream},
                                         payload.is_udp})
                    .first;
-    StreamDecoder& own = stream_of(key, survey->second).decoder;
+    CapturedStream& own = stream_of(key, survey->second);
     // What another connection was told may be out of date by now.
-    if (!payload.is_udp && !survey->second.configures && !survey->second.data) own.interrupt();
+    if (!payload.is_udp && !survey->second.configures && !survey->second.data)
+      own.decoder.interrupt();
     survey->second.add(frame);
     const Instant arrival{std::chrono::seconds(frame.second)};
     if (frame.kind != FrameKind::data) {
       for (auto [join, end] = hindsight_.joins.equal_range(key); join != end; ++join)
-        std::ignore = stream_of(join->second, survey->second).decoder.take(frame, arrival);
+        std::ignore = stream_of(join->second, survey->second).take(frame, arrival);
     }
     return own.take(frame, arrival);
   }
@@ -219,8 +323,9 @@ class CaptureReader {
   CapturedStream& stream_of(const StreamKey& key, const Survey& source) {
     const Origin& origin = source.origin;
     const bool serves = !source.is_udp && origin.port < chosen_ports_from;
-    const auto [stream, added] = streams_.try_emplace(key, findings_, origin.host,
-                                                      serves ? origin.port : 0, options_.encoding);
+    const auto [stream, added] = streams_.try_emplace(
+        key, findings_, Origin{origin.host, serves ? origin.port : std::uint16_t{}, origin.id},
+        source.is_udp, options_.encoding);
     if (!added) return stream->second;
     const auto joined = hindsight_.described_by.find(key);
     const Origin& teller = joined != hindsight_.described_by.end() ? joined->second : origin;

@@ -562,6 +562,61 @@ TEST(Pcap, TheRotatedPartsOfAConnectionAreReadInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+StreamConfig scaled_by(double scale) {
+  return {.kind = FrameKind::config3, .pmus = {small_pmu(scale)}};
+}
+
+TEST(C37, AChangeBeforeTheFirstFrameShowsInTheNextAnswer) {
+  for (const bool asked : {true, false}) {
+    Capture capture;
+    capture.config(scaled_by(2)).data("0000 0000 0000 0001").data("0000 0000 0000 0001");
+    if (asked) append_command(capture.bytes, Frame().stream, CommandCode::config3, {});
+    const auto contents = capture.config(scaled_by(4)).data("0000 0000 0000 0001").read();
+    EXPECT_THAT(contents->notes,
+                ElementsAre(says("'North'", asked ? "are left out: 2" : "read wrongly: 2")));
+    EXPECT_EQ(rows_in(contents).size(), asked ? 1 : 3);
+    EXPECT_THAT(rows_in(contents).back(), says(" 0 4"));
+  }
+}
+
+TEST(C37, AnUnannouncedChangeCostsOnlyItsPmusFramesSinceTheLastAnswer) {
+  StreamConfig config{.kind = FrameKind::config3, .pmus = {small_pmu(2), small_pmu(3)}};
+  config.pmus[1].station = "South";
+  const std::string frame = "0000 0000 0000 0001 0000 0000 0000 0001";
+  Capture capture;
+  capture.config(config).data(frame).config(config).data(frame);
+  append_command(capture.bytes, Frame().stream, CommandCode::config3, {});
+  config.pmus[0].analogs[0].scale = 4;
+  EXPECT_THAT(rows_in(capture.config(config, 7).data(frame).read()),
+              ElementsAre(says("000000Z 60 0 2"), says("002000Z 60 0 4"), says(" 0 3"),
+                          says(" 0 3"), says(" 0 3")));
+}
+
+TEST(Pcap, AChangeMayFallBetweenAReconnectionsConfigurationAndItsFirstFrame) {
+  const Bytes first = Capture().config(scaled_by(2)).data("0400 0000 0000 0002").bytes;
+  const auto read_with = [&](const Capture& second) {
+    Pcap pcap;
+    pcap.add_tcp(first, 0, first.size());
+    pcap.add_tcp(second.bytes, 0, second.bytes.size(), "1268 C001");
+    return read_capture(pcap.bytes, {});
+  };
+  const auto all_right = [](int rows) {
+    return testing::AllOf(testing::SizeIs(rows), testing::Each(testing::EndsWith(" 4")));
+  };
+  Capture changed{.next = 1};
+  changed.config(scaled_by(2)).data("0000 0000 0000 0001");
+  EXPECT_THAT(rows_in(read_with(changed)), all_right(1));
+  EXPECT_THAT(read_with(changed)->notes, ElementsAre(says("left out: 1")));
+  changed.config(scaled_by(4)).data("0000 0000 0000 0001");
+  EXPECT_THAT(rows_in(read_with(changed)), all_right(3));
+  EXPECT_THAT(
+      rows_in(read_with(Capture{.next = 1}.config(scaled_by(4)).data("0000 0000 0000 0001"))),
+      all_right(2));
+  EXPECT_THAT(
+      rows_in(read_with(Capture{.next = 1}.config(scaled_by(2)).data("0400 0000 0000 0002"))),
+      all_right(2));
+}
+
 TEST(Pcap, CopiesDoNotMakeTheFramesBetweenTwoOutagesWild) {
   Pcap pcap;
   pcap.add_udp(Capture().config({.data_rate = 1, .pmus = {small_pmu()}}).bytes);
