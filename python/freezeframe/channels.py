@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -65,6 +65,40 @@ def _convert(name: str, values: Array, target: np.dtype[Any]) -> Array:
     return converted
 
 
+def _check_present(name: str, given: Any) -> None:
+    """NumPy would make up a value for these."""
+    if np.ma.is_masked(given):  # type: ignore[no-untyped-call]
+        raise Invalid(f"channel {name!r} has masked values; fill them, with NaN for example")
+    if isinstance(given, bytes) and not given:
+        raise Invalid(f"channel {name!r} cannot take empty bytes")
+
+
+def _parts(name: str, given: Any, rows: int) -> Iterator[tuple[Any, Array]]:
+    """Rows and their values, a type at a time. NumPy would round or pad a list to fit one type."""
+    _check_present(name, given)
+    column = np.asarray(given, None if hasattr(given, "__array__") or np.isscalar(given) else "O")
+    if column.shape not in ((), (rows,)):
+        raise Invalid(f"channel {name!r} has shape {column.shape}, for {rows} records")
+    if column.dtype != object or column.ndim == 0:
+        yield slice(None), column
+        return
+    items = column.tolist()
+    types = set(map(type, items))
+    if types in ({float}, {bool}, {str}, {int}):
+        alike = np.asarray(items)
+        if types != {int} or alike.dtype.kind == "i":
+            yield slice(None), alike
+            return
+    rows_by_type: dict[np.dtype[Any], list[int]] = {}
+    for row, item in enumerate(items):
+        _check_present(name, item)
+        if (single := np.asarray(item)).ndim > 0:
+            raise Invalid(f"row {row}: channel {name!r} has {item!r}, which is not one value")
+        rows_by_type.setdefault(single.dtype, []).append(row)
+    for dtype, chosen in rows_by_type.items():
+        yield chosen, np.asarray([items[row] for row in chosen], dtype)
+
+
 def pack(values: Mapping[str, npt.ArrayLike], dtype: np.dtype[np.void], rows: int) -> Array:
     """The bytes of `rows` records. A single value stands for all rows."""
     names = dtype.names or ()
@@ -72,10 +106,6 @@ def pack(values: Mapping[str, npt.ArrayLike], dtype: np.dtype[np.void], rows: in
         raise Invalid(f"the sensor's channels are {list(names)}, not {list(values)}")
     packed = np.empty(rows, dtype)
     for name in names:
-        if np.ma.is_masked(values[name]):  # type: ignore[no-untyped-call]
-            raise Invalid(f"channel {name!r} has masked values; fill them, with NaN for example")
-        column = np.asarray(values[name])
-        if column.shape not in ((), (rows,)):
-            raise Invalid(f"channel {name!r} has shape {column.shape}, for {rows} records")
-        packed[name] = _convert(name, column, dtype[name])
+        for chosen, part in _parts(name, values[name], rows):
+            packed[name][chosen] = _convert(name, part, dtype[name])
     return packed.view(np.uint8) if dtype.itemsize else np.empty(0, np.uint8)

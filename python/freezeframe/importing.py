@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
@@ -13,7 +13,7 @@ import numpy as np
 
 from .channels import Channel, channel_of, dtype_of, pack
 from .errors import Invalid
-from .instants import array_to_nanos, to_nanos
+from .instants import array_to_nanos, each_to_nanos, wall_to_nanos
 from .table import Array
 
 # A table that has these columns is one of our own answers, so they are not channels.
@@ -21,6 +21,9 @@ _OWN_COLUMNS = {"sensor", "stamp", "time", "flags"}
 
 _MOVED_STAMP = 0b1001011  # The flags corrected, lifted, leap_second and untimed.
 _RECENT_SECONDS = (788_918_400, 4_102_444_800)  # From 1995 to 2100.
+
+# For each of the cluster's sensors of that name, the likeliest first: its channels' units, by name.
+Namesakes = Callable[[str], list[dict[str, str]]]
 
 
 class SensorRecords(NamedTuple):
@@ -55,12 +58,17 @@ def _from_arrow(column: Any) -> _Column:
 def _from_pandas(series: Any) -> _Column:
     if getattr(series.dtype, "tz", None) is not None:
         return _Column(series.dt.tz_convert(None).to_numpy(), series.isna().to_numpy(), True)
+    categories: Any = getattr(series.dtype, "categories", ())
+    if len(categories) > 0 and categories.dtype.kind in "iu":  # A gap would make them floats.
+        codes = series.cat.codes.to_numpy()
+        return _Column(_from_pandas(categories.to_series()).values[codes], codes < 0)
     dtype = getattr(series.dtype, "numpy_dtype", None)  # Only nullable types have it.
     if dtype is not None and dtype.kind in "biuf":
         return _Column(series.to_numpy(dtype, na_value=dtype.type(0)), series.isna().to_numpy())
     values = series.to_numpy()
     null = np.zeros(len(values), bool) if values.dtype.kind == "f" else series.isna().to_numpy()
-    return _Column(values, null)
+    # A column that Arrow backs keeps its zone elsewhere.
+    return _Column(values, null, any(getattr(first, "tzinfo", None) for first in series.iloc[:1]))
 
 
 def _unit_in(heading: str) -> str:
@@ -113,17 +121,13 @@ def _check_nanoseconds(name: str, numbers: Array) -> None:
 def _times_of(name: str, column: _Column, zone: str) -> Array:
     values = _whole(name, column)
     if values.dtype.kind == "O":
-        return np.fromiter((to_nanos(value, zone) for value in values), np.int64, len(values))
+        return each_to_nanos(values, zone)
+    if values.dtype.kind == "M" and not column.zoned:
+        return wall_to_nanos(values, zone)
     nanos = array_to_nanos(values)
     if values.dtype.kind in "iu" and len(values) > 0:
         _check_nanoseconds(name, values)
-    if values.dtype.kind != "M" or column.zoned or zone == "UTC":
-        return nanos
-    # Zones change their offset only on the minute, so each minute is looked up once.
-    minutes, minute_of_row = np.unique(nanos.view("M8[ns]").astype("M8[m]"), return_inverse=True)
-    starts = np.array([to_nanos(str(minute), zone) for minute in minutes], np.int64)
-    shifts = starts - array_to_nanos(minutes)
-    return np.asarray(nanos + shifts[minute_of_row])
+    return nanos
 
 
 def _rows_by_sensor(names: Array) -> Iterator[tuple[str, Array]]:
@@ -161,6 +165,18 @@ def _is_absent(column: _Column, rows: Array | slice, own: bool) -> bool:
     return bool(column.null[rows].all())
 
 
+def _known_headings(
+    namesakes: list[dict[str, str]], others: set[str], blank: Mapping[str, _Column],
+    names: Mapping[str, str]
+) -> list[str]:
+    """The columns in which a sensor's NaN are its own values. Only the catalogue can say."""
+    units: dict[str, str] = next((each for each in namesakes if others <= each.keys()), {})
+    wanted = units.keys() - others
+    return list({names[heading]: heading for heading, column in blank.items()
+                 if names[heading] in wanted and column.unit in ("", units[names[heading]])
+                 }.values())
+
+
 def _channel_names(channels: Mapping[str, _Column]) -> dict[str, str]:
     """An answer adds the unit or the type to a name that its sensors use in several ways."""
     plain = {heading: re.sub(r":(float32|float64|int64|uint16|bool|(bytes|void)\d+)$", "", heading)
@@ -173,7 +189,7 @@ def _channel_names(channels: Mapping[str, _Column]) -> dict[str, str]:
 
 
 def split_by_sensor(
-    table: Any, time: str, sensor: str | None, fallback: str, zone: str
+    table: Any, time: str, sensor: str | None, fallback: str, zone: str, namesakes: Namesakes
 ) -> list[SensorRecords]:
     columns = _columns_of(table, time)
     times = _times_of(time, columns[time], zone)
@@ -195,7 +211,12 @@ def split_by_sensor(
         times = np.where(moved, _times_of("time", columns["time"], zone), times)
 
     def records_of(name: str, rows: Array | slice) -> SensorRecords:
-        present = [h for h, column in channels.items() if not _is_absent(column, rows, own)]
+        absent = {h: column for h, column in channels.items() if _is_absent(column, rows, own)}
+        if blank := {h: column for h, column in absent.items() if not column.null[rows].any()}:
+            others = {names[h] for h in channels if h not in absent}
+            for heading in _known_headings(namesakes(name), others, blank, names):
+                del absent[heading]
+        present = [h for h in channels if h not in absent]
         values = {names[h]: _channel_values(h, channels[h], rows) for h in present}
         if len(values) < len(present):
             raise Invalid(f"sensor {name!r} has two columns for one channel, among {present}")

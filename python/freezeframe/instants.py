@@ -53,6 +53,33 @@ def array_to_nanos(times: npt.NDArray[Any]) -> npt.NDArray[np.int64]:
     return np.ascontiguousarray(counts)
 
 
+def wall_to_nanos(times: npt.NDArray[Any], zone: str) -> npt.NDArray[np.int64]:
+    """From datetime64 that stand for what the clocks of `zone` showed."""
+    nanos = array_to_nanos(times)
+    if zone == "UTC":
+        return nanos
+    # Zones change their offset only on the minute, so each minute is looked up once.
+    minutes, minute_of_row = np.unique(nanos.view("M8[ns]").astype("M8[m]"), return_inverse=True)
+    starts = np.array([to_nanos(str(minute), zone) for minute in minutes], np.int64)
+    shifts = starts - array_to_nanos(minutes)
+    return np.asarray(nanos + shifts[minute_of_row])
+
+
+def each_to_nanos(instants: Any, zone: str) -> npt.NDArray[np.int64]:
+    """What `to_nanos` gives for each item of a list, an array or a column."""
+    if np.ma.is_masked(instants):  # type: ignore[no-untyped-call]
+        raise Invalid("some times are masked")
+    if hasattr(instants, "__array__"):
+        # A pandas column with a zone gives its instants in UTC as `values`.
+        times = np.asarray(getattr(instants, "values", instants))
+        if times.dtype.kind not in "OU":
+            first: Any = next(iter(instants), None)
+            first = first.as_py() if hasattr(first, "as_py") else first  # Arrow's.
+            on_a_wall = isinstance(first, datetime.datetime) and first.tzinfo is None
+            return wall_to_nanos(times, zone) if on_a_wall else array_to_nanos(times)
+    return np.array([to_nanos(instant, zone) for instant in instants], np.int64)
+
+
 def duration_to_nanos(duration: Duration) -> int:
     if isinstance(duration, datetime.timedelta):  # A pandas.Timedelta also has nanoseconds.
         micros = (duration.days * 86_400 + duration.seconds) * 10**6 + duration.microseconds

@@ -241,7 +241,8 @@ class Store:
         sensor; by default that is the column "sensor", or else the dataset's name. The other
         columns are channels. The archive is created if need be, and finished unless `keep_open`.
         """
-        sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone or "UTC")
+        sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone or "UTC",
+                                  _native.Namesakes(self._cluster, dataset).units)
         named = [records.name for records in sensors] == [sensor]
         for note in _native.import_records(self._cluster, dataset, sensors, keep_open, named):
             warnings.warn(note, stacklevel=2)

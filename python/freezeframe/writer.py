@@ -14,7 +14,7 @@ from .catalog import as_array
 from .channels import Channel, channel_of, dtype_of, pack
 from .errors import Invalid, Rejected
 from .forks import OfThisProcess
-from .instants import Instant, array_to_nanos, to_nanos
+from .instants import Instant, each_to_nanos, to_nanos
 from .reads import Picture
 from .table import Array
 
@@ -134,8 +134,7 @@ class Writer:
         if time is not None and np.ndim(times) == 0:
             times = np.full(len(ids), to_nanos(times, self._zone))
         elif time is not None:
-            # A pandas column with a zone gives its instants in UTC as `values`.
-            times = array_to_nanos(np.asarray(getattr(time, "values", time)))
+            times = each_to_nanos(time, self._zone)
             if times.shape != ids.shape:
                 raise Invalid(f"there are {len(times)} times for {len(ids)} records")
         self._native.append_many(ids, times, pack(values, dtype, len(ids)))

@@ -4,6 +4,7 @@
 #include "binding.h"
 #include "formats/mixed_sources.h"
 #include "import/namesakes.h"
+#include "text/channel_columns.h"
 
 namespace freezeframe::python {
 namespace {
@@ -57,8 +58,32 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
   return report.notes;
 }
 
+// The catalogue is fetched once, when it is first needed.
+struct Namesakes {
+  Namesakes(const std::string& cluster, const std::string& dataset)
+      : find(namesakes_in(cluster, dataset)) {}
+
+  std::vector<Tags> units(const std::string& name) const {
+    std::vector<Tags> found;
+    for (const Sensor& known :
+         without_gil([&] { return Result<std::vector<Sensor>>(find(name)); })) {
+      Tags& units = found.emplace_back();
+      for (const Channel& channel : known.schema->channels)
+        units[channel.name] = unit_label(channel);
+    }
+    return found;
+  }
+
+  formats::Namesakes find;
+};
+
 }  // namespace
 
-void bind_import(py::module_& module) { module.def("import_records", import_records); }
+void bind_import(py::module_& module) {
+  module.def("import_records", import_records);
+  py::class_<Namesakes>(module, "Namesakes")
+      .def(py::init<const std::string&, const std::string&>())
+      .def("units", &Namesakes::units);
+}
 
 }  // namespace freezeframe::python
