@@ -153,6 +153,9 @@ class Stage {
       const Term term = checker().latest().term;
       cluster_.amend(the_group, {.trust_disks = true},
                      [term](const Config& config) { return config.term > term; });
+    } else if (verb == "status") {
+      cluster_.watch_status(the_group,
+                            [this, at = world_.now()] { return checker().stable() >= at; });
     } else if (verb == "finish-archive") {
       cluster_.amend(the_group, {.finish = true}, &Config::finished);
     } else {

@@ -15,4 +15,5 @@ wipe B
 power-off A C D E
 heal
 start A B C D E
+status
 expect stable within=10000ms

@@ -15,4 +15,5 @@ wipe A
 power-off B C D
 heal
 start A B C D
+status
 expect stable within=10000ms

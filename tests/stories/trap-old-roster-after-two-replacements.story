@@ -17,4 +17,5 @@ start A B C
 deny verified A for=3000ms
 start D E
 expect whole A within=10000ms
+status
 expect stable

@@ -19,4 +19,5 @@ start A B
 deny verified A for=3000ms
 start D E
 expect whole A within=10000ms
+status
 expect stable
