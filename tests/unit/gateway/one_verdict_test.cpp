@@ -166,9 +166,12 @@ TEST(BothOfAPair, AStandbyWhoseClockWentBackLogsNothingThatIsYetToBeSaved) {
   };
   rig.run_rounds(500, send);
   standby.seat.clock_error = -1h;
-  standby.seat.hears = [](Message& message) {
+  standby.seat.hears = [&](Message& message) {
     auto* frontier = std::get_if<Frontier>(std::get_if<KeyMessage>(&message.body));
-    if (frontier != nullptr) frontier->reading->clock -= 1h;
+    if (frontier == nullptr) return;
+    frontier->reading->clock -= 1h;
+    // Or it would know those clocks to be wrong.
+    if (standby.core().clock() > rig.now() - 59min) frontier->frontier = beginning_of_time;
   };
   rig.run_rounds(1000, send);
   ASSERT_LT(standby.core().clock(), rig.now() - 59min);
