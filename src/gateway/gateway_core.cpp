@@ -350,7 +350,9 @@ void Core::note_clock_moved(Duration by) {
   for (auto& [group, writer] : writers_) writer.sensors().shift_clocks(by);
 }
 
-void Core::hear_node(GroupId group, NodeId node, Instant clock, Uptime not_before) {
+void Core::hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, Uptime not_before) {
+  if (clock <= beginning_of_time || clock >= end_of_time) return;  // Its group has yet to learn it.
+  if (clock + context_.dataset->max_skew < sealed) return clock_.discount_replica(group, node);
   clock_.hear_node(node, clock, not_before);
   clock_.hear_replica(group, node, clock, context_.now.steady);
 }
@@ -365,8 +367,9 @@ void Core::on_message(Peer from, Message&& message, Now now) {
   const auto* body = std::get_if<GroupMessage>(&message.body);
   const auto writer = writers_.find(message.group);
   if (const auto* update = std::get_if<RowUpdate>(body); update && writer != writers_.end()) {
-    causes_.hear_node(update->row.from, update->row.clock);
-    hear_node(message.group, update->row.from, update->row.clock,
+    if (update->row.clock > beginning_of_time)
+      causes_.hear_node(update->row.from, update->row.clock);
+    hear_node(message.group, update->row.from, update->row.clock, update->row.sealed,
               writer->second.made_after(update->row));
   }
   const auto any = all_writers_.find(message.group);
@@ -378,7 +381,8 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   if (const auto* news = std::get_if<CauseNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* news = std::get_if<WriterNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
-    hear_node(group, from, frontier->reading->clock, frontier->reading->asked_at);
+    hear_node(group, from, frontier->reading->clock, frontier->frontier,
+              frontier->reading->asked_at);
   }
   if (const auto* ask = std::get_if<AskWriter>(&message); ask && writers_.contains(group)) {
     for (const AskWriter::Handed& each : ask->handed) {
@@ -397,6 +401,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 }
 
 Uptime Core::on_turn(Now now) {
+  for (const Context::Early& early : context_.early) hear(early.held.offer());
   // Sealing by a clock that was read after the sources would make late what came in between.
   const bool clock_moved = read_clock(now);
   judge_early();

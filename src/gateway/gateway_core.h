@@ -119,7 +119,7 @@ class Core final : public Machine, private Intake {
   void judge_early();
   bool read_clock(Now now);
   void note_clock_moved(Duration by);
-  void hear_node(GroupId group, NodeId node, Instant clock, Uptime not_before);
+  void hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, Uptime not_before);
   Uptime poll_sources();
   Uptime drain_late();
   Uptime tend_spool();

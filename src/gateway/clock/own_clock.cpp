@@ -30,6 +30,9 @@ constexpr Duration narrow_step = 50ms;
 // No clock drifts by more than one part in this many.
 constexpr int drift_parts = 2000;
 
+// What trusted sensors have shown stands for this long, since few hearings hear a slow one.
+constexpr Duration sensors_remembered = 2s;
+
 constexpr Duration leap_slack = 50ms;
 
 Duration offset_of(Instant instant, Uptime now) {
@@ -61,6 +64,11 @@ OwnClock::Reading OwnClock::read(Now now) {
     leap_midnight_ = midnight;
     reading.moved = wall_offset - offset_;
     heard_ = {};
+    sensors_.reset();
+  } else if (stepped && do_first_sensors_side_with(wall_offset, now.steady)) {
+    RARE_PATH("gateway: its first sensors undo the nodes' vote");
+    reading.moved = wall_offset - offset_;
+    proposed_ = 0ns;
   } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
     // A pause of the gateway can mislead one hearing, so the next has to bear it out.
     Duration wanted = verdict(wall_offset) - offset_;
@@ -94,12 +102,27 @@ bool OwnClock::is_narrow(Duration width) const {
   return narrow >= 2 && 2 * narrow > heard_.nodes.size();
 }
 
-// If they alone are suddenly far behind a clock that they agreed with and that has not stepped, it
-// is theirs that are wrong. Following them would make sound records `future`; not to only delays
-// those.
+// The nodes may have put it back before any sensor had spoken. It cannot wait for a hearing to undo
+// that, since the sensors' records would be `future` meanwhile.
+bool OwnClock::do_first_sensors_side_with(Duration wall_offset, Uptime now) const {
+  return heard_.sensors && now < first_sensor_at_ + sensors_remembered &&
+         wall_offset > offset_ + nodes_alone_min && *heard_.sensors > offset_ + nodes_alone_min &&
+         *heard_.sensors < wall_offset + nodes_alone_min &&
+         wall_offset - *heard_.sensors < *heard_.sensors - offset_;
+}
+
+// If they are suddenly far behind a clock that they agreed with, it is theirs that are wrong,
+// unless the sensors or the wall clock have gone with them and no sensor has stayed. Following them
+// would make sound records `future`; not to only delays those.
 bool OwnClock::have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const {
-  return confirmed_ && !heard_.sensors && abs(wall_offset - offset_) < nodes_alone_min &&
-         -wanted > 2 * nodes_alone_min + (now - agreed_at_) / drift_parts;
+  if (!confirmed_ || -wanted <= 2 * nodes_alone_min + (now - agreed_at_) / drift_parts)
+    return false;
+  // A loose bound on the nodes' clocks makes `wanted` less than the whole way.
+  const Duration halfway = offset_ + wanted / 2;
+  const bool wall_has_gone = wall_offset < halfway;
+  if (!sensors_ || now > sensors_->at + sensors_remembered) return !wall_has_gone;
+  // Sensors that are much further back may only have a slow path.
+  return sensors_->offset >= halfway || (!wall_has_gone && sensors_->offset <= halfway + wanted);
 }
 
 // The offset to go on with: the middle one of its own, the nodes' and the sensors'.
@@ -155,12 +178,22 @@ void OwnClock::hear_replica(GroupId group, NodeId node, Instant its_clock, Uptim
   const Instant own{now.time_since_epoch() + offset_};
   if (confirmed_ || its_clock <= own - nodes_alone_min || its_clock >= own + nodes_alone_min)
     return;
-  confirmed_ = agreeing_.try_emplace(group, node).first->second != node;
+  const auto abstainer = abstaining_.find(group);
+  confirmed_ = agreeing_.try_emplace(group, node).first->second != node ||
+               (abstainer != abstaining_.end() && abstainer->second != node);
+}
+
+void OwnClock::discount_replica(GroupId group, NodeId node) {
+  heard_.nodes.erase(node);
+  if (!confirmed_) abstaining_[group] = node;
 }
 
 void OwnClock::hear_sensor(Instant its_clock, Uptime now) {
   const Duration offset = offset_of(its_clock, now);
   heard_.sensors = std::max(heard_.sensors.value_or(offset), offset);
+  first_sensor_at_ = std::min(first_sensor_at_, now);
+  if (!sensors_ || offset >= sensors_->offset || now > sensors_->at + sensors_remembered)
+    sensors_ = {offset, now};
 }
 
 }  // namespace freezeframe::gateway

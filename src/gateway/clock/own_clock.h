@@ -27,6 +27,10 @@ class OwnClock {
   // The same reading, as a vote for this clock. Two of one group confirm it.
   void hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now);
 
+  // Its clock is behind what its group has sealed, and so is plainly wrong. It has no vote, and one
+  // other replica is then enough.
+  void discount_replica(GroupId group, NodeId node);
+
   // Whether the nodes have agreed with it, or have set it right. Until then it may be anything.
   bool confirmed() const { return confirmed_; }
 
@@ -53,6 +57,12 @@ class OwnClock {
     std::size_t rows = 0;
   };
 
+  struct Shown {
+    Duration offset{};
+    Uptime at;
+  };
+
+  bool do_first_sensors_side_with(Duration wall_offset, Uptime now) const;
   Duration verdict(Duration wall_offset) const;
   bool is_narrow(Duration width) const;
   bool have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const;
@@ -64,6 +74,9 @@ class OwnClock {
   bool confirmed_ = false;
   int hearings_ = 0;  // Before that.
   boost::container::flat_map<GroupId, NodeId> agreeing_;
+  boost::container::flat_map<GroupId, NodeId> abstaining_;
+  std::optional<Shown> sensors_;  // The most that they have shown lately.
+  Uptime first_sensor_at_ = never;
   std::optional<Instant> leap_midnight_;
   Testimony heard_;
   Duration hearing_length_;
