@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Wrong guess.** Giving the directory a ceiling too. It has no frontier by which to know that 1970 is wrong, and would keep that date after the clocks were set.
+
+**Found afterwards.** A group that has just started has no time of its own, and gave its wall clock. While it doubts that, a change now takes effect from its bound: `test_clocks_that_are_in_doubt_do_not_postpone_a_rename`.

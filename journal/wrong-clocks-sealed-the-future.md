@@ -11,10 +11,6 @@ it in place of a clock that has jumped. At a cold start any credible clock that 
 **Tests.** `test_wrong_clocks.py`, `model/ceiling.pml`, and the stories `running-group-follows-no-jump`, `wild-writer-and-its-node-seal-nothing` and `start-with-disputed-clocks-waits`.
 
 **Cost.** Hellos gain two instants. A group whose clocks were all behind, or whose machines were suspended, follows the true time only after ten times the step, or once all its nodes are restarted together.
-A group that was off for over a minute moves its frontier only once a client has come, or a minute has passed.
-
-**What no rule can do.** If every node boots with one wrong date and no client knows better, that is a long outage to them. The frontier follows, though nothing is deleted.
-If that date is under a minute ahead, no client is asked, since one slow client could then stop every restart.
 
 **Wrong guesses.**
 - Asking a peer's clock to agree, batch by batch, stops one wrong clock only, and stops the group when the only peer is behind.
@@ -22,3 +18,25 @@ If that date is under a minute ahead, no client is asked, since one slow client 
 - At a cold start the middle clock first prevailed within 10 s, and a third that was plainly wrong counted as consent. The audit got records saved ahead by both.
 - A new group took its middle clock unchecked, so one added on wrong spares was shut for good. It now hears the directory's clock too.
 - The time that comes with a message was read before the message. Used for the ceiling, it would raise it a little with each Hello.
+
+## A start that no client bore out
+
+**How it showed.** All three nodes restarted 30 s ahead, and the group took that time; so it did any other after a minute with no client. Two clocks that jumped
+ahead after a cold start moved it 10 s at once. A restored cluster refused reads of late records for a minute.
+
+**Cause.** An outage under a minute needed no witness, and a longer one only for a minute. One agreeing client overruled any that disagreed. Gateways were shown clocks that the group
+itself doubted, and followed them. And a replica whose own clock was ahead as it began kept a claim to 10 s more, for ever, which any second clock redeemed.
+
+**Fix.** One rule (C2): the group knows only that its bound has passed. What the nodes' clocks add to that is a jump, unless the slowest client that is there bears it out, and is followed as
+a running group would follow it. Reads carry their reader's clock. A replica with no ceiling shows gateways none. The claim is gone: a replica that is ahead of the middle clock lets a peer begin, or waits a second for fresher Hellos.
+
+**Tests.** The stories `start-a-little-ahead-awaits-a-client`, `start-with-no-client-takes-no-date`, `start-awaits-the-writers-it-had`, `slow-client-delays-a-start` and `jump-after-a-cold-start-is-not-followed`;
+`test_wrong_clocks.py`; the audit's faults of clocks; two more planted bugs in `model/ceiling.pml`.
+
+**Cost.** A read gains nine bytes. After a cold start, a group with no client keeps its frontier, and so its history, for ten times the outage; a new one waits for its first. A client that is slow by less than the outage holds the start for ten times its error, or until it leaves.
+
+**What no rule can do.** Take two histories: an outage of length *d* with right clocks, and one of no length after which every node and every client that speaks is ahead by *d*. Every message and every disk is the same in both, so any
+rule that ever resumes in the first seals the future in the second. The same holds for clocks that stay ahead for ten times their error, since otherwise one slow client, or nodes that were once behind, could stop a group for ever.
+In both, nothing is deleted, and no answer changes: P1 to P7 hold, and the records of the skipped time are refused. A reader of 0.3.0 shows no clock, and is believed if its instant is within a minute of the nodes' and no other client is there.
+
+**Considered.** Taking the slowest client's time as the ceiling, and not waiting. One slow client would then have right gateways outvoted, and their records `future`. Letting the frontier creep on from the bound by monotonic time is safe, but serves nobody: whoever looks is a witness.

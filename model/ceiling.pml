@@ -1,5 +1,5 @@
 /* The ceiling on a group's clocks (C1, C2). A clock is right or far ahead, and any may change at
- * any time, a client's too. No jump lasts long enough to be followed (C3), and a client always comes.
+ * any time, a client's too. No jump lasts long enough to be followed (C3). A client may be away.
  */
 
 #include "notation.pml"
@@ -8,33 +8,42 @@
 #define RESTART_BEGINS_AGAIN    2
 #define MIDDLE_CLOCK_PREVAILS   3
 #define CLIENT_IS_NOT_HEARD     4
+#define NO_CLIENT_IS_CONSENT    5
+#define FIRST_CLOCK_IS_CLAIMED  6
 
 #define STARTS_AGAIN 1
 
-mtype = { Jump, Restart, Inherit, Begin, Seal };
+mtype = { Jump, Leave, Rise, Restart, Inherit, Begin, Seal };
 
 #define CLIENT 3
 
 byte ahead;                 /* the set of wrong clocks */
 byte anchored = 7, high;    /* the replicas that have a ceiling, and those whose ceiling is ahead */
 bit  all_were_wrong;        /* at a cold start, which nothing can tell from a long outage */
-bit  began, sealed_ahead;
+byte claims;                /* with the bug, those whose own clocks were ahead as they began */
+bit  away, began, sealed_ahead;
 
 hidden byte future_not_sealed;
 
 #define NODES (ahead & 7)
 #define MIDDLE_IS_AHEAD (NODES == 3 || NODES >= 5)
+#define WITNESSED \
+  ((away && BUG == NO_CLIENT_IS_CONSENT) || (!away && IN(CLIENT, ahead)) || BUG == CLIENT_IS_NOT_HEARD)
 #define AGREED \
   (!MIDDLE_IS_AHEAD || ((NODES == 7 || BUG == MIDDLE_CLOCK_PREVAILS) \
-                        && (IN(CLIENT, ahead) || BUG == CLIENT_IS_NOT_HEARD)))
+                        && WITNESSED))
 
 inline apply() {
   if
   :: op == Jump -> ahead = ahead ^ BIT(who)
-  :: op == Restart -> anchored = anchored & ~BIT(who); high = high & ~BIT(who)
+  :: op == Leave -> away = !away
+  :: op == Rise -> high = high | BIT(who)
+  :: op == Restart ->
+     anchored = anchored & ~BIT(who); high = high & ~BIT(who); claims = claims & ~BIT(who)
   :: op == Inherit -> anchored = anchored | BIT(who); high = high | IN(which, high) << who
   :: op == Begin ->
-     all_were_wrong = all_were_wrong || (anchored == 0 && ahead == 15);
+     all_were_wrong = all_were_wrong || (anchored == 0 && ahead == 15 && !away);
+     claims = claims | (BUG == FIRST_CLOCK_IS_CLAIMED && IN(who, ahead)) << who;
      anchored = anchored | BIT(who); high = high | MIDDLE_IS_AHEAD << who; began = 1
   :: op == Seal -> sealed_ahead = IN(who, ahead) && (IN(who, high) || BUG == WALL_CLOCK_ALONE)
   fi
@@ -45,6 +54,7 @@ inline apply() {
   :: op = Jump; who = r \
   :: op = Restart; who = r \
   :: !IN(r, anchored) && (anchored == 0 || BUG == RESTART_BEGINS_AGAIN) && AGREED -> op = Begin; who = r \
+  :: IN(r, claims) && MIDDLE_IS_AHEAD -> op = Rise; who = r \
   :: IN(r, anchored) -> op = Seal; who = r \
   INHERIT(r, (r + 1) % 3) INHERIT(r, (r + 2) % 3)
 
@@ -54,6 +64,7 @@ end:
   :: atomic {
        if
        :: op = Jump; who = CLIENT
+       :: op = Leave
        STEPS(0) STEPS(1) STEPS(2)
        fi;
        d_step {

@@ -34,6 +34,14 @@ std::string what_they_say(const GroupStatus& status) {
     readings.push_back(fmt::format("node {} says {}", raw(node),
                                    format_instant(replica.clock + replica.clock_jump)));
   }
+  for (const auto& [node, replica] : status) {
+    if (replica.slow_client_by == 0ns) continue;
+    readings.push_back(
+        fmt::format("{} says {} less",
+                    replica.slow_client.empty() ? "a reader or command" : replica.slow_client,
+                    describe_duration(replica.slow_client_by)));
+    break;
+  }
   return fmt::format("{}", fmt::join(readings, ", "));
 }
 

@@ -95,7 +95,9 @@ void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
   share->second.missing = ask.questions.size();
   share->second.answers.resize(ask.questions.size());
   const reads::ReadTerms terms{
-      .deadline = now.steady + std::clamp(ask.wait, Duration{}, share_wait_max), .live = true};
+      .deadline = now.steady + std::clamp(ask.wait, Duration{}, share_wait_max),
+      .live = true,
+      .relayed = true};
   for (std::size_t part = 0; part < ask.questions.size(); ++part) {
     Question& question = ask.questions[part];
     const GroupId group = question.group;

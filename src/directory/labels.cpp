@@ -68,8 +68,9 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
 
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group,
                                const ReplicaStatus& replica) {
-  const LabelsKnown known{group, replica.config->settings.labels_version, replica.config->bound,
-                          replica.clock};
+  const Instant bound = replica.config->bound;
+  const LabelsKnown known{group, replica.config->settings.labels_version, bound,
+                          replica.clocks_in_doubt ? bound : replica.clock};
   const bool any = std::ranges::any_of(dataset.unfixed_changes, [&](std::size_t place) {
     return is_known(dataset, dataset.label_changes[place], known);
   });

@@ -8,10 +8,6 @@
 namespace freezeframe::protocol {
 namespace {
 
-Duration offset_of(Instant instant, Now now) {
-  return instant.time_since_epoch() - now.steady.time_since_epoch();
-}
-
 Instant instant_at(Duration offset, Now now) {
   return Instant{now.steady.time_since_epoch() + offset};
 }
@@ -29,7 +25,6 @@ void GroupClock::on_hello(NodeId from, const Hello& hello) {
     reading.ceiling_just_heard.reset();
   }
   if (is_a_time(hello.ceiling)) reading.ceiling_just_heard = hello.ceiling;
-  reading.had_no_ceiling |= !is_a_time(hello.ceiling);
 }
 
 void GroupClock::on_row(NodeId from, const Row& row) {
@@ -40,12 +35,21 @@ void GroupClock::hear(NodeId from, Instant wall) {
   if (is_a_time(wall)) readings_[from].just_heard = wall;
 }
 
-void GroupClock::on_create(const Create& create, Now now) {
-  if (create.clock && is_a_time(*create.clock)) creator_ = offset_of(*create.clock, now);
+void GroupClock::on_create(const Create& create) { made_untimed_ = !create.clock; }
+
+void GroupClock::on_client_clock(Peer from, Instant clock) {
+  if (!is_node(from) && is_a_time(clock) && lacks_a_ceiling()) witnesses_.hear(from, clock);
 }
 
-void GroupClock::on_client_clock(Instant clock) {
-  if (!ceiling_ && is_a_time(clock)) client_clock_ = clock;
+void GroupClock::on_writer_clock(Peer from, StreamId stream, Instant clock) {
+  if (!lacks_a_ceiling()) return;
+  on_client_clock(from, clock);
+  if (state_.committed && state_.committed->find(stream) != nullptr) writers_heard_.insert(stream);
+}
+
+bool GroupClock::lacks_a_ceiling() const {
+  const Config* config = state_.latest();
+  return !ceiling_ && (config == nullptr || config->settings.kind == DatasetKind::live);
 }
 
 void GroupClock::tell(Hello& hello) const {
@@ -64,7 +68,8 @@ void GroupClock::advance(Now now) {
     reading.at = now.steady;
     news = true;
   }
-  if (news || !ceiling_) inherit(now);
+  witnesses_.advance(now);
+  if (news || !ceiling_) inherit();
   if (!state_.current || state_.current->settings.kind != DatasetKind::live) return;
   if (!ceiling_ && state_.working()) begin(now);
   if (ceiling_ && news) rise(now);
@@ -84,23 +89,13 @@ std::vector<Duration> GroupClock::offsets_since(Uptime since, Now now) const {
 }
 
 // Only from a run that shares a term with this one: a dead one's last Hello may be of any age.
-void GroupClock::inherit(Now now) {
+void GroupClock::inherit() {
   const std::optional<Config>& config = state_.committed;
   if (!config || !has_name(config->names, state_.self, state_.incarnation)) return;
-  std::optional<Duration> highest = ceiling_;
-  std::size_t cold = 1;
   for (const auto& [node, reading] : readings_) {
-    if (!has_name(config->names, node, reading.incarnation)) continue;
-    highest = std::max(highest, reading.ceiling);
-    cold += reading.had_no_ceiling ? 1 : 0;
+    if (has_name(config->names, node, reading.incarnation))
+      ceiling_ = std::max(ceiling_, reading.ceiling);
   }
-  if (highest && !ceiling_) set_first_ceiling(*highest, cold >= config->replicas().size(), now);
-  ceiling_ = highest;
-}
-
-void GroupClock::set_first_ceiling(Duration offset, bool cold, Now now) {
-  ceiling_ = offset;
-  if (cold) claim_ = std::min(offset_of(now.wall, now), offset + timing::clocks_differ);
 }
 
 // C2. No replica has been running, so only the clocks can say for how long. One that is behind the
@@ -112,54 +107,77 @@ void GroupClock::begin(Now now) {
   const bool awaits_more = now.steady < working_since_ + timing::all_clocks_heard;
   if (offsets.size() < (awaits_more ? config.roster.size() : 2)) return;
   const Duration middle = offsets[offsets.size() - 2];
+  if (middle_since_ == never || std::chrono::abs(middle - middle_) > skew_allowed()) {
+    std::tie(middle_, middle_since_) = std::pair(middle, now.steady);
+    dissent_.reset();
+  }
+  const bool disputed = is_disputed(middle, offsets.front(), now);
+  if (disputed || !is_borne_out(middle, now)) {
+    RARE_PATH("clock: a group starts in doubt");
+    const auto word = witness() ? witness() : witnesses_.latest();
+    if (word && word->offset < middle - skew_allowed())
+      dissent_ = {word->client, middle - word->offset};
+    in_doubt_ = (disputed || dissent_) && !awaits_more;
+    return;
+  }
+  // Hellos that were delayed would set the ceiling too low. If it is this clock that is ahead, a
+  // peer begins.
+  const bool is_ahead = offset_of(now.wall, now) > middle + timing::jump_min;
+  if (!awaits_more || (!is_ahead && has_heard_its_writers())) ceiling_ = middle;
+}
+
+// Any client that is not plainly wrong may know better than all the others. A new group has no
+// frontier to show which clocks were never set, so there the latest counts.
+std::optional<Witnesses::Word> GroupClock::witness() const {
+  const Config& config = *state_.current;
+  if (config.bound == beginning_of_time) return witnesses_.latest();
+  return witnesses_.earliest_from(
+      offset_of(config.bound - config.settings.max_skew, {.steady = working_since_}));
+}
+
+// By the least of the nodes' clocks. A client can settle a small difference. It may be on a wrong
+// machine, so not a large one, except in a new group.
+bool GroupClock::is_disputed(Duration middle, Duration least, Now now) const {
+  const Config& config = *state_.current;
   const auto is_credible = [&](Duration offset) {
     return instant_at(offset, now) + config.settings.max_skew >= config.bound;
   };
-  const Duration dissent = is_credible(offsets.front()) ? middle - offsets.front() : 0ns;
-  const Instant time = instant_at(middle, now);
-  // New machines may all have one wrong date. Only a client can show that the directory has.
-  const bool passes_creator = creator_ && middle - timing::long_outage > *creator_ &&
-                              client_clock_ < time - timing::long_outage;
-  const bool disputed = !is_credible(middle) || passes_creator || is_disputed(time, dissent, now);
-  // A clock that is plainly wrong does not second the other two, and a client's doubt is not ended
-  // by the third going as wrong as they.
-  const bool trusted = is_credible(offsets.front()) && !contradicted_;
-  const Duration slack = trusted ? timing::long_outage : skew_allowed();
-  const bool waits = disputed || lacks_a_witness(time, slack, now);
-  client_clock_ = beginning_of_time;
-  if (waits) {
-    RARE_PATH("clock: a group starts in doubt");
-    in_doubt_ = (disputed || contradicted_) && !awaits_more;
-    return;
-  }
-  set_first_ceiling(middle, true, now);
+  if (!is_credible(middle)) return true;
+  const Duration dissent = middle - least;
+  if (!is_credible(least) || dissent <= skew_allowed()) return false;
+  if (dissent > timing::clocks_differ && config.bound > beginning_of_time) return true;
+  const auto word = witness() ? witness() : witnesses_.latest();
+  if (word && word->offset > middle - dissent / 2) return false;
+  return witness() || !has_outlasted(std::min(dissent, timing::clocks_differ), now);
 }
 
-// A client can settle a small difference. It may be on a wrong machine, so not a large one; except
-// in a new group, which has no frontier to show that one clock was never set.
-bool GroupClock::is_disputed(Instant time, Duration dissent, Now now) {
-  if (dissent <= skew_allowed()) return false;
-  const bool large = dissent > timing::clocks_differ && state_.current->bound > beginning_of_time;
-  if (client_clock_ > time - dissent / 2) return large;
-  contradicted_ |= is_a_time(client_clock_);
-  return large || contradicted_ ||
-         (now.steady - working_since_) / timing::jump_outlasted <
-             std::min(dissent, timing::clocks_differ);
-}
-
-// Nodes that all boot with a wrong date take it for a long outage. A client may know better, and a
-// time server may yet set them right.
-bool GroupClock::lacks_a_witness(Instant time, Duration slack, Now now) {
+// Nodes that all boot with a wrong time take it for a long outage. So whatever part of that no
+// client bears out is a jump, and is followed as any other (C3).
+bool GroupClock::is_borne_out(Duration middle, Now now) const {
   const Instant bound = state_.current->bound;
-  if (bound == beginning_of_time || time <= bound + slack) return false;
-  const auto agrees = [&](Instant clock) {
-    return clock > time - slack && clock < time + timing::long_outage;
+  const bool is_new = bound == beginning_of_time;
+  if (is_new && made_untimed_) return true;
+  const auto is_near = [&](Duration offset) {
+    return offset >= middle - skew_allowed() || has_outlasted(middle - offset, now);
   };
-  if (agrees(client_clock_) || agrees(awaited_)) return false;
+  if (const auto word = witness()) return is_near(word->offset);
   RARE_PATH("clock: an outage awaits a witness");
-  contradicted_ |= client_clock_ >= bound && client_clock_ < time;
-  const Duration waited = now.steady - working_since_;
-  return contradicted_ || waited < std::min(time - bound - waited, timing::long_outage);
+  const Instant time = instant_at(middle, now);
+  if (awaited_ > time - timing::long_wait && awaited_ < time + timing::long_wait) return true;
+  const auto latest = witnesses_.latest();
+  return (latest && is_near(latest->offset)) ||
+         (!is_new && is_near(offset_of(bound, {.steady = working_since_})));
+}
+
+bool GroupClock::has_outlasted(Duration difference, Now now) const {
+  return (now.steady - middle_since_) / timing::jump_outlasted >= difference;
+}
+
+// They hold the frontier in any case, and may not be as quick as a command on a node's machine.
+bool GroupClock::has_heard_its_writers() const {
+  return std::ranges::all_of(state_.current->streams, [this](const Stream& stream) {
+    return !stream.writer_holds_frontier() || writers_heard_.contains(stream.id);
+  });
 }
 
 Duration GroupClock::skew_allowed() const {
@@ -170,7 +188,6 @@ Duration GroupClock::skew_allowed() const {
 void GroupClock::rise(Now now) {
   const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);
   const Duration agreed = offsets.size() < 2 ? *ceiling_ : offsets[offsets.size() - 2];
-  ceiling_ = std::max(*ceiling_, std::min(agreed, claim_));
   if (agreed <= *ceiling_) {
     passed_since_ = never;
     return;
@@ -191,10 +208,11 @@ Now GroupClock::vouched(Now now) const {
 }
 
 Now GroupClock::steadied(Now now) const {
-  const bool jumped =
-      ceiling_ && offset_of(now.wall, now) > std::max(*ceiling_, claim_) + timing::jump_min;
+  const bool jumped = ceiling_ && offset_of(now.wall, now) > *ceiling_ + timing::jump_min;
   return jumped ? vouched(now) : now;
 }
+
+Now GroupClock::shown(Now now) const { return lacks_a_ceiling() ? vouched(now) : steadied(now); }
 
 Now GroupClock::middle(Now now) const {
   const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);

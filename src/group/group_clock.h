@@ -3,8 +3,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "group/state.h"
+#include "group/witnesses.h"
 
 namespace freezeframe::protocol {
 
@@ -14,11 +16,14 @@ class GroupClock {
 
   void on_hello(NodeId from, const Hello& hello);
   void on_row(NodeId from, const Row& row);  // A peer of an earlier release tells its clock so.
-  void on_create(const Create& create, Now now);
+  void on_create(const Create& create);
   void tell(Hello& hello) const;
 
-  // A client's clock, and an instant that a reader waits for.
-  void on_client_clock(Instant clock);
+  void on_client_clock(Peer from, Instant clock);
+  void on_writer_clock(Peer from, StreamId stream, Instant clock);
+  void on_disconnect(Peer peer) { witnesses_.forget(peer); }
+
+  // A reader of an earlier release shows no clock, but only the instant that it waits for.
   void on_awaited(Instant at) { awaited_ = at; }
 
   // Its `now` must have been read after the messages were, or they would raise the ceiling.
@@ -30,14 +35,23 @@ class GroupClock {
   // What others are told: the ceiling if this wall clock has jumped past it, and else that clock.
   Now steadied(Now now) const;
 
+  // The same for gateways to set their clocks by: the beginning of time while it is unknown.
+  Now shown(Now now) const;
+
   // With the middle one of the three wall clocks, for a group that has no ceiling.
   Now middle(Now now) const;
 
   // It has heard the clocks, and can take none of them for the time.
   bool in_doubt() const { return in_doubt_; }
 
+  // The client that it last found to say that less time has passed, and by how much.
+  struct Dissent {
+    Peer client{};
+    Duration by{};
+  };
+  std::optional<Dissent> dissent() const { return in_doubt_ ? dissent_ : std::nullopt; }
+
  private:
-  // An offset is an instant less the monotonic clock. A delay can only lower one.
   struct Reading {
     std::optional<Instant> just_heard;
     std::optional<Duration> offset;
@@ -46,33 +60,37 @@ class GroupClock {
     Incarnation incarnation{};
     std::optional<Instant> ceiling_just_heard;
     std::optional<Duration> ceiling;
-    bool had_no_ceiling = false;
   };
 
   void hear(NodeId from, Instant wall);
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
-  void inherit(Now now);
+  void inherit();
   void begin(Now now);
-  bool is_disputed(Instant time, Duration dissent, Now now);
-  bool lacks_a_witness(Instant time, Duration slack, Now now);
+  std::optional<Witnesses::Word> witness() const;
+  bool is_disputed(Duration middle, Duration least, Now now) const;
+  bool is_borne_out(Duration middle, Now now) const;
+  bool has_outlasted(Duration difference, Now now) const;
+  bool has_heard_its_writers() const;
+  bool lacks_a_ceiling() const;
   Duration skew_allowed() const;
-  void set_first_ceiling(Duration offset, bool cold, Now now);
   void rise(Now now);
 
   const ReplicaState& state_;
   std::map<NodeId, Reading> readings_;
   Now now_{beginning_of_time, long_ago};
   std::optional<Duration> ceiling_;  // An offset.
-  // This clock's offset at a cold start. The ceiling may be lower only because Hellos were delayed,
-  // so it rises this far at once if a peer's clock agrees.
-  Duration claim_ = Duration::min();
-  Uptime working_since_ = never;
-  Uptime passed_since_ = never;               // Two clocks have been past the ceiling since then,
-  Duration passed_by_{};                      // by at least this.
-  Instant client_clock_ = beginning_of_time;  // The latest since it last looked.
+  Uptime passed_since_ = never;      // Two clocks have been past the ceiling since then,
+  Duration passed_by_{};             // by at least this.
+
+  // Until there is a ceiling:
+  Witnesses witnesses_;
+  std::set<StreamId> writers_heard_;
   Instant awaited_ = beginning_of_time;
-  std::optional<Duration> creator_;  // The offset of the directory's clock, in a new group.
-  bool contradicted_ = false;
+  Uptime working_since_ = never;
+  Uptime middle_since_ = never;  // The middle clock has been near this offset since then.
+  Duration middle_{};
+  std::optional<Dissent> dissent_;
+  bool made_untimed_ = false;  // By one that knows nothing of C2, and may have no client that does.
   bool in_doubt_ = false;
 };
 

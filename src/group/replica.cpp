@@ -87,7 +87,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
                  [&](Create& create) {
-                   clock_.on_create(create, now);
+                   clock_.on_create(create);
                    terms_.on_create(create.config);
                  },
                  [&](Amend& amend) {
@@ -98,7 +98,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    proposer_.on_request(amend, now);
                  },
                  [&](AskStatus& ask) {
-                   clock_.on_client_clock(ask.clock.value_or(end_of_time));
+                   clock_.on_client_clock(from, ask.clock.value_or(end_of_time));
                    if (ask.listed && is_node(from))
                      state_.listing.tell(*ask.listed, state_.running);
                  },
@@ -119,8 +119,8 @@ void Replica::on_append(Peer from, Append& append, Now now) {
     if (peers_.is_genuine(row)) delivery_.on_row(row);
   }
   delivery_.on_ack_times(append.ack_times);
-  clock_.on_client_clock(append.sent_at);
   const StreamId stream = append.batch.stream;
+  clock_.on_writer_clock(from, stream, append.sent_at);
   // It may have missed a change of roster, and be sending to none of the others.
   if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
   publisher_.follow(from, stream, append.batch.side, now);
@@ -144,9 +144,11 @@ bool Replica::refuse_if_ahead(Peer from, const Batch& batch, Now now) const {
     state_.send(from, Refused{batch.stream, {ErrorCode::unavailable, std::move(why)}});
   };
   if (clock_.in_doubt()) {
-    refuse("the nodes' clocks disagree, or are behind the frontier; see `freezeframe status`");
-    return false;
+    refuse(
+        "the nodes' and clients' clocks disagree, or are behind the frontier; see `freezeframe "
+        "status`");
   }
+  if (clock_.shown(now).wall == beginning_of_time) return false;
   const Instant clock = std::max(clock_.steadied(now).wall, peers_.latest_clock(now));
   if (!intake_.is_too_far_ahead(batch, clock)) return false;
   const std::chrono::duration<double> lead = std::max(batch.seal, batch.greatest) - clock;
@@ -250,8 +252,14 @@ void Replica::on_message_while_stopped(Peer from, const GroupMessage& message) {
   if (const auto* fetch = std::get_if<Fetch>(&message)) fetcher_.on_fetch(from, *fetch);
 }
 
+void Replica::on_read(Peer from, const Read& read) {
+  if (read.clock) return clock_.on_client_clock(from, *read.clock);
+  if (const Instant at = instant_needed(read.query); at > frontier()) clock_.on_awaited(at);
+}
+
 void Replica::on_disconnect(Peer peer) {
   publisher_.forget(peer);
+  clock_.on_disconnect(peer);
   if (is_node(peer)) peers_.on_disconnect(node_of(peer));
 }
 
@@ -264,7 +272,7 @@ void Replica::advance(Now now) {
   // A synced vote lets the row enter a term, and that row may be the one which commits it.
   terms_.advance(now);
   clock_.advance(now);
-  delivery_.update_row(clock_.steadied(now));
+  delivery_.update_row(clock_.shown(now));
   terms_.advance(now);
   clock_.advance(now);
   now = clock_.steadied(now);
@@ -358,7 +366,6 @@ void Replica::await_revision(Instant revision) {
 }
 
 void Replica::expect(Instant at) {
-  clock_.on_awaited(at);
   const Row* row = delivery_.row();
   if (row == nullptr || at <= row->sealed || at == awaited_.held) return;
   awaited_.held_next = std::min(awaited_.held_next, std::max(awaited_.held, at));
@@ -372,6 +379,12 @@ ReplicaStatus Replica::status(Now now) const {
   status.clock = clock_.steadied(now).wall;
   status.clock_jump = now.wall - status.clock;
   status.clocks_in_doubt = clock_.in_doubt();
+  if (const auto dissent = clock_.dissent()) {
+    status.slow_client_by = dissent->by;
+    for (const Stream& stream : state_.current->streams) {
+      if (publisher_.writer_of(stream.id) == dissent->client) status.slow_client = stream.owner;
+    }
+  }
   status.keeping = state_.store.keeping();
   status.intact = state_.intact();
   status.uptime = now.steady - started_at_;

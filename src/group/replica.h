@@ -29,6 +29,7 @@ class Replica final : public Standing {
   void on_message(Peer from, GroupMessage&& message, Now now);
   // By any service of the group.
   void on_client_heard(Peer client, Now now) { peers_.on_client_heard(client, now); }
+  void on_read(Peer from, const Read& read);
   void on_disconnect(Peer peer);
   void advance(Now now);
   Uptime on_turn(Now now);

@@ -85,9 +85,11 @@ constexpr Duration all_clocks_heard = 1s;
 // At such a start, a client's clock decides between two that differ by no more than this.
 constexpr Duration clocks_differ = 10s;
 
-// If the clocks say that it was down for longer than this, it waits as long for a client whose
-// clock is within this of theirs.
-constexpr Duration long_outage = 1min;
+// A client's word against the nodes' clocks stands for this long after it was last heard.
+constexpr Duration witness_stays = 2s;
+
+// An instant that a reader waits for is taken to be within this of its clock, if it shows none.
+constexpr Duration long_wait = 1min;
 
 // A wall clock that is further past the ceiling has jumped. The ceiling follows two that have
 // stayed there for this many times the size of their jump.

@@ -279,7 +279,10 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
   if (!is_node(from) && may_rest() && !is_well()) wake(now);
   std::visit(
       Overloaded{
-          [&](ReadMessage& body) { parts_->reads.on_message(from, std::move(body), now); },
+          [&](ReadMessage& body) {
+            if (const auto* read = std::get_if<Read>(&body)) parts_->replica.on_read(from, *read);
+            parts_->reads.on_message(from, std::move(body), now);
+          },
           [&](KeyMessage& body) {
             const auto* frontier = std::get_if<Frontier>(&body);
             if (frontier != nullptr && is_node(from))
@@ -336,7 +339,7 @@ Uptime HostedGroup::run_parts(Now now) {
   return std::min({
       rests || !may_rest() ? never : rest_.awake_until(),
       parts_->reads.on_turn(now),
-      parts_->keys.on_turn(clock.steadied(now)),
+      parts_->keys.on_turn(clock.shown(now)),
       parts_->directory ? parts_->directory->on_turn(clock.middle(now)) : never,
       rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),

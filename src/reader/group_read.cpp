@@ -270,7 +270,8 @@ void GroupRead::send(const Leg& leg, Now now) {
             .repeated = leg.repeated,
             .groups_known = leg.notice_only() ? UINT32_MAX : question_.groups_known,
             .slack = saving_.slack,
-            .wanted_epoch = fast_ ? wanted_ : std::nullopt};
+            .wanted_epoch = fast_ ? wanted_ : std::nullopt,
+            .clock = terms_.relayed ? end_of_time : now.wall};
   if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read)), question_.life});
 }

@@ -15,6 +15,7 @@ struct ReadTerms {
   bool wide = false;       // It has enough groups to be worth asking the collectors.
   Duration wait{};         // If the caller chose the deadline, and so wants to hear soon after it.
   bool collected = false;  // The group has answered this reader before, by way of a collector.
+  bool relayed = false;    // By a collector, whose clock is as likely to be wrong as the nodes'.
 };
 
 }  // namespace freezeframe::reads

@@ -289,6 +289,8 @@ struct ReplicaStatus {
   bool node_was_used = false;    // When asked about the directory: it has had any group at all.
   bool missing = false;  // For the node's own monitoring: the catalogue has it here, and it is not.
   std::optional<Listed> listed;  // For a node: what this replica has been told, but the layouts.
+  Duration slow_client_by{};     // While in doubt: a client's clock is so far behind the nodes'.
+  std::string slow_client;       // Its name, if it is a writer.
 };
 
 using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,

@@ -27,6 +27,7 @@ struct Read {
   // V5: the asker is waiting for a member that this view leaves out. Adopt it, if it is of your
   // term and ahead of your own.
   std::optional<Epoch> wanted_epoch;
+  std::optional<Instant> clock;  // The reader's (C2). A collector says the end of time.
 };
 
 struct ReadReply {

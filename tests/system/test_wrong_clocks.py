@@ -191,3 +191,40 @@ def test_a_group_that_is_added_on_spares_with_one_wrong_date_waits_for_the_time(
     eventually(lambda: len(status(cluster)["groups"]) == 2)
     eventually(lambda: picture(cluster, "now"))
     assert all(nanos(each["frontier"]) <= nanos(now(1)) for each in status(cluster)["groups"])
+
+
+def test_nodes_that_boot_a_little_ahead_wait_and_name_the_writer_that_knows_better(
+        trio: Cluster) -> None:
+    loaded(trio)
+    clock = Clock(trio.dir, 30)
+
+    kill_nodes(trio, *trio.nodes)
+    start_nodes(trio, *trio.nodes, env=clock.env)
+    eventually(lambda: trio("status", expect=None).returncode == 0 and held_by(trio) == "clock")
+    eventually(lambda: " less" in trio.run("status").stdout)
+    clock.set(0)
+    eventually(lambda: held_by(trio) != "clock")
+
+    assert_open_to_the_present(trio)
+
+
+def test_a_reader_of_the_past_is_witness_enough_after_a_long_outage(trio: Cluster) -> None:
+    save(trio, "relay")
+    tomorrow = Clock(trio.dir, DAY)
+    kill_nodes(trio, *trio.nodes)
+    start_nodes(trio, *trio.nodes, env=tomorrow.env)
+    eventually(lambda: trio.run("late", "--wait", "3s", env=tomorrow.env), 30)
+
+
+def test_clocks_that_are_in_doubt_do_not_postpone_a_rename(trio: Cluster) -> None:
+    save(trio, "relay")
+    clock = Clock(trio.dir, 40 * DAY)
+    kill_nodes(trio, *trio.nodes)
+    start_nodes(trio, *trio.nodes, env=clock.env)
+    eventually(lambda: trio("status", expect=None).returncode == 0 and held_by(trio) == "clock")
+
+    trio("sensors", "relay", "--rename", "breaker")
+    clock.set(0)
+
+    eventually(lambda: held_by(trio) != "clock")
+    assert [each["sensor"] for each in picture(trio, "now")] == ["breaker"]
