@@ -149,6 +149,7 @@ class Admin {
                           const std::optional<std::set<GroupId>>& only = {});
   // Gives the parts of holds that some replica lacks.
   Result<std::vector<Hold>> await_keeping(const std::string& dataset);
+  Result<> check_none_keeps_less(const Dataset& dataset, Duration retention);
   void await_replicas();
 
   std::unique_ptr<DirectoryLink> link_;

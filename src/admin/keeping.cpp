@@ -37,7 +37,37 @@ bool is_bound(const GroupStatus& status, bool awaits_all) {
   return best->config->is_majority(bound) && (!awaits_all || bound.size() == status.size());
 }
 
+bool keeps_at_least(const GroupStatus& status, Duration retention) {
+  const ReplicaStatus* best = best_informed(status);
+  if (best == nullptr) return false;
+  Nodes heard;
+  for (const auto& [node, replica] : status) {
+    if (replica.config) heard.push_back(node);
+  }
+  return best->config->is_majority(heard) &&
+         best->config->settings.retention.value_or(Duration::max()) >= retention;
+}
+
 }  // namespace
+
+// The catalogue does not show it: a group may never have heard that its retention was lengthened.
+Result<> Admin::check_none_keeps_less(const Dataset& dataset, Duration retention) {
+  std::map<GroupId, Nodes> unsure;
+  for (const GroupId id : dataset.groups) unsure[id] = replicas_of(cached()->groups.at(id));
+  const Result<> heard = await_catalog("asking the groups", [&](const Catalog& /*latest*/) {
+    for (const auto& [id, status] :
+         link_->poll(unsure, AskStatus{}, directory::timing::brief_wait)) {
+      if (keeps_at_least(status, retention)) unsure.erase(id);
+    }
+    return unsure.empty();
+  });
+  if (heard) return {};
+  return fail(
+      ErrorCode::unavailable,
+      "nothing was changed: {} does not show that it keeps {} at present, and so might go on "
+      "deleting sooner; see `freezeframe status`",
+      describe_group(unsure.begin()->first), describe_duration(retention));
+}
 
 Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset) {
   const CatalogPtr catalog = cached();
@@ -75,6 +105,7 @@ Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& optio
   const Dataset* dataset = before->find(name);
   const bool shortens = dataset != nullptr && options.retention->value_or(Duration::max()) <
                                                   dataset->retention.value_or(Duration::max());
+  if (shortens && !dataset->archive) TRY(check_none_keeps_less(*dataset, **options.retention));
   TRY(change(SetDataset{name, options}));
   if (shortens) {
     if (const Result<> told = await_settings(name); !told)

@@ -117,3 +117,13 @@ def test_a_hold_binds_groups_whose_settings_the_directory_had_lost(
     trio("dataset", "set", "live", "--retention", "1s", "--yes")
     eventually(lambda: digests(trio, later) == [EXPIRED] * 3)
     assert digests(trio, stamp) == before
+
+
+def test_a_shorter_retention_is_refused_while_a_group_may_keep_still_less(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--retention", "1h", "--yes")
+    with dead(cluster, 3, 4, 5):
+        cluster("dataset", "set", "live", "--retention", "30d", expect=5)
+        shorter = cluster.run("dataset", "set", "live", "--retention", "7d", "--yes", expect=5)
+        assert "nothing was changed: group 1" in shorter.stderr
+        assert "30d" in cluster.run("dataset", "list").stdout
+    eventually(lambda: cluster("dataset", "set", "live", "--retention", "7d", "--yes"))
