@@ -83,6 +83,29 @@ Result<CatalogPtr> fetch_catalog_with(Admin& admin,
               "the directory does not answer, and the catalogue at hand is too old to go by");
 }
 
+// Keys are made before any group has confirmed the clock, so the directory's nodes are asked. Gives
+// their time, if they agree that this clock is wrong.
+std::optional<Instant> time_unless_right(Admin& admin, const std::function<Instant()>& own) {
+  constexpr Duration slack = 50ms;
+  const Group* group = admin.cached()->find(directory_group);
+  if (group == nullptr) return std::nullopt;
+  const Nodes nodes = replicas_of(*group);
+  std::vector<Instant> shown;
+  for (const Duration wait : {10ms, 500ms}) {  // One that is away seldom costs the longer.
+    const Instant asked = own();
+    shown.clear();
+    ClusterStatus status = admin.ask_replicas({{directory_group, nodes}}, AskStatus{}, wait);
+    for (const auto& [node, replica] : status[directory_group]) {
+      if (replica.config) shown.push_back(replica.clock);
+    }
+    std::ranges::sort(shown);
+    if (!shown.empty() && shown.front() <= own() + slack && shown.back() >= asked - slack)
+      return std::nullopt;
+    if (shown.size() == nodes.size()) break;
+  }
+  return shown.size() < 2 ? std::nullopt : std::optional(shown[(shown.size() - 1) / 2]);
+}
+
 }  // namespace
 
 // Adds to the core's thread the one that keeps in touch with the directory.
@@ -101,6 +124,9 @@ class Gateway::Impl {
 
   Result<> start(const std::string& metrics_address) {
     TRY(thread_.start(metrics_address));
+    if (const auto time = time_unless_right(*admin_, [this] { return thread_.wall_clock(); })) {
+      thread_.call([&](Core& core, Now now) { core.start_keys_at({*time, now.steady}); });
+    }
     liaison_ = std::thread([this] { keep_in_touch(); });
     return {};
   }

@@ -37,6 +37,8 @@ class Core final : public Machine, private Intake {
   void offer(std::span<const Offer> offers, Now now);
   bool full() const override;
 
+  void start_keys_at(Now now) { context_.keys.start_again(now); }
+
   // From any thread.
   Key next_key(SensorId sensor, Uptime now) { return context_.keys.next(sensor, now); }
 

@@ -44,3 +44,12 @@ def test_a_record_from_a_clock_that_was_ahead_shuts_out_no_later_one(trio: Clust
     assert first["status"] == "saved"
     time.sleep(8)
     assert [verdict(trio, record("relay", value)) for value in range(1, 4)] == ["saved"] * 3
+
+
+@pytest.mark.parametrize("error_s", [-HOUR, HOUR])
+def test_no_key_is_made_by_a_wrong_clock(trio: Cluster, error_s: int) -> None:
+    """It would count the same nanoseconds as some other run."""
+    before = nanos(now())
+    [answer] = write(trio, record("relay"), env=Clock(trio.dir, error_s).env)
+    seq = int(answer["token"].split("-")[-2], 16)
+    assert before - 10**9 < seq < nanos(now(1))

@@ -2,9 +2,11 @@
 //
 // They count nanoseconds, so that a later run's are greater and need no look-up. Nothing else rests
 // on the clock being right: a key that is not above its sensor's greatest is looked up, and this
-// run knows the age of its own.
+// run knows the age of its own. Their low bits are the run's own mark, since two runs may count the
+// same nanoseconds: side by side, or by clocks that differ.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <optional>
 
@@ -16,6 +18,9 @@ namespace freezeframe::gateway {
 class KeyMaker {
  public:
   KeyMaker(Now now, std::uint64_t random);
+
+  // Before any key is made: the wall clock is wrong, and this is the time.
+  void start_again(Now now);
 
   // From any thread.
   Key next(SensorId sensor, Uptime now);
@@ -32,11 +37,14 @@ class KeyMaker {
  private:
   std::uint64_t seq_at(Uptime now) const;
 
-  const Uptime began_;
-  const std::uint64_t first_;
-  std::atomic<std::uint64_t> origin_ = first_;  // What `began_` is numbered.
-  std::atomic<std::uint64_t> last_ = first_;
-  std::uint64_t caught_up_at_ = 0;  // Lower keys were made from `first_`.
+  std::uint64_t greatest() const;
+
+  const std::uint64_t random_;
+  Uptime began_;
+  std::uint64_t first_;
+  std::atomic<std::uint64_t> origin_ = first_;         // What `began_` is numbered.
+  std::array<std::atomic<std::uint64_t>, 64> last_{};  // Each for some of the sensors.
+  std::uint64_t caught_up_at_ = 0;                     // Lower keys were made from `first_`.
 };
 
 }  // namespace freezeframe::gateway
