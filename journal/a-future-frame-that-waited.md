@@ -20,8 +20,9 @@ record marked after a pause, so the mark still waits for the next reading of the
 
 **Found afterwards.** Going by arrivals made sound frames `future` if they had waited on disk from a run whose clock was behind,
 and that clock was then set right. Waiting files and the spool now note the monotonic clock too, so the next run allows for the
-step: `test_waiting_frames_are_judged_by_a_clock_that_was_set_right_between_two_runs`. Across a restart of the machine nothing
-tells a wrong gateway from a wrong device, and the recorded arrivals stand.
+step: `test_waiting_frames_are_judged_by_a_clock_that_was_set_right_between_two_runs`. Across a restart of the machine no step is known, and a
+whole outage's frames stayed `future`. The sensors now decide: a label counts the trusted records that an unconfirmed clock found early, less those that it did not, and if they are the majority the clock was slow
+(`SpoolOfAnUnconfirmedRun.*`). A lone device that says it is locked, and is ahead for most of such a run, cannot be told from that. Its frames are then judged by the next start.
 
 The audit found the same within one run: a wall clock that was set right before the cluster was reached made every wait a day long.
 The feed now moves its arrivals as it takes over the gateway's clock: `test_waiting_frames_are_judged_by_a_clock_that_was_set_right_before_the_nodes_were_reached`.

@@ -21,3 +21,6 @@ took it an hour ahead again. Two agreeing nodes of any groups are not enough, si
 **Found afterwards.** After an outage, a hearing of rows that answered old questions bounded the nodes' clocks only from below. It
 confirmed a clock 30 s ahead, whose batches were then refused for good. A hearing now confirms only with narrow bounds:
 `WrongClockAtTheStart.IsNotConfirmedByAnswersThatWaitedOutAnOutage`.
+
+An untimed record that came before the confirmation and was then rejected kept the date of its arrival, by the wrong clock. A rejection is now dated as a saved record is, when it is judged:
+`UnconfirmedClock.DoesNotDateAnUntimedRejection`.

@@ -205,6 +205,8 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
 }
 
 void LiveLane::reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict) {
+  if (is_untimed(offer.flags))
+    base = context_.clock;  // It may have come before that was confirmed.
   group_.sensors.pass(index, offer.key);
   Hot& hot = group_.sensors.hot(index);
   group_.drafts.open().reject(offer, base, verdict, hot.layout, hot.latest);

@@ -24,6 +24,8 @@ struct SpoolLabel {
   // record that was heard before this has its verdict, or is in an earlier file.
   Instant heard_after;
   std::optional<Uptime> unconfirmed_at;  // When it was written, if `written` was not confirmed.
+  // Then too: by how many its trusted records that seemed early outnumber those that did not.
+  std::int64_t early_majority = 0;
 };
 
 // An entry's body, decoded.

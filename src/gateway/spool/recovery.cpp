@@ -75,6 +75,11 @@ void Spool::recover(std::optional<Instant> lost_from) {
   for (const FilePtr& file : files_) unsynced_.insert(file->path);
   start_sync();
   order_what_is_left();
+  // No step of the clock is known across a restart of the machine. But if most trusted sensors were
+  // ahead of it, and no node had confirmed it, then it was slow.
+  std::int64_t early_majority = 0;
+  for (const Left& left : left_) early_majority += left.early_majority;
+  if (early_majority > 0) context_.raised.at = started_at_;
 }
 
 std::optional<Marker> Spool::read_marker(const std::string& path,
@@ -154,6 +159,7 @@ Result<> Spool::read_labels(Left& left, bool killed) {
       // What seemed early by a clock that has since been set forward is judged again.
       if (step_since(*label, {started_, started_at_}) > context_.dataset->max_skew / 2)
         context_.raised.at = started_at_;
+      left.early_majority += label->early_majority;
       left.life = label->life;
       left.written = std::max(left.written, label->written);
       file.heard_after = label->heard_after;

@@ -85,6 +85,10 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   if (!context_.clock_confirmed) {
     stored.unconfirmed_at = context_.clock_read_at;
     stored.greatest_base = label.greatest_base;
+    for (const RunTable::Run& run : records.runs()) {
+      if ((run.flags & (flag::untimed | flag::unlocked | flag::corrected)) == 0)
+        stored.early_majority += (run.flags & came_early) != 0 ? run.count : -run.count;
+    }
   }
   stored.life = context_.dataset->life;
   stored.heard_after = file->heard_after;

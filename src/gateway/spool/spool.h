@@ -124,6 +124,7 @@ class Spool {
     GroupId group{};
     Life life{};
     Instant written;
+    std::int64_t early_majority = 0;  // Of all its labels.
     std::set<SensorId> sensors;
     std::vector<std::pair<Instant, Parcel>> parcels;  // With when they arrived.
   };

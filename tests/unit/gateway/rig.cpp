@@ -14,7 +14,7 @@ void Seat::send(Peer to, const Message& message) {
 }
 
 Now Seat::now() const {
-  return {rig.now() + clock_error, Uptime{rig.now().time_since_epoch() - 400'000h}};
+  return {rig.now() + clock_error, Uptime{rig.now().time_since_epoch() - 400'000h + uptime_offset}};
 }
 
 // ---- Station ----
@@ -138,6 +138,7 @@ Station& Rig::add_gateway(const std::vector<SensorId>& sensors, GatewayOptions o
   Seat& seat = seats_.emplace_back(*this, client_peer(stations_.size() + 1));
   seat_of_[seat.peer] = &seat;
   seat.clock_error = gateway_clock_error;
+  seat.uptime_offset = gateway_uptime_offset;
   Station& station = stations_.emplace_back(*this, seat, std::move(options));
   EXPECT_TRUE(station.core().adopt(sensors, seat.now()));
   const auto ready = [&] {

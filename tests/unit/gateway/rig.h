@@ -32,6 +32,7 @@ struct Seat : Network {
   std::optional<GroupId> cut_off_from;
   std::function<void(Message&)> hears;  // It may change what is sent to this process.
   Duration clock_error{};
+  Duration uptime_offset{};
   Duration held_up{};  // Between reading its clock and reading its messages.
 };
 
@@ -144,6 +145,7 @@ class Rig {
 
   // These apply to gateways added later.
   Duration gateway_clock_error{};
+  Duration gateway_uptime_offset{};
   CatalogPtr first_catalog;  // Otherwise they start with the latest.
   MemoryDisk* spool = nullptr;
   bool on_demand = false;  // Otherwise batches are cut as if somebody always waited.
