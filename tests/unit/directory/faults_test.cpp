@@ -244,6 +244,7 @@ TEST(Reconciler, ANewGroupOutlivesALostDiskThoughOneReplicaWasHardToReach) {
 
 TEST(Reconciler, LeavesAReplicaThatOnlyItCannotReach) {
   SimulatedDirectory directory(1, 2, 1);
+  directory.show_clock_to(GroupId{1});
   ASSERT_TRUE(directory.change(SetReplaceAfter{1s}));
   for (std::uint32_t node = 0; node < 3; ++node) {
     directory.fabric().block({.from = &directory.node(4), .to = &directory.node(node)});
@@ -297,9 +298,11 @@ TEST(Reconciler, ANewGroupTakesNoSensorUntilTheAnchorListsItAndItHasPassedThatBo
   SimulatedDirectory directory(1, 1, 3);
   for (const std::uint32_t node : {3, 4, 5}) directory.node(node).clock_error = -3s;
   const Instant asked_at = directory.world().now() + 1s;
+  directory.show_clock_to(GroupId{0});
   directory.world().run_for(1200ms);
   ASSERT_TRUE(directory.change(AddGroup{"live", {NodeId{3}, NodeId{4}, NodeId{5}}}));
-  ASSERT_TRUE(directory.run_until_catalog([](const Catalog& catalog) {
+  ASSERT_TRUE(directory.run_until_catalog([&](const Catalog& catalog) {
+    directory.show_clock_to(GroupId{1});
     return catalog.find(GroupId{1})->state == Group::State::ready;
   }));
   EXPECT_THAT(directory.status(NodeId{0}, GroupId{0}).config->settings.groups,

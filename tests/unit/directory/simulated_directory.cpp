@@ -51,6 +51,11 @@ std::string SimulatedDirectory::describe() {
   return text;
 }
 
+void SimulatedDirectory::show_clock_to(GroupId group) {
+  for (const NodeId node : ids_)
+    operator_->send(peer_of(node), {group, AskStatus{.clock = operator_->now().wall}});
+}
+
 sim::Process& SimulatedDirectory::add_client() {
   const auto program = [this](sim::Process& self) {
     return std::make_unique<DirectoryClient>(self, ids_, world_.random().next());

@@ -21,6 +21,9 @@ class SimulatedDirectory {
   // Each replica's status and each roster in the catalogue, for the report of a failure.
   std::string describe();
 
+  // As the commands that make a group do: it takes no time until a client has shown its own.
+  void show_clock_to(GroupId group);
+
   sim::Process& add_client();
   static DirectoryClient& client_in(sim::Process& process);
 
