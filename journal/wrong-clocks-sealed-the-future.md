@@ -35,6 +35,9 @@ a running group would follow it. Reads carry their reader's clock. A replica wit
 
 **Cost.** A read gains nine bytes. After a cold start, a group with no client keeps its frontier, and so its history, for ten times the outage; a new one waits for its first. A client that is slow by less than the outage holds the start for ten times its error, or until it leaves.
 
+**Found on the way.** The simulator's sweep showed that a group which was added never joined, since nobody had spoken to it: the commands that make groups now show them their clock. And a group with no time evicts
+nobody, so its dead replica was never replaced: `ReplacesEachOfTheDirectorysOwnNodesFromItsRack`.
+
 **What no rule can do.** Take two histories: an outage of length *d* with right clocks, and one of no length after which every node and every client that speaks is ahead by *d*. Every message and every disk is the same in both, so any
 rule that ever resumes in the first seals the future in the second. The same holds for clocks that stay ahead for ten times their error, since otherwise one slow client, or nodes that were once behind, could stop a group for ever.
 In both, nothing is deleted, and no answer changes: P1 to P7 hold, and the records of the skipped time are refused. A reader of 0.3.0 shows no clock, and is believed if its instant is within a minute of the nodes' and no other client is there.

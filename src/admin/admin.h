@@ -150,6 +150,9 @@ class Admin {
   // Gives the parts of holds that some replica lacks.
   Result<std::vector<Hold>> await_keeping(const std::string& dataset);
   Result<> check_none_keeps_less(const Dataset& dataset, Duration retention);
+  Result<> await_made(const std::string& name);
+  // Gives whether all the replicas that answer have a frontier.
+  bool show_clock_to(const Catalog& catalog, const std::vector<GroupId>& groups);
   void await_replicas();
 
   std::unique_ptr<DirectoryLink> link_;

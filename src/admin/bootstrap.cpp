@@ -86,7 +86,7 @@ Result<> Admin::bootstrap(std::size_t groups, const DatasetOptions& live) {
     // Someone else may be doing the same.
     if (!made && cached()->find("live") == nullptr) return made;
   }
-  TRY(await_state("live", Dataset::State::open));
+  TRY(await_made("live"));
   await_replicas();
   return {};
 }

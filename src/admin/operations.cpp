@@ -1,9 +1,12 @@
 // The part of Admin that concerns nodes: growing the cluster, and replacing replicas.
+#include <thread>
+
 #include "admin/admin.h"
 #include "admin/directory_link.h"
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "directory/timing.h"
 
 namespace freezeframe {
 namespace {
@@ -63,7 +66,30 @@ Result<> Admin::create_dataset(const std::string& name, bool archive, const Data
   Result<std::vector<Nodes>> rosters = pick_rosters(in_use, groups);
   if (!rosters) rosters = pick_rosters(all, groups);
   TRY(change(CreateDataset{name, archive, options, TRY(rosters)}));
-  return await_state(name, Dataset::State::open);
+  return await_made(name);
+}
+
+Result<> Admin::await_made(const std::string& name) {
+  constexpr Duration start_wait = 3s;  // Clocks that are in doubt may take for ever.
+  TRY(await_state(name, Dataset::State::open));
+  const CatalogPtr made = cached();
+  const Dataset& dataset = *TRY(made->dataset(name));
+  const Uptime deadline = link_->now().steady + start_wait;
+  while (!dataset.archive && !show_clock_to(*made, dataset.groups) &&
+         link_->now().steady < deadline)
+    std::this_thread::sleep_for(timing::poll_pause);
+  return {};
+}
+
+// C2. A new group takes no time until a client has shown its own.
+bool Admin::show_clock_to(const Catalog& catalog, const std::vector<GroupId>& groups) {
+  std::map<GroupId, Nodes> replicas;
+  for (const GroupId id : groups) replicas[id] = replicas_of(catalog.groups.at(id));
+  const ClusterStatus answers = ask_replicas(replicas, AskStatus{}, directory::timing::brief_wait);
+  return std::ranges::all_of(answers, [](const auto& group) {
+    return std::ranges::none_of(
+        group.second, [](const auto& each) { return each.second.frontier == beginning_of_time; });
+  });
 }
 
 Result<GroupId> Admin::add_group(const std::string& dataset) {
@@ -82,7 +108,9 @@ Result<GroupId> Admin::add_group(const std::string& dataset) {
     if (group.dataset == dataset && std::ranges::equal(group.roster, roster)) added = id;
   }
   TRY(await_catalog("adding " + describe_group(added), [&](const Catalog& latest) {
-    return latest.find(added) == nullptr || latest.find(added)->state == Group::State::ready;
+    if (latest.find(added) == nullptr) return true;
+    show_clock_to(latest, {added});
+    return latest.find(added)->state == Group::State::ready;
   }));
   if (cached()->find(added) == nullptr) {
     return fail(ErrorCode::not_found, "dataset '{}' was dropped", dataset);

@@ -70,7 +70,7 @@ std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group,
                                const ReplicaStatus& replica) {
   const Instant bound = replica.config->bound;
   const LabelsKnown known{group, replica.config->settings.labels_version, bound,
-                          replica.clocks_in_doubt ? bound : replica.clock};
+                          replica.awaits_time ? bound : replica.clock};
   const bool any = std::ranges::any_of(dataset.unfixed_changes, [&](std::size_t place) {
     return is_known(dataset, dataset.label_changes[place], known);
   });

@@ -277,10 +277,10 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, c
   const auto dead = std::ranges::find_if(group.roster, is_dead);
   if (dead == group.roster.end() || !check_can_replace(group, watch.status, *dead)) return {};
   const ReplicaStatus& best = *best_informed(watch.status);
-  // A live group evicts a dead member. If it has not, the fault is in the link from here.
-  if (best.config->settings.kind == DatasetKind::live && contains(best.view.members, *dead)) {
-    return {};
-  }
+  // A group whose frontier moves evicts a dead member. If it has not, the fault is in the link from
+  // here.
+  const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
+  if (evicts && contains(best.view.members, *dead)) return {};
   const Result<NodeId> joining =
       choose_replacement(catalog, group, *dead, running_spares(catalog, now));
   if (!joining) return {};

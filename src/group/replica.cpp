@@ -379,6 +379,7 @@ ReplicaStatus Replica::status(Now now) const {
   status.clock = clock_.steadied(now).wall;
   status.clock_jump = now.wall - status.clock;
   status.clocks_in_doubt = clock_.in_doubt();
+  status.awaits_time = clock_.shown(now).wall == beginning_of_time;
   if (const auto dissent = clock_.dissent()) {
     status.slow_client_by = dissent->by;
     for (const Stream& stream : state_.current->streams) {

@@ -291,6 +291,8 @@ struct ReplicaStatus {
   std::optional<Listed> listed;  // For a node: what this replica has been told, but the layouts.
   Duration slow_client_by{};     // While in doubt: a client's clock is so far behind the nodes'.
   std::string slow_client;       // Its name, if it is a writer.
+  bool awaits_time =
+      false;  // It is live and has no ceiling, whether in doubt or for want of a client.
 };
 
 using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,
