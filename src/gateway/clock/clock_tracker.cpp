@@ -61,15 +61,24 @@ Duration ClockTracker::path_delay() const {
   return past_->timing.path_delay.value_or(past_->locked_delay.value_or(Duration::zero()));
 }
 
+// Beyond the path's. A clock that has stepped back has not undone its drift.
+Duration ClockTracker::delay_of(SensorTime time, Instant arrival) const {
+  const Duration correction = correction_at(std::max(time, line_.anchor));
+  return arrival - Instant{time.time_since_epoch() + correction} - path_delay();
+}
+
+Duration ClockTracker::usual_delay(const ClockLimits& limits) const {
+  return std::min(past_->spread, limits.lateness) + rhythm_slack;
+}
+
 // A step of the clock shows in the sensor's own times, which a delay never touches. So its size is
 // known exactly, and the arrival only tells it from a pause or a change of rate.
 void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
                                  const ClockLimits& limits) {
   const bool had_rhythm = std::exchange(beats_, 0) >= beats_for_a_step;
   const Duration step = off_rhythm(time, seq);
-  const Duration delay =
-      arrival - Instant{time.time_since_epoch() + correction_at(time)} - path_delay();
-  const Duration usual = std::min(past_->spread, limits.lateness) + rhythm_slack;
+  const Duration delay = delay_of(time, arrival);
+  const Duration usual = usual_delay(limits);
   const Duration likely_max = std::max(usual, limits.lateness);
   const bool fits_as_it_is = delay >= -rhythm_slack && delay <= usual;
   const bool fits_as_step = delay + step >= -rhythm_slack && delay + step <= likely_max;
@@ -80,6 +89,37 @@ void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arr
   }
   RARE_PATH("gateway: a tracked clock stepped");
   beats_ = beats_for_a_step;  // Records from either side of the step may be interleaved.
+  take_step(step);
+}
+
+// A device's numbers are made from its times, so they step together and keep their rhythm. But a
+// slow path never makes times go back, and after a repeat or a straggler the next record is on
+// time.
+void ClockTracker::consider_fall(SensorTime time, std::uint64_t seq, Instant arrival,
+                                 const ClockLimits& limits) {
+  const auto since_epoch = static_cast<double>(time.time_since_epoch().count());
+  const bool numbered_by_time =
+      std::abs(static_cast<double>(seq) * period_ns_ - since_epoch) < period_ns_;
+  const Duration delay = delay_of(time, arrival);
+  const Duration usual = usual_delay(limits);
+  fallen_ = numbered_by_time && !acquiring_ && delay > usual;
+  if (!fallen_) return;
+  Fall& fall = past_->fall;
+  const Duration arrived = arrival - fall.arrival;
+  if (time <= last_time_) {
+    const Duration period{static_cast<std::int64_t>(period_ns_)};
+    fall = {last_time_ - time + 2 * period + usual, time, arrival, delay};
+  } else if (std::chrono::abs(time - fall.time - arrived) > arrived / 4) {
+    fall = {fall.step_max, time, arrival, delay};
+  } else {
+    fall.least_delay = std::min(fall.least_delay, delay);
+    if (++fall.count < window_records_min || arrived < spell_length_min) return;
+    fallen_ = false;
+    if (fall.least_delay <= fall.step_max) take_step(-fall.least_delay);
+  }
+}
+
+void ClockTracker::take_step(Duration step) {
   line_ = {line_.anchor + step, line_.offset - step, line_.slope};
   past_->envelope.shift(step, -step);
   past_->first_time += step;

@@ -44,6 +44,8 @@ class ClockTracker {
     Duration rest{};
     if (corrects_) {
       if (!in_rhythm(time, seq)) consider_step(time, seq, arrival, limits);
+      if (time <= last_time_ || fallen_) [[unlikely]]
+        consider_fall(time, seq, arrival, limits);
       last_seq_ = seq;
       line = line_.at(time);
       if (excess_ > Duration::zero()) rest = excess_at(time);
@@ -81,6 +83,15 @@ class ClockTracker {
   std::optional<ClockReport> report(SensorId sensor) const;
 
  private:
+  // The records since the sensor's times went back, none of which has come when it was due.
+  struct Fall {
+    Duration step_max{};
+    SensorTime time;  // Of the first of those that are evenly paced.
+    Instant arrival;
+    Duration least_delay{};
+    std::uint32_t count = 1;
+  };
+
   // What only the end of a window needs.
   struct Past {
     Timing timing;
@@ -98,6 +109,7 @@ class ClockTracker {
     std::optional<Duration> last_lowest;
     bool inherited = false;
     bool just_estimated = false;
+    Fall fall;
   };
 
   static constexpr Duration rhythm_slack = std::chrono::microseconds(250);
@@ -125,6 +137,11 @@ class ClockTracker {
   bool arrivals_are_steady() const;
   void consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
                      const ClockLimits& limits);
+  void consider_fall(SensorTime time, std::uint64_t seq, Instant arrival,
+                     const ClockLimits& limits);
+  void take_step(Duration step);
+  Duration delay_of(SensorTime time, Instant arrival) const;
+  Duration usual_delay(const ClockLimits& limits) const;
   void turn_window(SensorTime time, ClockClaim claim, Instant arrival, const ClockLimits& limits);
   void learn_path_delay();
   void discount_outlier();
@@ -145,6 +162,7 @@ class ClockTracker {
   bool doubted_ = false;    // It is unlocked, and arrivals say more than its stated bound does.
   bool corrects_ = false;
   bool acquiring_ = false;
+  bool fallen_ = false;
   ClockClaim claim_;
   Duration bound_ = Duration::max();  // Of the correction that is applied.
   std::uint64_t last_seq_ = 0;

@@ -90,6 +90,54 @@ TEST_F(Tracked, AStepEitherWayIsTakenOutAtOnce) {
   }
 }
 
+// A device at 50 frames a second, whose numbers are made from its times.
+class TrackedDevice : public Tracked {
+ protected:
+  TrackedDevice() {
+    tracker = ClockTracker({.rate = 50}, 0);
+    lateness = 200ms;
+    report_for(3s);
+  }
+
+  // Gives the error of its base time.
+  Duration hear(std::uint64_t number, Instant arrival) {
+    const SensorTime time{static_cast<std::int64_t>(number) * period};
+    const Instant base =
+        tracker.observe(time, number, ClockClaim(flags), arrival, {lateness, 100ms});
+    return abs(base - Instant{time.time_since_epoch() - offset});
+  }
+
+  Duration report_for(Duration span) {
+    Duration worst{};
+    for (const Instant end = now + span; now < end;) {
+      seq = (now.time_since_epoch() + offset) / period + 1;
+      now = Instant{static_cast<std::int64_t>(seq) * period - offset};
+      worst = std::max(worst, hear(seq, now + delay + 1us * (random() % jitter_us)));
+    }
+    return worst;
+  }
+
+  static constexpr Duration period = 20ms;
+};
+
+TEST_F(TrackedDevice, AStepBackIsTakenOutAtItsThirdFrame) {
+  for (const Duration step : {-80ms, -20ms, -47ms, -1000ms, -3'600'000ms}) {
+    offset += step;
+    report_for(period + period / 2);
+    EXPECT_LT(report_for(3s), 500us) << step.count();
+  }
+}
+
+TEST_F(TrackedDevice, RepeatsAndReplaysAreNoStep) {
+  for (int round = 0; round < 100; ++round) {
+    for (int back = round % 7; back >= 0; --back) hear(seq - back - round % 3, now + 1ms);
+    EXPECT_LT(report_for(period), 500us) << round;
+  }
+  now += 500ms;  // After an outage it starts a little back, at its usual pace.
+  for (std::uint64_t number = seq - 2; number < seq + 3; ++number) hear(number, now += period);
+  EXPECT_LT(report_for(1s), 500us);
+}
+
 TEST_F(Tracked, ASkippedNumberIsNoStepIfTheTimesKeepTheirRhythm) {
   run(1s);
   ++seq;
