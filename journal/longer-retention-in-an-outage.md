@@ -14,4 +14,4 @@ An outage no longer ages anything, so the directory's word comes first all the s
 **Wrong guess.** Making expiry wait for the directory would tie every group's disk to it. Not counting the outage gives the same order with no message.
 
 **Found afterwards.** After such a failure, 30 days in the catalogue and an hour in the group, setting 7 days counted as shorter and exited 0. Only the groups know what they keep, so a shorter retention is now
-sent only once a majority of each has shown at least that much. Otherwise nothing is changed (`test_a_shorter_retention_is_refused_while_a_group_may_keep_still_less`). So none can be shortened while a group is down. Saving it and exiting 5 would have broken the promise that a deletion which fails has deleted nothing.
+sent only once a majority of each has shown at least that much. Otherwise nothing is changed (`test_a_shorter_retention_is_refused_while_a_group_may_keep_still_less`). A first try asked every time, and only verified replicas, which shut the way out of full disks after a restart. Now the groups are asked only if the dataset ever had less. Saving it and exiting 5 would have broken the promise that a deletion which fails has deleted nothing.

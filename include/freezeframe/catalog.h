@@ -240,8 +240,9 @@ class NameIndex {
 
 struct Dataset : DatasetHead {
   Life life{};
-  std::optional<Instant> created;  // By the directory's clock.
-  SharedVector<Sensor> sensors;    // By id, from zero, with no gaps.
+  std::optional<Instant> created;              // By the directory's clock.
+  Duration least_retention = Duration::max();  // That it has ever had.
+  SharedVector<Sensor> sensors;                // By id, from zero, with no gaps.
   NameIndex names;
   std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
   std::map<SensorId, std::vector<ImportedRows>> imports;  // Oldest first, until it is finished.

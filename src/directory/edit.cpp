@@ -62,6 +62,8 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
   }
   Dataset& dataset = catalog.datasets[edit.head.name];
   static_cast<DatasetHead&>(dataset) = edit.head;
+  if (dataset.retention)
+    dataset.least_retention = std::min(dataset.least_retention, *dataset.retention);
   if (dataset.state == Dataset::State::finished) dataset.imports.clear();
   if (edit.labels_known) note_fixed(dataset, *edit.labels_known);
   return {};
