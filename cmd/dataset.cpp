@@ -1,4 +1,5 @@
 #include "directory/decide.h"
+#include "freezeframe/extent.h"
 #include "freezeframe/reader.h"
 #include "operator.h"
 #include "runtime/clock.h"
@@ -89,14 +90,19 @@ Result<std::uint64_t> records_past(const Options& options, const Dataset& datase
                                    Duration retention) {
   const std::unique_ptr<Reader> reader = TRY(Reader::connect(options.common.cluster, dataset.name));
   const Instant frontier = TRY(reader->stable());
-  const auto count_older_than = [&](Duration age) -> Result<std::uint64_t> {
-    const Instant at = std::clamp(wall_now() - age, beginning_of_time, frontier);
-    return TRY(reader->digest(at)).records;
-  };
-  Result<std::uint64_t> past = count_older_than(retention);
+  // This clock may be behind; but with full disks, history goes on ageing beneath a stalled
+  // frontier.
+  const Instant at =
+      std::clamp(std::max(wall_now(), frontier) - retention, beginning_of_time, frontier);
+  const Result<Digest> past = reader->digest(at);
   if (!past && past.error().code == ErrorCode::expired) return 0;
-  if (!past || !dataset.retention) return past;
-  return *past - std::min(*past, count_older_than(*dataset.retention).value_or(0));
+  if (!past) return fail(past.error());
+  if (past->records == 0 || !dataset.retention) return past->records;
+  // The old retention does not say which of those are gone, since an outage ages nothing.
+  const std::optional<Instant> first = TRY(find_extent(*reader)).first;
+  if (!first || *first > at) return 0;
+  const Result<Digest> gone = reader->digest(*first - 1ns);
+  return past->records - (gone ? gone->records : 0);
 }
 
 Result<> confirm_retention(const Options& options, Admin& admin, Duration retention) {
@@ -108,10 +114,10 @@ Result<> confirm_retention(const Options& options, Admin& admin, Duration retent
   }
   const Result<std::uint64_t> count = records_past(options, dataset, retention);
   if (count == 0) return {};
-  return confirm_deletion(fmt::format("{} records of '{}' that are older than {}{}",
-                                      count ? fmt::format("the {}", *count) : "any", dataset.name,
-                                      format_duration(retention),
-                                      dataset.holds.empty() ? "" : ", but for those in a hold,"));
+  return confirm_deletion(fmt::format(
+      "{} records of '{}' that are older than {}{}",
+      count && dataset.holds.empty() ? fmt::format("the {}", *count) : "any", dataset.name,
+      format_duration(retention), dataset.holds.empty() ? "" : ", but for those in a hold,"));
 }
 
 Result<> set(const Options& options) {

@@ -6,11 +6,12 @@ import time
 from pathlib import Path
 
 import pytest
+from clocks import DAY, Clock
 from disks import MB, fill, make_room
 from harness import Cluster, eventually
-from nodes import dead, settle
+from nodes import dead, kill_nodes, settle, start_nodes
 from usage import (EXPIRED, MS, MakeCluster, agreed_digests, digests, load, loaded, now, place,
-                   save, shifted, sleep_until)
+                   record, save, shifted, sleep_until, verdict)
 
 
 @pytest.mark.parametrize("change", ["hold", "retention"])
@@ -126,4 +127,27 @@ def test_a_shorter_retention_is_refused_while_a_group_may_keep_still_less(cluste
         shorter = cluster.run("dataset", "set", "live", "--retention", "7d", "--yes", expect=5)
         assert "nothing was changed: group 1" in shorter.stderr
         assert "30d" in cluster.run("dataset", "list").stdout
-    eventually(lambda: cluster("dataset", "set", "live", "--retention", "7d", "--yes"))
+        cluster("dataset", "set", "live", "--retention", "1h", "--yes")  # No group has less.
+    eventually(lambda: cluster("dataset", "set", "live", "--retention", "30d"))
+    cluster("dataset", "set", "live", "--retention", "7d", "--yes")
+
+
+def test_a_wrong_clock_does_not_spare_a_deletion_its_question(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "1h")
+    sleep_until(save(trio, "relay"), 2)
+    for error_s in -DAY, DAY:
+        asked = trio.run("dataset", "set", "live", "--retention", "1s", expect=8,
+                         env=Clock(trio.dir, error_s).env)
+        assert "the 1 records" in asked.stderr
+
+
+def test_history_from_before_an_outage_is_not_deleted_unasked(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "1h")
+    save(trio, "relay")
+    tomorrow = Clock(trio.dir, DAY).env
+    kill_nodes(trio, *trio.nodes)
+    start_nodes(trio, *trio.nodes, env=tomorrow)
+    assert verdict(trio, record("relay", 2), "--wait", "60s", env=tomorrow) == "saved"
+
+    asked = trio.run("dataset", "set", "live", "--retention", "1m", expect=8, env=tomorrow)
+    assert "the 1 records" in asked.stderr
