@@ -5,8 +5,8 @@ and a log, every channel type, rejected records and a hold), a finished archive 
 answers.json has the SHA-256 of what the version that wrote it printed for each read. Never remake
 one: when a format changes, add another. The second is the first after an upgrade and two
 amendments, so it has files of the late log, side streams and revisions. Those named for a release
-were written by it, through old_data/make.py. That of 5bf9aa5 has two groups, and a sensor that has
-moved from one to the other and back.
+were written by it, through old_data/make.py. From that of 5bf9aa5 on they have two groups, and a
+sensor that has moved from one to the other and back. That of 0.3.0 has a signed bundle too.
 """
 
 import hashlib
@@ -77,7 +77,8 @@ def written_by(*releases: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize("old", archives, indirect=True, ids=releases)
 
 
-WITH_EXTRAS = written_by("0.2.0", "5bf9aa5")
+WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0")
+WITH_MOVES = written_by("5bf9aa5", "0.3.0")
 
 
 @WITH_EXTRAS
@@ -110,19 +111,19 @@ def assert_moved_keys_are_known(cluster: Cluster, old: Cluster) -> None:
         assert (answer["status"], answer.get("stamp")) == ("saved", first["stamp"])
 
 
-@written_by("5bf9aa5")
+@WITH_MOVES
 def test_a_moved_sensors_keys_are_known_in_each_of_its_groups(old: Cluster) -> None:
     assert_moved_keys_are_known(old, old)
 
 
-@written_by("5bf9aa5")
+@WITH_MOVES
 def test_a_moved_sensors_keys_are_known_once_its_backup_is_restored(
         old: Cluster, trio: Cluster) -> None:
     trio("restore", "--from", old.dir / "backup")
     assert_moved_keys_are_known(trio, old)
 
 
-@written_by("5bf9aa5")
+@WITH_MOVES
 def test_its_hold_outlasts_a_retention(old: Cluster) -> None:
     [hold] = old.json("hold", "list", "--json")["holds"]
     held = agreed_digests(old, hold["to"])
@@ -132,7 +133,7 @@ def test_its_hold_outlasts_a_retention(old: Cluster) -> None:
     assert digests(old, hold["to"]) == held
 
 
-@written_by("5bf9aa5")
+@WITH_MOVES
 def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
         old: Cluster, request: pytest.FixtureRequest, tmp_path: Path) -> None:
     stamp = old.json("write", input='{"sensor": "relay", "values": {"tripped": false}}')["stamp"]
@@ -146,3 +147,9 @@ def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
     old.up()
 
     eventually(lambda: digests(old, stamp) == before)
+
+
+@written_by("0.3.0")
+def test_its_bundle_verifies_against_the_store(old: Cluster) -> None:
+    report = old.json("verify", "--bundle", old.dir / "bundle", "--json")
+    assert report["store_checked"] and report["records"] > 1000

@@ -82,6 +82,13 @@ def move_a_sensor_and_back(cluster: Cluster) -> list[Read]:
     return reads_of("live", [each["stamp"] for each in retries])
 
 
+def export_a_bundle(cluster: Cluster, instants: list[str]) -> None:
+    key = cluster.dir.parent / "key.pem"
+    subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", key], check=True)
+    cluster("export", instants[0], instants[-1], "--sensors", "*er", "--with-late",
+            "--bundle", cluster.dir / "bundle", "--sign", key)
+
+
 def leave_a_spool(cluster: Cluster) -> None:
     cluster("dataset", "create", "spooled")
     cluster.spawn("simulate", "--c37118", address := f"{cluster.host}:4712", "--devices", 1)
@@ -109,6 +116,7 @@ def fill(cluster: Cluster) -> list[Read]:
         cluster("import", table(cluster, name, first, 10**7), "--dataset", name, *options)
         reads += reads_of(name, [f"@{first + n * SECOND}" for n in (0, 2, 9)])
     if release_two:
+        export_a_bundle(cluster, instants)
         cluster("backup", "--to", cluster.dir / "backup")
         leave_a_spool(cluster)
     return reads
