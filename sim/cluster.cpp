@@ -192,13 +192,17 @@ void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const 
        }});
 }
 
-void Cluster::watch_status(GroupId group, std::function<bool()> done) {
-  if (done()) return;
+void Cluster::ask_status(GroupId group) {
   operator_->post([this, group] {
     for (const NodeId node : checker(group).latest().roster) {
       operator_->send(peer_of(node), {group, AskStatus{.clock = operator_->now().wall}});
     }
   });
+}
+
+void Cluster::watch_status(GroupId group, std::function<bool()> done) {
+  if (done()) return;
+  ask_status(group);
   world_.after(100ms, [this, group, done = std::move(done)] { watch_status(group, done); });
 }
 

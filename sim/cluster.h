@@ -56,6 +56,7 @@ class Cluster {
 
   // The operator asks for the group's status, and so shows it a right clock, until it is done.
   void watch_status(GroupId group, std::function<bool()> done);
+  void ask_status(GroupId group);  // Once.
 
   // A condition to wait for: the replica has given every record that is stable now.
   std::function<bool()> audit(NodeId node, GroupId group);

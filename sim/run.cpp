@@ -102,7 +102,7 @@ class Run {
   }
 
   void recover() {
-    look_at_groups();
+    bear_witness(world_.now());
     demand_the_operators_changes();
     demand_progress("after the faults");
     workload_->review();
@@ -153,18 +153,17 @@ class Run {
     return checker.latest().settings.kind == DatasetKind::live;
   }
 
+  // C2: a group takes no time that no client bears out, and the directory may yet make one.
+  void bear_witness(Instant since) {
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      if (is_live(checker) && checker.stable() < since) cluster_.ask_status(group);
+    }
+    world_.after(100ms, [this, since] { bear_witness(since); });
+  }
+
   void demand(const std::string& what, const std::function<bool()>& done) {
     REQUIRE(world_.run_until(done, patience), "stuck: waited in vain for {}\n{}", what,
             cluster_.survey());
-  }
-
-  // C2: a group that starts, or is made, may wait for a client to bear its clocks out.
-  void look_at_groups() {
-    for (const auto& [group, checker] : cluster_.checkers()) {
-      cluster_.watch_status(group, [&checker = checker, since = world_.now()] {
-        return !is_live(checker) || checker.stable() >= since - 1s;
-      });
-    }
   }
 
   bool may_have_started_wrong() const {
@@ -200,7 +199,6 @@ class Run {
     const auto awaited = workload_->expect_progress();
     REQUIRE(world_.run_until([&] { return awaited().empty(); }, patience),
             "stuck: waited in vain for {} {}\n{}", awaited(), when, cluster_.survey());
-    look_at_groups();  // The directory may have made one meanwhile.
     for (const auto& [group, checker] : cluster_.checkers()) {
       if (checker.latest().term == Term()) continue;  // The directory is still making it.
       demand("the frontier " + when,
