@@ -108,8 +108,6 @@ def _read_again(restored: Client, record: Record, cut: int, revision: int,
         record.breaches.append(Breach("D27", f"{record.backups[-1]} was restored up to {cut}"))
     final = [read for read in record.reads if read.fingerprint and read.code == 0
              and read.end <= cut and read.kind != "late" and (read.revision or 0) <= revision]
-    # A known issue: until it is asked of the present, a group takes a minute to believe its clocks.
-    restored.run("at", "now", "--dataset", record.dataset, "--wait", "30s")
     start = min(record.horizon(time.time_ns()), cut - 10**9)
     reads = [Read("range", cut, start), Read("range", cut, start, with_late=True),
              Read("gaps", cut, start), Read("late", 2 * cut, start if record.retention else 0),
