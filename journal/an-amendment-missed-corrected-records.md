@@ -9,3 +9,6 @@
 **Test.** `test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew`.
 
 **Cost.** One picture for each run, and sometimes a second read of the span.
+
+**A bug of the fix.** A second tester ran a clock two minutes behind. The search then reached into the future, and the import failed as `unstable`. It now stops at the stable instant:
+`test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait`.

@@ -5,6 +5,7 @@
 
 #include "admin/directory_link.h"
 #include "admin/holdup.h"
+#include "admin/releases.h"
 #include "admin/timing.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -194,13 +195,8 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
 Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   const CatalogPtr before = cached();
   const Nodes directory = replicas_of(before->groups.at(directory_group));
-  ClusterStatus versions =
-      link_->poll({{directory_group, directory}}, AskStatus{}, timing::answer_wait);
-  for (const auto& [node, status] : versions[directory_group]) {
-    if (!status.version.empty()) continue;
-    return fail(ErrorCode::unsafe, "node {} runs {}; upgrade the nodes first", raw(node),
-                version_of(status));
-  }
+  TRY(check_upgraded_to(
+      {0, 2}, link_->poll({{directory_group, directory}}, AskStatus{}, timing::answer_wait)));
   TRY(change(DropDataset{dataset.name, dataset.groups.front()}));
   std::map<GroupId, Nodes> replicas;
   for (const GroupId id : dataset.groups) replicas[id] = replicas_of(before->groups.at(id));

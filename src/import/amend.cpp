@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "admin/admin.h"
+#include "admin/releases.h"
 #include "base/fail.h"
 #include "freezeframe/reader.h"
 #include "import/captured_names.h"
@@ -229,7 +230,8 @@ class Amendment {
 
   // A sensor may have no record near its rows' times, since all are stamped far from them.
   Result<> note_present_corrections() {
-    const Picture present = TRY(reader_.at(TRY(reader_.stable(patient())), patient()));
+    stable_ = TRY(reader_.stable(patient()));
+    const Picture present = TRY(reader_.at(stable_, patient()));
     for (std::size_t row = 0; row < present.records->size(); ++row)
       corrections_[present.records->sensor[row]].add(*present.records, row);
     return {};
@@ -272,7 +274,7 @@ class Amendment {
     Result<> read;
     for (std::optional<Corrections> allowed; read && (!allowed || corrections.pass(*allowed));) {
       allowed = {corrections.least - margin, corrections.greatest + margin};
-      const Instant to = last + allowed->greatest;
+      const Instant to = std::min(last + allowed->greatest, std::max(stable_, last + margin));
       read = reader_.range(first + allowed->least, to, options, each);
       if (!read && read.error().code == ErrorCode::expired)
         read = reader_.range(first, to, options, each);
@@ -340,6 +342,7 @@ class Amendment {
   std::multimap<std::string, std::size_t> kept_by_name_;
   std::size_t sources_kept_ = 0;
   std::map<SensorId, Corrections> corrections_;
+  Instant stable_;  // When those were noted.
   std::unique_ptr<SideWriters> writers_;
   std::uint64_t done_ = 0;  // Rows.
   ImportReport report_;
@@ -357,6 +360,8 @@ Result<ImportReport> amend_dataset(const std::string& cluster_file,
                 "'{}' is an archive, and only a live dataset can be amended: use --dataset",
                 options.dataset);
   }
+  // An earlier one would not let the rows give way, so a revision would have two answers.
+  TRY(check_upgraded_to({0, 4}, admin->status()));
   const auto reader = TRY(Reader::connect(cluster_file, options.dataset));
   return Amendment(sources, options, *admin, *reader).run();
 }

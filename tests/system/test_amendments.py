@@ -8,8 +8,8 @@ from known_bugs import known_bug
 from pmu import RATE
 from scripted_pmu import Counting
 from site_gateway import Gateway, final_records
-from usage import (MS, SECOND, import_text, now, picture, place, record, records_stored, rows, save,
-                   write)
+from usage import (MS, SECOND, import_text, nanos, now, picture, place, record, records_stored,
+                   rows, save, write)
 
 
 @pytest.mark.parametrize("moved", [False, pytest.param(True, marks=known_bug(
@@ -50,3 +50,13 @@ def test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew(
     for some in times[:10], times:
         table = "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(f"{t},-1,0,50,0\n" for t in some)
         assert "Added 0 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
+
+
+def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluster) -> None:
+    with Counting() as device:
+        device.ahead = -600 * RATE
+        Gateway(trio, f'correction_max = "1h"\n'
+                      f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
+        eventually(lambda: records_stored(trio) > RATE)
+        table = f"time,VA.mag,VA.angle,frequency,rocof\n{nanos(now(-3))},-1,0,50,0\n"
+        assert "Added 1 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
