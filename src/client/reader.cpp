@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t groups_per_thread = 16;
 constexpr std::size_t threads_max = 8;
+constexpr Duration first_seal_pause = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -209,7 +210,11 @@ Result<Instant> Reader::stable(const ReadOptions& options) {
   ReadTerms terms = terms_of(options);
   terms.frontier_only = true;
   const PictureQuery query{beginning_of_time, sensors};
-  return least_frontier(TRY(impl_->gather(query, terms).get()));
+  for (;; std::this_thread::sleep_for(first_seal_pause)) {
+    Result<Instant> frontier = least_frontier(TRY(impl_->gather(query, terms).get()));
+    // A new live group is about to seal, but an archive has no frontier until it is finished.
+    if (frontier || dataset()->archive || steady_now() >= terms.deadline) return frontier;
+  }
 }
 
 void Reader::reserve_pictures(std::size_t count) {
