@@ -9,3 +9,5 @@
 **Test.** `test_a_name_follows_its_sensor_until_another_has_it`.
 
 **Cost.** A look-up for each line of `write`, and one call for each `append`. A writer's catalogue can be a second old, and for that long it still writes the former sensor.
+
+A second tester declared the freed name within that second, which did nothing. Python's `declare` of a name that the writer has used now fetches the catalogue first.

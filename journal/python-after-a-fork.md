@@ -9,3 +9,5 @@
 **Test.** `test_a_forked_child_reads_and_is_refused_its_parents_writer`.
 
 **Cost.** None.
+
+The first fix missed the reader that an answer keeps for its notices, as a second tester found.

@@ -85,7 +85,7 @@ class Answer:
     def _answers(
         self, source: Source, instants: Sequence[int], options: _native.ReadOptions
     ) -> None:
-        self._read = (source.reader, list(instants), options)
+        self._read = (source, list(instants), options)
 
     @property
     def revision(self) -> np.datetime64 | None:
@@ -96,8 +96,8 @@ class Answer:
     @functools.cached_property
     def sensors_with_late_records(self) -> list[str] | None:
         """Those for which `with_late` would show more. None if that could not be found out."""
-        reader, instants, options = self._read
-        return reader.sensors_with_late_records(instants, options)
+        source, instants, options = self._read
+        return source.reader.sensors_with_late_records(instants, options)
 
 
 class Picture(Table, Answer):
@@ -254,8 +254,8 @@ class SpanTable(Table, Answer):
     @functools.cached_property
     def sensors_with_gaps(self) -> list[str] | None:
         """As for a Range."""
-        reader, (start, end), options = self._read
-        return reader.sensors_with_gaps(start, end, options)
+        source, (start, end), options = self._read
+        return source.reader.sensors_with_gaps(start, end, options)
 
 
 class Summary(SpanTable):

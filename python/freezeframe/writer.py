@@ -92,6 +92,8 @@ class Writer:
         if strays := set(units or ()) - set(channels):
             raise Invalid(f"there is a unit for {sorted(strays)}, but no such channel")
         names = [sensors] if isinstance(sensors, str) else list(sensors)
+        if not self._sensors.keys().isdisjoint(names):  # Its sensor may just have been renamed.
+            self._native.fetch_catalog()
         self._declare(names, typed, rate, tags, units)
 
     def append(

@@ -283,6 +283,7 @@ def test_a_forked_child_reads_and_is_refused_its_parents_writer(cluster: Cluster
             before = store.range(0, stamp, wait="60s")
             if os.fork() == 0:
                 print(len(store.at(stamp, wait="60s")), len(before.load()), flush=True)
+                assert before.sensors_with_late_records == []
                 try:
                     writer.append("relay", {"v": 2.0}).status
                 except freezeframe.Invalid:

@@ -37,3 +37,14 @@ def test_a_name_follows_its_sensor_until_another_has_it(trio: Cluster, way: str)
     eventually(lambda: latest_after(2.0) == {"old": 2})
     trio("sensors", "relay", "--add", "v")
     eventually(lambda: latest_after(3.0).get("relay") == 3, 20)
+
+
+def test_declaring_a_name_that_was_just_freed_makes_a_new_sensor(trio: Cluster) -> None:
+    with freezeframe.connect(trio.file).writer() as writer:
+        writer.append("relay", {"v": 1.0})
+        writer.flush()
+        trio("sensors", "relay", "--rename", "old")
+        writer.declare("relay", {"v": "float64"})
+        writer.append("relay", {"v": 2.0})
+    assert {row["sensor"]: row["values"]["v"] for row in picture(trio, "now")} == {
+        "old": 1, "relay": 2}
