@@ -13,7 +13,9 @@ its count passed it at an earlier time. It never holds for a device's frame, who
 A reading of the same code found another loss. Under a hold a key was new only if a later one is saved within the hold, since a record may have been
 lifted out of it. So frames were lost if the writer had missed all from them to the hold's end. Nothing lifts a frame, and its time now decides alone.
 
-**Tests.** `OnlyTheStandbyHeard.*`.
+The simulator's sweep found a third. Each of a sensor's groups had to show that later key, though the sensor was in only one at the hold's end. Any will do now.
+
+**Tests.** `OnlyTheStandbyHeard.*`, `UnderAHold.ARecordIsLoggedThoughItsSensorWasAwayForIt`.
 
 **Cost.** A trailing field in two answers. An earlier release's replica names no horizon, and an old key with a new time is then logged, and not `unknown`.
 

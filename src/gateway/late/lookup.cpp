@@ -129,14 +129,26 @@ bool Lookup::take(GroupId from, const FoundVerdicts& found) {
   return true;
 }
 
+// A record may have been lifted out of a hold, but not past a later key of its session, whichever
+// group has that. A device's frame names no cause and follows none with a later time.
+Instant Lookup::latest_stamp_of(const Key& key, Instant to) const {
+  if (context_.setup.options.session_of) return to;
+  Instant latest = end_of_time;
+  for (const Retained& each : round_->retained) {
+    for (const Retained::Held& held : each.held) {
+      const auto later = std::ranges::lower_bound(held.latest, key);
+      if (to <= held.span.to && later != held.latest.end() && later->sensor == key.sensor &&
+          is_of_one_count(*later, key) && !is_automatic(key)) {
+        latest = std::min(latest, held.span.to);
+      }
+    }
+  }
+  return latest;
+}
+
 bool Lookup::is_retained(const Key& key, Instant from, Instant to) const {
-  const auto covers = [&](const Retained::Held& held) {
-    if (held.span.from >= from || to > held.span.to) return false;
-    // A device's frame names no cause and follows none with a later time, so nothing lifts it.
-    if (context_.setup.options.session_of) return true;
-    const auto later = std::ranges::lower_bound(held.latest, key);
-    return later != held.latest.end() && later->sensor == key.sensor &&
-           is_of_one_count(*later, key) && !is_automatic(key);
+  const auto covers = [&, latest = latest_stamp_of(key, to)](const Retained::Held& held) {
+    return held.span.from < from && latest <= held.span.to;
   };
   // A device's frame from the future has left its key to the true one.
   const auto may_be_retried = [&](const EarlyLapse& lapse) {

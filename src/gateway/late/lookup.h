@@ -78,6 +78,7 @@ class Lookup {
   template <class Ask>
   Ask& start(Ask ask, const Scope& scope);
   bool take(GroupId from, const FoundVerdicts& found);
+  Instant latest_stamp_of(const Key& key, Instant to) const;
   bool is_retained(const Key& key, Instant from, Instant to) const;
   bool has_expired(const Offer& offer, Instant base, const Arrival& arrival) const;
   bool is_old_key_with_new_time(const Offer& offer, Instant base, const Arrival& arrival) const;

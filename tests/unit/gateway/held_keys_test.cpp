@@ -2,6 +2,7 @@
 // expired although its time is kept.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -45,6 +46,22 @@ TEST_F(OnlyTheStandbyHeard, TheLastFrameOfAHoldIsLogged) {
   EXPECT_EQ(verdict_under(500ms, 600ms, true), "late");
 }
 
+// Its first group has no later key within the hold, but has one that has expired.
+TEST(UnderAHold, ARecordIsLoggedThoughItsSensorWasAwayForIt) {
+  const Instant start = Rig::Plan().start;
+  Rig rig({.groups = 2, .retention = 300ms, .holds = {{start, start + 500ms}}});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  const auto send = [&](std::uint64_t round) { gateway.send({sensor, 2 * round, rig.now()}); };
+  rig.move_sensor(sensor, 1);
+  rig.run_rounds(200, send);
+  const Reading missed{sensor, 401, rig.now()};
+  rig.run_rounds(500, send);
+  rig.move_sensor(sensor, 0);
+  rig.run_rounds(3000, send);
+  EXPECT_EQ(name_of(gateway.write(missed).verdict), "late");
+}
+
 TEST(ExpiredRejections, AreUnknownWhenTheirTimesComeAndShutOutNoOtherTime) {
   Rig rig({.retention = 300ms});
   const SensorId sensor = rig.add_sensor(0);
@@ -61,6 +78,23 @@ TEST(ExpiredRejections, AreUnknownWhenTheirTimesComeAndShutOutNoOtherTime) {
   for (const Reading& each : early)
     EXPECT_EQ(name_of(gateway.write(each).verdict), "unknown") << each.seq;
   EXPECT_EQ(name_of(gateway.write({sensor, 5, rig.now()}).verdict), "saved");
+}
+
+// A replica does not know when a session that it has forgotten began.
+TEST(AForgottenSession, ThatHasNotExpiredHasItsUntimedRecordLogged) {
+  const ExpectedToFail known_fault;
+  Rig rig({.retention = 1s});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId other = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor, other});
+  const auto send = [&](std::uint64_t seq) { gateway.send({other, seq, rig.now()}); };
+  gateway.write({sensor, 1});
+  rig.run_rounds(3000, send);
+  for (std::uint32_t session = 2; session < 25; ++session)
+    gateway.write({.sensor = sensor, .seq = 2, .session = session});
+  rig.run_rounds(700, send);
+  EXPECT_EQ(name_of(gateway.write({.sensor = sensor, .seq = 1, .session = 3}).verdict),
+            "out_of_order");
 }
 
 }  // namespace
