@@ -1,6 +1,6 @@
 # A pair left a group to the clock, and on-time records were late
 
-The simulator's sweep found both kinds, in about one run in 10,000. The records were in the late log.
+The simulator's sweep found these, in about one run in 10,000. The records were in the late log.
 
 ## The writer stopped cleanly
 
@@ -29,6 +29,14 @@ and then lets go unless it has one there.
 **Cost.** 50 polls a second to each replica of such a group, and perhaps two more terms when the last sensor leaves one.
 
 **Considered.** Standing by wherever the other has any stream. The two would then take turns for ever in a group that both only visit.
+
+## The writer made way after its move had ended
+
+**How it showed.** Just after an outage the standby took a group over, without a sensor that had moved there a moment before. A second slot claimed that above an on-time record.
+
+**Cause.** A writer whose note is long unacked falls silent in the new group, so that the other can take over. Its note was acked a millisecond later, and the silence went on.
+
+**Fix.** The silence ends when the sensor arrives. It costs nothing. Test: `OneOfAPair.StopsMakingWayOnceTheMoveHasEnded`.
 
 ## One that was the simulator's
 

@@ -296,7 +296,8 @@ Uptime GroupWriter::watch_the_other() {
 // A stream with no sensor is the other's visit, unless it may be of this one's own last run.
 void GroupWriter::on_watched(const Config& config) {
   if (!watching_ || config.term <= watched_term_) return;
-  const bool is_first = std::exchange(watched_term_, config.term) == Term{};
+  const bool is_first =
+      std::exchange(watched_term_, config.term) == Term{} && acked_seal_ == beginning_of_time;
   const Stream* latest = config.latest_in(context_.slot);
   if (latest != nullptr && !latest->closed && (is_first || !latest->claims.empty()))
     visiting_ = true;
@@ -518,6 +519,7 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
   const bool seamless = migrant.state.claim == Claim::held && sensors.holds(index);
   if (seamless) migrant.stamper.inherit(sensors.stamper(index).tail(migrant.state.id));
   keep_open_for_the_other();
+  sealer_.stop_making_way();
   standby_.on_sensors_changed();
   migrant.state.presence = Presence::here;
   migrant.state.unsure_until = context_.now.steady;

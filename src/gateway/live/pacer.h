@@ -44,6 +44,7 @@ class Pacer {
 
   // Cuts nothing for a while, but not more often than once in a grace.
   void fall_silent(Duration silence);
+  void end_silence() { silent_until_ = long_ago; }
   Uptime silent_until() const { return silent_until_; }
 
  private:

@@ -41,6 +41,7 @@ class Sealer {
 
   // Falls silent now and then, for long enough that the other of the pair takes over if it can.
   void make_way();
+  void stop_making_way() { pacer_.end_silence(); }
 
  private:
   Instant seal() const { return group_.drafts.seal(); }

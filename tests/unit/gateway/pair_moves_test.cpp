@@ -66,6 +66,19 @@ TEST_F(OneOfAPair, ThatHasTakenTheNewGroupLetsTheOtherMakeTheMove) {
   EXPECT_EQ(stored(), sent);
 }
 
+// The note waits behind batches that are long unacked, so the writer falls silent in the new group.
+TEST_F(OneOfAPair, StopsMakingWayOnceTheMoveHasEnded) {
+  run(200);
+  rig.pause_group(0, true);
+  run(50);
+  rig.move_sensor(sensor, 1);
+  run(8);
+  rig.pause_group(0, false);
+  run(10);
+  EXPECT_GT(rig.frontier(1), rig.now() - 10ms);
+  EXPECT_EQ(stored(), sent);
+}
+
 TEST(AScriptsRecentTimes, AreWaitedForAfterAMoveAndAnOldRecord) {
   Rig rig({.groups = 2, .lateness = 200ms});
   const SensorId relay = rig.add_sensor(0);
