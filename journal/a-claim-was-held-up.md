@@ -22,3 +22,6 @@ if its buffer is full of effects for another group; hence the bound.
 
 **Found afterwards,** by the simulator's sweep. One of a pair that has taken a group over claims nothing there until it has followed its sensors' moves, and holds the frontier meanwhile.
 So the second rule now holds for any stream with no sensor, not only a script's (`Causes.OneIsAwaitedFromAGatewayThatHoldsTheFrontierWithNoSensorYet`).
+
+That fix caused a stall of a grace in another seed: the stream with no sensor was waiting for the very frontier that the effect held. So a replica now answers, and marks its answer as awaiting a writer.
+The asker overrules the mark once the sensor's own writer, in another group, has said that it lacks the cause (`Causes.NoWriterIsAwaitedInOneGroupOnceItsOwnHasSpokenInAnother`).

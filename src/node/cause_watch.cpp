@@ -78,9 +78,10 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
       awaited.searched = false;
       fresh_.push_back(cause.key);
     }
-    if (repeated && awaited.searched && scans_under_way_ == 0 &&
-        !may_get_a_writer(cause.key, awaited, now)) {
+    if (repeated && awaited.searched && scans_under_way_ == 0) {
       CauseNews::Missing& said = news.missing.emplace_back(missing(cause.key, now));
+      // An asker of any release then waits for that writer's word.
+      said.writer_answers = may_get_a_writer(cause.key, awaited, now) || said.writer_answers;
       said.term = context_.replica.current()->term;
       // Even if it has come back, since the asker's catalogue may show none of this.
       if (!moves) moves = context_.history.moves(beginning_of_time, end_of_time);

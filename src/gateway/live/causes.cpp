@@ -344,7 +344,13 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   }
   if (has_writer) see_writer_in(cause.term, evidence);
   const bool outdated = !has_writer && cause.term != Term{} && cause.term < evidence.written_in;
-  if (cause.writer_answers || outdated) return;
+  // A writer that may yet come here is of no account once the sensor's own has spoken elsewhere. It
+  // may be waiting for the very frontier that the effect holds.
+  const bool is_settled_elsewhere =
+      !has_writer && std::ranges::any_of(inquiry.groups, [&](const auto& each) {
+        return each.first != group && each.second.released && !each.second.elsewhere;
+      });
+  if ((cause.writer_answers && !is_settled_elsewhere) || outdated) return;
   const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
   const Witness before = entry->second;
   if (before.said.progress != cause.progress || before.said.stream != cause.stream) {

@@ -52,6 +52,35 @@ TEST(Causes, OneThatMayHaveExpiredIsAwaitedWhileAWriterHoldsIt) {
   EXPECT_EQ(state_after(unknown), Causes::Outcome::State::failed);
 }
 
+// The group that its sensor has left has a stream with no sensor, which is behind.
+TEST(Causes, NoWriterIsAwaitedInOneGroupOnceItsOwnHasSpokenInAnother) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  rig.move_sensor(sensor, 1);
+  Context context(rig.node(0), {.options = {.dataset = "live", .slot = "north"}}, rig.catalog());
+  Causes causes(context);
+  const Token token = rig.token({sensor, 1});
+  std::uint64_t progress = 0;
+  const auto state_after_answers = [&](Uptime released_for) {
+    causes.outcome_of(token, {});
+    for (int round = 0; round < 100; ++round) {
+      context.now.steady += 1ms;
+      causes.on_news(
+          NodeId{}, GroupId{1},
+          WriterNews{.released = {{*token.key, {}, released_for}}, .stream = StreamId{++progress}});
+      causes.on_news(NodeId{}, GroupId{1},
+                     CauseNews{.missing = {{*token.key, 0, {}, StreamId{progress}, {}, true}}});
+      causes.on_news(
+          NodeId{}, GroupId{0},
+          CauseNews{
+              .missing = {{.key = *token.key, .progress = progress, .writer_answers = true}}});
+    }
+    return causes.outcome_of(token, {}).state;
+  };
+  EXPECT_EQ(state_after_answers(never), Causes::Outcome::State::waiting);
+  EXPECT_EQ(state_after_answers(Uptime{}), Causes::Outcome::State::failed);
+}
+
 // A script that has just gone idle answers, from its new stream, a question that was put to its
 // old.
 TEST(Causes, AWriterWithoutTheSensorDoesNotOutdateTheReplicasOfItsTerm) {
