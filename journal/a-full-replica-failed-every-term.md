@@ -11,4 +11,7 @@ with nothing else to write it is the quickest. But it could not fetch what it ha
 
 **Cost.** If that other has just stopped too, the term waits up to 350 ms until it counts as down.
 
+**Found afterwards,** by the same sweep. A replica that is far behind, and may have a whole base to copy, did the same. The proposer now waits in the same way if
+that one's frontier is 100 ms short of the bound (`far-behind-replica-is-no-first-member`).
+
 **Considered.** Always waiting for the third report would let one paused replica delay every term.

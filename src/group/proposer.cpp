@@ -7,18 +7,20 @@
 namespace freezeframe::protocol {
 namespace {
 
-// A term waits for each first member to fetch its cuts, which a full one may never do. With nothing
-// else to write, it is also the quickest to report.
+// A term waits for each first member to fetch its cuts, which one that is full or far behind may
+// not do for long. With little else to write, it is also the quickest to report.
 bool awaits_a_better_member(const Config& config, const Reports& reports, const PeerTable& peers,
                             const Voters& present) {
-  const auto may_never_accept = [&](NodeId node) {
-    return peers.is_full(node) && batches_lacking(reports.at(node), config) > 0;
+  const auto is_slow_to_accept = [&](NodeId node) {
+    const Report& report = reports.at(node);
+    return batches_lacking(report, config) > 0 &&
+           (peers.is_full(node) || report.settled < config.bound - 2 * timing::far_behind);
   };
   const auto may_yet_report = [&](const Voter& voter) {
     return voter.verified && !reports.contains(voter.node) && !peers.is_full(voter.node) &&
            contains(config.roster, voter.node);
   };
-  return std::ranges::any_of(config.first_members, may_never_accept) &&
+  return std::ranges::any_of(config.first_members, is_slow_to_accept) &&
          std::ranges::any_of(present, may_yet_report);
 }
 
