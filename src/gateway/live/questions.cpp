@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "gateway/spool/spool.h"
+#include "wire/counts.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -19,6 +20,24 @@ constexpr std::size_t look_up_bytes_per_ms = 8 << 10;
 
 // Verdicts are kept for this long after a question, which is worth it only where there are chains.
 constexpr Duration chains_last = 60s;
+
+// Look-ups and moves can put a record behind a later one of another count. If that is an effect
+// which waits for it, the two would be taken for a cycle.
+void let_pass_a_later_effect(Waiting& waiting, const Waiting::Line& line, const Key& key) {
+  if (line.wait != Wait::cause || is_of_one_count(line.front().key, key)) return;
+  const auto passes = [&](const Held& held) {
+    return is_of_one_count(held.key, key) && held.key <= key;
+  };
+  const auto is_no_earlier = [&](const Held& held) {
+    return passes(held) && held.base >= line.front().base;
+  };
+  if (std::ranges::any_of(line.records(), is_no_earlier)) return;
+  RARE_PATH("gateway: a cause passes a later effect");
+  const std::uint32_t index = line.index;
+  std::vector<Held> all = waiting.take(index);
+  std::stable_partition(all.begin(), all.end(), passes);
+  for (Held& held : all) waiting.push(index, std::move(held));
+}
 
 }  // namespace
 
@@ -173,6 +192,8 @@ bool Questions::answer(const Key& key, Question& question,
   if (line == nullptr || repeated || !is_new || ((overdue || passed) && !question.in_line)) {
     question.in_line = line != nullptr && line->has(key);
   }
+  if (question.in_line && repeated && !question.behind_others)
+    let_pass_a_later_effect(group_.waiting, *line, key);
   if (question.holds_seal && question.in_line) causes_.on_seal_held(line->front().causes);
   if (question.urgent) {
     if (question.in_line) causes_.insist(line->front().causes, question.urgent_for);

@@ -204,6 +204,17 @@ TEST(Causes, OneThatIsOvertakenPassesItsEffectThoughAnotherSessionCameBetween) {
   EXPECT_EQ(gateway.count(Verdict::saved), 5U);
 }
 
+TEST(Causes, OneOfAnEarlierSessionPassesItsEffect) {
+  Rig rig({.lateness = 30ms});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  const Reading cause{sensor, 1, rig.now()};
+  gateway.send({sensor, 1, rig.now() + 1us, 0, {rig.token(cause)}, 0, 2});
+  gateway.send(cause);
+  rig.run_for(100ms);
+  EXPECT_EQ(gateway.count(Verdict::saved), 2U);
+}
+
 // It has let go of its sensor, and its request to have it again is held up.
 TEST(Causes, OneIsAwaitedFromAnIdleScriptWhoseStreamIsBehind) {
   Rig rig({});
