@@ -8,7 +8,7 @@
 | Times such as `"1,000"` | As 1, since a time took either mark | By its column's mark, or the table's; else asks for `--decimal` |
 | `#VALUE!,18000,` | As a remark | Is refused with its line |
 | A STAT of -32768 | With no flag and no note | Is a signed word. A STAT that is no word gets a note. |
-| A STAT in hexadecimal with no `0x`: `8000`, `21E0` | As eight thousand and as 21, so bad data had no flag | Is hexadecimal if the first rows all have four digits and one shows it. A later word that is spelled otherwise is refused with its line. |
+| A STAT in hexadecimal with no `0x`: `8000`, `21E0` | As eight thousand and as 21, so bad data had no flag | Is hexadecimal if the first rows all have four digits and one shows it. A later word that is spelled otherwise is refused with its line, as is `4E0` or `00008000`, which a tester found to pass. |
 
 **Tests.** `csv_test.cpp`, from `ATableWithTwoTimesAsksWhichIsMeant` on, and `test_a_tables_times_are_right_or_it_is_refused`.
 

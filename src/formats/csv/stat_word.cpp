@@ -19,6 +19,13 @@ bool shows_bare_hex(std::string_view cell) {
   return as_bare_hex(cell) && (cell[0] == '0' || !std::ranges::all_of(cell, is_digit));
 }
 
+// Of any width. Nobody writes a word in decimal with a leading zero or an exponent.
+bool is_no_decimal(std::string_view cell) {
+  return cell.find_first_not_of("0123456789abcdefABCDEF") == std::string_view::npos &&
+         cell.find_first_not_of('0') != std::string_view::npos &&
+         (cell[0] == '0' || !std::ranges::all_of(cell, is_digit));
+}
+
 bool is_missing(std::string_view cell) { return parse_value(cell, {}).kind == CellValue::missing; }
 
 }  // namespace
@@ -35,8 +42,7 @@ bool is_in_bare_hex(const Cells& words) {
 }
 
 CellValue parse_stat(std::string_view cell, NumberStyle style, bool in_bare_hex) {
-  if (!in_bare_hex)
-    return shows_bare_hex(cell) && cell != "0000" ? CellValue{} : parse_value(cell, style);
+  if (!in_bare_hex) return is_no_decimal(cell) ? CellValue{} : parse_value(cell, style);
   if (const auto word = as_bare_hex(cell)) return {CellValue::number, static_cast<double>(*word)};
   return is_missing(cell) ? parse_value(cell, style) : CellValue{};
 }

@@ -167,5 +167,5 @@ class Readers:
         for read in reads + self._answered[::len(self._answered) // repeats + 1]:
             for replica in range(3):
                 last = dataclasses.replace(read, replica=replica, wait_s=PATIENCE_S / 3, final=True)
-                if self._perform(last).code not in (0, EXPIRED):
+                if self._perform(last, upgraded=read.kind == "gaps").code not in (0, EXPIRED):
                     return

@@ -142,7 +142,8 @@ TEST(Csv, AStatInBareHexadecimalIsReadAsThatOrRefused) {
   EXPECT_THAT(flags({"8688", "8192"}), testing::IsEmpty());
   EXPECT_THAT(flags({"0000", "32768"}), ElementsAre(0, flag::bad_data));
   EXPECT_THAT(table({"0000", "8000"})->notes, testing::Contains(says("STAT", "hexadecimal")));
-  EXPECT_THAT(error_of(table({"0", "81E0"})), says("line 3", "0x"));
+  for (const char* word : {"81E0", "4E0", "00008000"})
+    EXPECT_THAT(error_of(table({"0", word})), says("line 3", "0x")) << word;
 
   std::vector<std::string> words(600, "2000");
   words.emplace_back("0200");

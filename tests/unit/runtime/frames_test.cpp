@@ -25,6 +25,14 @@ TEST(Frames, AGreetingHasTheseBytes) {
                                   1,    7,  0, 0, 0, 9,  0, 0, 0, 5, 0, 0, 0, 0, 0, 0,   0}));
 }
 
+TEST(Frames, AGreetingOfAnEarlierReleaseHasNoSecret) {
+  const Bytes old{18, 0, 0, 0, 1, 0, 2, 0, 0, 0, 'a', 'b', 0, 1, 7, 0, 0, 0, 9, 0, 0, 0};
+  const Greeting greeting = deserialize<Greeting>(old).value();
+  EXPECT_EQ(greeting.to, NodeId{7});
+  EXPECT_EQ(greeting.process, 9);
+  EXPECT_EQ(greeting.secret, 0U);
+}
+
 TEST(Frames, ComeOutTheSameHoweverTheStreamIsCut) {
   Outbox outbox;
   std::vector<Bytes> sent;

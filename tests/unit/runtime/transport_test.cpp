@@ -48,6 +48,18 @@ TEST_P(TransportTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   }
 }
 
+TEST_P(TransportTest, AClientCannotChooseItsNameAsAWriter) {
+  const auto node = cluster.node(0);
+  const auto client = cluster.client();
+  constexpr WriterId forged{77};
+  client->send(node_0, {GroupId{1}, GroupMessage{Append{.writer = forged}}});
+  ASSERT_TRUE(eventually([&] { return node->has(1); }));
+  const Message arrived = node->arrivals()[0].message;
+  const WriterId named = std::get<Append>(std::get<GroupMessage>(arrived.body)).writer;
+  EXPECT_NE(named, forged);
+  EXPECT_NE(named, WriterId{});
+}
+
 TEST_P(TransportTest, TheLargestMessagePassesAndALargerOneIsDropped) {
   const auto node = cluster.node(0);
   const auto peer = cluster.node(1);
