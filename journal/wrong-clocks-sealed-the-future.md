@@ -38,6 +38,9 @@ a running group would follow it. Reads carry their reader's clock. A replica wit
 **Found on the way.** The simulator's sweep showed that a group which was added never joined, since nobody had spoken to it: the commands that make groups now show them their clock. And a group with no time evicts
 nobody, so its dead replica was never replaced: `ReplacesEachOfTheDirectorysOwnNodesFromItsRack`.
 
+An audit on starved cores then had a script's records `future` just after such a start. One cause was found by reading: only in its first second did a replica wait for fresher Hellos, and now a start often comes later. Stale ones set
+the ceiling too low, and the group showed that time. It now waits from when it is borne out: `stale-hellos-set-no-ceiling`.
+
 **What no rule can do.** Take two histories: an outage of length *d* with right clocks, and one of no length after which every node and every client that speaks is ahead by *d*. Every message and every disk is the same in both, so any
 rule that ever resumes in the first seals the future in the second. The same holds for clocks that stay ahead for ten times their error, since otherwise one slow client, or nodes that were once behind, could stop a group for ever.
 In both, nothing is deleted, and no answer changes: P1 to P7 hold, and the records of the skipped time are refused. A reader of 0.3.0 shows no clock, and is believed if its instant is within a minute of the nodes' and no other client is there.

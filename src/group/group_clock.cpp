@@ -118,12 +118,19 @@ void GroupClock::begin(Now now) {
     if (word && word->offset < middle - skew_allowed())
       dissent_ = {word->client, middle - word->offset};
     in_doubt_ = (disputed || dissent_) && !awaits_more;
+    borne_out_.reset();
     return;
   }
-  // Hellos that were delayed would set the ceiling too low. If it is this clock that is ahead, a
-  // peer begins.
-  const bool is_ahead = offset_of(now.wall, now) > middle + timing::jump_min;
-  if (!awaits_more || (!is_ahead && has_heard_its_writers())) ceiling_ = middle;
+  // Hellos that were delayed would set the ceiling too low, so fresher ones are awaited. If it is
+  // this clock that is ahead, a peer begins.
+  if (!borne_out_) borne_out_ = {middle, now.steady};
+  borne_out_->greatest = std::max(borne_out_->greatest, middle);
+  if (awaits_more && !has_heard_its_writers()) return;
+  if (offset_of(now.wall, now) <= middle + timing::jump_min) {
+    ceiling_ = middle;
+  } else if (now.steady >= borne_out_->since + timing::all_clocks_heard) {
+    ceiling_ = borne_out_->greatest;
+  }
 }
 
 // Any client that is not plainly wrong may know better than all the others. A new group has no

@@ -62,6 +62,11 @@ class GroupClock {
     std::optional<Duration> ceiling;
   };
 
+  struct BorneOut {
+    Duration greatest{};  // Of the middle clock's offsets.
+    Uptime since;
+  };
+
   void hear(NodeId from, Instant wall);
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
   void inherit();
@@ -89,6 +94,7 @@ class GroupClock {
   Uptime working_since_ = never;
   Uptime middle_since_ = never;  // The middle clock has been near this offset since then.
   Duration middle_{};
+  std::optional<BorneOut> borne_out_;
   std::optional<Dissent> dissent_;
   bool made_untimed_ = false;  // By one that knows nothing of C2, and may have no client that does.
   bool in_doubt_ = false;
