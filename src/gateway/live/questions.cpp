@@ -21,17 +21,19 @@ constexpr std::size_t look_up_bytes_per_ms = 8 << 10;
 // Verdicts are kept for this long after a question, which is worth it only where there are chains.
 constexpr Duration chains_last = 60s;
 
-// Look-ups and moves can put a record behind a later one of another count. If that is an effect
-// which waits for it, the two would be taken for a cycle.
+// A spool, a look-up or a move can put a record behind a later one of another count. If that is an
+// effect which waits for it, the two would be taken for a cycle.
 void let_pass_a_later_effect(Waiting& waiting, const Waiting::Line& line, const Key& key) {
   if (line.wait != Wait::cause || is_of_one_count(line.front().key, key)) return;
   const auto passes = [&](const Held& held) {
     return is_of_one_count(held.key, key) && held.key <= key;
   };
-  const auto is_no_earlier = [&](const Held& held) {
-    return passes(held) && held.base >= line.front().base;
-  };
-  if (std::ranges::any_of(line.records(), is_no_earlier)) return;
+  // A retry with no time of its own is as old as its first attempt.
+  std::map<Key, bool> is_earlier;
+  for (const Held& held : line.records()) {
+    if (passes(held)) is_earlier[held.key] |= held.base < line.front().base;
+  }
+  if (!std::ranges::all_of(is_earlier, [](const auto& each) { return each.second; })) return;
   RARE_PATH("gateway: a cause passes a later effect");
   const std::uint32_t index = line.index;
   std::vector<Held> all = waiting.take(index);

@@ -215,6 +215,22 @@ TEST(Causes, OneOfAnEarlierSessionPassesItsEffect) {
   EXPECT_EQ(gateway.count(Verdict::saved), 2U);
 }
 
+TEST(Causes, OneWithNoTimePassesItsEffectThoughItsRetryIsLater) {
+  Rig rig({.lateness = 30ms});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  const Reading cause{sensor, 1};
+  rig.pause_group(0, true);
+  const std::uint64_t effect =
+      gateway.send({sensor, 1, rig.now() + 1ms, 0, {rig.token(cause)}, 0, 2});
+  gateway.send(cause);
+  rig.run_for(2ms);
+  gateway.send(cause);
+  rig.run_for(1ms);
+  rig.pause_group(0, false);
+  EXPECT_EQ(gateway.answer(effect).verdict, Verdict::saved);
+}
+
 // It has let go of its sensor, and its request to have it again is held up.
 TEST(Causes, OneIsAwaitedFromAnIdleScriptWhoseStreamIsBehind) {
   Rig rig({});
