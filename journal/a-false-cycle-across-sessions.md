@@ -13,3 +13,6 @@ A key that waits twice is as old as its first attempt, which a second seed showe
 **Wrong guess.** That automatic keys lost their place in the late lane. They never go there; it was a stopping gateway's spool that had them out of order.
 
 **Cost.** One pass over the line for each such question.
+
+**What the fix broke.** At first "older" went by the records' times alone. A record with a fast clock was then passed by later ones that waited for it, which made a false cycle of its own. So a record passes
+only if it also came no later, and never in an archive, whose times follow no order (`Causes.OneThatCameLaterPassesNoEffectWhateverItsTime`).

@@ -31,7 +31,9 @@ void let_pass_a_later_effect(Waiting& waiting, const Waiting::Line& line, const 
   // A retry with no time of its own is as old as its first attempt.
   std::map<Key, bool> is_earlier;
   for (const Held& held : line.records()) {
-    if (passes(held)) is_earlier[held.key] |= held.base < line.front().base;
+    if (!passes(held)) continue;
+    is_earlier[held.key] |=
+        held.base < line.front().base && held.arrival.earliest <= line.front().arrival.latest;
   }
   if (!std::ranges::all_of(is_earlier, [](const auto& each) { return each.second; })) return;
   RARE_PATH("gateway: a cause passes a later effect");
@@ -194,7 +196,7 @@ bool Questions::answer(const Key& key, Question& question,
   if (line == nullptr || repeated || !is_new || ((overdue || passed) && !question.in_line)) {
     question.in_line = line != nullptr && line->has(key);
   }
-  if (question.in_line && repeated && !question.behind_others)
+  if (question.in_line && repeated && !question.behind_others && !context_.dataset->archive)
     let_pass_a_later_effect(group_.waiting, *line, key);
   if (question.holds_seal && question.in_line) causes_.on_seal_held(line->front().causes);
   if (question.urgent) {

@@ -231,6 +231,26 @@ TEST(Causes, OneWithNoTimePassesItsEffectThoughItsRetryIsLater) {
   EXPECT_EQ(gateway.answer(effect).verdict, Verdict::saved);
 }
 
+// The first has a fast clock. Were it passed, the others would wait for each other through it.
+TEST(Causes, OneThatCameLaterPassesNoEffectWhateverItsTime) {
+  Rig rig({.groups = 2, .lateness = 100ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(0);
+  const SensorId slow = rig.add_sensor(1);
+  Station& gateway = rig.add_gateway({sensor, relay});
+  Station& other = rig.add_gateway({slow}, {.slot = "south"});
+  const Reading first{sensor, 1, rig.now() + 20ms, 0, {rig.token({slow, 1})}, 0, 2};
+  gateway.send(first);
+  rig.run_for(1ms);
+  gateway.send({relay, 1, rig.now(), 0, {rig.token(first)}});
+  gateway.send({sensor, 1, rig.now(), 0, {rig.token({relay, 1})}});
+  other.send({slow, 2, rig.now(), 0, {rig.token({sensor, 1})}});
+  rig.run_for(50ms);
+  other.send({slow, 1, rig.now() - 51ms});
+  rig.run_for(300ms);
+  EXPECT_EQ(gateway.count(Verdict::saved), 3U);
+}
+
 // It has let go of its sensor, and its request to have it again is held up.
 TEST(Causes, OneIsAwaitedFromAnIdleScriptWhoseStreamIsBehind) {
   Rig rig({});
