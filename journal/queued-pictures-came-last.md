@@ -13,3 +13,16 @@ That scenario's slowest answer took 553 to 569 ms in three runs. In a fourth, wi
 **Cost.** After a short stall, the newest of the overtaken reads is answered last. Live reads still go before them all.
 
 **What remains.** Those pictures are still built two at a time, from the log. If that is slower than they were asked for, the later ones wait longer than the first.
+
+## They were shed as the stall ended
+
+**How it showed.** Ten minutes of `long-run.toml --groups 15`, with four fifths of the cores busy, refused 216 reads with nothing out, as `overloaded`.
+
+**Cause.** Each time a group had stood for 0.8 to 1 s. The reads that had queued were stable just as their wait ended, but their backlog then did not shrink for 250 ms, and they were shed.
+By the code, a replica first digests the stall's batches, on a worker that gets little of a full machine. We did not time that.
+
+**Fix.** A backlog that has shrunk gets as long again as its oldest read had waited, from 250 ms to 1 s. One that never shrinks is shed as before.
+
+**Test.** `GroupBehind.ShedsNothingForAsLongAgainAsItStood`.
+
+**Cost.** After a stall, a read that is `overloaded` may hear so up to 0.75 s later.

@@ -215,9 +215,10 @@ void Asker::review_held(Reads::iterator running, Now now) {
         held.read.is_fast() &&
         held.group.heard_at > std::max(held.held_since, now.steady - timing::frontier_lasts);
     known ? finish(running, fail(held.read.unstable()), now) : advance(running, now);
-  } else if (const Uptime since = std::max(held.held_since, held.group.window.gained_at());
-             now.steady < since + timing::shed_after) {
-    set_alarm(running, since + timing::shed_after);
+  } else if (const Uptime until =
+                 std::max(held.held_since + timing::shed_after, held.group.window.shrinks_until());
+             now.steady < until) {
+    set_alarm(running, until);
   } else {
     RARE_PATH("read: shed");
     finish(running,

@@ -50,7 +50,9 @@ std::optional<ReadId> ReadWindow::release(Instant frontier, Now now) {
   RARE_PATH("read: overtaken while it was held");
   if (held_.size() < fewest_held_) {
     fewest_held_ = held_.size();
-    gained_at_ = now.steady;
+    // After a stall the replicas must first digest its batches, which may take as long again.
+    const Instant oldest = std::clamp(held_.begin()->at, now.wall - short_stall, now.wall);
+    shrinks_until_ = now.steady + std::max(now.wall - oldest, timing::shed_after);
   }
   const bool in_order = held_.begin()->at + short_stall > frontier;
   return overtaken_.emplace_back(held_.extract(in_order ? held_.begin() : --next).value()).id;

@@ -35,8 +35,8 @@ class ReadWindow {
   // The group has answered for this instant, so reads up to it hold no others back.
   void move_past(Instant at, Now now);
 
-  // When the backlog of overtaken reads was last seen to be shorter than ever.
-  Uptime gained_at() const { return gained_at_; }
+  // The backlog of overtaken reads counts as shrinking until then.
+  Uptime shrinks_until() const { return shrinks_until_; }
 
   bool holds_any() const { return !held_.empty() || !held_past_.empty(); }
 
@@ -48,7 +48,7 @@ class ReadWindow {
   std::vector<Entry> overtaken_;  // Sent out of turn, and not yet over.
   Uptime moved_at_ = long_ago;
   std::size_t fewest_held_ = SIZE_MAX;  // In the present backlog.
-  Uptime gained_at_ = long_ago;
+  Uptime shrinks_until_ = long_ago;
   std::set<Entry> held_past_;
   std::vector<Entry> sent_past_;
 };

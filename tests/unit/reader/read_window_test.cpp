@@ -68,6 +68,18 @@ TEST_F(GroupBehind, ShedsOvertakenReadsWhoseTurnDoesNotCome) {
   EXPECT_GE(std::ranges::count(refused, ErrorCode::overloaded), reads - 5);
 }
 
+// Its replicas have the whole stall's batches to digest first.
+TEST_F(GroupBehind, ShedsNothingForAsLongAgainAsItStood) {
+  pile_up(600ms);
+  catch_up();
+  for (const std::uint32_t id : {0, 1, 2}) {
+    cluster.node(id).gets_on = true;
+    cluster.node(id).works_until = cluster.now().steady + 450ms;
+  }
+  cluster.run(2s);
+  EXPECT_EQ(answered.size(), reads);
+}
+
 TEST_F(GroupBehind, ShedsNothingWhileItsBacklogShrinks) {
   pile_up(600ms);
   cluster.data_takes = 8ms;
