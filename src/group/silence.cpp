@@ -11,6 +11,17 @@ namespace {
 // least three times in its grace, and so still has its turn when they are reached again.
 Duration touch_lasts(Duration grace) { return grace / 5; }
 
+// P10. Closing the stream of a gateway that is catching up would make its whole backlog late. Its
+// restart is slow just then, with a long spool on a full machine, and reads are far behind anyway.
+// So it gets as much longer as its seal trails by more than this, within a limit.
+constexpr Duration backlog_min = 2s;
+constexpr Duration reprieve_max = 5s;
+
+Duration reprieve_for(const Stream& stream, Duration seal_age) {
+  if (stream.side || stream.owner.starts_with(script_owner)) return {};
+  return std::clamp<Duration>(seal_age - backlog_min, 0ns, reprieve_max);
+}
+
 }  // namespace
 
 void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_for, Instant clock) {
@@ -37,10 +48,13 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
     const Duration in_touch =
         std::clamp<Duration>(touch_lasts(stream.grace) - was_out_of_touch_for, 0ns, elapsed);
     const std::uint64_t shown = most_shown(stream.id);
+    const Instant due = clock - state_.current->settings.lateness;
+    const Duration seal_age = due - std::max({seal, stream.floor, due - 1h});
     if (batches != entry.batches) {
       const bool fetched = entry.spell.length > 0ns;  // It says nothing of the writer's hearing.
       entry = {.batches = batches,
                .shown = shown,
+               .reprieve = entry.heard_at ? reprieve_for(stream, seal_age) : 0ns,
                .deaf_for = fetched ? std::nullopt : entry.deaf_for,
                .question_age = entry.question_age};
     } else if (shown > std::max(entry.shown, batches)) {
@@ -58,8 +72,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
       // To a replica that is cut off from its peers, and cannot send, every writer is deaf.
       if (alone_for <= touch_lasts(stream.grace)) *entry.deaf_for += in_touch;
       witness_needed_in_ = std::min(witness_needed_in_, touch_lasts(stream.grace) / 2 - alone_for);
-      const Instant due = clock - state_.current->settings.lateness;
-      entry.seal_age = due - std::max({seal, stream.floor, due - 1h});
+      entry.seal_age = seal_age;
     }
     if (working && stream.writer_holds_frontier() && closes_if_silent(stream, *state_.current)) {
       witness_needed_in_ =
@@ -127,7 +140,12 @@ Duration Silence::of(StreamId stream) const {
   if (found == streams_.end()) return {};
   const Entry& entry = found->second;
   const Duration in_the_way = std::max(entry.seal_age, entry.question_age);
-  return std::max(entry.spell.in_touch, std::min(entry.deaf_for.value_or(0ns), in_the_way));
+  const Duration silence =
+      std::max(entry.spell.in_touch, std::min(entry.deaf_for.value_or(0ns), in_the_way));
+  const Stream* open = entry.reprieve > 0ns ? state_.current->find(stream) : nullptr;
+  if (open == nullptr) return silence;
+  // The count rests short of the grace, but past the wait of a sound standby.
+  return std::max(std::min(silence, open->grace * 7 / 8), silence - entry.reprieve);
 }
 
 Duration Silence::unheard_for(StreamId stream) const {

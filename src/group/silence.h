@@ -58,6 +58,7 @@ class Silence {
     Duration undelivered_for{};
     bool stuck_by_own_fault = false;
     std::optional<Duration> heard_at;  // In running time.
+    Duration reprieve{};  // Beyond its grace, for the backlog that it was last heard to have.
 
     // A deaf writer is silent for as long as it has also held the frontier, or an effect.
     std::optional<Duration> deaf_for;

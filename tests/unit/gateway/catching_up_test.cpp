@@ -93,6 +93,29 @@ TEST_F(CatchingUp, TheWriterRemembersARecordFromTheFuture) {
   expect_rejected_with_no_search({sensors[0][0], 1}, {sensors[1][0], 100});
 }
 
+// A pause stands for a restart that is slow for the length of its spool, or for want of cores.
+TEST_F(CatchingUp, AGatewayThatFallsSilentFarBehindHasLongerThanItsGrace) {
+  run(60);
+  gateways[0]->per_poll = 0;
+  run(4000);
+  gateways[0]->seat.paused = true;
+  run(2000);
+  gateways[0]->seat.paused = false;
+  gateways[0]->per_poll = SIZE_MAX;
+  ASSERT_TRUE(
+      rig.run_until([&] { return gateways[0]->core().status().pending == 0 && lag() < 20ms; }));
+  EXPECT_EQ(gateways[0]->count(Verdict::saved), last * sensors_each);
+}
+
+TEST_F(CatchingUp, AGatewayThatDiesFarBehindHoldsTheFrontierForFiveSecondsMore) {
+  run(60);
+  gateways[0]->per_poll = 0;
+  run(9000);
+  gateways[0]->kill();
+  rig.run_for(5600ms);
+  EXPECT_LT(lag(), 200ms);
+}
+
 TEST_F(CatchingUp, ABacklogWithChainsShrinksThoughMessagesAreSlow) {
   run(60);
   pause(true);
