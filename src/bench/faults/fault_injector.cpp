@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration survey_period = 500ms;
 
+// A process may take seconds to die on a full machine, and other faults must not wait for that.
+constexpr Duration burial_poll = 2ms;
+
 bool destroys_data(const Event& event) {
   return event.fault >= Fault::wipe && event.fault <= Fault::corrupt;
 }
@@ -175,6 +178,11 @@ void FaultInjector::inflict(const Strike& strike, ProcessIndex process) {
 }
 
 Result<> FaultInjector::undo(const Event& event, ProcessIndex process) {
+  if (kills(event.fault) && !stage_.local.is_buried(process)) {
+    stage_.schedule.at(stage_.schedule.now() + burial_poll,
+                       [this, &event, process] { return undo(event, process); });
+    return {};
+  }
   if (kills(event.fault)) return stage_.local.restart(process);
   if (event.fault == Fault::pause) stage_.local.resume(process);
   flip_switches(event, process, -1);

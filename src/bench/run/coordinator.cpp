@@ -13,6 +13,7 @@
 #include "bench/run/placement.h"
 #include "runtime/host_list.h"
 #include "runtime/local_cluster.h"
+#include "runtime/scheduling.h"
 #include "text/time_text.h"
 
 namespace freezeframe::bench {
@@ -132,7 +133,11 @@ class Coordinator {
     count_cpu(-1);
     if (progress_period_ > 0s)
       schedule_->every(progress_period_, [this] { return show_progress(); });
-    TRY(schedule_->run_until(scenario_.end()));
+    {
+      // Or on a full machine a pause of 100 ms would last seconds, and faults would come in heaps.
+      const runtime::LivePriority priority;
+      TRY(schedule_->run_until(scenario_.end()));
+    }
     count_cpu(1);
     sampler_->finish(operator_ ? operator_->struck() : std::set<NodeId>{}, report_);
     TRY(drain());

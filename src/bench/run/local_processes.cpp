@@ -197,6 +197,11 @@ void LocalProcesses::while_down(ProcessIndex process, std::function<void()> tamp
       });
 }
 
+bool LocalProcesses::is_buried(ProcessIndex process) const {
+  const std::future<void>& burial = members_[process].burial;
+  return !burial.valid() || burial.wait_for(0s) == std::future_status::ready;
+}
+
 Result<> LocalProcesses::restart(ProcessIndex process) {
   Member& member = members_[process];
   if (--member.kills > 0) return {};

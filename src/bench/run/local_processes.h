@@ -49,6 +49,7 @@ class LocalProcesses : public Processes {
   void resume(ProcessIndex process);
   void kill(ProcessIndex process);
   void cut_power(ProcessIndex process);
+  bool is_buried(ProcessIndex process) const;
   Result<> restart(ProcessIndex process);
 
   // Runs `tamper` on another thread once the process is dead. It restarts only after that.
