@@ -10,3 +10,7 @@ A gateway that is behind its source also loses what it has not read when it is k
 
 **A kill lasted longer, the longer the run.** A restarted gateway was sent all the run's hops, and sorted them on its own thread. That took 200 ms in a run of ten minutes, and
 in an hour's would have passed the grace. It now keeps them in a file, and merges them as it goes (`Fleet.ARestartedGatewayFindsTheHopsThatItKept`, `Feed.SensorsInStepKeepTheirOwnCounts...`). The records are the same.
+
+**Faults came late, and lasted longer.** On a full machine the thread that causes them starved, and waited for each killed process to die. Faults came up to 6.7 s late and in heaps, a pause of 100 ms lasted
+over a second, and the checker placed each at its planned time. That thread now has real-time priority and waits for no death. In two such runs no fault was more than 0.24 s late. A late fault also
+used to excuse records, so the check is stricter.
