@@ -138,6 +138,10 @@ class Stage {
       stamp(line);
     } else if (verb == "keep") {
       keep(line);
+    } else if (verb == "retain") {
+      Settings settings = checker().latest().settings;
+      settings.retention = line.duration(line.word());
+      cluster_.change_settings(the_group, std::move(settings));
     } else if (verb == "await-revision") {
       Process& self = process(line);
       self.post([&self] { writer_in(self).await_revision(self.now()); });

@@ -10,6 +10,9 @@ namespace {
 // Sending this much keeps a peer's network thread for about 0.1 ms.
 constexpr std::size_t fetch_bytes = 256 << 10;
 
+// Three seconds' worth, or as many tries of the better peer, whose files may be damaged.
+constexpr unsigned bases_passed_over_max = 30;
+
 }  // namespace
 
 void Fetcher::on_fetch(Peer from, Fetch fetch) {
@@ -36,6 +39,7 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
   if (stored) {
     RARE_PATH("fetch: batches stored");
     failed_sources_.clear();
+    bases_passed_over_ = 0;
     resting_until_ = now.steady + rest_after(fetched);
     timeout_ = std::max(timeout_ * 3 / 4, timing::fetch_timeout_min);
     return;
@@ -43,8 +47,21 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
   give_up_on(from, now);
   if (fetched.beneath_base && state_.store.appended(fetched.stream).count < fetched.first) {
     RARE_PATH("fetch: beneath the peer's base");
-    state_.store.copy_base(from);
+    copy_base(from, now);
   }
+}
+
+// E5. What a base lacks of a longer retention never comes back, so the next peer is tried first.
+void Fetcher::copy_base(NodeId source, Now now) {
+  if (state_.store.copying()) return;
+  const Config* config = goal();
+  if (config != nullptr && bases_passed_over_ < bases_passed_over_max &&
+      peers_.may_be_outkept(source, *config, now)) {
+    RARE_PATH("fetch: another peer may keep more");
+    if (bases_passed_over_++ > 0) resting_until_ = now.steady + timing::heartbeat;
+    return;
+  }
+  state_.store.copy_base(source);
 }
 
 // Only while the group is getting on without this replica.
@@ -77,7 +94,7 @@ Uptime Fetcher::on_turn(Duration patience, Now now) {
     RARE_PATH("fetch: behind forgotten streams");
     const NodeId source = pick_source(*config, {});
     give_up_on(source, now);  // If this copy does not do it, try the next peer.
-    state_.store.copy_base(source);
+    copy_base(source, now);
     return resting_until_;
   }
   const std::optional<Gap> gap = earliest_gap(*config);

@@ -17,6 +17,17 @@ std::uint64_t length_of(const std::vector<Hold>& spans) {
   return length;
 }
 
+bool lacks_all_that_it_does(const Keeping& one, const Keeping& other) {
+  return std::ranges::all_of(other.lacking, [&](const Hold& span) {
+    const auto around = std::ranges::lower_bound(one.lacking, span.to, {}, &Hold::to);
+    return around != one.lacking.end() && around->from <= span.from;
+  });
+}
+
+bool is_leaving(NodeId node, const Config& config) {
+  return !config.next_roster.empty() && !contains(config.next_roster, node);
+}
+
 }  // namespace
 
 void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
@@ -238,7 +249,8 @@ std::optional<NodeId> PeerTable::better_keeper(Now now) const {
   for (const auto& [node, peer] : entries_) {
     const std::optional<Keeping>& theirs = peer.hello.keeping;
     if (!peer.hello.verified || now.steady >= peer.hello_at + timing::presence || !theirs ||
-        theirs->settings_version != own.settings_version || length_of(theirs->lacking) >= least) {
+        theirs->settings_version != own.settings_version || length_of(theirs->lacking) >= least ||
+        !lacks_all_that_it_does(own, *theirs)) {
       continue;
     }
     best = node;
@@ -251,6 +263,58 @@ bool PeerTable::is_full(NodeId node) const {
   if (node == state_.self) return state_.store.room() == Store::Room::none;
   const auto found = entries_.find(node);
   return found != entries_.end() && found->second.hello.full;
+}
+
+bool PeerTable::is_up(NodeId node, Now now) const {
+  const auto peer = entries_.find(node);
+  return peer != entries_.end() && now.steady < peer->second.hello_at + timing::presence;
+}
+
+const Hello* PeerTable::last_hello(NodeId node) const {
+  const auto peer = entries_.find(node);
+  return peer != entries_.end() && peer->second.hello_at != long_ago ? &peer->second.hello
+                                                                     : nullptr;
+}
+
+// A peer that stays counts while it is down, since it may have the only copy. One whose disk is not
+// intact does not, and one of an earlier release cannot tell.
+bool PeerTable::may_lack_a_hold(NodeId node, const Config& config, Now now) const {
+  if (config.settings.holds.empty()) return false;
+  const Hello own{.intact = state_.intact(), .keeping = state_.store.keeping()};
+  const auto word_of = [&](NodeId each) { return each == state_.self ? &own : last_hello(each); };
+  const Hello* subject = word_of(node);
+  // Until then it may yet take a base.
+  if (subject == nullptr || (subject != &own && !subject->intact)) return true;
+  if (!subject->keeping) return false;
+  const Keeping& kept = *subject->keeping;
+  if (kept.settings_version < config.settings.version) return true;
+  return !kept.lacking.empty() && std::ranges::any_of(config.replicas(), [&](NodeId other) {
+    const bool leaves = is_leaving(other, config);
+    if (other == node || (leaves && other != state_.self && !is_up(other, now))) return false;
+    const Hello* word = word_of(other);
+    if (word == nullptr) return contains(config.roster, other);
+    if (!word->intact || !word->keeping) return false;
+    if (word->keeping->settings_version != kept.settings_version) return true;
+    // A base that lacks something else cannot be taken, but nor may its only holder leave.
+    return !lacks_all_that_it_does(*word->keeping, kept) &&
+           (leaves || lacks_all_that_it_does(kept, *word->keeping));
+  });
+}
+
+bool PeerTable::may_be_outkept(NodeId node, const Config& config, Now now) const {
+  const auto loss_of = [](const Hello& hello) {
+    const Keeping& keeping = hello.keeping.value_or(Keeping());
+    return std::pair(length_of(keeping.lacking), keeping.short_until);
+  };
+  const Hello* subject = last_hello(node);
+  if (subject == nullptr) return true;
+  const auto loss = loss_of(*subject);
+  return loss != loss_of({}) && std::ranges::any_of(config.roster, [&](NodeId other) {
+           if (other == node || other == state_.self) return false;
+           const Hello* word = last_hello(other);
+           if (word == nullptr) return !is_leaving(other, config);
+           return is_up(other, now) && word->intact && loss_of(*word) < loss;
+         });
 }
 
 bool PeerTable::lack_room(Now now) const {

@@ -76,6 +76,12 @@ class PeerTable {
 
   bool is_full(NodeId node) const;  // This replica, or a peer by its last word.
 
+  // E5. Whether that replica, or this one, may lack a part of the config's holds that another has.
+  bool may_lack_a_hold(NodeId node, const Config& config, Now now) const;
+
+  // E5. Whether another peer may have more of the holds, or of the retention, than that one.
+  bool may_be_outkept(NodeId node, const Config& config, Now now) const;
+
   // Whether some are full, and too few of the others are up to make a majority with this replica.
   bool lack_room(Now now) const;
 
@@ -87,6 +93,9 @@ class PeerTable {
     bool cut_off = false;  // A connection with it has been lost since its last Hello.
     std::optional<Duration> clock_ahead_of_uptime;
   };
+
+  bool is_up(NodeId node, Now now) const;
+  const Hello* last_hello(NodeId node) const;  // Null if it has not been heard.
 
   const ReplicaState& state_;
   const Silence& silence_;

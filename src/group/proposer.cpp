@@ -204,9 +204,11 @@ Circumstances Proposer::circumstances(Now now) const {
   Circumstances known{state_.self, peers_.present(now),
                       [this](StreamId stream) { return silence_.of(stream); }};
   known.sensors_listed = state_.listing.last().sensors;
-  if (state_.committed && std::ranges::all_of(state_.committed->next_roster, [this](NodeId node) {
+  if (state_.committed && std::ranges::all_of(state_.committed->next_roster, [&](NodeId node) {
+        const Config& config = *state_.committed;
         const Row* row = state_.rows.latest_row(node);
-        return row != nullptr && row->epoch.term == state_.committed->term;
+        return row != nullptr && row->epoch.term == config.term &&
+               (contains(config.roster, node) || !peers_.may_lack_a_hold(node, config, now));  // E5
       })) {
     known.accepted_by_next_roster = state_.committed->term;
   }

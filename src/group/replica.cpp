@@ -325,7 +325,9 @@ void Replica::press_for_room(Now now) {
 
 // E4
 void Replica::copy_lost_holds(Now now) {
-  if (now.steady < copy_holds_at_ || !state_.working()) return;
+  const bool is_caught_up =
+      state_.working() || (state_.offered && state_.holds_cuts(*state_.offered));
+  if (now.steady < copy_holds_at_ || !is_caught_up) return;
   const std::optional<NodeId> keeper = peers_.better_keeper(now);
   copy_holds_at_ = now.steady + (keeper ? timing::copy_holds_every : timing::heartbeat);
   if (keeper) state_.store.copy_holds(*keeper);

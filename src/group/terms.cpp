@@ -138,11 +138,11 @@ void Terms::advance(Now now) {
   if (state_.vote_synced && std::exchange(report_owed_, false)) report(now);
   notice_commit(state_.vote.accepted, now);
   notice_commit(state_.offered, now);
-  if (state_.offered) accept_offered();
+  if (state_.offered) accept_offered(now);
   if (state_.committed) make_current();
 }
 
-void Terms::accept_offered() {
+void Terms::accept_offered(Now now) {
   const Config& config = *state_.offered;
   const Vote& vote = state_.vote;
   if (config.term < std::max(vote.promised, state_.committed_term()) ||
@@ -150,10 +150,12 @@ void Terms::accept_offered() {
     state_.offered.reset();
     return;
   }
-  const bool may_accept =
-      contains(config.first_members, state_.self) || config.term == state_.committed_term();
+  const bool is_first = contains(config.first_members, state_.self);
+  const bool may_accept = is_first || config.term == state_.committed_term();
   // Fetch first. Whoever reports this config later vouches for its cuts.
   if (!may_accept || !holds_all_of(config)) return;
+  // E5. Its disk may have been one of the majority that kept a hold.
+  if (!is_first && !state_.intact() && peers_.may_lack_a_hold(state_.self, config, now)) return;
   if (state_.store.damaged()) state_.store.mark_repaired();
   if (config.term > vote.promised) report_owed_ = false;
   Origin origin = vote.origin;

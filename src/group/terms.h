@@ -36,7 +36,7 @@ class Terms {
   bool can_follow(const Config& config);
   void join_branch_of(const Config& config);
   void report(Now now);
-  void accept_offered();
+  void accept_offered(Now now);
   void notice_commit(const std::optional<Config>& config, Now now);
   void make_current();
   bool holds_all_of(const Config& config) const;

@@ -129,7 +129,9 @@ class StoredHistory final : public History {
   }
 
   Keeping keeping() const override {
-    return {compactor_.settings_in_force(), without(retention_.holds(), holdings_.base->kept)};
+    const Instant expiry = retention_.expiry(std::max(holdings_.below_frontier(), base()));
+    return {compactor_.settings_in_force(), without(retention_.holds(), holdings_.base->kept),
+            horizon() > expiry ? horizon() : beginning_of_time};
   }
 
   void deliver(StreamId stream, std::uint64_t count) override {
