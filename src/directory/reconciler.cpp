@@ -109,6 +109,13 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   due_ = long_ago;
 }
 
+void Reconciler::on_listing_wanted(GroupId group) {
+  const auto found = watches_.find(group);
+  if (found == watches_.end() || found->second.asked_at == long_ago) return;
+  hasten(group);
+  awake_.insert(group);
+}
+
 void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   losses_.on_entry(entry);
   catalog_changed_ = true;

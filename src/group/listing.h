@@ -2,6 +2,8 @@
 // channels do not fit, or a move to a group that nobody can find, would fail every later read.
 #pragma once
 
+#include <optional>
+
 #include "wire/listed.h"
 
 namespace freezeframe::protocol {
@@ -9,7 +11,13 @@ namespace freezeframe::protocol {
 // Times are the replica's running time, so that its own pauses do not age what it was told.
 class Listing {
  public:
-  void tell(const Listed& told, Duration now);
+  void tell(const Listed& told, NodeId teller, Duration now);
+
+  // A writer has named an id that is not listed. Unless it is told again soon, the listing lapses.
+  void doubt(Duration now);
+
+  // Who is to be asked for that now, if anyone.
+  std::optional<NodeId> take_question(Duration now);
 
   // The most that it has been told, however long ago.
   const Listed& last() const { return listed_; }
@@ -23,6 +31,9 @@ class Listing {
 
   Listed listed_;
   Duration until_{};
+  NodeId teller_{};
+  bool doubted_ = false;
+  Duration ask_at_{};
 };
 
 }  // namespace freezeframe::protocol

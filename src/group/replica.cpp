@@ -100,7 +100,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  [&](AskStatus& ask) {
                    clock_.on_client_clock(from, ask.clock.value_or(end_of_time));
                    if (ask.listed && is_node(from))
-                     state_.listing.tell(*ask.listed, state_.running);
+                     state_.listing.tell(*ask.listed, node_of(from), state_.running);
                  },
                  [](auto& /*other*/) {},
              },
@@ -108,9 +108,10 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
 }
 
 // A sound writer repeats its claims, and by then the directory has told of its new sensors.
-void Replica::drop_unlisted(std::vector<SensorId>& claims) const {
+void Replica::drop_unlisted(std::vector<SensorId>& claims) {
   const std::uint64_t limit = state_.sensors_limit();
-  std::erase_if(claims, [limit](SensorId sensor) { return raw(sensor) >= limit; });
+  if (std::erase_if(claims, [limit](SensorId sensor) { return raw(sensor) >= limit; }) > 0)
+    state_.listing.doubt(state_.running);
 }
 
 void Replica::on_append(Peer from, Append& append, Now now) {
@@ -135,6 +136,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
   silence_.on_batch(stream, unfit ? Silence::Sign::unfit : sign);
+  if (!taken && taken.error().code == ErrorCode::unavailable) state_.listing.doubt(state_.running);
   if (!taken) state_.send(from, Refused{stream, taken.error()});
 }
 
@@ -290,6 +292,8 @@ Uptime Replica::on_turn(Now now) {
   const Now vouched = clock_.vouched(now);
   now = clock_.steadied(now);
   copy_lost_holds(now);
+  if (const std::optional<NodeId> teller = state_.listing.take_question(state_.running))
+    state_.send(peer_of(*teller), AskListing{});
   // A side stream that sealed ahead of the clock would be refused.
   const Instant revision =
       std::min(std::exchange(revision_awaited_, end_of_time), state_.store.revision_wanted());

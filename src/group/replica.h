@@ -99,7 +99,7 @@ class Replica final : public Standing {
   bool would_count_side_streams(const GroupMessage& message) const;
   void on_peer_message(NodeId from, GroupMessage& message, Now now);
   void on_message_while_stopped(Peer from, const GroupMessage& message);
-  void drop_unlisted(std::vector<SensorId>& claims) const;
+  void drop_unlisted(std::vector<SensorId>& claims);
   void on_append(Peer from, Append& append, Now now);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
   void copy_lost_holds(Now now);

@@ -90,7 +90,8 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
     host(group, true, now);
   }
 
-  if (is_node(from) && (group == directory_group || is_one_of<ReplicaStatus>(message))) {
+  if (is_node(from) &&
+      (group == directory_group || is_one_of<ReplicaStatus, AskListing>(message))) {
     if (HostedGroup* directory = find(directory_group)) {
       directory->overhear(node_of(from), group, message, now);
     }

@@ -238,6 +238,9 @@ struct AskStatus {
   std::optional<Listed> listed;  // From the directory's writer.
 };
 
+// To the directory's writer, from a replica that has met an id which it was not told of (D1).
+struct AskListing {};
+
 // From a node: the group's dataset was dropped, so delete its files. The answer is a ReplicaStatus.
 struct Drop {
   bool passed_on = false;  // By a peer, and not from the directory.
@@ -295,10 +298,12 @@ struct ReplicaStatus {
   std::string slow_client;       // Its name, if it is a writer.
   bool awaits_time =
       false;  // It is live and has no ceiling, whether in doubt or for want of a client.
+  std::uint32_t free_group_id = 0;  // When asked about the directory: above all that the node has.
 };
 
-using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,
-                                  Fetched, Wedge, Nack, Report, Install, Committed, Create, Amend,
-                                  AskStatus, ReplicaStatus, Drop, Lacking, Disown, Farewell, Vouch>;
+using GroupMessage =
+    std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch, Fetched, Wedge, Nack,
+                 Report, Install, Committed, Create, Amend, AskStatus, ReplicaStatus, Drop, Lacking,
+                 Disown, Farewell, Vouch, AskListing>;
 
 }  // namespace freezeframe
