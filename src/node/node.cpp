@@ -178,9 +178,7 @@ void Node::add_missing(std::map<GroupId, ReplicaStatus>& statuses, std::size_t c
   }
 }
 
-bool Node::awaits_placement(Now now) const {
-  return now.steady < placement_due_ && !groups_.empty();
-}
+bool Node::awaits_placement(Now now) const { return now.steady < placement_due_; }
 
 std::map<GroupId, ReplicaStatus> Node::notable_status(Now now) const {
   constexpr std::size_t unwell_max = 16;

@@ -46,7 +46,7 @@ class Node final : public Machine {
   // The same but for finished archives that are well, which may be thousands.
   std::map<GroupId, ReplicaStatus> notable_status(Now now) const;
 
-  // It started on an empty disk, has been given replicas, and may lack others that it will hear of.
+  // It started on an empty disk, and may lack replicas that it will hear of.
   bool awaits_placement(Now now) const;
 
   // What the process has to say in `status`, apart from any group.

@@ -1,9 +1,10 @@
 """Monitoring shows a replica that should be there and is not."""
 
+import contextlib
 import time
 
 from harness import Cluster, eventually
-from nodes import dead, healthy, held_by, page, settle, start_nodes, status
+from nodes import dead, healthy, held_by, page, paused, settle, start_nodes, status
 from usage import import_text, place, save
 
 
@@ -37,3 +38,17 @@ def test_a_wiped_node_is_not_well_until_it_has_its_archives(trio: Cluster) -> No
     settle(trio, 0)
 
     assert status(trio)["warnings"] or replicas() == expected
+
+
+def test_a_wiped_node_is_not_well_before_it_has_heard_any_peer(trio: Cluster) -> None:
+    def first_answer() -> tuple[int, str] | None:
+        with contextlib.suppress(ConnectionError):
+            return page(trio, 0, "/healthz")
+        return None
+
+    trio.wipe(0)
+    with paused(trio, 1, 2):
+        start_nodes(trio, 0)
+        code, why = eventually(first_answer)
+    assert code == 503 and "started empty" in why
+    settle(trio)
