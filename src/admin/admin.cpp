@@ -47,9 +47,9 @@ std::vector<std::vector<SensorSpec>> requests_for(const Dataset& dataset,
   return requests;
 }
 
-AskChange as_asked(Change change) {
+AskChange as_asked(Change change, const DirectoryLink& link) {
   static const std::string user = user_at_host();
-  return {std::move(change), {user}};
+  return {std::move(change), {user}, link.followed()};
 }
 
 Result<> outcome_of(const DirectoryMessage::Body& answer) {
@@ -121,7 +121,8 @@ Result<> Admin::change(Change change) {
 
 Result<> Admin::ask_change(Change change) {
   TRY(link_->check_not_dropped());
-  const Result<DirectoryMessage::Body> answer = link_->ask(as_asked(std::move(change)), patience_);
+  const Result<DirectoryMessage::Body> answer =
+      link_->ask(as_asked(std::move(change), *link_), patience_);
   if (answer) return outcome_of(*answer);
   if (answer.error().code != ErrorCode::unavailable) return fail(answer.error());
   const Error why = explain_silence(answer.error());
@@ -138,11 +139,12 @@ Result<> Admin::change_for_certain(Change change) {
     return fail(why.code, "nothing was changed: {}", why.message);
   }
   TRY(outcome_of(*probed));
-  const DirectoryMessage::Body answer = link_->insist(as_asked(std::move(change)), patience_, [&] {
-    notice_(
-        "The directory has stopped answering since this change was sent. Waiting to learn the "
-        "outcome; if you interrupt this, the change may still take effect.");
-  });
+  const DirectoryMessage::Body answer =
+      link_->insist(as_asked(std::move(change), *link_), patience_, [&] {
+        notice_(
+            "The directory has stopped answering since this change was sent. Waiting to learn the "
+            "outcome; if you interrupt this, the change may still take effect.");
+      });
   link_->publish();
   return outcome_of(answer);
 }

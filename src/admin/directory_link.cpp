@@ -53,6 +53,13 @@ DirectoryMessage::Body DirectoryLink::insist(DirectoryMessage::Body request, Dur
   return *client_.answer();
 }
 
+std::optional<AskChange::Followed> DirectoryLink::followed() const {
+  const CatalogPtr catalog = cached();
+  const Dataset* own = catalog->find(followed_);
+  if (own == nullptr) return std::nullopt;
+  return AskChange::Followed{followed_, own->groups.front()};
+}
+
 Result<> DirectoryLink::check_not_dropped() const {
   if (!dropped_) return {};
   return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed_);

@@ -35,6 +35,7 @@ class DirectoryLink final : private Machine {
 
   // From when it has been seen, no catalogue that lacks this very dataset is published.
   void follow(std::string dataset) { followed_ = std::move(dataset); }
+  std::optional<AskChange::Followed> followed() const;  // Empty until it has been seen.
   Result<> check_not_dropped() const;
 
   // As in a DirectoryClient.

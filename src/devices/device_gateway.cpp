@@ -46,7 +46,7 @@ void await_config3s(Feed& feed, const SensorChooser& chooser) {
 Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cluster_file,
                                                            GatewaySettings settings) {
   auto self = std::make_unique<DeviceGateway>();
-  self->admin_ = TRY(Admin::connect(cluster_file, Role::writer));
+  self->admin_ = TRY(Admin::connect(cluster_file, Role::writer, settings.dataset));
   self->admin_->set_patience(timing::directory_patience);
   if (const Result<> usable = check_spool(settings.spool); !usable)
     log_event(Level::error, "spool_failed", {{"why", usable.error().message}});

@@ -156,7 +156,9 @@ void Editor::serve(const Request& request, Now now) {
 }
 
 Result<> Editor::make_change(const Request& request, Now now) {
-  const auto& [change, author] = request.asked;
+  const auto& [change, author, followed] = request.asked;
+  if (followed && catalog_.dropped_groups.contains(followed->anchor))
+    return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed->dataset);
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
   const std::uint32_t least_group_id =
       is_one_of<CreateDataset, AddGroup>(change) ? reconciler_.losses().free_group_id(catalog_) : 0;

@@ -415,7 +415,7 @@ class Import {
 Result<ImportReport> import_sources(const std::string& cluster_file,
                                     const std::vector<ImportSource>& sources,
                                     const ImportOptions& options) {
-  const auto admin = TRY(Admin::connect(cluster_file, Role::writer));
+  const auto admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
   const CatalogPtr catalog = TRY(admin->catalog(Admin::default_patience));
   const Dataset* existing = catalog->find(options.dataset);
   if (existing != nullptr) TRY(check_open(*admin, *existing));

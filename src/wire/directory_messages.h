@@ -192,8 +192,15 @@ struct Author {
 };
 
 struct AskChange {
+  struct Followed {
+    std::string dataset;
+    GroupId anchor{};
+  };
+
   Change change;
   Author author;
+  // The asker's own dataset. Once that is dropped, its name may be another's.
+  std::optional<Followed> followed;
 };
 
 // Comes once the change is saved. Entries up to `version` include it.
