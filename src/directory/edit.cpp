@@ -90,6 +90,7 @@ Result<> apply_edit(const AddSensors& edit, Catalog& catalog) {
   for (const SensorFacts& facts : edit.sensors) {
     const auto id = static_cast<SensorId>(dataset.sensors.size());
     set_facts(dataset, dataset.sensors.push_back({.id = id, .schema = schema}), facts);
+    if (facts.named_after) note_reused_name(dataset, id, *facts.named_after);
   }
   return {};
 }

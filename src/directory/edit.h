@@ -33,6 +33,7 @@ struct SensorFacts {
   Installation installation;
   std::vector<RecordingFacts> new_recordings;
   std::optional<Instant> pictured_until;
+  std::optional<Instant> named_after;  // Of a new sensor: its name was another's up to here.
   bool operator==(const SensorFacts&) const = default;
 };
 

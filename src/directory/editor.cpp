@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "directory/decide.h"
+#include "directory/labels.h"
 #include "directory/names.h"
 #include "directory/registration.h"
 #include "directory/timing.h"
@@ -95,7 +96,9 @@ Uptime Editor::on_turn(Now now) {
 // Those that wait for a group let the others pass. The reconciler's rounds bring the next turn.
 std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
   return std::ranges::find_if(requests_, [&](Request& request) {
-    if (served_.contains(request.id) || may_give_ids(request.asked.change)) return true;
+    const Change& change = request.asked.change;
+    if (served_.contains(request.id) || (may_give_ids(change) && !awaits_a_name(catalog_, change)))
+      return true;
     request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
     return now.steady >= request.waits_until;
   });

@@ -1,6 +1,7 @@
 #include "directory/labels.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/fail.h"
 
@@ -12,21 +13,30 @@ Labels labels_in(const SensorFacts& facts) {
           facts.installation, facts.retired, facts.pictured_until};
 }
 
+using HeldUntil = std::unordered_map<std::string_view, Instant>;
+
 // Two groups fix their changes apart, and yet no name may pass to one sensor before it has left
 // another.
-Result<Instant> last_held(const Dataset& dataset, const std::string& name, SensorId taker) {
-  Instant until = beginning_of_time;
+Result<> find_last_held(const Dataset& dataset, HeldUntil& names, std::optional<SensorId> taker) {
   for (const LabelChange& change : dataset.label_changes) {
-    if (change.before.name != name || change.sensor == taker) continue;
+    const std::string& name = change.before.name;
+    const auto until = names.find(name);
+    if (until == names.end() || change.sensor == taker) continue;
     if (!change.after) {
       return fail(
           ErrorCode::unavailable,
           "sensor {} gives up the name '{}' only once group {} has heard of it; see `status`",
           raw(change.sensor), name, raw(dataset.find(change.sensor)->home()));
     }
-    until = std::max(until, *change.after);
+    until->second = std::max(until->second, *change.after);
   }
-  return until;
+  return {};
+}
+
+Result<Instant> last_held(const Dataset& dataset, const std::string& name, SensorId taker) {
+  HeldUntil names{{name, beginning_of_time}};
+  TRY(find_last_held(dataset, names, taker));
+  return names.at(name);
 }
 
 bool is_known(const Dataset& dataset, const LabelChange& change, const LabelsKnown& known) {
@@ -64,6 +74,43 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
   }
   if (head) edits.emplace_back(PutDataset{std::move(*head)});
   return {};
+}
+
+bool awaits_a_name(const Catalog& catalog, const Change& change) {
+  const auto* asked = std::get_if<RegisterSensors>(&change);
+  const Dataset* dataset = asked != nullptr ? catalog.find(asked->dataset) : nullptr;
+  if (dataset == nullptr || dataset->unfixed_changes.empty()) return false;
+  HeldUntil names;
+  for (const SensorSpec& spec : asked->sensors) {
+    if (dataset->find(spec.name) == nullptr) names.emplace(spec.name, beginning_of_time);
+  }
+  return !names.empty() && !find_last_held(*dataset, names, std::nullopt);
+}
+
+Result<> date_reused_names(const Dataset& dataset, Edits& edits) {
+  std::vector<SensorFacts*> fresh;
+  HeldUntil names;
+  for (Edit& edit : edits) {
+    auto* added = std::get_if<AddSensors>(&edit);
+    if (added == nullptr) continue;
+    for (SensorFacts& facts : added->sensors) {
+      fresh.push_back(&facts);
+      names.emplace(facts.name, beginning_of_time);
+    }
+  }
+  TRY(find_last_held(dataset, names, std::nullopt));
+  for (SensorFacts* facts : fresh) {
+    const Instant until = names.at(facts->name);
+    if (until > beginning_of_time) facts->named_after = until;
+  }
+  return {};
+}
+
+void note_reused_name(Dataset& dataset, SensorId sensor, Instant after) {
+  Labels before = labels_in(facts_of(*dataset.find(sensor)));
+  before.name += fmt::format("~{}", raw(sensor));
+  fix(dataset, dataset.label_changes.push_back({sensor, std::move(before), 0, after, after}),
+      after);
 }
 
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group,

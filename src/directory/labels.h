@@ -14,11 +14,18 @@ namespace freezeframe::directory {
 // Marks those of `edits` that change labels, and adds the edit that tells their groups.
 Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now);
 
+// Whether it registers a name which the last sensor to bear it has yet to give up.
+bool awaits_a_name(const Catalog& catalog, const Change& change);
+
+// Gives each new sensor of `edits` the instant up to which its name was another's, if it was.
+Result<> date_reused_names(const Dataset& dataset, Edits& edits);
+
 // The edit that fixes the changes which this verified replica has been told of, if any wait.
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica);
 
 // For applying those edits. The first comes before the sensor changes.
 void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing);
 void note_fixed(Dataset& dataset, const LabelsKnown& known);
+void note_reused_name(Dataset& dataset, SensorId sensor, Instant after);  // Till then, `NAME~ID`.
 
 }  // namespace freezeframe::directory

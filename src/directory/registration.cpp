@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "base/fail.h"
+#include "directory/labels.h"
 #include "directory/names.h"
 #include "directory/placement.h"
 
@@ -136,6 +137,7 @@ Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset
   const std::vector<GroupId> groups =
       place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside);
   TRY(add_sensors(dataset.name, fresh, groups, edits));
+  TRY(date_reused_names(dataset, edits));
   return edits;
 }
 

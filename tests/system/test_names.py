@@ -1,5 +1,6 @@
 """Reads by name, pattern and tag, from readers whose catalogue is out of date."""
 
+import contextlib
 import json
 from collections.abc import Callable
 from typing import Any
@@ -119,3 +120,29 @@ def test_a_sensor_of_a_finished_archive_can_be_renamed(cluster: Cluster) -> None
     cluster.run("sensors", "a", "--dataset", "event", "--rename", "b")
     assert names(store, at, dataset="event", sensors="*") == ["a"]
     assert names(store, at, dataset="event", sensors="*", current_names=True) == ["b"]
+
+
+def test_a_name_that_is_used_again_is_one_sensors_at_each_instant(cluster: Cluster) -> None:
+    cluster.run("dataset", "set", "live", "--lateness", "10s")
+    at = save(cluster, "relay")
+    cluster.run("sensors", "relay", "--rename", "old")
+    line = json.dumps({"sensor": "relay", "time": at, "values": {"amps": 2}})
+    assert cluster.json("write", input=line)["status"] == "saved"
+
+    store = ff.connect(cluster.file)
+    assert sorted(names(store, at)) == ["relay", "relay~1"]
+    for name in "relay", "relay~1":
+        assert names(store, at, sensors=name) == [name]
+
+
+def test_a_writer_of_a_dropped_dataset_declares_nothing_in_the_next(cluster: Cluster) -> None:
+    writer = ff.connect(cluster.file).writer()
+    writer.declare("relay", {"amps": "float64"})
+    cluster.run("dataset", "drop", "live", "--yes")
+    cluster.run("dataset", "create", "live")
+
+    with pytest.raises(ff.Error, match="dropped"):
+        writer.declare("ghost", {"amps": "float64"})
+    assert "ghost" not in cluster.run("sensors").stdout
+    with contextlib.suppress(ff.Error):
+        writer.close()

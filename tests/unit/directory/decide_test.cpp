@@ -71,6 +71,8 @@ TEST_F(Decide, ARenamedSensorKeepsItsIdAndFreesItsName) {
   ASSERT_TRUE(change(RegisterSensors{"live", make_specs("a", 2, 50)}));
   EXPECT_THAT(refusal_of(RenameSensor{"live", SensorId{0}, "a-1"}).message, HasSubstr("another"));
   ASSERT_TRUE(change(RenameSensor{"live", SensorId{0}, "old"}));
+  const LabelsKnown heard{live().find("old")->home(), live().settings_version};
+  ASSERT_TRUE(apply_entry({.edits{PutDataset{live(), heard}}}, catalog));
   ASSERT_TRUE(change(RegisterSensors{"live", make_specs("a", 1, 50)}));
   EXPECT_EQ(live().find("old")->id, SensorId{0});
   EXPECT_EQ(live().find("a-0")->id, SensorId{2});

@@ -83,6 +83,18 @@ TEST_F(LabelChanges, LeaveAFreedNameWithItsFormerSensorInThePast) {
   EXPECT_EQ(live().as_of(Instant(11s)).find("north")->id, SensorId{2});
 }
 
+TEST_F(LabelChanges, GiveAReusedNameToOneSensorAtEachInstant) {
+  const RegisterSensors again{"live", {{"north"}}};
+  ASSERT_TRUE(rename(north, "old", 10s));
+  EXPECT_TRUE(awaits_a_name(catalog, again));
+  EXPECT_THAT(refusal_of(again).message, HasSubstr("gives up the name"));
+  hear(north, 7s, 10s);
+  EXPECT_FALSE(awaits_a_name(catalog, again));
+  ASSERT_TRUE(change(again));
+  EXPECT_THAT(names_at(10s), ElementsAre("north", "south", "north~2"));
+  EXPECT_THAT(names_at(11s), ElementsAre("old", "south", "north"));
+}
+
 TEST_F(LabelChanges, ThatAnEarlierReleaseLoggedApplyToAllOfHistory) {
   ASSERT_TRUE(apply_entry({.edits{PutSensor{"live", north, {"new"}}}}, catalog));
   EXPECT_THAT(names_at(-1h), ElementsAre("new", "south"));
