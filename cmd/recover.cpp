@@ -102,6 +102,8 @@ Result<> run(const Options& options) {
   std::string text;
   Waits waits = TRY(find_waits(*admin));
   if (!waits.all.empty()) {
+    // A group may be on nodes that the directory has lost, and it seeks only among those it knows.
+    if (!admin->stale()) std::ignore = admin->learn_nodes();
     std::this_thread::sleep_for(settle_time);
     waits = TRY(find_waits(*admin));
   }

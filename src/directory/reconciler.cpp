@@ -96,8 +96,12 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (status.dropped) deleted_.emplace(group, from);
   const auto found = watches_.find(group);
   if (found == watches_.end()) return losses_.on_stray(group, status);
-  if (!found->second.silent_for.contains(from)) return;
   Watch& watch = found->second;
+  if (!watch.silent_for.contains(from)) {
+    if (watch.seek_at != never && is_verified(status) && !differ(status.life, watch.life))
+      watch.elsewhere = status.config;
+    return;
+  }
   ReplicaStatus& kept = watch.status[from] = status;
   if (kept.config) kept.config->streams = std::vector<Stream>();
   watch.silent_for[from] = {};
@@ -122,7 +126,12 @@ void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   if (watches_[directory_group].life != catalog.life) hasten(directory_group);
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
-    if (std::holds_alternative<PutNodes>(edit)) due_ = place_at_ = long_ago;
+    if (std::holds_alternative<PutNodes>(edit)) {
+      due_ = place_at_ = long_ago;
+      for (auto& [id, watch] : watches_) {
+        if (watch.seek_at != never) watch.seek_at = long_ago;
+      }
+    }
     if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
     if (const auto* added = std::get_if<AddSensors>(&edit)) {
       for (const SensorFacts& facts : added->sensors) hasten(facts.group);
@@ -208,6 +217,9 @@ std::set<GroupId> Reconciler::take_awake(const Catalog& catalog, Now now) {
 
 Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
   if (Edits edits = review_losses(catalog, group, watch); !edits.empty()) return edits;
+  if (const std::optional<Config> elsewhere = std::exchange(watch.elsewhere, std::nullopt)) {
+    if (std::optional<Group> moved = with_roster_of(*elsewhere, group)) return {PutGroup{*moved}};
+  }
   const Config* config = config_of(watch.status);
   if (config == nullptr) return {};
   if (std::optional<Group> changed = with_roster_of(*config, group)) return {PutGroup{*changed}};
@@ -381,6 +393,27 @@ void Reconciler::seek_lost_group(const Catalog& catalog, const Dataset& dataset)
   for (const auto& [node, rack] : catalog.racks) network_.send(peer_of(node), {*lost, AskStatus{}});
 }
 
+// The catalogue may have lost the replacement of every replica that it knows.
+void Reconciler::seek_replicas(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
+  if (config_of(watch.status) != nullptr || group.state == Group::State::forming) {
+    watch.seek_at = never;
+    return;
+  }
+  if (watch.seek_at == never) {
+    watch.seek_interval = timing::seek_interval_min;
+  } else if (now.steady >= std::max(watch.seek_at, seek_at_)) {
+    for (const auto& [node, rack] : catalog.racks) {
+      if (!watch.silent_for.contains(node))
+        network_.send(peer_of(node), {group.id, AskStatus{}, watch.life});
+    }
+    seek_at_ = now.steady + timing::between_seeks;
+    watch.seek_interval = std::min(watch.seek_interval * 3 / 2, timing::seek_interval_max);
+  } else {
+    return;
+  }
+  watch.seek_at = now.steady + watch.seek_interval;
+}
+
 // Silence is counted in rounds of asking, so that a pause of this process condemns nobody.
 void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
   watch.ask_at = rests_until(catalog, group, watch);
@@ -411,6 +444,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     watch.dead_for[node] += round;
   }
   if (dataset != nullptr && dataset->groups.front() == group.id) seek_lost_group(catalog, *dataset);
+  if (dataset != nullptr) seek_replicas(catalog, group, watch, now);
   if (std::exchange(watch.hastened, false)) watch.interval = {};
 
   const bool quiet = config != nullptr && group.state == Group::State::ready &&

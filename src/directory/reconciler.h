@@ -38,6 +38,9 @@ class Reconciler {
     std::map<NodeId, Duration> silent_for;  // Since each last answered.
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
     std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
+    std::optional<Config> elsewhere;        // Of a replica on a node that the catalogue lacks.
+    Uptime seek_at = never;                 // When to ask every node for such a one.
+    Duration seek_interval{};
     Life life{};
     Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
@@ -57,6 +60,7 @@ class Reconciler {
   GroupMessage next_request(const Catalog& catalog, const Group& group, const Watch& watch) const;
   void ask(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   void seek_lost_group(const Catalog& catalog, const Dataset& dataset);
+  void seek_replicas(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   void hasten(GroupId group);
   void send_placements(const Catalog& catalog, Now now);
   void send_drops(const Catalog& catalog, Now now);
@@ -74,6 +78,7 @@ class Reconciler {
   Uptime ask_spares_at_ = long_ago;
   Uptime spares_known_at_ = never;
   std::set<std::pair<GroupId, NodeId>> deleted_;  // Replicas of dropped groups that have said so.
+  Uptime seek_at_ = long_ago;
   Uptime drop_at_ = long_ago;
   Uptime place_at_ = long_ago;
 };

@@ -56,6 +56,12 @@ constexpr Duration status_life = 5 * repeat_every;
 // Finished archives that are well are asked in turn, so that their number does not matter.
 constexpr Duration between_archives = 250ms;
 
+// Every node is asked for a group of which no replica works, less and less often. The gap between
+// any two such sweeps bounds their cost when a thousand archives are down.
+constexpr Duration seek_interval_min = status_life;
+constexpr Duration seek_interval_max = 20s;
+constexpr Duration between_seeks = 20ms;
+
 // --- report_board.cpp
 
 constexpr Duration report_life = 60s;
