@@ -17,6 +17,18 @@ using directory::spares_of;
 
 constexpr std::size_t moves_per_request = 2000;
 
+// A node would refuse a new group whose id one of its folders has.
+std::uint32_t free_group_id(Admin& admin, const std::vector<Nodes>& rosters) {
+  std::set<NodeId> nodes;
+  for (const Nodes& roster : rosters) nodes.insert(roster.begin(), roster.end());
+  ClusterStatus answers = admin.ask_replicas({{directory_group, Nodes(nodes.begin(), nodes.end())}},
+                                             AskStatus{}, timing::answer_wait);
+  std::uint32_t id = 0;
+  for (const auto& [node, status] : answers[directory_group])
+    id = std::max(id, status.free_group_id);
+  return id;
+}
+
 }  // namespace
 
 // The cluster file is where an operator adds nodes.
@@ -65,7 +77,8 @@ Result<> Admin::create_dataset(const std::string& name, bool archive, const Data
   for (const NodeId spare : spares_of(*known)) in_use.erase(spare);
   Result<std::vector<Nodes>> rosters = pick_rosters(in_use, groups);
   if (!rosters) rosters = pick_rosters(all, groups);
-  TRY(change(CreateDataset{name, archive, options, TRY(rosters)}));
+  if (!rosters) return fail(rosters.error());
+  TRY(change(CreateDataset{name, archive, options, *rosters, free_group_id(*this, *rosters)}));
   return await_made(name);
 }
 
@@ -101,7 +114,7 @@ Result<GroupId> Admin::add_group(const std::string& dataset) {
                 "them");
   }
   const Nodes& roster = rosters->front();
-  TRY(change(AddGroup{dataset, roster}));
+  TRY(change(AddGroup{dataset, roster, free_group_id(*this, *rosters)}));
   GroupId added{};
   const CatalogPtr catalog = cached();
   for (const auto& [id, group] : catalog->groups) {

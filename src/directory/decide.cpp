@@ -16,6 +16,7 @@ namespace {
 // Each hold travels in every config of the dataset's groups.
 constexpr std::size_t holds_max = 1000;
 constexpr std::size_t groups_max = 10'000;
+constexpr std::uint32_t ids_skipped_max = 100'000;  // So that no request can use up the ids.
 constexpr Duration lateness_max = std::chrono::hours(1);
 
 double in_milliseconds(Duration duration) {
@@ -321,10 +322,15 @@ Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now,
   if (const auto* restore = std::get_if<RestoreEntry>(&change)) return edits_for(catalog, *restore);
   if (!is_one_of<PutNodes, ReplaceReplica, NoteRecovery>(change))
     TRY(catalog.check_not_restoring());
+  const auto least_id = [&](std::uint32_t asked) {
+    return std::max(least_group_id, std::min(asked, next_group_id(catalog) + ids_skipped_max));
+  };
   const Overloaded decide_it{
       [&](const RetireSensors& retire) { return edits_for(catalog, retire, now); },
-      [&](const CreateDataset& create) { return edits_for(catalog, create, least_group_id); },
-      [&](const AddGroup& add) { return edits_for(catalog, add, least_group_id); },
+      [&](const CreateDataset& create) {
+        return edits_for(catalog, create, least_id(create.least_group_id));
+      },
+      [&](const AddGroup& add) { return edits_for(catalog, add, least_id(add.least_group_id)); },
       [&](const auto& other) { return edits_for(catalog, other); }};
   Edits edits = TRY(std::visit(decide_it, change));
   TRY(announce_labels(catalog, edits, now));

@@ -115,6 +115,8 @@ void Node::send_status(Peer to, GroupId group, Now now) {
   if (!is_node(to)) status.listed.reset();
   if (group == directory_group) {
     status.warnings = warnings_;
+    const auto past = groups_.lower_bound(directory_group);
+    status.free_group_id = past == groups_.begin() ? 0 : raw(std::prev(past)->first) + 1;
     if (!former_folders_.empty()) status.warnings.push_back(warning_of(former_folders_));
     status.node_was_used = std::ranges::any_of(groups_, [&](const auto& each) {
       return each.first != directory_group && each.second->was_used();

@@ -37,6 +37,8 @@ struct CreateDataset {
   bool archive = false;
   DatasetOptions options;
   std::vector<Nodes> rosters;  // One for each group.
+  // Those nodes have folders of lesser ids, perhaps of a dataset that the catalogue has lost.
+  std::uint32_t least_group_id = 0;
 };
 
 struct SetDataset {
@@ -92,6 +94,7 @@ struct MoveSensors {
 struct AddGroup {
   std::string dataset;
   Nodes roster;
+  std::uint32_t least_group_id = 0;  // As in a CreateDataset.
 };
 
 // Takes the place of any replacement under way in that group. The caller has judged it safe.

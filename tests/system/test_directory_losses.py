@@ -6,8 +6,8 @@ import shutil
 import pytest
 from harness import Cluster, eventually
 from nodes import dead, settle
-from usage import (MakeCluster, agreed_digests, digests, import_text, now, place, record, rows,
-                   save, verdict)
+from usage import (MakeCluster, agreed_digests, archived, digests, import_text, now, place, record,
+                   rows, save, verdict)
 
 DIRECTORY = 0, 1, 2
 TABLE = "time,v\n2020-01-01T00:00:00Z,1\n"
@@ -144,3 +144,26 @@ def test_no_backup_is_made_of_a_catalogue_that_has_lost_changes(make_cluster: Ma
     if lost != "a group":
         cluster(*(("recover", "--trust-disks", "--yes") if lost == "sensors" else changes[lost]))
     eventually(lambda: cluster("backup", "--to", cluster.dir / "v", expect=None).returncode == 0)
+
+
+def test_a_group_whose_replicas_were_all_replaced_since_is_found(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=2, spares=3)
+    place(cluster, "relay", 1)
+    copy_directory(cluster)
+    for node in 3, 4, 5:
+        cluster("replace", node, "--with", node + 3)
+    stamp = save(cluster, "relay")
+    before = agreed_digests(cluster, stamp)
+    put_directory_back(cluster)
+
+    eventually(lambda: digests(cluster, stamp, wait="1s") == before)
+    save(cluster, "relay", 2)
+
+
+def test_an_import_takes_no_id_of_a_dataset_that_was_lost(trio: Cluster) -> None:
+    copy_directory(trio)
+    import_text(trio, "first.csv", TABLE, "--dataset", "forgotten")
+    put_directory_back(trio)
+
+    import_text(trio, "second.csv", TABLE, "--dataset", "next")
+    assert [row["sensor"] for row in archived(trio, "next")] == ["second"]
