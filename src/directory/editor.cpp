@@ -122,7 +122,7 @@ Result<> Editor::may_give_ids(const Change& change) const {
     return check(catalog_.find(adding->dataset));
   if (const auto* registration = std::get_if<RegisterSensors>(&change)) {
     const Dataset* dataset = catalog_.find(registration->dataset);
-    const Result<> heard = check(dataset);
+    Result<> heard = check(dataset);
     const auto is_new = [&](const SensorSpec& spec) { return dataset->find(spec.name) == nullptr; };
     if (!heard && std::ranges::any_of(registration->sensors, is_new)) return heard;
   } else if (is_one_of<CreateDataset>(change)) {
