@@ -32,7 +32,11 @@ TEST(OldMoves, OneThatAPeerLacksIsDroppedForGood) {
   restart_with(directory.node(0), {never_delivered, real});
   restart_with(directory.node(1), {never_delivered, real});
   restart_with(directory.node(2), {real});
-  directory.world().run_for(5s);
+  // The group has sealed nothing, so it takes no time until a client has shown its own.
+  for (int round = 0; round < 50; ++round) {
+    directory.show_clock_to(GroupId{0});
+    directory.world().run_for(100ms);
+  }
   for (std::uint32_t node = 0; node < 3; ++node) {
     EXPECT_THAT(moves_on(directory.node(node)), ElementsAre(real)) << node;
   }
