@@ -165,8 +165,11 @@ Result<> Editor::make_change(const Request& request, Now now) {
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
   const std::uint32_t least_group_id =
       is_one_of<CreateDataset, AddGroup>(change) ? reconciler_.losses().free_group_id(catalog_) : 0;
-  Entry entry{request.id, TRY(decide(catalog_, change, now.wall, least_group_id)), now.wall,
-              author};
+  // Clocks that are behind must not take a retired sensor out of pictures early.
+  Instant time = now.wall;
+  if (const auto* retire = std::get_if<RetireSensors>(&change))
+    time = std::max(time, reconciler_.passed_by(retire->dataset, catalog_));
+  Entry entry{request.id, TRY(decide(catalog_, change, time, least_group_id)), now.wall, author};
   // A new dataset is the way out when a group is gone, so it cannot wait for that group.
   if (!is_one_of<CreateDataset>(change)) TRY(may_give_ids(change));
   if (const auto* registration = std::get_if<RegisterSensors>(&change)) {

@@ -158,6 +158,17 @@ void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   }
 }
 
+Instant Reconciler::passed_by(const std::string& dataset, const Catalog& catalog) const {
+  Instant passed = beginning_of_time;
+  const Dataset* found = catalog.find(dataset);
+  if (found == nullptr || found->archive) return passed;
+  for (const GroupId id : found->groups) {
+    if (const auto watch = watches_.find(id); watch != watches_.end())
+      passed = std::max(passed, frontier_of(watch->second.status));
+  }
+  return passed;
+}
+
 void Reconciler::hasten(GroupId group) {
   Watch& watch = watches_[group];
   watch.ask_at = long_ago;

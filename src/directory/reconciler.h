@@ -26,6 +26,9 @@ class Reconciler {
 
   const Losses& losses() const { return losses_; }
 
+  // The latest instant that its groups are known to have passed, for a live dataset.
+  Instant passed_by(const std::string& dataset, const Catalog& catalog) const;
+
   Uptime due() const { return due_; }
 
   // Sends the requests that are due, and returns the edits that the answers so far call for.

@@ -6,6 +6,7 @@ import time
 import pytest
 from clocks import DAY, Clock, own_clock
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import held_by, kill_nodes, settle, start_nodes, status
 from usage import (MakeCluster, agreed_digests, digests, loaded, nanos, now, picture, record, save,
                    verdict, write)
@@ -228,3 +229,32 @@ def test_clocks_that_are_in_doubt_do_not_postpone_a_rename(trio: Cluster) -> Non
 
     eventually(lambda: held_by(trio) != "clock")
     assert [each["sensor"] for each in picture(trio, "now")] == ["breaker"]
+
+
+def test_clocks_that_are_behind_take_no_retired_sensor_out_of_pictures_early(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "1h", "--yes")
+    clocks = [own_clock(trio, node) for node in trio.nodes]
+    save(trio, "old")
+    for clock in clocks:
+        clock.set(-DAY)
+    time.sleep(3)
+
+    trio("sensors", "old", "--retire")
+    for clock in clocks:
+        clock.set(0)
+    time.sleep(2)
+
+    assert [each["sensor"] for each in picture(trio, save(trio, "relay"))] == ["old", "relay"]
+
+
+@known_bug("if all nodes and every client start with one wrong time, the frontier moves there")
+def test_a_start_with_no_right_clock_anywhere_seals_no_future(trio: Cluster) -> None:
+    save(trio, "relay")
+    clock = Clock(trio.dir, DAY)
+    kill_nodes(trio, *trio.nodes)
+    start_nodes(trio, *trio.nodes, env=clock.env)
+    write(trio, record("relay"), args=["--wait", "10s"], env=clock.env)
+    clock.set(0)
+    time.sleep(2)
+
+    assert_open_to_the_present(trio)
