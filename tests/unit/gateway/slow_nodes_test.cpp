@@ -1,6 +1,7 @@
 // Two of a group's three clocks are behind, and the gateway's is right.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -62,6 +63,16 @@ INSTANTIATE_TEST_SUITE_P(By, SlowNodes, testing::Values(-500ms, -30s, -24h));
 
 TEST_F(SlowNodes, ThatAreBehindTheFrontierDoNotOutvoteAScript) {
   step_nodes(-30s);
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  rig.run_for(100ms);
+  send_frames(script, 0ms);
+  expect_all_saved(script);
+}
+
+TEST_F(SlowNodes, ThatHaveCaughtUpWithTheFrontierDoNotOutvoteAScript) {
+  const ExpectedToFail known_fault;
+  step_nodes(-500ms);
+  rig.run_for(1s);
   Station& script = rig.add_gateway({sensor}, {}, false);
   rig.run_for(100ms);
   send_frames(script, 0ms);
