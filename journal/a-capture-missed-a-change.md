@@ -16,3 +16,5 @@ ends another's announcement, under the configuration from before, is read only b
 
 **What cannot be fixed.** With neither a later configuration nor an earlier announcement, nothing in the capture shows the change. With no request,
 a configuration that is sent just as the device changes looks like one that is sent later. Those frames are kept, and a note gives their span.
+
+A second tester found that frames of version 1 were still misread. Their bit may rise at the change, so one that is up from the first frame announces nothing: `C37.ABitOfVersionOne*`.

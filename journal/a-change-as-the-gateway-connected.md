@@ -16,5 +16,9 @@ are held while the gateway asks again.
 **Cost.** One more round trip for a connection's first frame. Some devices answer only before they start, and would never be recorded. So after a second
 of frames and two requests, the first answer stands. That second's frames may be late, once in a run.
 
+**Bugs of the fix.** A second tester made devices that hang up at the second request, or stop at it and start at the next whole second. Each was checked for ever, and hardly recorded.
+Nor was one that starts so late and ignores the request. Now a device that can be asked may start a second later, and the checks end after two that it broke off:
+`test_a_device_that_takes_a_request_badly_is_recorded`.
+
 **What cannot be fixed.** Such a device, and one that sends unasked, cannot be checked. The latter is at risk only if the first thing heard of it is a configuration
 that it replaces before its next frame. Its next configuration reveals that, and `values_in_doubt` gives the span.

@@ -11,3 +11,6 @@
 **Test.** `test_a_named_devices_pmu_keeps_its_sensor_as_others_come_and_go`.
 
 **Cost.** None.
+
+A second tester gave two PMUs of the device one IDCODE. When the first left, the second took its sensor, which has the device's name. Between equal matches the station now decides:
+`test_pmus_of_one_idcode_keep_their_sensors_in_a_named_device`.

@@ -176,9 +176,15 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   const auto match_of = [&](const Sensor& sensor) {
     return others.contains(sensor.id) ? Match::nothing : match(pmu, sensor);
   };
+  const auto has_its_station = [&](const Sensor* sensor) {
+    return sensor != nullptr && sensor->installation.station == pmu.spec.installation.station;
+  };
   const auto consider = [&](const Sensor& sensor, Match least) {
     const Match found = match_of(sensor);
-    if (found < least || found <= best || !continues(pmu.spec, sensor)) return;
+    // The PMUs of one concentrator may differ in nothing else.
+    const bool is_better =
+        std::pair(found, has_its_station(&sensor)) > std::pair(best, has_its_station(choice.known));
+    if (found < least || !is_better || !continues(pmu.spec, sensor)) return;
     best = found;
     choice.known = &sensor;
   };

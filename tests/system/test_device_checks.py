@@ -3,12 +3,13 @@
 import socket
 import time
 
+import pytest
 from gateways import listing, number_of, sensors
 from harness import Cluster, eventually, private_host
 from nodes import paused
 from pmu import RATE
-from scripted_pmu import Pmu, Scripted, config, data, each_report, magnitude, report_now
-from site_gateway import Gateway, final_records
+from scripted_pmu import Counting, Pmu, Scripted, config, data, each_report, magnitude, report_now
+from site_gateway import Gateway, final_records, late_log
 
 VOLTS = 60_000
 
@@ -35,6 +36,29 @@ def test_a_device_that_describes_itself_only_before_it_starts_is_recorded(trio: 
         gateway.stop()
 
     assert sent <= set(map(number_of, final_records(trio, "--with-late")))
+
+
+class Fussy(Scripted):
+    """Starts most of a second after its answer, and takes a request badly while it runs."""
+
+    def __init__(self, on_request: str) -> None:
+        self.on_request, self.starts_at = on_request, 0
+        super().__init__(
+            lambda number, _: data(number, (0, VOLTS)) if number >= self.starts_at else b"")
+
+    def _config(self) -> bytes:
+        if self._subscribers and self.on_request == "ignores":
+            return b""
+        self.hang_up = bool(self._subscribers) and self.on_request == "hangs up"
+        self.starts_at = report_now() + RATE * 9 // 10
+        return b"" if self.hang_up else config(Pmu())
+
+
+@pytest.mark.parametrize("on_request", ["ignores", "hangs up", "starts again"])
+def test_a_device_that_takes_a_request_badly_is_recorded(trio: Cluster, on_request: str) -> None:
+    with Fussy(on_request) as device:
+        Gateway(trio, listing(device))
+        eventually(lambda: len(final_records(trio)) > 2 * RATE, 30)
 
 
 def test_only_its_gateway_changes_a_pmus_rate_clock_and_tags(trio: Cluster) -> None:
@@ -65,6 +89,22 @@ def test_a_named_devices_pmu_keeps_its_sensor_as_others_come_and_go(trio: Cluste
     assert set(sensors(trio)) == {"east", "east/South"}
 
 
+def test_pmus_of_one_idcode_keep_their_sensors_in_a_named_device(trio: Cluster) -> None:
+    volts = {"North": 100, "South": 200}
+    pmus = [Pmu("North")]
+    with Scripted(lambda number, _: data(number, *[(0, volts[pmu.station]) for pmu in pmus]),
+                  lambda: config(*pmus)) as device:
+        text = f'devices = [{{ address = "{device.address}", name = "east" }}]'
+        for stations in ["North"], ["North", "South"], ["South"]:
+            pmus[:] = map(Pmu, stations)
+            gateway, before = Gateway(trio, text), len(final_records(trio))
+            eventually(lambda: len(final_records(trio)) > before + RATE)
+            gateway.stop()
+
+    assert {(row["sensor"], magnitude(row)) for row in final_records(trio)} == {
+        ("east", 100), ("east/South", 200)}
+
+
 def test_a_stray_host_shuts_no_device_out_of_a_start_in_an_outage(trio: Cluster) -> None:
     target = private_host(), 4713
     true, stray = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
@@ -91,3 +131,21 @@ def test_a_stray_host_shuts_no_device_out_of_a_start_in_an_outage(trio: Cluster)
     stored = final_records(trio, "--with-late")
     assert heard <= set(map(number_of, stored))
     assert set(map(magnitude, stored)) == {VOLTS}
+
+
+def test_a_pair_keeps_each_frame_once_when_a_tracked_clock_steps_ahead(trio: Cluster) -> None:
+    with Counting() as device:
+        text = ('slot = "site"\nstandby = true\n'
+                f'devices = [{{ address = "{device.address}", clock = "tracked" }}]')
+        first = Gateway(trio, text, "first")
+        eventually(lambda: len(final_records(trio)) > 2 * RATE)
+        device.ahead = 15
+        time.sleep(1)
+        second = Gateway(trio, text, "second")
+        time.sleep(3)
+        device.hush()
+        second.stop()
+        first.stop()
+
+    times = [row["time"] for row in final_records(trio) + late_log(trio)]
+    assert len(times) == len(set(times))

@@ -6,8 +6,11 @@
 
 namespace freezeframe::formats::c37 {
 
-ChangeWatch::ChangeWatch(ConfigPtr config, Duration silence_max, bool live)
-    : config_(std::move(config)), silence_max_(silence_max + 2 * config_->period()), live_(live) {
+ChangeWatch::ChangeWatch(ConfigPtr config, Duration silence_max, bool live, Duration start_delay)
+    : config_(std::move(config)),
+      silence_max_(silence_max + 2 * config_->period()),
+      start_max_(silence_max_ + start_delay),
+      live_(live) {
   for (const Pmu& pmu : config_->pmus)
     pmus_.push_back({.offset = std::exchange(size_, size_ + pmu.data_size())});
 }
@@ -25,6 +28,7 @@ void ChangeWatch::succeed(const ChangeWatch& former) {
                        config_->data_rate != former.config_->data_rate;
   for (std::size_t i = 0; i < pmus_.size(); ++i) {
     pmus_[i].up = former.pmus_[i].up;
+    pmus_[i].seen_down = former.pmus_[i].seen_down;
     pmus_[i].is_news = retimed || config_->pmus[i] != former.config_->pmus[i];
     pmus_[i].replaces = pmus_[i].is_news && !retold;
     Pmu recounted = former.config_->pmus[i];
@@ -36,7 +40,10 @@ void ChangeWatch::succeed(const ChangeWatch& former) {
 
 void ChangeWatch::interrupt() {
   last_.reset();
-  for (Watched& pmu : pmus_) pmu.marked = true;
+  for (Watched& pmu : pmus_) {
+    pmu.marked = true;
+    pmu.seen_down = false;
+  }
 }
 
 bool ChangeWatch::has_lapsed_by(Instant arrival) const {
@@ -62,11 +69,11 @@ ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
     return Sign::lapse;
   }
   // A device may also fall silent between its configuration and its first frame.
-  const bool lapsed = lapses(frame, arrival) ||
-                      (live_ && !last_ && described && arrival - *described > silence_max_);
+  const bool lapsed =
+      lapses(frame, arrival) || (live_ && !last_ && described && arrival - *described > start_max_);
   broke_with_earlier_ = lapsed && described;
   began_afresh_ = described && (lapsed || !last_);
-  const bool just_described = described && std::chrono::abs(arrival - *described) <= silence_max_;
+  const bool just_described = described && std::chrono::abs(arrival - *described) <= start_max_;
   Sign sign = lapsed && !just_described ? Sign::lapse : Sign::none;
   bool outdated = false;
   for (Watched& pmu : pmus_) {
@@ -87,8 +94,11 @@ ChangeWatch::Sign ChangeWatch::follow(Watched& pmu, const Frame& frame) {
   const bool marks = last_ && up != was_up && (was_up || frame.version == 1);
   has_seen_a_bit_ = has_seen_a_bit_ || up;
   const bool was_marked = std::exchange(pmu.marked, pmu.marked || marks);
+  pmu.seen_down = pmu.seen_down || !up;
   if (!configured_) return marks ? Sign::change : Sign::none;
-  if (pmu.replaces && pmu.differs && !pmu.marked && !up) found_unannounced_ = true;
+  // In version 1, a bit that has been up from the start may have risen at the change.
+  const bool announces = up && (frame.version > 1 || pmu.seen_down);
+  if (pmu.replaces && pmu.differs && !pmu.marked && !announces) found_unannounced_ = true;
   // A device may give its new configuration just before the first frame that is sent under it.
   const bool foretold = (std::exchange(pmu.replaces, false) && !was_marked) || pmu.leaving;
   broke_with_earlier_ = (std::exchange(pmu.is_news, false) && marks) || broke_with_earlier_;

@@ -27,8 +27,9 @@ class ChangeWatch {
 
   ChangeWatch() = default;
 
-  // Without `live`, a frame's own second stands for its arrival.
-  ChangeWatch(ConfigPtr config, Duration silence_max, bool live);
+  // Without `live`, a frame's own second stands for its arrival. A frame may follow its
+  // configuration by `start_delay` more than it may another frame.
+  ChangeWatch(ConfigPtr config, Duration silence_max, bool live, Duration start_delay);
 
   // Goes on from the last frame that `former` saw, if frames have the same layout.
   void succeed(const ChangeWatch& former);
@@ -64,6 +65,7 @@ class ChangeWatch {
   struct Watched {
     std::size_t offset = 0;
     bool up = false;
+    bool seen_down = false;
     bool is_news = true;    // It is described anew, and no frame has come since.
     bool replaces = false;  // Likewise, in place of another description.
     bool differs = false;   // In more than its count of changes.
@@ -75,6 +77,7 @@ class ChangeWatch {
 
   ConfigPtr config_;
   Duration silence_max_{};
+  Duration start_max_{};
   bool live_ = false;
   std::vector<Watched> pmus_;
   std::size_t size_ = 0;

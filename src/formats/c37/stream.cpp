@@ -13,6 +13,12 @@ constexpr std::uint16_t last_fragment = 0xFFFF;
 constexpr std::size_t fragments_bytes_max = 4 << 20;
 constexpr std::size_t retellings_max = 64;
 
+// A device that is told to start may wait for the next whole second.
+constexpr Duration start_delay_max = std::chrono::seconds(1);
+
+// One that breaks off at each request, by hanging up or by starting again, cannot be checked.
+constexpr int broken_checks_max = 2;
+
 using Sign = ChangeWatch::Sign;
 
 bool has_scales_of_its_own(const StreamConfig& config) {
@@ -192,7 +198,7 @@ void StreamDecoder::interrupt() {
 }
 
 void StreamDecoder::stop_checking() {
-  options_.checks = false;
+  can_be_checked_ = false;
   if (!std::exchange(checking_, false)) return;
   in_doubt_ = false;
   for (const HeldFrames::Held& held : held_.take()) take_data(held.frame, held.arrival);
@@ -234,7 +240,8 @@ void StreamDecoder::confirm() {
 }
 
 void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
-  ChangeWatch watch(config, options_.silence_max, options_.live);
+  ChangeWatch watch(config, options_.silence_max, options_.live,
+                    options_.checks ? start_delay_max : Duration());
   if (config_) watch.succeed(watch_);
   const ConfigPtr former = std::exchange(former_, nullptr);
   const bool as_before = former && *former == *config;
@@ -279,7 +286,12 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
     watch_.broke_with_earlier() ? drop_held() : release_held();
     if (sign == Sign::outdated) return void(++dropped_);
     checking_ = sign == Sign::none && options_.checks && watch_.began_afresh();
-    if (sign == Sign::none && !checking_) return give(frame, arrival);
+    if (checking_ && ++checks_in_a_row_ > broken_checks_max) can_be_checked_ = false;
+    checking_ = checking_ && can_be_checked_;
+    if (sign == Sign::none && !checking_) {
+      checks_in_a_row_ = 0;
+      return give(frame, arrival);
+    }
     in_doubt_ = true;
     watch_ = before_;
   }

@@ -177,6 +177,8 @@ class StreamDecoder {
   ChangeWatch before_;  // That, before the last frame. A member, so that its memory is used again.
   bool in_doubt_ = true;
   bool checking_ = false;
+  bool can_be_checked_ = true;
+  int checks_in_a_row_ = 0;   // With no frame between them that needed none.
   bool interrupted_ = false;  // Since the last data frame.
 
   // Unless they are in doubt, the next frame will show whether `config_` came after their change.

@@ -203,17 +203,27 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
   return nearest_stampable(clock.base_of(offer.time, ClockClaim(offer.flags)));
 }
 
-// Two gateways may differ on a tracked clock for as long as one has not measured it, and must still
-// agree on keys. They cannot differ on a time that no correction would bring back.
+// Two gateways may differ on a tracked clock, and must still agree on keys: a later run until it
+// has measured the clock, and the other of a pair after any step. They cannot differ on a time that
+// no correction would bring back.
+bool Sensors::is_early_to_all(std::uint32_t index, const Offer& offer) const {
+  constexpr Duration pair_differs_by_max = 500ms;  // Beyond what a fresh estimate may correct.
+  const ClockTracker& clock = clocks_[index];
+  if (clock.timing().clock == ClockKind::trusted) return true;
+  const Instant time = instant_of(offer.time);
+  const Duration margin = context_.limits.correction_max;
+  if (!context_.setup.options.standby)
+    return clock.steady() || context_.came_ahead(offer, time - margin);
+  const Instant base = clock.corrects() ? clock.base_of(offer.time, ClockClaim(offer.flags)) : time;
+  return context_.came_ahead(offer, std::min(time, base) - margin - pair_differs_by_max);
+}
+
 void Sensors::set_came_early(std::uint32_t index, Offer& offer, bool early) const {
   offer.flags = early ? offer.flags | came_early : offer.flags & ~came_early;
   const auto& session_of = context_.setup.options.session_of;
   if (!session_of) return;
-  const ClockTracker& clock = clocks_[index];
-  const bool is_sure =
-      clock.timing().clock == ClockKind::trusted || clock.steady() ||
-      context_.came_ahead(offer, instant_of(offer.time) - context_.limits.correction_max);
-  offer.key.session = early && is_sure ? 0 : session_of(offer, clock.timing());
+  offer.key.session =
+      early && is_early_to_all(index, offer) ? 0 : session_of(offer, clocks_[index].timing());
 }
 
 // Only its own clock, or the gateway's, having since been set right changes how it came.

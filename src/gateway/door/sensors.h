@@ -217,6 +217,8 @@ class Sensors {
   void check_rising(std::uint32_t index, const Key& key, Instant base);
 
  private:
+  bool is_early_to_all(std::uint32_t index, const Offer& offer) const;
+
   // A trusted clock is only watched, so one record in each spell of 34 ms is enough: it is all that
   // a slow sensor gives. Spells are staggered, so that a frame's sensors do not all start one.
   static std::uint8_t spell_of(std::uint32_t index, SensorTime time) {

@@ -592,6 +592,19 @@ TEST(C37, AnUnannouncedChangeCostsOnlyItsPmusFramesSinceTheLastAnswer) {
                           says(" 0 3"), says(" 0 3")));
 }
 
+TEST(C37, ABitOfVersionOneThatIsUpFromTheStartMayHaveRisenAtAChange) {
+  Capture capture;
+  const auto send = [&](const char* body) {
+    capture.data(body, {.version = 1, .second = some_second, .fraction = capture.next++});
+  };
+  capture.config(scaled_by(2));
+  send("0400 0000 0000 0001");
+  append_command(capture.bytes, Frame().stream, CommandCode::config3, {});
+  capture.config(scaled_by(4));
+  for (const char* stat : {"0400 0000 0000 0001", "0000 0000 0000 0001"}) send(stat);
+  EXPECT_THAT(rows_in(capture.read()), ElementsAre(testing::EndsWith(" 4")));
+}
+
 TEST(Pcap, AChangeMayFallBetweenAReconnectionsConfigurationAndItsFirstFrame) {
   const Bytes first = Capture().config(scaled_by(2)).data("0400 0000 0000 0002").bytes;
   const auto read_with = [&](const Capture& second) {
