@@ -141,7 +141,7 @@ class Gateway {
   void release(std::span<const SensorId> sensors);
 
   // Waits until each group is writing or standing by. Only from then on can an on-time record not
-  // be late. Fails with `denied`, naming the other writer, if a sensor has one.
+  // be late. Fails with `denied`, naming the other writer, if a sensor just adopted has one.
   Result<> wait_until_ready();
 
   // The latest fetched, with every sensor taken on. Never waits.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <future>
 #include <set>
 #include <thread>
 
@@ -20,6 +21,9 @@ namespace {
 
 using gateway::Core;
 using gateway::Event;
+
+// Well within the time after which a script is idle.
+constexpr Duration wake_every = 250ms;
 
 std::string owner_name(const GatewayOptions& options) {
   std::array<char, 256> host{};
@@ -150,8 +154,29 @@ class Gateway::Impl {
     TRY(hire_carriers(sensors));
     return thread_.call([&](Core& core, Now now) {
       core.set_catalog(catalog());
+      if (std::exchange(has_waited_, false)) adopted_.clear();
+      adopted_.insert(sensors.begin(), sensors.end());
       return core.adopt(sensors, now);
     });
+  }
+
+  // A script with nothing to write would go idle meanwhile, and want no stream.
+  Result<> wait_until_ready() {
+    const auto wake = [](Core& core, Now now) { core.wake(now); };
+    const std::vector<SensorId> sensors = thread_.call([&](Core& core, Now now) {
+      wake(core, now);
+      has_waited_ = true;
+      return std::vector(adopted_.begin(), adopted_.end());
+    });
+    const auto is_ready = [&](Core& core) -> std::optional<Result<>> {
+      if (const std::optional<Error> denial = core.denial(sensors)) return fail(*denial);
+      const GatewayStatus status = core.status();
+      if (status.groups_writing + status.groups_standing_by < status.groups) return std::nullopt;
+      return Result<>{};
+    };
+    auto ready = std::async(std::launch::async, [&] { return thread_.wait_for(is_ready); });
+    while (ready.wait_for(wake_every) != std::future_status::ready) thread_.call(wake);
+    return ready.get();
   }
 
   Result<> finish() {
@@ -252,6 +277,9 @@ class Gateway::Impl {
   std::string dataset_;
   bool is_script_;
   Load load_;
+  // On the core's thread: the sensors that the next wait is about, or that the last was.
+  std::set<SensorId> adopted_;
+  bool has_waited_ = false;
   std::atomic<bool> reported_ = false;
   std::mutex mutex_;
   std::condition_variable nudged_;
@@ -309,15 +337,7 @@ void Gateway::release(std::span<const SensorId> sensors) {
   impl_->thread().call([&](Core& core, Now /*now*/) { core.release(sensors); });
 }
 
-Result<> Gateway::wait_until_ready() {
-  impl_->thread().call([](Core& core, Now now) { core.wake(now); });
-  return impl_->thread().wait_for([](Core& core) -> std::optional<Result<>> {
-    if (const std::optional<Error> denial = core.denial()) return fail(*denial);
-    const GatewayStatus status = core.status();
-    if (status.groups_writing + status.groups_standing_by < status.groups) return std::nullopt;
-    return Result<>{};
-  });
-}
+Result<> Gateway::wait_until_ready() { return impl_->wait_until_ready(); }
 
 CatalogPtr Gateway::catalog() const { return impl_->catalog(); }
 Result<CatalogPtr> Gateway::fetch_catalog() { return impl_->fetch_catalog(); }

@@ -139,6 +139,7 @@ Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
       if (std::exchange(sensors_there[known->index].released, false)) {
         sensors_there.set_reported(known->index, beginning_of_time);
       }
+      known->writer->review_denial(known->index);
     } else if (sensor->retired) {
       return fail(ErrorCode::invalid, "{} is retired", sensor->name);
     } else {
@@ -548,11 +549,12 @@ Uptime Core::oldest_pending() const {
   return oldest;
 }
 
-std::optional<Error> Core::denial() const {
+std::optional<Error> Core::denial(std::span<const SensorId> sensors) const {
   if (fatal_) return fatal_;
-  for (const Place& place : places_) {
-    if (place.writer == nullptr) continue;
-    const SensorState& sensor = place.writer->sensors()[place.index];
+  for (const SensorId id : sensors) {
+    const Place* place = place_of(id);
+    if (place == nullptr) continue;
+    const SensorState& sensor = place->writer->sensors()[place->index];
     if (sensor.claim != SensorState::Claim::denied || sensor.released) continue;
     return Error{
         ErrorCode::denied,

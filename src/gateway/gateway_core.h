@@ -71,8 +71,8 @@ class Core final : public Machine, private Intake {
   // Every record offered before this has its verdict, or is known to have one.
   Uptime oldest_pending() const;
 
-  // The sensor that another writer has, if there is one.
-  std::optional<Error> denial() const;
+  // One of these that another writer has, if there is one.
+  std::optional<Error> denial(std::span<const SensorId> sensors) const;
   GatewayStatus status() const;
 
   // The laggards. The rest of the report is the caller's to fill.

@@ -38,6 +38,9 @@ class Writer {
   void wake() { active_at_ = context_.now.steady; }
   void finish() { finishing_ = true; }
 
+  // The sensor is claimed again, if it was denied and that has run out.
+  void review_denial(std::uint32_t index) { group_.claims.is_denied(index); }
+
   // Refuses all that has no verdict, and whatever comes later.
   virtual void stop(const std::string& why);
 

@@ -1,0 +1,54 @@
+"""A Python writer takes on a further sensor, whatever happened to it before."""
+
+import threading
+
+import pytest
+from harness import Cluster, eventually
+from nodes import paused
+from python_package import freezeframe as ff
+from usage import Script
+
+
+def test_a_sensor_is_taken_on_through_an_outage_that_outlasts_idling(trio: Cluster) -> None:
+    trio("sensors", "relay", "breaker", "--add", "v")
+    writer = ff.connect(trio.file).writer()
+    assert writer.append("relay", {"v": 1}).status == "saved"
+    statuses: list[str] = []
+    appending = threading.Thread(
+        target=lambda: statuses.append(writer.append("breaker", {"v": 1}).status))
+    with paused(trio):
+        appending.start()
+        appending.join(2.5)
+    appending.join()
+    assert statuses == ["saved"]
+
+
+def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(trio: Cluster) -> None:
+    script = Script(trio)
+    script.save("theirs")
+    done = threading.Event()
+
+    def keep_writing() -> None:
+        while not done.wait(0.02):
+            script.save("theirs")
+
+    rival = threading.Thread(target=keep_writing)
+    rival.start()
+    writer = ff.connect(trio.file).writer()
+    try:
+        with pytest.raises(ff.Denied):
+            writer.append("theirs", {"v": 1})
+        assert writer.append("mine", {"v": 1}).status == "saved"
+    finally:
+        done.set()
+        rival.join()
+    script.process.kill()
+
+    def has_it() -> bool:
+        assert writer.append("mine", {"v": 1}).status == "saved"  # So it is never idle.
+        try:
+            return bool(writer.append("theirs", {"v": 1}).status == "saved")
+        except ff.Denied:
+            return False
+
+    eventually(has_it)
