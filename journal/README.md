@@ -122,10 +122,16 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 
 - [A backlog with causal chains never drained](a-backlog-with-chains-never-drained.md)
 - [A backup exited 0 with an old cut](backup-with-an-old-cut.md)
+- [A backup that exited 0 could not be restored](a-backup-skipped-blocks.md)
+- [A backup took a replica's word for what its group has](backup-from-a-replica-that-lacks.md)
 - [A backup took the files of another life for its own](backup-of-another-life.md)
 - [A burst of late records held the seal](a-burst-of-late-records-held-the-seal.md)
 - [A busy gateway gave up its priority, and starved](a-busy-gateway-starves.md)
+- [A busy writer got no acks while it could not hear one member](a-busy-writer-never-heard-a-member.md)
+- [A capture missed a change before its first frame](a-capture-missed-a-change.md)
 - [A cause expired as it was saved, and each such cause stalled everything](a-cause-expired-in-a-backlog.md)
+- [A cause was queued behind its own effect](a-cause-behind-its-effect.md)
+- [A cause was saved after its effect had been rejected](a-cause-saved-after-its-effect-was-rejected.md)
 - [A change of scale went unseen](a-change-of-scale-went-unseen.md)
 - [A changed file was stored twice](a-changed-file-was-stored-twice.md)
 - [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
@@ -134,27 +140,44 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
 - [A dead script was taken for a live rival](a-dead-script-seemed-to-write.md)
+- [A dead script's successor sealed past its own records](a-dead-scripts-successor-sealed-past-its-records.md)
+- [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
 - [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
+- [A directory that had lost changes undid a hold, or never found a group again](a-lost-change-was-overwritten.md)
 - [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
 - [A false gap after a move](a-false-gap-after-a-move.md)
+- [A file and a backlog filled the same gap](a-file-and-a-backlog-filled-one-gap.md)
 - [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
 - [A frame from the future was saved after it had waited](a-future-frame-that-waited.md)
 - [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)
+- [A frame under a hold was `unknown`, and was lost](a-held-frame-was-unknown.md)
 - [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
+- [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
 - [A gateway and its spool outlived their dataset](a-gateway-outlived-its-dataset.md)
 - [A gateway that could not hear had on-time records rejected](a-deaf-gateway-was-cut-off.md)
+- [A gateway that started in an outage forgot its device's host and scales](a-start-in-an-outage-forgot-the-device.md)
+- [A gateway that was killed for 50 ms stayed out for as long as the directory](a-killed-gateway-needed-the-directory.md)
+- [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
+- [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
 - [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
 - [A later sensor](a-later-sensor.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
+- [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
+- [A move out of a group that its gateway could not hear held the new group](a-move-from-a-group-out-of-reach.md)
 - [A move that never happened](a-move-that-never-happened.md)
+- [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node took up another authority's credential](a-foreign-credential.md)
+- [A pair had less grace than a lone gateway](each-of-a-pair-has-a-grace.md)
+- [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
 - [A past window gave no notice of a new late record](console-late-notice.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
+- [A published bit was another word's](a-bit-in-another-word.md)
+- [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
 - [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
@@ -162,42 +185,78 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
+- [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
+- [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
 - [A restored cluster's lost directory was made again](lost-directory-made-again.md)
+- [A retry overtook its first attempt](a-retry-overtook-its-first-attempt.md)
+- [A reused name was two sensors' at one instant](a-reused-name-was-two-sensors.md)
+- [A revision came from replicas that had forgotten its late records](a-revision-from-a-replica-that-had-forgotten.md)
 - [A revision differed once restored](revision-differs-once-restored.md)
 - [A revoked node went on getting live data](a-revoked-peer-that-listens.md)
+- [A round trip lost spaces, and a channel of NaN](a-round-trip-lost-spaces-and-nan.md)
+- [A running script wrote a name's former sensor](a-script-kept-a-name.md)
+- [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
+- [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
 - [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
+- [A script's lines became late behind a registration](lines-behind-a-registration.md)
+- [A second PMU took the first one's sensor away](a-second-pmu-renamed-the-first.md)
 - [A sensor forgot its count after another kind of key](order-across-sessions.md)
 - [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
+- [A shorter retention deleted history without asking](a-shorter-retention-did-not-ask.md)
+- [A slow restart made a whole backlog late](a-slow-restart-made-a-backlog-late.md)
+- [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
+- [A spool file vanished unreported](a-spool-file-vanished-unreported.md)
+- [A spool's leftovers made new frames late](leftovers-made-new-frames-late.md)
 - [A stalled disk and reads](a-stalled-disk-and-reads.md)
 - [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
 - [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
 - [A standby that had just started took over too soon](a-restarted-standby-took-over-too-soon.md)
+- [A standby that had lost a device took over at a short stall](a-deaf-standby-took-over-at-a-stall.md)
 - [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
 - [A step in the console passed over records](console-step.md)
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
+- [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
+- [A tracked device's clock stepped back, and nothing noticed](a-devices-clock-stepped-back.md)
 - [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
 - [A wait and a silent group](a-wait-and-a-silent-group.md)
+- [A wiped node was well for its first moments](a-wiped-node-was-well-at-first.md)
 - [A write on full disks exited 1](a-write-on-full-disks-exited-1.md)
 - [A writer could make up its replicas' rows](rows-made-up-by-a-writer.md)
+- [A writer forgot two kinds of rejection, and reads stalled](a-writer-forgot-its-rejections.md)
 - [A writer stamped records by a clock that nobody had confirmed](stamps-from-an-unconfirmed-clock.md)
+- [A writer that sends each replica another batch](a-writer-that-sends-two-batches.md)
+- [A writer that waited for another's sensor held the frontier in the past](a-seal-crept-behind-a-rival.md)
+- [A writer was replaced by itself](a-writer-replaced-by-itself.md)
+- [A writer's first records of a sensor were late after an outage](a-first-record-in-an-outage.md)
 - [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
 - [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
 - [An acked record missing from `late`](an-acked-record-missing-from-late.md)
+- [An amendment missed records that were corrected far](an-amendment-missed-corrected-records.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
+- [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
 - [An expired key was saved again](an-expired-key-saved-again.md)
 - [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
 - [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)
+- [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
+- [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
+- [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
+- [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
+- [`append_many` changed values and times](append-many-changed-values.md)
 - [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
 - [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
 - [Closed streams piled up in the config](closed-streams-pile-up.md)
+- [Declaring a PMU's sensor again split it, or doubled its frames](declaring-a-pmu-again-split-its-sensor.md)
 - [Devices mixed on a shared port](devices-mixed-on-a-shared-port.md)
+- [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
 - [Events at the edge of retention](events-at-the-edge-of-retention.md)
 - [Events of a moved sensor](events-of-a-moved-sensor.md)
+- [`flush` returned before a verdict](flush-before-a-verdict.md)
 - [Following for days did not show the present](console-long-follow.md)
 - [Four small faults of access and bad input](small-open-doors.md)
 - [Frames in flight at a leap second were `future`](frames-in-flight-at-a-leap-second.md)
+- [Frames off their rate's grid moved to later instants](frames-off-the-grid-were-moved.md)
 - [Frames read by a later scale](frames-read-by-a-later-scale.md)
 - [Frames that awaited a configuration died outside the span](held-frames-died-outside-the-span.md)
 - [Half an import was restored as whole](half-an-import-restored.md)
@@ -209,33 +268,46 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
 - [Missing replicas looked healthy](missing-replicas-looked-healthy.md)
 - [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
-- [One URL and `serve`](one-url-and-serve.md)
 - [One full node took the directory down](a-full-node-in-the-directory.md)
+- [One full replica made term after term fail](a-full-replica-failed-every-term.md)
 - [One full replica never applied a retention](full-replica-never-rejoined.md)
 - [One node on a folder of another life took over its group](folder-of-another-life.md)
 - [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
+- [One replica's queued Wedges stalled its group for seconds](queued-wedges-raised-the-timeout.md)
+- [One URL and `serve`](one-url-and-serve.md)
 - [One wrong clock postponed a rename](wrong-clock-postponed-a-rename.md)
 - [Python and new sensors](python-and-new-sensors.md)
+- [Python could not append many records of one wide sensor](a-wide-sensor-in-python.md)
+- [Python hung after a fork](python-after-a-fork.md)
 - [Reads behind a full link](reads-behind-a-full-link.md)
 - [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
 - [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
 - [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
 - [Runs with a very old clock made the same keys](keys-of-an-old-clock.md)
 - [Short scripts ignored a move](short-scripts-ignored-a-move.md)
+- [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
 - [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
+- [`stable` did not wait for a new group](stable-did-not-wait.md)
 - [Tables were misread, with exit 0](tables-were-misread.md)
+- [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
 - [The console rounded large numbers](console-digits.md)
 - [The console showed values under the wrong instant](console-instant-box.md)
+- [The lost span went by a wrong clock](the-lost-span-by-a-wrong-clock.md)
 - [The picture's download lacked rows of the screen](console-picture-download.md)
+- [The pictures that queued during a grace came last](queued-pictures-came-last.md)
 - [The span of a kill began too late](the-lost-span-began-too-late.md)
+- [The two of a pair told their callers different things about one key](two-entries-for-one-key.md)
 - [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
 - [Three commands tripped over a change beside them](commands-that-tripped.md)
 - [Three failures that were the benchmark's own](three-failures-of-the-benchmark.md)
 - [Three small misreports](three-small-misreports.md)
 - [Two full disks kept out the retention that would free them](full-disks-wedged-the-terms.md)
+- [Two replacements lost a confirmed hold](two-replacements-lost-a-hold.md)
+- [Two slow nodes made a gateway's first frames `future`](slow-nodes-made-frames-future.md)
 - [Under overload, memory and logs grew without bound](overload-starved-the-workers.md)
 - [Waiting for a missing cause took the cores that recovery needed](a-missing-cause-took-the-cores.md)
+- [What fuzzing spools, HTTP, backups and host lists found](what-the-last-fuzzers-found.md)
+- [`write` never gave up while lines kept coming](write-never-gave-up.md)
 - [Wrong clocks deleted history](wrong-clocks-deleted-history.md)
 - [Wrong clocks sealed the future](wrong-clocks-sealed-the-future.md)
 - [Zooming out past 1970 broke the console](console-ends-of-time.md)
-- [`flush` returned before a verdict](flush-before-a-verdict.md)

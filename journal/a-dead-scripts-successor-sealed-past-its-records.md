@@ -3,6 +3,8 @@
 **How it showed.** Seeds 220000934 and 220002083, once on-time records were judged with faults of storage and gateways together. A script
 was killed and run again, its group then had an outage, and every record that came during the outage was `late`.
 
+**Who found it.** The simulator's sweep.
+
 **Cause.** The dead run's stream stays open for as long as its group is out, and has the sensors. Records that wait for such a rival held
 no seal, so that a second writer of a live sensor could not stall the frontier. The successor's own seal thus passed them all.
 

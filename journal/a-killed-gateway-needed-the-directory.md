@@ -3,6 +3,8 @@
 **How it showed.** With chains, two groups were paused for 3 s and a gateway was killed for 50 ms meanwhile. Up to thousands of on-time
 records were late, and dozens of effects were rejected though their causes were saved. On four groups that was 4 runs of 13.
 
+**Who found it.** The benchmark's checker.
+
 **Cause.** Not the chains. In every failing run the paused nodes were also the directory's, and in none of five that spared
 it did a record suffer. A gateway cannot start without the catalogue, so it was away for two seconds, and its streams in the healthy
 groups were closed after their grace. Their records were still in its spool, behind effects that waited for the paused groups, and the frontier passed them.

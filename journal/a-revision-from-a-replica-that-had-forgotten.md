@@ -2,6 +2,8 @@
 
 **How it showed.** In an audit, `at T --with-late` lacked a late record that had been acked 26 s before.
 
+**Who found it.** The audit.
+
 **Cause.** Replicas expire at their own pace, and a restarted one counts less time. Two of them had dropped T and its late entries, and said that
 nothing was logged. The read took T for its revision, and the third replica answered at that revision, rightly and without the record.
 The notice of late records in a span had the same fault.

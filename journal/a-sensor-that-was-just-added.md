@@ -2,6 +2,8 @@
 
 **How it showed.** For up to a second after `sensors n --add v:int64`, a running `write` or Python writer called that sensor's records invalid.
 
+**Who found it.** A developer.
+
 **Cause.** It looked for the name in a catalogue that was up to a second old, took the sensor for new, and tried to register it with a `float64`.
 
 **Fix.** Before it takes a name for new, it asks the directory.

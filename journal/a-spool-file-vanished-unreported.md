@@ -3,6 +3,8 @@
 **How it showed.** A `*.spool` or `*.waiting` file that was emptied after a kill, cut exactly between two entries, or removed, took its
 records with it. Nothing was counted, and the span covered only the last 200 ms.
 
+**Who found it.** A developer.
+
 **Cause.** The marker said up to when all was safe, but not in what. A shorter file that is well formed shows no damage of its own.
 
 **Fix.** The marker lists each file with its synced size, and the instant from which its loss would matter. It outlives a clean stop

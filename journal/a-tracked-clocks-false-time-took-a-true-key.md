@@ -13,5 +13,5 @@
 **Cost.** While a clock is being measured, a `future` frame within `correction_max` of the limit keeps its key, as before. Otherwise one of a pair could save a frame that the other hands to it under a second key.
 
 **A bug of the fix.** A second tester stepped such a clock by 160 to 300 ms beside a pair. Each of the two corrects a step at its own pace, so one saved up to 105 frames that the other logged as `future` under another key.
-In a pair a frame now gives up its key only if it is half a second further ahead still: `test_a_pair_keeps_each_frame_once_when_a_tracked_clock_steps_ahead`.
+In a pair a frame now gives up its key only if it is half a second further ahead still: `KeyedByTime.APairThatDiffers*`.
 Nearer ones take the true frames' keys, as before, and those are counted as lost.

@@ -3,6 +3,8 @@
 **How it showed.** While the directory was slow or out, a line of a new sensor made `write` stop reading. The timed lines of its other
 sensors lay in the pipe while its own seal passed them, and were then `late`.
 
+**Who found it.** A developer.
+
 **Cause.** It registered on the thread that reads.
 
 **Fix.** A registration has a thread of its own, and only the lines of the new sensors wait for it.

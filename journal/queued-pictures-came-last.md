@@ -2,6 +2,8 @@
 
 **How it showed.** A gateway was killed under 300 reads a second. The frontier moved on after 550 ms, and the slowest answer took 770.
 
+**Who found it.** The benchmark's checker.
+
 **Cause.** Reads that the frontier has overtaken go two at a time, and went newest first, which suits an overload. So the one that had waited
 through the whole grace then waited for all the others.
 

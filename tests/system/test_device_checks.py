@@ -8,8 +8,8 @@ from gateways import listing, number_of, sensors
 from harness import Cluster, eventually, private_host
 from nodes import paused
 from pmu import RATE
-from scripted_pmu import Counting, Pmu, Scripted, config, data, each_report, magnitude, report_now
-from site_gateway import Gateway, final_records, late_log
+from scripted_pmu import Pmu, Scripted, config, data, each_report, magnitude, report_now
+from site_gateway import Gateway, final_records
 
 VOLTS = 60_000
 
@@ -131,21 +131,3 @@ def test_a_stray_host_shuts_no_device_out_of_a_start_in_an_outage(trio: Cluster)
     stored = final_records(trio, "--with-late")
     assert heard <= set(map(number_of, stored))
     assert set(map(magnitude, stored)) == {VOLTS}
-
-
-def test_a_pair_keeps_each_frame_once_when_a_tracked_clock_steps_ahead(trio: Cluster) -> None:
-    with Counting() as device:
-        text = ('slot = "site"\nstandby = true\n'
-                f'devices = [{{ address = "{device.address}", clock = "tracked" }}]')
-        first = Gateway(trio, text, "first")
-        eventually(lambda: len(final_records(trio)) > 2 * RATE)
-        device.ahead = 15
-        time.sleep(1)
-        second = Gateway(trio, text, "second")
-        time.sleep(3)
-        device.hush()
-        second.stop()
-        first.stop()
-
-    times = [row["time"] for row in final_records(trio) + late_log(trio)]
-    assert len(times) == len(set(times))

@@ -258,6 +258,27 @@ TEST_F(KeyedByTime, SoDoesAFalseTimeOfATrackedClock) {
   EXPECT_EQ(gateway.count(Verdict::saved), 850U);
 }
 
+TEST_F(KeyedByTime, APairThatDiffersOnATrackedClockGivesEachFrameOneKey) {
+  sensor = rig.add_sensor(0, {.rate = 1000, .clock = ClockKind::tracked});
+  Station& writer = rig.add_gateway({sensor}, options(true));
+  Station& standby = rig.add_gateway({sensor}, options(true), false);
+  std::vector<std::uint64_t> numbers;
+  rig.run_rounds(3000, [&](std::uint64_t round) {
+    const Reading heard = frame(round < 600 ? 0ms : 160ms);
+    numbers.push_back(heard.seq);
+    writer.send(heard);
+    if (round < 600 || round > 1000) standby.send(heard);
+  });
+  rig.run_for(1s);
+  EXPECT_GT(writer.count(Verdict::future), 0U);
+  EXPECT_EQ(std::ranges::count_if(numbers,
+                                  [&](std::uint64_t seq) {
+                                    return rig.verdict_in_group({sensor, 0, seq}).has_value() ==
+                                           rig.verdict_in_group({sensor, 1, seq}).has_value();
+                                  }),
+            0);
+}
+
 // A frame that is off its rate's grid has its time for a number, in session 0.
 TEST_F(KeyedByTime, NoOrderOfArrivalMovesAFrameWhicheverAreOffTheGrid) {
   Station& gateway = rig.add_gateway({sensor}, options());
