@@ -15,3 +15,5 @@ which decides how frames are keyed. Each of the pair changed its keys when it ne
 **Cost.** Such a command now fails. The tags belong in the gateway's file.
 
 **Considered.** Merging the tags. The gateway declares its own at each start, so the operator's would have vanished then.
+
+A second tester passed the guard with `--tag idcode=9`. A gateway's own declaration is now known by its address too.

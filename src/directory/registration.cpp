@@ -33,14 +33,17 @@ bool has_tag(const std::vector<Tag>& tags, std::string_view key) {
   return std::ranges::count(tags, key, &Tag::key) > 0;
 }
 
-// A gateway knows a PMU's sensor by its tags and rate, keys its frames by its timing, and declares
-// all of them afresh at each start.
-bool is_a_gateways(const Sensor& sensor) {
+bool describe_a_device(const std::vector<Tag>& tags) {
   const auto is_address = [](const Tag& tag) {
     return tag.value.starts_with("tcp://") || tag.value.starts_with("udp://");
   };
-  return has_tag(sensor.tags, "idcode") && has_tag(sensor.tags, "gateway") &&
-         std::ranges::any_of(sensor.tags, is_address);
+  return has_tag(tags, "idcode") && std::ranges::any_of(tags, is_address);
+}
+
+// A gateway knows a PMU's sensor by its tags and rate, keys its frames by its timing, and declares
+// all of them afresh at each start.
+bool is_a_gateways(const Sensor& sensor) {
+  return describe_a_device(sensor.tags) && has_tag(sensor.tags, "gateway");
 }
 
 bool says_nothing_new(const SensorSpec& spec, const Sensor& sensor) {
@@ -68,7 +71,7 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
                 describe_channels(spec.channels));
   }
   SensorFacts facts = facts_of(sensor);
-  if (!is_a_gateways(sensor) || has_tag(spec.tags, "idcode")) {
+  if (!is_a_gateways(sensor) || describe_a_device(spec.tags)) {
     if (!spec.tags.empty()) facts.tags = spec.tags;
     if (spec.timing != Timing{}) facts.timing = spec.timing;
   } else if (!says_nothing_new(spec, sensor)) {

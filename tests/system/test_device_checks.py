@@ -66,7 +66,8 @@ def test_only_its_gateway_changes_a_pmus_rate_clock_and_tags(trio: Cluster) -> N
         Gateway(trio, listing(device)).stop()
         before = sensors(trio)["North"]
         add = "sensors", "North", "--add", ",".join(each["name"] for each in before["channels"])
-        for change in ("--tag", "site=north"), ("--free-running",), ("--rate", "25"):
+        for change in (("--tag", "site=north"), ("--tag", "idcode=9"), ("--free-running",),
+                       ("--rate", "25")):
             assert "gateway's file" in trio(*add, *change, expect=1).stderr
         trio(*add, "--rate", RATE)
         Gateway(trio, listing(device)).stop()
