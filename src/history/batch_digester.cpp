@@ -24,6 +24,20 @@ constexpr std::size_t waiting_batches_max = 32;
 // Batches differ in length, so even in a steady stream a few in a row may supersede nothing.
 constexpr std::uint64_t steady_for_batches = 3;
 
+// Past these, a stream's sensors and counts are met anew.
+constexpr std::size_t met_span_max = 1 << 20;
+constexpr std::size_t met_counts_max = 4;
+
+// Returns whether any was not set.
+VECTORISED bool set_marks(std::uint8_t* __restrict marks, std::span<const std::uint8_t> set) {
+  std::uint8_t added = 0;
+  for (std::size_t i = 0; i < set.size(); ++i) {
+    added |= set[i] & ~marks[i];
+    marks[i] |= set[i];
+  }
+  return added != 0;
+}
+
 VECTORISED void clear_marks(std::span<std::uint8_t> marks, const std::uint8_t* __restrict cleared) {
   for (std::size_t i = 0; i < marks.size(); ++i) marks[i] &= ~cleared[i];
 }
@@ -72,6 +86,26 @@ bool BatchDigester::Coverage::strike(const Coverage& later) {
   return std::memchr(has.data(), 1, has.size()) == nullptr;
 }
 
+bool BatchDigester::Met::add(const Coverage& batch) {
+  const std::uint64_t end = batch.least_sensor + batch.has.size();
+  const std::uint64_t least = std::min(least_sensor, batch.least_sensor);
+  if (has.empty() || std::max(end, least_sensor + has.size()) - least > met_span_max) {
+    *this = {batch.least_sensor, batch.has};
+    return true;
+  }
+  has.insert(has.begin(), std::exchange(least_sensor, least) - least, 0);
+  has.resize(std::max<std::size_t>(has.size(), end - least));
+  return set_marks(has.data() + (batch.least_sensor - least), batch.has);
+}
+
+// The sensor tails must see such a batch, since what has expired goes by when a count began.
+bool BatchDigester::may_begin_a_count(Waiting& waiting) const {
+  const std::pair count(next_.session, next_.seqs.first >= automatic_seq_min);
+  if (!count.second && next_.seqs.second >= automatic_seq_min) return true;
+  if (waiting.met.size() >= met_counts_max && !waiting.met.contains(count)) waiting.met.clear();
+  return waiting.met[count].add(next_);
+}
+
 void BatchDigester::supersede(const Batch& batch, Waiting& waiting, Digested& digested) {
   std::vector<std::uint8_t> spare;
   std::size_t marks = next_.has.size();
@@ -87,7 +121,8 @@ void BatchDigester::supersede(const Batch& batch, Waiting& waiting, Digested& di
     spare = std::move(earlier.has);
     waiting.batches.erase(waiting.batches.begin() + static_cast<std::ptrdiff_t>(place));
   }
-  waiting.batches.push_back(std::exchange(next_, {.has = std::move(spare)}));
+  if (!may_begin_a_count(waiting))
+    waiting.batches.push_back(std::exchange(next_, {.has = std::move(spare)}));
   digested.steady = batch.number <= waiting.steady_through;
 }
 

@@ -49,11 +49,22 @@ class BatchDigester {
     bool strike(const Coverage& later);
   };
 
+  // The sensors that have had a record of one count.
+  struct Met {
+    std::uint64_t least_sensor = 0;
+    std::vector<std::uint8_t> has;
+
+    // Returns whether any of them is new.
+    bool add(const Coverage& batch);
+  };
+
   struct Waiting {
     std::vector<Coverage> batches;  // Those that may yet be superseded, oldest first.
     std::uint64_t steady_through = 0;
+    std::map<std::pair<std::uint32_t, bool>, Met> met;  // By session, and whether automatic.
   };
 
+  bool may_begin_a_count(Waiting& waiting) const;
   void supersede(const Batch& batch, Waiting& waiting, Digested& digested);
 
   std::map<StreamId, Waiting> streams_;

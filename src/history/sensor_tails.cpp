@@ -82,8 +82,10 @@ void end_counts(Counts& counts, SensorId sensor, Instant at, const std::vector<K
   counts.kept = std::move(kept);
 }
 
-// An archive's stamps follow no order, so it has no use for counts.
-VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved, bool live) {
+// An archive's stamps follow no order, so it has no use for counts. The records may stand for
+// others of their counts, from `first` on.
+VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved, bool live,
+                         Instant first = end_of_time) {
   std::vector<SensorTails::Keys>& all = tails.keys;
   std::size_t guess = 0;
   for (std::size_t row = 0; row < records.size(); ++row) {
@@ -100,7 +102,7 @@ VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved,
     const bool is_latest =
         records.rank(row) > std::tie(keys.stamp, keys.logical, keys.session, keys.seq);
     const Stamp stamp{records.stamp[row], records.logical[row]};
-    if (live) add_count(tails, keys, {key, stamp, stamp.instant}, is_latest);
+    if (live) add_count(tails, keys, {key, stamp, std::min(first, stamp.instant)}, is_latest);
     if (is_latest) set_latest(keys, records, row);
   }
 }
@@ -129,7 +131,7 @@ Result<> SensorTails::add(const std::vector<BatchRef>& batches, BatchReader& rea
   for (const BatchRef& batch : batches) {
     const bool live = batch.seal != beginning_of_time;
     if (const Records* round = last_round_of(batch)) {
-      add_keys(*this, *round, true, live);
+      add_keys(*this, *round, true, live, batch.stamps.least);
     } else {
       const BatchContent& content = *TRY(reader.read(batch));
       add_keys(*this, content.saved, true, live);

@@ -16,6 +16,9 @@ using Found = std::vector<std::pair<std::uint64_t, Duration>>;
 
 class Digesting : public testing::Test {
  protected:
+  // The stream's first batch begins every count, so nothing supersedes it. Later ones count from 1.
+  Digesting() { next(1ns, {0, 1, 2, 3, 4, 5}); }
+
   // Digests the next batch, which has a record of each sensor at `at`.
   Found next(Duration at, const std::vector<std::uint32_t>& sensors) {
     const Layout layout;
@@ -27,7 +30,7 @@ class Digesting : public testing::Test {
     const auto digested = digester_.digest(encode_batch(StreamId{1}, ++number_, start, content));
     Found found;
     for (const auto& [number, by] : digested.value().superseded)
-      found.emplace_back(number, by - start);
+      found.emplace_back(number - 1, by - start);
     return found;
   }
 
@@ -51,6 +54,12 @@ TEST_F(Digesting, OnlyLaterStampsCountAndTheLatestOfThemDecidesWhen) {
   EXPECT_EQ(next(9ms, {1}), Found{});
   EXPECT_EQ(next(4ms, {2}), Found{});
   EXPECT_EQ(next(6ms, {2}), (Found{{3, 6ms}, {1, 9ms}}));
+}
+
+TEST_F(Digesting, ASensorsFirstBatchIsNeverSuperseded) {
+  EXPECT_EQ(next(1ms, {5, 6}), Found{});
+  EXPECT_EQ(next(2ms, {5, 6}), Found{});
+  EXPECT_EQ(next(3ms, {5, 6}), (Found{{2, 3ms}}));
 }
 
 TEST(DigestInPlace, IsThatOfTheDecodedRecordsWhateverTheWidthsOfColumnsAndValues) {

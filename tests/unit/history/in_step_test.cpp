@@ -100,6 +100,37 @@ TEST(InStep, GivesTheSameBytesAsLookingAtEveryRecord) {
 }
 
 // Automatic keys come in any order, and share session 0 with counted ones.
+TEST(InStep, SkipsNoRecordThatBeginsACount) {
+  static const Layout layout{field_of(ChannelType::boolean)};
+  const std::vector<Key> keys{{SensorId{4}, 0, automatic_seq_min},
+                              {SensorId{4}, 0, automatic_seq_min + 1},
+                              {SensorId{4}, 2, 1},
+                              {SensorId{4}, 2, 2},
+                              {SensorId{4}, 3, 1},
+                              {SensorId{4}, 3, 2}};
+  for (const std::size_t per_batch : {1, 2}) {
+    Rig rig;
+    const Bytes values{0};
+    BatchContent content;
+    for (std::size_t nth = 1; nth <= keys.size(); ++nth) {
+      const Instant stamp = start + 1ms * nth;
+      content.saved.push_back({keys[nth - 1], {stamp}, {}, 0, &layout, values});
+      if (nth % per_batch != 0) continue;
+      ASSERT_TRUE(rig->append(
+          encode_batch(StreamId{1}, nth / per_batch, stamp, std::exchange(content, {}))));
+    }
+    rig.run();
+    rig->deliver(StreamId{1}, keys.size() / per_batch);
+    const SensorTail tail =
+        rig.await<std::vector<SensorTail>>([&](auto done) { rig->tails({SensorId{4}}, done); })
+            .value()
+            .at(0);
+    ASSERT_EQ(tail.counts.kept.size(), 2U);
+    EXPECT_EQ(tail.counts.find(keys[0])->first, start + 1ms) << per_batch;
+    EXPECT_EQ(tail.counts.find(keys[2])->first, start + 3ms) << per_batch;
+  }
+}
+
 TEST(InStep, SkipsNoKeyOfSessionZeroThatTheNextDoesNotStandFor) {
   static const Layout layout{field_of(ChannelType::boolean)};
   constexpr std::uint64_t automatic = automatic_seq_min;

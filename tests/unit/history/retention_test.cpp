@@ -98,6 +98,9 @@ TEST(Retention, NewSettingsAreInForceOnlyOnceAnEarlierStepHasEnded) {
   rig.configure(keeping(2s));
   live(rig, 1s);
   rig.configure(keeping(100ms, {}, 2));
+  // The step begins at the tick after the sensor tails are read.
+  for (rig.turn(); rig.workers.step(Lane::query);) rig.turn();
+  rig.now.steady += 20ms;
   rig.turn();
   rig.configure(keeping(100ms, {event}, 3));
   EXPECT_EQ(rig->keeping().settings_version, 2);
