@@ -5,7 +5,14 @@
 namespace freezeframe::storage {
 namespace {
 
-constexpr std::ptrdiff_t early_lapses_max = 8;
+constexpr std::ptrdiff_t early_lapses_of_a_count_max = 8;
+
+// Of a sensor. Past it, those of its lowest session are forgotten.
+constexpr std::ptrdiff_t early_lapses_max = 128;
+
+std::tuple<SensorId, std::uint32_t, bool> count_of(const EarlyLapse& lapse) {
+  return {lapse.least.sensor, lapse.least.session, is_automatic(lapse.least)};
+}
 
 SensorId sensor_of(const EarlyLapse& lapse) { return lapse.least.sensor; }
 
@@ -68,15 +75,21 @@ void Base::add_lapsed(const KeyRun& run) {
   lapsed_runs.erase(std::next(place), next);
 }
 
-// Past a few, the two that are nearest in time become one.
+// Past a few of one count, the two that are nearest in time become one. A range across two counts
+// would have every key that the lower is yet to use.
 void Base::add_lapsed(const EarlyLapse& lapse) {
   const auto order = [](const EarlyLapse& each) {
-    return std::pair(each.least.sensor, each.times.from);
+    return std::pair(count_of(each), each.times.from);
   };
   early_lapses.insert(std::ranges::upper_bound(early_lapses, order(lapse), {}, order), lapse);
-  const auto first = std::ranges::lower_bound(early_lapses, lapse.least.sensor, {}, sensor_of);
-  const auto end = std::ranges::upper_bound(early_lapses, lapse.least.sensor, {}, sensor_of);
-  if (end - first <= early_lapses_max) return;
+  const auto first = std::ranges::lower_bound(early_lapses, count_of(lapse), {}, count_of);
+  const auto end = std::ranges::upper_bound(early_lapses, count_of(lapse), {}, count_of);
+  if (end - first <= early_lapses_of_a_count_max) {
+    const auto least = std::ranges::lower_bound(early_lapses, sensor_of(lapse), {}, sensor_of);
+    const auto past = std::ranges::upper_bound(early_lapses, sensor_of(lapse), {}, sensor_of);
+    if (past - least > early_lapses_max) early_lapses.erase(least);
+    return;
+  }
   const auto gap_after = [](auto each) { return each[1].times.from - each->times.to; };
   auto nearest = first;
   for (auto each = first; each + 1 != end; ++each) {

@@ -80,6 +80,23 @@ TEST(ExpiredRejections, AreUnknownWhenTheirTimesComeAndShutOutNoOtherTime) {
   EXPECT_EQ(name_of(gateway.write({sensor, 5, rig.now()}).verdict), "saved");
 }
 
+TEST(ExpiredRejections, OfTwoSessionsShutOutNeithersLaterKeys) {
+  Rig rig({.retention = 300ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId other = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor, other});
+  const Instant due = rig.now() + 4s;
+  for (int nth = 0; nth < 60; ++nth) {
+    const Reading early{
+        .sensor = sensor, .seq = 2U * nth, .time = due + 1ms * nth, .session = 1U + nth % 2};
+    ASSERT_EQ(gateway.write(early).verdict, Verdict::future);
+  }
+  rig.run_rounds(3000, [&](std::uint64_t seq) { gateway.send({other, seq, rig.now()}); });
+  rig.run_for(due - rig.now());
+  for (std::uint64_t seq = 200; rig.now() < due + 60ms; ++seq)
+    ASSERT_EQ(name_of(gateway.write({sensor, seq, rig.now()}).verdict), "saved") << seq;
+}
+
 // A replica does not know when a session that it has forgotten began.
 TEST(AForgottenSession, ThatHasNotExpiredHasItsUntimedRecordLogged) {
   const ExpectedToFail known_fault;
