@@ -7,9 +7,9 @@ first 150 were `out_of_order` for good. A retry with other values could also win
 their keys were new again. The late lane's untimed records were then put in front of them, as is right for what a standby has kept, and its timed ones were judged beside them.
 
 **Fix.** When a stream closes, all that the late lane has taken since the oldest unacked record came goes back to the backlog too, behind those.
-And a script's late record does not pass others that are queued.
+And a script's late record does not pass others that are queued, nor, as a tester then found, a parcel that stays in the backlog for an untimed record.
 
-**Tests.** `RetriesInACut.*`, `ARetryOfALateRecord.DoesNotPassAFloodThatHasIt`.
+**Tests.** `RetriesInACut.*`, `ARetryOfALateRecord.*`.
 
 **Cost.** Late records that came during an outage which ended a stream may pass the door twice, and the seal waits for that.
 

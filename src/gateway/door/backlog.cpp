@@ -57,9 +57,13 @@ void Backlog::mark_overheard() {
   });
 }
 
+// A script's keep their order, since one may be a retry of a record that stays.
 std::vector<Parcel> Backlog::take_beneath(Instant floor) {
+  bool any_stays = false;
   return take_if([&](const Parcel& parcel) {
-    return !parcel.has_untimed && context_.greatest_base_of(parcel) <= floor;
+    const bool beneath = !parcel.has_untimed && context_.greatest_base_of(parcel) <= floor;
+    any_stays = any_stays || !beneath;
+    return context_.is_script() ? !any_stays : beneath;
   });
 }
 

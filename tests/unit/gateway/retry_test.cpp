@@ -43,6 +43,25 @@ TEST_F(RetriesInACut, LeaveTheFirstAttemptsSaved) {
 
 TEST_F(RetriesInACut, LeaveTheFirstAttemptsLate) { expect_first_attempts_to_be(Verdict::late, 5s); }
 
+// Its stream has closed, so both wait in the backlog, where only the second is beneath the floor.
+TEST(ARetryOfALateRecord, DoesNotPassItAmongUntimedOnes) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {});
+  ASSERT_EQ(script.write({sensor, 1}).verdict, Verdict::saved);
+  script.seat.mute = true;
+  rig.run_for(500ms);
+  script.send({sensor, 2});
+  Reading reading{sensor, 3, rig.now()};
+  const std::uint64_t ticket = script.send(reading);
+  rig.run_for(200ms);
+  reading.value = 1;
+  script.send(reading);
+  rig.run_for(500ms);
+  script.seat.mute = false;
+  EXPECT_EQ(name_of(script.answer(ticket).verdict), "late");
+}
+
 TEST(ARetryOfALateRecord, DoesNotPassAFloodThatHasIt) {
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
