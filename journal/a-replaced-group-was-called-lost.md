@@ -11,3 +11,6 @@
 **Test.** `test_a_group_whose_replicas_were_all_replaced_since_is_found`.
 
 **Cost.** One small message to each node for a group that is down: after half a second, and then less often, down to every 20 s.
+
+**A bug of the fix.** A second tester had a lost dataset of 0.2.0 whose group's id was given out again. When the new group was down for 5 s, the search took the old one for it, and a stable picture changed.
+Datasets of 0.2.0 have no life to tell them apart, so their groups are not taken from other nodes: `Seeking.*`.

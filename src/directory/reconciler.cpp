@@ -98,7 +98,9 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (found == watches_.end()) return losses_.on_stray(group, status);
   Watch& watch = found->second;
   if (!watch.silent_for.contains(from)) {
-    if (watch.seek_at != never && is_verified(status) && !differ(status.life, watch.life))
+    // A group of 0.2.0 has no life, and cannot be told from a lost dataset's of its id.
+    if (watch.seek_at != never && is_verified(status) && is_known(watch.life) &&
+        status.life == watch.life)
       watch.elsewhere = status.config;
     return;
   }
