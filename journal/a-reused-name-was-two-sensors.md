@@ -6,7 +6,7 @@
 
 **Cause.** A sensor bore its first name back to the start, even where another had had it. Only a rename waited for the name to be free.
 
-**Fix.** The directory logs with a new sensor the instant up to which its name was another's. Until then it is `NAME~ID`. Its registration waits until the rename has an instant.
+**Fix.** The directory logs with a new sensor the instant up to which its name was another's. Until then it is named as `NAME~id7`: a tester showed that `NAME~7` can be a twin's. Its registration waits until the rename has an instant.
 
 Two other ways were dropped. Selecting both by the one name could change an answer already given, as the new sensor's group may lag. Making the registration wait for the frontier could take as long as `lateness`, and late records would still collide.
 

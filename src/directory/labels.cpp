@@ -108,7 +108,7 @@ Result<> date_reused_names(const Dataset& dataset, Edits& edits) {
 
 void note_reused_name(Dataset& dataset, SensorId sensor, Instant after) {
   Labels before = labels_in(facts_of(*dataset.find(sensor)));
-  before.name += fmt::format("~{}", raw(sensor));
+  before.name += fmt::format("~id{}", raw(sensor));
   fix(dataset, dataset.label_changes.push_back({sensor, std::move(before), 0, after, after}),
       after);
 }

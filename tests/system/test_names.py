@@ -130,8 +130,8 @@ def test_a_name_that_is_used_again_is_one_sensors_at_each_instant(cluster: Clust
     assert cluster.json("write", input=line)["status"] == "saved"
 
     store = ff.connect(cluster.file)
-    assert sorted(names(store, at)) == ["relay", "relay~1"]
-    for name in "relay", "relay~1":
+    assert sorted(names(store, at)) == ["relay", "relay~id1"]
+    for name in "relay", "relay~id1":
         assert names(store, at, sensors=name) == [name]
 
 

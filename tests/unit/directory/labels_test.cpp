@@ -91,7 +91,7 @@ TEST_F(LabelChanges, GiveAReusedNameToOneSensorAtEachInstant) {
   hear(north, 7s, 10s);
   EXPECT_FALSE(awaits_a_name(catalog, again));
   ASSERT_TRUE(change(again));
-  EXPECT_THAT(names_at(10s), ElementsAre("north", "south", "north~2"));
+  EXPECT_THAT(names_at(10s), ElementsAre("north", "south", "north~id2"));
   EXPECT_THAT(names_at(11s), ElementsAre("old", "south", "north"));
 }
 
