@@ -1,5 +1,6 @@
 #include "gateway/clock/clock_tracker.h"
 
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -89,41 +90,49 @@ void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arr
   }
   RARE_PATH("gateway: a tracked clock stepped");
   beats_ = beats_for_a_step;  // Records from either side of the step may be interleaved.
-  take_step(step);
-}
-
-// A device's numbers are made from its times, so they step together and keep their rhythm. But a
-// slow path never makes times go back, and after a repeat or a straggler the next record is on
-// time.
-void ClockTracker::consider_fall(SensorTime time, std::uint64_t seq, Instant arrival,
-                                 const ClockLimits& limits) {
-  const auto since_epoch = static_cast<double>(time.time_since_epoch().count());
-  const bool numbered_by_time =
-      std::abs(static_cast<double>(seq) * period_ns_ - since_epoch) < period_ns_;
-  const Duration delay = delay_of(time, arrival);
-  const Duration usual = usual_delay(limits);
-  fallen_ = numbered_by_time && !acquiring_ && delay > usual;
-  if (!fallen_) return;
-  Fall& fall = past_->fall;
-  const Duration arrived = arrival - fall.arrival;
-  if (time <= last_time_) {
-    const Duration period{static_cast<std::int64_t>(period_ns_)};
-    fall = {last_time_ - time + 2 * period + usual, time, arrival, delay};
-  } else if (std::chrono::abs(time - fall.time - arrived) > arrived / 4) {
-    fall = {fall.step_max, time, arrival, delay};
-  } else {
-    fall.least_delay = std::min(fall.least_delay, delay);
-    if (++fall.count < window_records_min || arrived < spell_length_min) return;
-    fallen_ = false;
-    if (fall.least_delay <= fall.step_max) take_step(-fall.least_delay);
-  }
-}
-
-void ClockTracker::take_step(Duration step) {
   line_ = {line_.anchor + step, line_.offset - step, line_.slope};
   past_->envelope.shift(step, -step);
   past_->first_time += step;
   past_->jump = -step;
+}
+
+// A device's numbers are made from its times, so they step together and keep their rhythm. But no
+// path, whatever it delays, reorders or repeats, gives one time two sets of values.
+void ClockTracker::consider_fall(SensorTime time, std::uint32_t content, Instant arrival,
+                                 const ClockLimits& limits) {
+  const Duration delay = delay_of(time, arrival);
+  const Duration usual = usual_delay(limits);
+  Fall& fall = past_->fall;
+  if (!fallen_) {
+    const Duration period{static_cast<std::int64_t>(period_ns_)};
+    fall = {last_time_, last_content_, false, last_time_ - time + 2 * period + usual, line_.slope};
+  }
+  fall.taken_again |= time == fall.from && content != fall.content;
+  fallen_ =
+      period_ns_ > 0 && !acquiring_ && delay > usual && (time < fall.from || fall.taken_again);
+  if (!fallen_) return;
+  const Duration arrived = arrival - fall.arrival;
+  if (time <= last_time_ || std::chrono::abs(time - fall.time - arrived) > arrived / 4) {
+    std::tie(fall.time, fall.arrival, fall.least_delay, fall.count) =
+        std::tuple(time, arrival, delay, 1U);
+    return;
+  }
+  fall.least_delay = std::min(fall.least_delay, delay);
+  if (++fall.count < window_records_min || arrived < spell_length_min || !fall.taken_again) return;
+  fallen_ = false;
+  if (fall.least_delay > fall.step_max) return;
+  RARE_PATH("gateway: a device's clock stepped back");
+  line_ = {time, correction_at(std::max(time, line_.anchor)) + fall.least_delay, fall.slope};
+  excess_ = Duration::zero();
+  past_->jump = fall.least_delay;
+  // Windows since the step have been measured against the line from before it.
+  past_->envelope.clear();
+  past_->last_lowest.reset();
+  window_end_ = beginning_of_time;
+  past_->first_time = time;
+  past_->first_arrival = arrival;
+  highest_ = Duration::min();
+  count_ = 0;
 }
 
 void ClockTracker::turn_window(SensorTime time, ClockClaim claim, Instant arrival,

@@ -34,9 +34,10 @@ class ClockTracker {
   // `stagger` is any number that differs between sensors, so that their windows end apart.
   ClockTracker(const Timing& timing, std::uint32_t stagger);
 
-  // Notes an arrival, and gives the record's base time.
+  // Notes an arrival, and gives the record's base time. If numbers are made from times, `content`
+  // is a checksum of its values.
   Instant observe(SensorTime time, std::uint64_t seq, ClockClaim claim, Instant arrival,
-                  const ClockLimits& limits) {
+                  const ClockLimits& limits, std::uint32_t content = 0) {
     if (claim != claim_ || arrival >= window_end_) [[unlikely]] {
       turn_window(time, claim, arrival, limits);
     }
@@ -45,7 +46,8 @@ class ClockTracker {
     if (corrects_) {
       if (!in_rhythm(time, seq)) consider_step(time, seq, arrival, limits);
       if (time <= last_time_ || fallen_) [[unlikely]]
-        consider_fall(time, seq, arrival, limits);
+        consider_fall(time, content, arrival, limits);
+      last_content_ = content;
       last_seq_ = seq;
       line = line_.at(time);
       if (excess_ > Duration::zero()) rest = excess_at(time);
@@ -85,8 +87,12 @@ class ClockTracker {
  private:
   // The records since the sensor's times went back, none of which has come when it was due.
   struct Fall {
+    SensorTime from;  // The time of the record before them,
+    std::uint32_t content = 0;
+    bool taken_again = false;  // and whether it has since come with other values.
     Duration step_max{};
-    SensorTime time;  // Of the first of those that are evenly paced.
+    double slope = 0;  // Of the line before them.
+    SensorTime time;   // Of the first of those that are evenly paced.
     Instant arrival;
     Duration least_delay{};
     std::uint32_t count = 1;
@@ -137,9 +143,8 @@ class ClockTracker {
   bool arrivals_are_steady() const;
   void consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
                      const ClockLimits& limits);
-  void consider_fall(SensorTime time, std::uint64_t seq, Instant arrival,
+  void consider_fall(SensorTime time, std::uint32_t content, Instant arrival,
                      const ClockLimits& limits);
-  void take_step(Duration step);
   Duration delay_of(SensorTime time, Instant arrival) const;
   Duration usual_delay(const ClockLimits& limits) const;
   void turn_window(SensorTime time, ClockClaim claim, Instant arrival, const ClockLimits& limits);
@@ -158,6 +163,7 @@ class ClockTracker {
   SensorTime last_time_;
   Instant last_arrival_;
   std::uint32_t count_ = 0;
+  std::uint32_t last_content_ = 0;
   std::uint8_t beats_ = 0;  // Records in a row that kept the rhythm.
   bool doubted_ = false;    // It is unlocked, and arrivals say more than its stated bound does.
   bool corrects_ = false;

@@ -155,8 +155,10 @@ bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
 Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
   ClockTracker& clock = clocks_[index];
   const bool unlocked = (flags & flag::unlocked) != 0;
+  const bool keyed_by_time = clock.corrects() && context_.setup.options.session_of;
+  const auto content = static_cast<std::uint32_t>(keyed_by_time ? checksum(offer.values) : 0);
   const Instant base = clock.observe(offer.time, offer.key.seq, ClockClaim(flags),
-                                     context_.clock - offer.waited, context_.limits);
+                                     context_.clock - offer.waited, context_.limits, content);
   Hot& hot = hot_[index];
   const bool trusted = !unlocked && !clock.corrects() && clock.steady() && !hot.apart;
   hot.spell = spell_of(index, offer.time);

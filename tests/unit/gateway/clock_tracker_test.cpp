@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/host.h"
+#include "support/expected_to_fail.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -102,8 +103,9 @@ class TrackedDevice : public Tracked {
   // Gives the error of its base time.
   Duration hear(std::uint64_t number, Instant arrival) {
     const SensorTime time{static_cast<std::int64_t>(number) * period};
+    const auto values = static_cast<std::uint32_t>((time - offset).time_since_epoch() / 1ms);
     const Instant base =
-        tracker.observe(time, number, ClockClaim(flags), arrival, {lateness, 100ms});
+        tracker.observe(time, number, ClockClaim(flags), arrival, {lateness, 100ms}, values);
     return abs(base - Instant{time.time_since_epoch() - offset});
   }
 
@@ -120,12 +122,31 @@ class TrackedDevice : public Tracked {
   static constexpr Duration period = 20ms;
 };
 
-TEST_F(TrackedDevice, AStepBackIsTakenOutAtItsThirdFrame) {
+TEST_F(TrackedDevice, AStepBackIsTakenOutOnceItsTimesAreNew) {
   for (const Duration step : {-80ms, -20ms, -47ms, -1000ms, -3'600'000ms}) {
     offset += step;
-    report_for(period + period / 2);
+    report_for(std::max(-step - period, period) + period / 2);
     EXPECT_LT(report_for(3s), 500us) << step.count();
   }
+}
+
+TEST_F(TrackedDevice, ASlowerPathIsNoStepThoughFramesChangePlacesOrComeAgain) {
+  for (const std::uint64_t back : {0, 1, 3}) {
+    now += 2 * period;
+    hear(seq + 2, now + 40ms);
+    hear(seq + 2 - back, now + 41ms);
+    delay = 40ms;
+    EXPECT_LT(report_for(1s), 1ms) << back;
+    delay = 0ms;
+    report_for(2s);
+  }
+}
+
+TEST_F(TrackedDevice, AStepForwardIsTakenOutAtOnce) {
+  const ExpectedToFail known_fault;
+  offset += 400ms;
+  report_for(3 * period);
+  EXPECT_LT(report_for(3s), 500us);
 }
 
 TEST_F(TrackedDevice, RepeatsAndReplaysAreNoStep) {
