@@ -41,6 +41,9 @@ nobody, so its dead replica was never replaced: `ReplacesEachOfTheDirectorysOwnN
 An audit on starved cores then had a script's records `future` just after such a start. One cause was found by reading: only in its first second did a replica wait for fresher Hellos, and now a start often comes later. Stale ones set
 the ceiling too low, and the group showed that time. It now waits from when it is borne out: `stale-hellos-set-no-ceiling`.
 
+A tester then restarted a cluster with right clocks and one quiet group. `backup` showed no clock, so it took the dataset as stalled, and lacked all that was saved since. The first `stable` was from before the outage, and a rename reached back to there.
+Now a backup is a witness, `stable` gives a stale frontier 400 ms to move (once in 10 s for each reader), and a change of labels waits until its group has the time or doubts it: `test_cold_starts.py`.
+
 **What no rule can do.** Take two histories: an outage of length *d* with right clocks, and one of no length after which every node and every client that speaks is ahead by *d*. Every message and every disk is the same in both, so any
 rule that ever resumes in the first seals the future in the second. The same holds for clocks that stay ahead for ten times their error, since otherwise one slow client, or nodes that were once behind, could stop a group for ever.
 In both, nothing is deleted, and no answer changes: P1 to P7 hold, and the records of the skipped time are refused. A reader of 0.3.0 shows no clock, and is believed if its instant is within a minute of the nodes' and no other client is there.

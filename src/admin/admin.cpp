@@ -260,14 +260,16 @@ Result<> Admin::await_state(const std::string& dataset, Dataset::State state) {
 Result<> Admin::await_labels(const std::string& dataset, std::span<const SensorId> sensors) {
   const CatalogPtr catalog = cached();
   const Dataset& known = *TRY(catalog->dataset(dataset));
+  std::set<GroupId> homes;
+  for (const SensorId sensor : sensors) homes.insert(known.find(sensor)->home());
   if (!known.archive) {
     return await_catalog("telling the sensors' groups", [&](const Catalog& latest) {
       const Dataset* found = latest.find(dataset);
-      return found == nullptr || found->knows_labels(known.settings_version, sensors);
+      if (found == nullptr || found->knows_labels(known.settings_version, sensors)) return true;
+      show_clock_to(*catalog, {homes.begin(), homes.end()});
+      return false;
     });
   }
-  std::set<GroupId> homes;
-  for (const SensorId sensor : sensors) homes.insert(known.find(sensor)->home());
   std::erase_if(homes, [&](GroupId home) { return known.labels_version(home) == 0; });
   return await_settings(dataset, homes);
 }

@@ -1,5 +1,6 @@
 #include "freezeframe/reader.h"
 
+#include <atomic>
 #include <thread>
 
 #include "client/dataset_reads.h"
@@ -18,11 +19,20 @@ constexpr std::size_t groups_per_thread = 16;
 constexpr std::size_t threads_max = 8;
 constexpr Duration first_seal_pause = std::chrono::milliseconds(5);
 
+// A frontier that trails by this, beyond the lateness, may be that of a group which has restarted
+// and was waiting for a client (C2). It gets so long to move, but seldom, as it may just be
+// stalled.
+constexpr Duration stale_after = std::chrono::milliseconds(500);
+constexpr Duration wake_wait = std::chrono::milliseconds(400);
+constexpr Duration wake_every = std::chrono::seconds(10);
+
 }  // namespace
 
 class Reader::Impl : public DatasetReads {
  public:
   using DatasetReads::DatasetReads;
+
+  std::atomic<Uptime> woke_groups_at = long_ago;
 };
 
 Reader::Reader(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -210,8 +220,15 @@ Result<Instant> Reader::stable(const ReadOptions& options) {
   ReadTerms terms = terms_of(options);
   terms.frontier_only = true;
   const PictureQuery query{beginning_of_time, sensors};
+  const Uptime began = steady_now();
+  const bool may_wake = began > impl_->woke_groups_at.load() + wake_every;
   for (;; std::this_thread::sleep_for(first_seal_pause)) {
     Result<Instant> frontier = least_frontier(TRY(impl_->gather(query, terms).get()));
+    if (frontier && may_wake && *frontier < wall_now() - dataset()->lateness - stale_after &&
+        steady_now() < std::min(began + wake_wait, terms.deadline)) {
+      impl_->woke_groups_at = began;
+      continue;
+    }
     // A new live group is about to seal, but an archive has no frontier until it is finished.
     if (frontier || dataset()->archive || steady_now() >= terms.deadline) return frontier;
   }

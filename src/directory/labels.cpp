@@ -115,6 +115,8 @@ void note_reused_name(Dataset& dataset, SensorId sensor, Instant after) {
 
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group,
                                const ReplicaStatus& replica) {
+  // Its bound may be from before an outage, and the next client will give it the time.
+  if (replica.awaits_time && !replica.clocks_in_doubt) return std::nullopt;
   const Instant bound = replica.config->bound;
   const LabelsKnown known{group, replica.config->settings.labels_version, bound,
                           replica.awaits_time ? bound : replica.clock};

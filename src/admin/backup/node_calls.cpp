@@ -90,6 +90,9 @@ Uptime NodeCalls::on_turn(Now now) {
       continue;
     }
     if (now.steady >= call.send_at) {
+      // C2. A group that has restarted may have no other client to bear its clocks out.
+      if (auto* ask = std::get_if<AskStatus>(std::get_if<GroupMessage>(&call.request.body)))
+        ask->clock = now.wall;
       loop_->network().send(peer_of(replica.first), call.request);
       call.send_at = now.steady + timing::repeat_call_after;
     }
