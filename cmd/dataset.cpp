@@ -85,24 +85,52 @@ Result<> create(const Options& options) {
   return show(options, *admin);
 }
 
-// How many records a shorter retention would delete at once. Some may be kept by a hold.
-Result<std::uint64_t> records_past(const Options& options, const Dataset& dataset,
-                                   Duration retention) {
-  const std::unique_ptr<Reader> reader = TRY(Reader::connect(options.common.cluster, dataset.name));
-  const Instant frontier = TRY(reader->stable());
-  // This clock may be behind; but with full disks, history goes on ageing beneath a stalled
-  // frontier.
-  const Instant at =
-      std::clamp(std::max(wall_now(), frontier) - retention, beginning_of_time, frontier);
-  const Result<Digest> past = reader->digest(at);
+// Up to `at`, and from the latest of the groups' horizons.
+Result<std::uint64_t> count_kept(Reader& reader, const Dataset& dataset, Instant at) {
+  const Result<Digest> past = reader.digest(at);
   if (!past && past.error().code == ErrorCode::expired) return 0;
   if (!past) return fail(past.error());
-  if (past->records == 0 || !dataset.retention) return past->records;
+  if (past->records == 0 || dataset.least_retention == Duration::max()) return past->records;
   // The old retention does not say which of those are gone, since an outage ages nothing.
-  const std::optional<Instant> first = TRY(find_extent(*reader)).first;
+  const std::optional<Instant> first = TRY(find_extent(reader)).first;
   if (!first || *first > at) return 0;
-  const Result<Digest> gone = reader->digest(*first - 1ns);
+  const Result<Digest> gone = reader.digest(*first - 1ns);
   return past->records - (gone ? gone->records : 0);
+}
+
+// A group that was down keeps more than the others. If it keeps any record up to `at`, it keeps the
+// last.
+Result<bool> some_group_keeps(Reader& reader, const Dataset& dataset, Instant at) {
+  std::map<std::pair<GroupId, std::vector<GroupId>>, std::vector<SensorId>> by_groups;
+  for (const Sensor& sensor : dataset.sensors)
+    by_groups[{sensor.group, sensor.former_groups}].push_back(sensor.id);
+  for (const auto& [groups, sensors] : by_groups) {
+    const ReadOptions options{.sensors = sensors};
+    Result<Picture> picture = reader.at(at, options);
+    if (picture && picture->records->empty()) continue;
+    if (picture) picture = reader.at(std::ranges::max(picture->records->stamp), options);
+    if (picture) return true;
+    if (picture.error().code != ErrorCode::expired) return fail(picture.error());
+  }
+  return false;
+}
+
+// How many records a shorter retention would delete at once. Some may be kept by a hold. It fails
+// if there may be some that it cannot count.
+Result<std::uint64_t> records_past(const Options& options, const Dataset& dataset,
+                                   Duration retention) {
+  constexpr Duration lag_max = 1s;
+  const std::unique_ptr<Reader> reader = TRY(Reader::connect(options.common.cluster, dataset.name));
+  const Instant frontier = TRY(reader->stable());
+  // This clock may be behind. If it is the frontier that is, one group may be holding it back, or
+  // history may be ageing on full disks.
+  const Instant wanted = std::max(wall_now(), frontier) - retention;
+  const Instant at = std::clamp(wanted, beginning_of_time, frontier);
+  const std::uint64_t count = TRY(count_kept(*reader, dataset, at));
+  if (count == 0 && (wanted > frontier + dataset.lateness + lag_max ||
+                     TRY(some_group_keeps(*reader, dataset, at))))
+    return fail(ErrorCode::unstable, "the groups differ in what they keep");
+  return count;
 }
 
 Result<> confirm_retention(const Options& options, Admin& admin, Duration retention) {

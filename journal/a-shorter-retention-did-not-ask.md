@@ -8,4 +8,7 @@
 
 **Tests.** `test_a_wrong_clock_does_not_spare_a_deletion_its_question`, `test_history_from_before_an_outage_is_not_deleted_unasked`.
 
+**Found afterwards,** by a tester. It still asked nothing if only one group had had the outage, since reads of the whole dataset begin at the latest horizon; or if one quiet group's frontier was from before a restart.
+It now looks at each group, and asks if the frontier is too far back to count: `test_history_that_one_group_kept_is_not_deleted_unasked`, `test_cold_starts.py`.
+
 **Cost.** A few more reads. The question is also asked if the only older records are in a hold, and with holds it gives no number.

@@ -10,8 +10,8 @@ from clocks import DAY, Clock
 from disks import MB, fill, make_room
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, settle, start_nodes
-from usage import (EXPIRED, MS, MakeCluster, agreed_digests, digests, load, loaded, now, place,
-                   record, save, shifted, sleep_until, verdict)
+from usage import (EXPIRED, MS, MakeCluster, agreed_digests, digests, load, loaded, now, picture,
+                   place, record, save, shifted, sleep_until, verdict)
 
 
 @pytest.mark.parametrize("change", ["hold", "retention"])
@@ -139,6 +139,20 @@ def test_a_wrong_clock_does_not_spare_a_deletion_its_question(trio: Cluster) -> 
         asked = trio.run("dataset", "set", "live", "--retention", "1s", expect=8,
                          env=Clock(trio.dir, error_s).env)
         assert "the 1 records" in asked.stderr
+
+
+def test_history_that_one_group_kept_is_not_deleted_unasked(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--retention", "10s")
+    place(cluster, "first", 0)
+    place(cluster, "relay", 1)
+    stamp = save(cluster, "relay")
+    with dead(cluster, 3, 4, 5):
+        sleep_until(stamp, 14)
+    cluster("dataset", "set", "live", "--retention", "1h")
+    cluster("digest", "now", "--wait", "60s")
+    assert picture(cluster, stamp, "--sensors", "relay")
+
+    cluster("dataset", "set", "live", "--retention", "12s", expect=8)
 
 
 def test_history_from_before_an_outage_is_not_deleted_unasked(trio: Cluster) -> None:
