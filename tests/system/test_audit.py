@@ -20,9 +20,8 @@ from audit.record import (Backup, Gap, Hold, Ill, Lags, Read, Record, Row,  # no
 
 S = 10**9
 
-# The second shows a known issue. Either is played only in a run of its own.
+# Either is played in a run of its own.
 NO_RIGHT_CLOCK = ["start_group_with_no_right_clock", "start_group_with_one_wrong_time"]
-# One straight after the other, these may show known issues too.
 TWO_CLOCKS = ["start_group_with_wrong_clocks", "step_two_clocks"]
 
 
@@ -46,7 +45,6 @@ def test_a_group_that_starts_with_two_wrong_clocks_saves_nothing_ahead(tmp_path:
     audit(tmp_path, "--seed", "1", "--only", TWO_CLOCKS[0])
 
 
-@known_bug("two clocks that jump as a group starts put it 10 s ahead, or mislead a new gateway")
 def test_clocks_that_jump_as_a_group_starts_change_no_verdict(tmp_path: Path) -> None:
     audit(tmp_path, "--seed", "1", "--only", *TWO_CLOCKS, "kill_writer")
 
@@ -55,7 +53,6 @@ def test_a_group_that_starts_with_no_right_clock_saves_nothing_ahead(tmp_path: P
     audit(tmp_path, "--seed", "1", "--only", NO_RIGHT_CLOCK[0])
 
 
-@known_bug("three nodes that restart with one wrong time, under a minute ahead, are believed")
 def test_a_group_that_starts_with_one_wrong_time_saves_nothing_ahead(tmp_path: Path) -> None:
     audit(tmp_path, "--seed", "1", "--only", NO_RIGHT_CLOCK[1])
 
