@@ -177,6 +177,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A past window gave no notice of a new late record](console-late-notice.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
 - [A published bit was another word's](a-bit-in-another-word.md)
+- [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
@@ -184,6 +185,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
+- [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
 - [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
 - [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
@@ -235,6 +237,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An amendment missed records that were corrected far](an-amendment-missed-corrected-records.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
+- [An expired key was logged as `late`, since its count seemed to have begun later](a-counts-first-record-was-skipped.md)
 - [An expired key was saved again](an-expired-key-saved-again.md)
 - [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
 - [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)

@@ -20,3 +20,5 @@ longer than all the grace. Without real-time priority such a run rejected none, 
 |---|---|
 | Starting a gateway at real-time priority | It waited 0.1 to 1.4 s for a core before it ran any of our code. |
 | Resting a node until its starved worker gets as much as it does, and not an eighth | The frontier fell behind just as fast. |
+
+**A bug of the fix.** The simulator's seeds 509 and 997: a new group's first batch may seal next to nothing, which passed for an hour's backlog. Such a stream now gets no longer.

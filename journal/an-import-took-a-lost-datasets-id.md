@@ -11,3 +11,6 @@
 **Test.** `test_an_import_takes_no_id_of_a_dataset_that_was_lost`.
 
 **Cost.** One more round trip to make a dataset or add a group, and a field in each of three messages.
+
+A second tester found that only the new group's own nodes were asked. A later replacement could then bring it to the lost group's node, which aborted if 0.2.0 had made both.
+Every node is asked now, so a dead one delays a new dataset by the wait for its answer: `test_a_group_on_other_nodes_takes_no_id_of_a_lost_dataset`.

@@ -17,10 +17,10 @@ using directory::spares_of;
 
 constexpr std::size_t moves_per_request = 2000;
 
-// A node would refuse a new group whose id one of its folders has.
-std::uint32_t free_group_id(Admin& admin, const std::vector<Nodes>& rosters) {
+// A node would refuse a new group whose id one of its folders has, and any may get a replica later.
+std::uint32_t free_group_id(Admin& admin) {
   std::set<NodeId> nodes;
-  for (const Nodes& roster : rosters) nodes.insert(roster.begin(), roster.end());
+  for (const NodeEntry& node : admin.cluster().nodes) nodes.insert(node.id);
   ClusterStatus answers = admin.ask_replicas({{directory_group, Nodes(nodes.begin(), nodes.end())}},
                                              AskStatus{}, timing::answer_wait);
   std::uint32_t id = 0;
@@ -78,7 +78,7 @@ Result<> Admin::create_dataset(const std::string& name, bool archive, const Data
   Result<std::vector<Nodes>> rosters = pick_rosters(in_use, groups);
   if (!rosters) rosters = pick_rosters(all, groups);
   if (!rosters) return fail(rosters.error());
-  TRY(change(CreateDataset{name, archive, options, *rosters, free_group_id(*this, *rosters)}));
+  TRY(change(CreateDataset{name, archive, options, *rosters, free_group_id(*this)}));
   return await_made(name);
 }
 
@@ -114,7 +114,7 @@ Result<GroupId> Admin::add_group(const std::string& dataset) {
                 "them");
   }
   const Nodes& roster = rosters->front();
-  TRY(change(AddGroup{dataset, roster, free_group_id(*this, *rosters)}));
+  TRY(change(AddGroup{dataset, roster, free_group_id(*this)}));
   GroupId added{};
   const CatalogPtr catalog = cached();
   for (const auto& [id, group] : catalog->groups) {

@@ -51,10 +51,11 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
     const Instant due = clock - state_.current->settings.lateness;
     const Duration seal_age = due - std::max({seal, stream.floor, due - 1h});
     if (batches != entry.batches) {
+      const bool has_sealed = seal > beginning_of_time + 1ns;  // A first batch may seal only that.
       const bool fetched = entry.spell.length > 0ns;  // It says nothing of the writer's hearing.
       entry = {.batches = batches,
                .shown = shown,
-               .reprieve = entry.heard_at ? reprieve_for(stream, seal_age) : 0ns,
+               .reprieve = entry.heard_at && has_sealed ? reprieve_for(stream, seal_age) : 0ns,
                .deaf_for = fetched ? std::nullopt : entry.deaf_for,
                .question_age = entry.question_age};
     } else if (shown > std::max(entry.shown, batches)) {

@@ -23,7 +23,9 @@ Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::siz
 
 void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   if (ask.file == current_base) {
-    if (ask.base > holdings_.base->at()) compactor_.raise_for_a_peer();
+    // The peer could not take this base, and pinning it would keep it from rising. The peer's own
+    // stands while it asks again.
+    if (ask.base > holdings_.base->at()) return compactor_.raise_for_a_peer();
     // A base that is not pinned would have moved on by the end of the copy. The peer asks again.
     if (!pins_base(now) && now.steady < pinned_until_ + timing::pin_rest) return;
     if (!pins_base(now)) pinned_until_ = now.steady + timing::pin_time;

@@ -167,3 +167,11 @@ def test_an_import_takes_no_id_of_a_dataset_that_was_lost(trio: Cluster) -> None
 
     import_text(trio, "second.csv", TABLE, "--dataset", "next")
     assert [row["sensor"] for row in archived(trio, "next")] == ["second"]
+
+
+def test_a_group_on_other_nodes_takes_no_id_of_a_lost_dataset(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=3)
+    copy_directory(cluster)
+    import_text(cluster, "relay.csv", TABLE, "--dataset", "event")
+    put_directory_back(cluster)
+    assert "Added group 2" in cluster("rebalance", "--add-groups", 1).stderr

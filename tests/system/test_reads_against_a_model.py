@@ -74,6 +74,7 @@ class History:
             "in_force_after"])
         sensor.names.append((nanos(after), new_name))
         self.add(name, sensor.rate)
+        self.sensors[-1].names = [(0, f"{name}~id{len(self.sensors) - 1}"), (nanos(after), name)]
         self.script = Script(self.cluster)
         time.sleep(max(nanos(after) / SECOND - time.time(), 0))
 
@@ -112,8 +113,7 @@ class Question:
         start, end = sorted(draw.randrange(*kept) for _ in range(2))
         self.site, self.edge, self.with_late = site, edge, draw.random() < 0.5
         self.span = kept[0] if draw.random() < 0.2 else start, end
-        # Of two that bear a name, the older has it.
-        named = {sensor.name_at(end): sensor for sensor in reversed(history.sensors)}
+        named = {sensor.name_at(end): sensor for sensor in history.sensors}
         glob = draw.choice([*named, "bay-*"])
         self.sensors = history.sensors if glob == "bay-*" else [named[glob]]
         self.query: dict[str, Any] = {

@@ -12,7 +12,7 @@ class LoggedByAPair : public testing::Test {
  protected:
   // Only the standby hears it.
   Reading log_one() {
-    const Reading reading{sensor, 1, rig.now(), 1.0};
+    Reading reading{sensor, 1, rig.now(), 1.0};
     EXPECT_EQ(name_of(standby.write(reading).verdict), "late");
     return reading;
   }
