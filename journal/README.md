@@ -120,6 +120,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 
 One entry for each: how it showed, its cause, the fix, the test, and what failed on the way.
 
+- [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
 - [A backlog with causal chains never drained](a-backlog-with-chains-never-drained.md)
 - [A backup exited 0 with an old cut](backup-with-an-old-cut.md)
 - [A backup that exited 0 could not be restored](a-backup-skipped-blocks.md)

@@ -132,7 +132,7 @@ void GroupWriter::let_in(std::uint32_t index, const Offer& offer, Instant base,
 }
 
 void GroupWriter::cut() {
-  sealer_.cut(group_.drafts.seal());
+  sealer_.cut_unsealed();
   flowing_ = flowing_ && !group_.drafts.is_saturated();
 }
 

@@ -132,9 +132,16 @@ Uptime Sealer::cut_if_due(bool prompt) {
       group_.stream.writer()->is_deaf(context_.now.steady - context_.grace())) {
     return context_.now.steady + context_.setup.options.batch_period;
   }
-  if (!pacer_.is_due(state, reachable)) return pacer_.next(state);
+  // A backlog can fill batch after batch, and none would ever be due.
+  const bool owes_a_seal = std::exchange(cut_unsealed_, false) && reachable > seal();
+  if (!owes_a_seal && !pacer_.is_due(state, reachable)) return pacer_.next(state);
   cut(reachable);
   return pacer_.next(pace(prompt));
+}
+
+void Sealer::cut_unsealed() {
+  cut(seal());
+  cut_unsealed_ = true;
 }
 
 void Sealer::cut(Instant seal) {

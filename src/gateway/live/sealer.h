@@ -16,7 +16,7 @@ class Sealer {
 
   // `prompt` if the writer has reasons of its own to want acks soon.
   Uptime cut_if_due(bool prompt);
-  void cut(Instant seal);
+  void cut_unsealed();  // The seal follows at the end of the turn.
 
   // Leaves in the open draft what the sensor's next writer needs.
   void write_note(std::uint32_t index, std::optional<SensorNote::Move> move);
@@ -51,6 +51,7 @@ class Sealer {
   Instant least_reported();
   Instant furthest_seal();
   Pacer::State pace(bool prompt);
+  void cut(Instant seal);
   void tend_some_sensors();
   void note_corrections_from(std::uint32_t first);
 
@@ -62,6 +63,7 @@ class Sealer {
   std::optional<Instant> guard_;
   Uptime guard_ends_at_;
   std::uint32_t tend_next_ = 0;
+  bool cut_unsealed_ = false;
 };
 
 }  // namespace freezeframe::gateway

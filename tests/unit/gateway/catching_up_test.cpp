@@ -145,6 +145,38 @@ TEST_F(CatchingUp, AGatewayThatIsFarBehindItsSourcesCutsFewBatches) {
   EXPECT_EQ(slow.count(Verdict::saved), slow.answers.size());
 }
 
+// No retention frees what lies above the frontier, so on a tight disk it would stay for good.
+TEST(CatchingUpInFullBatches, TheFrontierKeepsUpWithWhatIsSaved) {
+  constexpr std::size_t sensors_count = 1000;
+  Rig rig{{.groups = 1}};
+  std::vector<SensorId> sensors;
+  for (std::size_t each = 0; each < sensors_count; ++each)
+    sensors.push_back(rig.add_sensor(0, {.rate = 1000, .rising = true}));
+  Station& gateway = rig.add_gateway(sensors);
+  std::uint64_t last = 0;
+  const auto send = [&](std::uint64_t seq) {
+    last = seq;
+    for (const SensorId sensor : sensors) gateway.send({sensor, seq, rig.now()});
+  };
+  rig.run_rounds(60, send);
+  gateway.per_poll = 0;
+  const Instant paused_at = rig.now();
+  const std::uint64_t before = last;
+  rig.run_rounds(800, send);
+  rig.hop = 5ms;
+  gateway.per_poll = SIZE_MAX;
+
+  Duration unsealed_most{};
+  ASSERT_TRUE(rig.run_until([&] {
+    const auto rounds_saved = static_cast<std::int64_t>(gateway.answers.size() / sensors_count);
+    const Instant saved = paused_at + 1ms * (rounds_saved - static_cast<std::int64_t>(before));
+    unsealed_most = std::max(unsealed_most, saved - rig.frontier(0));
+    return gateway.answers.size() == last * sensors_count;
+  }));
+  EXPECT_EQ(gateway.count(Verdict::saved), gateway.answers.size());
+  EXPECT_LT(unsealed_most, 300ms);
+}
+
 TEST_F(CatchingUp, AnEffectThatHasWaitedLongAsksSeldom) {
   run(60);
   gateways[0]->per_poll = 0;
