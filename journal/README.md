@@ -154,6 +154,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A frame under a hold was `unknown`, and was lost](a-held-frame-was-unknown.md)
 - [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
 - [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
+- [A gap held saved records (open)](a-gap-held-saved-records.md)
 - [A gateway and its spool outlived their dataset](a-gateway-outlived-its-dataset.md)
 - [A gateway that could not hear had on-time records rejected](a-deaf-gateway-was-cut-off.md)
 - [A gateway that started in an outage forgot its device's host and scales](a-start-in-an-outage-forgot-the-device.md)
@@ -210,6 +211,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
 - [A spool file vanished unreported](a-spool-file-vanished-unreported.md)
 - [A spool's leftovers made new frames late](leftovers-made-new-frames-late.md)
+- [A stale catalogue denied a sensor (open)](a-stale-catalogue-denied-a-sensor.md)
 - [A stalled disk and reads](a-stalled-disk-and-reads.md)
 - [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
 - [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
