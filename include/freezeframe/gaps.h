@@ -8,7 +8,7 @@ namespace freezeframe {
 // Both ends are cut to the span that was asked for.
 struct Gap {
   SensorId sensor{};
-  Instant from;                    // The last record before it, or the silent gateway's last seal.
+  Instant from;                    // The last record before it, or a silent gateway's later seal.
   Instant to;                      // The first record after it, or the gateway's return.
   std::uint64_t late_records = 0;  // In the late log, so far.
   // It follows from the saved records and the sensor's rate alone, so it will always be reported.
@@ -22,6 +22,9 @@ struct GapEffort {
   std::optional<Duration> budget;  // Once it has passed, the search fails as `overloaded`.
   // Goes by the rates and retirements of this catalogue, in place of the read's own.
   std::shared_ptr<const Dataset> rates_of;
+  // Begins a silence at its gateway's last seal even if records follow that, as releases up to
+  // 0.4.0 did. It is only for checking what those listed (journal/a-gap-held-saved-records.md).
+  bool from_seals = false;
 };
 
 struct Gaps {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/dataset_reads.h"
+#include "client/silences.h"
 #include "reader/events.h"
 #include "reader/summaries.h"
 #include "reader/totals.h"
@@ -179,7 +180,10 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
         TRY(at(end_of_time - 1ns, {.wait = options.wait, .replica = options.replica}));
     end = last.records->empty() ? beginning_of_time : std::ranges::max(last.records->stamp);
   }
-  found.gaps = finder.finish(end);
+  std::vector<Silence> silences = finder.silences(from, to);
+  if (!effort.from_seals)
+    TRY(start_after_records(*impl_, *found.dataset, from, to, plain, deadline, silences));
+  found.gaps = finder.finish(end, silences);
   if (effort.counts_late && !found.gaps.empty()) {
     plain.sensors->clear();
     for (const Gap& gap : found.gaps) plain.sensors->push_back(gap.sensor);

@@ -120,11 +120,11 @@ Result<> verify_signature(const fs::path& folder, const Head& head, const std::s
 // It writes the bundle again, to nowhere, so that no file goes uncompared.
 Result<std::uint64_t> compare(Reader& reader, Duration wait, const fs::path& folder,
                               const Verified& bundle, const MayHaveForgotten& may_have_forgotten,
-                              std::optional<Instant> names_at) {
+                              const AsBefore& as_before) {
   Head head = bundle.head;
   head.options.wait = wait;
   Output output;
-  Result<Excerpt> read = write_records(reader, head, output, names_at);
+  Result<Excerpt> read = write_records(reader, head, output, as_before);
   if (!read && read.error().code == ErrorCode::not_found)
     return fail(ErrorCode::mismatch, "the store does not have it: {}", read.error().message);
   Written written{TRY(std::move(read))};
@@ -202,12 +202,19 @@ Result<std::uint64_t> verify_against(Reader& reader, Duration wait, const fs::pa
   const auto differs = [](const auto& result) {
     return !result && result.error().code == ErrorCode::mismatch;
   };
-  Result<std::uint64_t> today = compare(reader, wait, folder, bundle, may_have_forgotten, {});
+  // A bundle does not say which release made it, and so where its silences begin.
+  const auto compare_named_at = [&](std::optional<Instant> names_at) {
+    auto result = compare(reader, wait, folder, bundle, may_have_forgotten, {names_at});
+    if (!differs(result) || bundle.head.gaps == 0) return result;
+    auto older = compare(reader, wait, folder, bundle, may_have_forgotten, {names_at, true});
+    return differs(older) ? result : older;
+  };
+  Result<std::uint64_t> today = compare_named_at({});
   if (!differs(today) || !bundle.head.options.current_names) return today;
   const CatalogView catalog =
       TRY(reader.catalog_at(bundle.head.to, {.wait = wait, .current_names = true}));
   for (const Instant names_at : ends_of_former_names(*catalog.dataset)) {
-    auto then = compare(reader, wait, folder, bundle, may_have_forgotten, names_at);
+    auto then = compare_named_at(names_at);
     if (!differs(then)) return then;
   }
   return today;

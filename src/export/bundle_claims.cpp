@@ -109,14 +109,16 @@ class GapClaims {
     if (has_rate(*part.sensor) || gap.from < excerpt_.from || gap.to > excerpt_.to ||
         gap.from >= gap.to)
       return false;
-    // It begins at the gateway's last seal, which its last records may be ahead of.
-    const Instant silent_from = gap.from + excerpt_.dataset->lateness + excerpt_.dataset->max_skew;
+    // The group has it from the gateway's last seal, which its last records may be ahead of. So
+    // has a bundle of an earlier release.
+    const Duration unsealed = excerpt_.dataset->lateness + excerpt_.dataset->max_skew;
+    const Instant silent_from = gap.from + unsealed;
     for (std::size_t row = 0; row < part.size(); ++row) {
       const Instant stamp = part.recording.stamp_of(row);
       if (stamp > silent_from && stamp < gap.to && (part.recording.flags[row] & flag::late) == 0)
         return false;
     }
-    return may_have_forgotten_(*part.sensor, gap.from);
+    return may_have_forgotten_(*part.sensor, gap.from - unsealed);
   }
 
   Excerpt& excerpt_;

@@ -119,12 +119,12 @@ std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps) {
 }
 
 Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
-                              std::optional<Instant> names_at) {
+                              const AsBefore& as_before) {
   Excerpt excerpt;
   TRY(output.add(records_file, [&](const Output::Append& append) -> Result<> {
     CsvWriter csv(append);
     excerpt = TRY(read_excerpt(reader, head.from, head.to, head.options,
-                               std::bind_front(&CsvWriter::add, &csv), names_at));
+                               std::bind_front(&CsvWriter::add, &csv), as_before));
     return csv.finish();
   }));
   return excerpt;

@@ -49,6 +49,6 @@ struct Written {
 
 // Reads what the head names, and writes it as CSV.
 Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
-                              std::optional<Instant> names_at = {});
+                              const AsBefore& as_before = {});
 
 }  // namespace freezeframe::bundle

@@ -79,7 +79,8 @@ Result<CatalogView> catalog_named_at(Reader& reader, Instant to, Instant names_a
 }  // namespace
 
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
-                             const EachPage& each, std::optional<Instant> names_at) {
+                             const EachPage& each, const AsBefore& as_before) {
+  const std::optional<Instant> names_at = as_before.names_at;
   const CatalogView catalog = TRY(names_at ? catalog_named_at(reader, to, *names_at, options)
                                            : reader.catalog_at(to, options));
   const Dataset& dataset = *catalog.dataset;
@@ -107,8 +108,9 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
     if (sensor != nullptr && !sensor->retired && !sensor->schema->channels.empty())
       TRY(part_for(id, dataset, parts));
   }
-  excerpt.gaps =
-      TRY(reader.gaps(from, to, options, {.rates_of = names_at ? catalog.dataset : nullptr})).gaps;
+  const GapEffort effort{.rates_of = names_at ? catalog.dataset : nullptr,
+                         .from_seals = as_before.gaps_from_seals};
+  excerpt.gaps = TRY(reader.gaps(from, to, options, effort)).gaps;
   for (const Gap& gap : excerpt.gaps)
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);
   for (auto& [id, part] : parts) {

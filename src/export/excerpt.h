@@ -26,10 +26,15 @@ struct Excerpt {
 
 using EachPage = std::function<Result<>(const CatalogView& catalog, const Records& page)>;
 
+// For reading it again as an earlier export did.
+struct AsBefore {
+  std::optional<Instant> names_at;  // With `current_names`: when they were current.
+  bool gaps_from_seals = false;     // As in a GapEffort.
+};
+
 // `each`, if given, also sees the range go by. Fails as a range does; and with `not_found` if there
-// is no record, or `usage` past 1 GiB. With `current_names`, `names_at` says when they were
-// current.
+// is no record, or `usage` past 1 GiB.
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
-                             const EachPage& each = {}, std::optional<Instant> names_at = {});
+                             const EachPage& each = {}, const AsBefore& as_before = {});
 
 }  // namespace freezeframe

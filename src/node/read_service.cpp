@@ -43,6 +43,37 @@ Result<QueryAnswer> if_it_fits(Result<QueryAnswer> answer) {
       size >> 20);
 }
 
+// Those with no rate, whose absence began before the span's end and has not ended.
+std::vector<SensorId> still_absent(std::span<const Stretch> absences, const RangeQuery& query) {
+  std::set<SensorId> sensors;
+  for (const auto& [sensor, from, to] : absences) {
+    if (to == end_of_time && from < query.to && step_max_for(query.steps, sensor) == any_step)
+      sensors.insert(sensor);
+  }
+  return {sensors.begin(), sensors.end()};
+}
+
+// Adds each absent sensor's last record as a stretch. It may be above the frontier, where no read
+// would find it, and the sensor's gap begins only there.
+void query_with_latest(History& history, Query query, std::vector<SensorId> absent,
+                       History::Done<QueryAnswer> done) {
+  if (absent.empty()) return history.query(std::move(query), std::move(done));
+  history.tails(std::move(absent), [&history, query = std::move(query), done = std::move(done)](
+                                       Result<std::vector<SensorTail>> tails) mutable {
+    if (!tails) return done(fail(std::move(tails.error())));
+    history.query(std::move(query), [tails = std::move(*tails),
+                                     done = std::move(done)](Result<QueryAnswer> answer) {
+      if (!answer) return done(std::move(answer));
+      for (const SensorTail& tail : tails) {
+        if (!tail.latest) continue;
+        const Instant stamp = tail.latest->stamp.instant;
+        std::get<RangeAnswer>(answer->body).stretches.push_back({tail.sensor, stamp, stamp});
+      }
+      done(std::move(answer));
+    });
+  });
+}
+
 }  // namespace
 
 void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
@@ -249,9 +280,12 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     const std::uint64_t omissions = context_.replica.current()->settings.omissions_version;
     const Revision first = context_.replica.current()->revisions_from;
     std::vector<Stretch> absences;
+    std::vector<SensorId> absent;
     if (const auto* range = std::get_if<RangeQuery>(&read.query);
-        range != nullptr && !range->steps.empty() && range->sensors && !range->after)
+        range != nullptr && !range->steps.empty() && range->sensors && !range->after) {
       absences = absences_in(*context_.replica.current(), *range->sensors);
+      absent = still_absent(absences, *range);
+    }
     const auto* picture = std::get_if<PictureQuery>(&read.query);
     const bool may_compress = picture != nullptr && picture->may_compress;
     auto done = [this, job, bytes, may_compress, labels, omissions, first,
@@ -276,7 +310,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));
     };
-    context_.history.query(std::move(read.query), std::move(done));
+    query_with_latest(context_.history, std::move(read.query), std::move(absent), std::move(done));
   }
   if (!running_.contains(job)) return;
   ReadReply working = reply_to(ticket, Outcome::working);

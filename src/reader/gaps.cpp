@@ -46,7 +46,12 @@ Result<std::optional<RangePosition>> GapFinder::add_page(GroupId group, const An
   Records records;
   if (page == nullptr || !decode_records(page->records.span(), records)) return malformed(answer);
   stretches_.add(records, query_.from, query_.to, *query_.sensors);
-  for (const Stretch& stretch : page->stretches) stretches_.add(stretch);
+  for (const Stretch& stretch : page->stretches) {
+    stretches_.add(stretch);
+    if (step_max_for(query_.steps, stretch.sensor) != any_step) continue;
+    Instant& latest = latest_.try_emplace(stretch.sensor, stretch.last).first->second;
+    latest = std::max(latest, stretch.last);
+  }
   for (const Stretch& absence : page->absences) absences_.push_back({absence, group});
   std::ranges::copy(answer.content.moves, std::back_inserter(moves_));
   if (stretches_.size() <= gaps_max + 2 * query_.sensors->size()) return page->next;
@@ -75,13 +80,15 @@ void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretc
 // A stream claims a sensor before it arrives, and still does once it has left. So its silence is a
 // gap only while the moves put the sensor in that group.
 void GapFinder::add_absent(const Sensor& sensor, const Absent& absent,
-                           std::vector<Gap>& gaps) const {
+                           std::vector<Silence>& silences) const {
   GroupId group = sensor.home();
   Instant arrived = beginning_of_time;
+  const auto known = latest_.find(sensor.id);
+  const Instant latest = known != latest_.end() ? known->second : beginning_of_time;
   const auto stay_until = [&](Instant left) {
-    const Gap gap{sensor.id, std::max({absent.stretch.first, arrived, query_.from}),
-                  std::min({absent.stretch.last, left, query_.to}), 0, false};
-    if (group == absent.group && gap.from < gap.to) gaps.push_back(gap);
+    const Silence silence{sensor.id, std::max(absent.stretch.first, arrived),
+                          std::min(absent.stretch.last, left), latest};
+    if (group == absent.group && silence.from < silence.to) silences.push_back(silence);
   };
   for (const MovedSensor& move : those_of(sensor.id, moves_)) {
     if (move.group == group) continue;  // Every page lists it.
@@ -92,19 +99,30 @@ void GapFinder::add_absent(const Sensor& sensor, const Absent& absent,
   stay_until(end_of_time);
 }
 
-std::vector<Gap> GapFinder::finish(Instant end) {
+std::vector<Silence> GapFinder::silences(Instant from, Instant to) {
+  std::ranges::sort(moves_, {},
+                    [](const MovedSensor& move) { return std::pair(move.sensor, move.after); });
+  std::vector<Silence> found;
+  for (const Absent& absent : absences_) {
+    const Sensor* sensor = dataset_.find(absent.stretch.sensor);
+    if (sensor == nullptr || sensor->retired || step_max_of(*sensor) != any_step) continue;
+    if (absent.stretch.last > from && absent.stretch.first < to) add_absent(*sensor, absent, found);
+  }
+  std::erase_if(found, [&](const Silence& each) { return each.to <= from || each.from >= to; });
+  return found;
+}
+
+std::vector<Gap> GapFinder::finish(Instant end, std::span<const Silence> silences) {
   std::vector<Gap> gaps;
   const std::vector<Stretch> all = stretches_.take();
   for (const SensorId id : *query_.sensors) {
     const Sensor& sensor = *dataset_.find(id);
     if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
   }
-  std::ranges::sort(moves_, {},
-                    [](const MovedSensor& move) { return std::pair(move.sensor, move.after); });
-  for (const Absent& absent : absences_) {
-    const Sensor* sensor = dataset_.find(absent.stretch.sensor);
-    if (sensor == nullptr || sensor->retired || step_max_of(*sensor) != any_step) continue;
-    add_absent(*sensor, absent, gaps);
+  for (const Silence& silence : silences) {
+    const Gap gap{silence.sensor, std::max(silence.from, query_.from),
+                  std::min(silence.to, query_.to), 0, false};
+    if (gap.from < gap.to) gaps.push_back(gap);
   }
   std::ranges::sort(gaps, {}, place_of);
   return gaps;

@@ -10,6 +10,18 @@ namespace freezeframe::reads {
 // A list longer than this is refused: 130 MB.
 constexpr std::size_t gaps_max = 1 << 22;
 
+// A time in which a sensor with no rate had no gateway, as its group remembers it. It is not cut to
+// any span. It begins at the gateway's last seal, which the sensor's records can be far ahead of.
+struct Silence {
+  SensorId sensor{};
+  Instant from;
+  Instant to;
+  Instant latest = beginning_of_time;  // The sensor's last record that any answer showed.
+
+  // Its records are known once this is stable.
+  Instant settled_at() const { return to == end_of_time ? latest : to; }
+};
+
 class GapFinder {
  public:
   // `sensors` are sorted, and the dataset has them. It must outlive this.
@@ -24,11 +36,14 @@ class GapFinder {
   // the records themselves, which serves as well.
   Result<std::optional<RangePosition>> add_page(GroupId group, const Answer& answer);
 
+  // Those that meet (from, to], once every page has been added.
+  std::vector<Silence> silences(Instant from, Instant to);
+
   // By sensor, then by time. No gap is open past `end`, where an archive's records end.
   //
   // The time before a sensor's first record is among them, as not `final`: it is a gap only if it
   // turns out to have late records.
-  std::vector<Gap> finish(Instant end);
+  std::vector<Gap> finish(Instant end, std::span<const Silence> silences);
 
  private:
   struct Absent {
@@ -36,7 +51,7 @@ class GapFinder {
     GroupId group{};
   };
 
-  void add_absent(const Sensor& sensor, const Absent& absent, std::vector<Gap>& gaps) const;
+  void add_absent(const Sensor& sensor, const Absent& absent, std::vector<Silence>& silences) const;
   void add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
                   std::vector<Gap>& gaps) const;
 
@@ -44,6 +59,7 @@ class GapFinder {
   RangeQuery query_;
   Stretches stretches_{query_.steps};
   std::vector<Absent> absences_;
+  std::map<SensorId, Instant> latest_;  // Of the sensors with no rate.
   std::vector<MovedSensor> moves_;
 };
 

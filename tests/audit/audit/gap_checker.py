@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from .history import History
 from .record import MAX_SKEW, Breach, Gap, Read, Record
 
-# An absence starts at the script's last seal, which trails its records by the lateness.
+# Up to 0.4.0 a gap starts at the script's last seal, which trails its records by the lateness.
 UNSEALED_MAX = 500_000_000 + MAX_SKEW
 
 
@@ -15,10 +15,11 @@ def check_absences(record: Record, history: History) -> Iterator[Breach]:
     # The reader of 0.2.0 itself makes up a gap after a move, whatever the nodes tell it.
     reads = [read for read in record.reads
              if read.kind == "gaps" and read.code == 0 and not read.old_reader]
-    for gap in {gap for read in reads for gap in read.gaps}:
+    for gap, unsealed in {(gap, UNSEALED_MAX * read.superseded)
+                          for read in reads for gap in read.gaps}:
         records = history.by_sensor[gap.sensor]
         first, last = (bisect_right(records, (at, 2**63))
-                       for at in (gap.start + UNSEALED_MAX, gap.end - 1))
+                       for at in (gap.start + unsealed, gap.end - 1))
         for stamp, number in records[first:last]:
             yield Breach("D15", f"{gap} has a record at {stamp}: {history.sendings[number][0]}")
     whole = [read for read in reads if read.final and not read.prefix and not read.restored]
@@ -26,7 +27,10 @@ def check_absences(record: Record, history: History) -> Iterator[Breach]:
         return
     last_read = max(whole, key=lambda read: read.end - read.start)
     for read in reads:
-        if differ := _covered(read, last_read) ^ _covered(last_read, read):
+        ours, theirs = _covered(read, last_read), _covered(last_read, read)
+        if read.superseded:
+            ours = {true for gap in ours for true in _without_records(gap, theirs, history)}
+        if differ := ours ^ theirs:
             yield Breach("D15", f"the {read} and the {last_read} differ in {sorted(differ)[:4]}")
 
 
@@ -35,3 +39,11 @@ def _covered(read: Read, other: Read) -> set[Gap]:
     cut = (Gap(gap.sensor, max(gap.start, other.start), min(gap.end, other.end))
            for gap in read.gaps if gap.sensor.startswith(other.prefix))
     return {gap for gap in cut if gap.start < gap.end}
+
+
+def _without_records(gap: Gap, true: set[Gap], history: History) -> set[Gap]:
+    """An earlier release's gap, less what it has before the last records of that silence."""
+    stamps = [stamp for stamp, _ in history.by_sensor[gap.sensor]
+              if gap.start < stamp <= gap.start + UNSEALED_MAX]
+    same = {gap._replace(start=start) for start in (gap.start, *stamps)} & true
+    return same if same or (stamps and stamps[-1] >= gap.end) else {gap}

@@ -27,7 +27,7 @@ def perform(client: Client, dataset: str, read: Read) -> Read:
         error=answer.error, printed=len(answer.printed), rows=[], late=[], counts={}, gaps=[],
         fingerprint=hashlib.sha1(answer.printed).hexdigest(), token="",
         chose_revision=read.with_late and not read.revision,
-        old_reader=release_of(client.program) < (0, 3),
+        old_reader=release_of(client.program) < (0, 3), superseded=client.superseded,
         noticed=None if is_release_one(client.program) else answer.noticed)
     if read.chose_revision:
         read.revision = answer.revision

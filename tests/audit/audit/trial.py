@@ -99,6 +99,7 @@ def visit(client: Client, seed: int, seconds: float, period_s: float,
           upgrade_to: Path | None) -> Record:
     """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
     record, draw = Record(), random.Random(seed)
+    client.superseded = upgrade_to is not None
     with load(client, record, seed, period_s) as (writers, fleet, relays):
         fleet.pair.failures += [Failure(n, 0, NEVER) for n in range(2)]  # Their links may be cut.
         groups = groups_of({name: client.status(name) for name in DATASETS})
@@ -149,6 +150,7 @@ class Trial:
     def run(self, seconds: float, period_s: float, upgrade_to: Path | None) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
+        site.superseded = upgrade_to is not None
         site.create(SPARES)
         if not is_release_one(site.program):
             site.add_collectors(site.program)

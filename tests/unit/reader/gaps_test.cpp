@@ -36,7 +36,7 @@ struct Case {
     const RangeAnswer page{.records = SharedBytes(encoded(records_at(saved))),
                            .absences = absences};
     EXPECT_TRUE(finder.add_page(GroupId{}, {.content = {page}}));
-    std::vector<Gap> found = finder.finish(end);
+    std::vector<Gap> found = finder.finish(end, finder.silences(at(100), at(200)));
     count_late(dataset, records_at(late), std::vector(late.size(), Verdict::late), found);
     conclude_gaps(dataset, found);
     return found;
@@ -96,7 +96,7 @@ TEST(Gaps, ASilenceCountsOnlyWhileTheSensorIsInThatGroup) {
   add(1, {{{}, at(110), at(118)}, {{}, at(130), at(140)}, {{}, at(180), end_of_time}}, 170);
   add(1, {}, 170);
   EXPECT_THAT(
-      finder.finish(end_of_time),
+      finder.finish(end_of_time, finder.silences(at(100), at(200))),
       ElementsAre(gap(110, 115, 0, false), gap(130, 140, 0, false), gap(190, 200, 0, false)));
 }
 

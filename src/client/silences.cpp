@@ -1,0 +1,82 @@
+#include "client/silences.h"
+
+#include <set>
+
+#include "runtime/clock.h"
+
+namespace freezeframe::reads {
+namespace {
+
+constexpr std::size_t pictures_at_once = 32;
+
+std::vector<SensorId> sensors_of(std::span<const Silence> silences) {
+  std::set<SensorId> sensors;
+  for (const Silence& silence : silences) sensors.insert(silence.sensor);
+  return {sensors.begin(), sensors.end()};
+}
+
+// Asks for the silences again as of a later instant, for as long as one may end before records
+// that it has. Gives the last instant that it read.
+Result<Instant> settle(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
+                       const ReadOptions& options, Uptime deadline,
+                       std::vector<Silence>& silences) {
+  for (Instant reached = to;;) {
+    Instant needed = reached;
+    for (const Silence& silence : silences) needed = std::max(needed, silence.settled_at());
+    if (needed == reached) return reached;
+    GapFinder later(dataset, sensors_of(silences), needed - 1ns, needed);
+    const Result<> found = reads.find_stretches(later, options, deadline);
+    // The span is under a hold, and what followed it is gone.
+    if (!found && found.error().code == ErrorCode::expired) return reached;
+    TRY(found);
+    silences = later.silences(from, to);
+    reached = needed;
+  }
+}
+
+void start_after(const Records& picture, std::span<Silence> silences) {
+  for (Silence& silence : silences) {
+    const auto row = std::ranges::lower_bound(picture.sensor, silence.sensor);
+    if (row == picture.sensor.end() || *row != silence.sensor) continue;
+    silence.from = std::max(silence.from, picture.stamp[row - picture.sensor.begin()]);
+  }
+}
+
+Result<> find_starts(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
+                     ReadOptions options, Uptime deadline, std::vector<Silence>& silences) {
+  const Instant reached = TRY(settle(reads, dataset, from, to, options, deadline, silences));
+  const auto end_of = [reached](const Silence& silence) { return std::min(silence.to, reached); };
+  std::ranges::sort(silences, {}, end_of);
+  for (auto next = silences.begin(); next != silences.end();) {
+    if (next != silences.begin() && steady_now() > deadline)
+      return fail(ErrorCode::overloaded, "finding them takes too long");
+    std::vector<std::pair<std::span<Silence>, std::future<Result<Picture>>>> asked;
+    while (next != silences.end() && asked.size() < pictures_at_once) {
+      const Instant at = end_of(*next);
+      const std::span<Silence> alike(
+          next, std::ranges::upper_bound(next, silences.end(), at, {}, end_of));
+      options.sensors = sensors_of(alike);
+      asked.emplace_back(
+          alike, launch<Picture>([&](auto done) { reads.read_at(at, options, true, done); }));
+      next += std::ssize(alike);
+    }
+    for (auto& [alike, picture] : asked) start_after(*TRY(picture.get()).records, alike);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> start_after_records(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
+                             ReadOptions options, Uptime deadline, std::vector<Silence>& silences) {
+  const Duration records_ahead = dataset.lateness + dataset.max_skew;
+  options.wait = std::min<Duration>(options.wait, for_ever) + records_ahead;
+  if (deadline != never)
+    options.wait = std::clamp<Duration>(deadline - steady_now(), 0ns, options.wait);
+  Result<> found = find_starts(reads, dataset, from, to, options, deadline, silences);
+  // The span itself is stable, so an answer that only wanted a notice must not be refused as not.
+  if (!found && deadline != never) found.error().code = ErrorCode::overloaded;
+  return found;
+}
+
+}  // namespace freezeframe::reads

@@ -1,0 +1,13 @@
+// Finds where a silence's gap begins: after every record that the sensor has in it.
+#pragma once
+
+#include "client/dataset_reads.h"
+
+namespace freezeframe::reads {
+
+// `silences` are those that meet (from, to]. One that goes on past `to` may have records there, so
+// this waits for those to be stable. A gap is then the same whatever span is asked for.
+Result<> start_after_records(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
+                             ReadOptions options, Uptime deadline, std::vector<Silence>& silences);
+
+}  // namespace freezeframe::reads
