@@ -1,11 +1,17 @@
-# A stale catalogue denied a sensor (open)
+# A stale catalogue denied a sensor
 
-**How it showed.** The independent promise check, audit seed 6107441. `rejected` raised `NotFound` for a sensor whose first record had just been told `late`.
-With every node paused for 0.3 to 2 s, it did so 4 times of 4.
+**How it showed.** Audit seed 6107441. With the directory out, `rejected` raised `NotFound` for a sensor whose first record had just been told `late`.
+A pattern left that sensor out in silence, a name that had been changed still selected its sensor, and a list of sensors lacked the new one.
 
-**Cause, by reading.** `DatasetReads::choose_now` goes on with the old catalogue when its refresh fails. D13 demands `unavailable`.
+**Who found it.** The independent promise check; the other three cases, a reading of the code.
 
-**Not yet fixed.** It was found in a session's last twenty minutes. Turning `not_found` into `unavailable` would not be enough: a pattern that also matches
-older sensors would presumably leave the new one out in silence.
+**Cause.** Final reads have the groups judge the reader's catalogue. Reads of rejections, and lists of sensors, went on with the old one when its refresh failed.
 
-**Test.** `test_stale_catalogue.py`, expected to fail.
+**Fix.** They too ask the groups when the directory is silent. A list of sensors uses the same check as a picture. For a pattern, all rejections of the span
+are read first, and one of an unknown sensor makes the read `unavailable`; so does a name that the old catalogue lacks.
+
+A notice would have been cheaper, but none names a sensor that has only `future` entries. Refusing every pattern would have stopped readers that lack nothing.
+
+**Tests.** `test_stale_catalogue.py`.
+
+**Cost.** Only while the directory is silent: a pattern reads the span's whole late log once, and sensors are not listed if a group is silent too.

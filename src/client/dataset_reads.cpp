@@ -24,12 +24,16 @@ Result<> DatasetReads::fetch(Duration wait) {
   return {};
 }
 
-void DatasetReads::refresh() {
+bool DatasetReads::refresh() {
   const Uptime deadline = steady_now() + freezeframe::timing::fixing_wait;
-  while (fetch(directory::timing::brief_wait) && !admin_->stale() && steady_now() < deadline) {
+  for (;; std::this_thread::sleep_for(freezeframe::timing::fixing_pause)) {
+    const std::lock_guard lock(fetching_);
+    if (!fetch(directory::timing::brief_wait) || admin_->stale()) return false;
     const DatasetPtr known = dataset();
-    if (known->knows_labels(std::min(labels_heard(), known->settings_version))) return;
-    std::this_thread::sleep_for(freezeframe::timing::fixing_pause);
+    if (known->knows_labels(std::min(labels_heard(), known->settings_version)) ||
+        steady_now() >= deadline) {
+      return true;
+    }
   }
 }
 
@@ -53,8 +57,7 @@ Result<ChoicePtr> DatasetReads::choose(Instant at, const ReadOptions& options) {
   return launch<ChoicePtr>([&](auto done) { choose(at, options, terms_of(options), done); }).get();
 }
 
-Result<ChoicePtr> DatasetReads::choose_now(const ReadOptions& options, Instant names_at) {
-  refresh();
+Result<ChoicePtr> DatasetReads::choose_known(const ReadOptions& options, Instant names_at) {
   TRY(check_not_dropped());
   Wanted wanted = wanted_by(options);
   wanted.current_names |= names_at >= last_instant;
@@ -77,9 +80,9 @@ Result<Covered> DatasetReads::cover(Instant at, const ReadOptions& options) {
   return launch<Covered>([&](auto done) { cover(at, options, terms_of(options), done); }).get();
 }
 
-Result<Covered> DatasetReads::cover_now(const ReadOptions& options, Instant names_at) {
+Result<Covered> DatasetReads::cover_known(const ReadOptions& options, Instant names_at) {
   if (!needs_catalog(options)) return Covered{wanted_by(options).ids};
-  return Covered::by(*TRY(choose_now(options, names_at)), !options.channels.empty());
+  return Covered::by(*TRY(choose_known(options, names_at)), !options.channels.empty());
 }
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {

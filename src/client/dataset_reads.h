@@ -40,8 +40,8 @@ class DatasetReads {
 
   Result<> fetch(Duration wait);
 
-  // If this fails, the catalogue as last fetched has to do.
-  void refresh();
+  // Whether the directory's writer answered. If not, only the groups can vouch for the catalogue.
+  bool refresh();
 
   std::shared_ptr<const Dataset> dataset() const;
 
@@ -60,14 +60,14 @@ class DatasetReads {
   void choose(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<ChoicePtr> done);
   Result<ChoicePtr> choose(Instant at, const ReadOptions& options);
 
-  // For what is not final anyway, and so waits for no group. At the last instant of all, names are
-  // the present ones.
-  Result<ChoicePtr> choose_now(const ReadOptions& options, Instant names_at = last_instant);
+  // By the catalogue as last fetched, for which the caller answers. At the last instant of all,
+  // names are the present ones.
+  Result<ChoicePtr> choose_known(const ReadOptions& options, Instant names_at = last_instant);
 
   // Only names, tags and channels have to wait for the catalogue.
   void cover(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<Covered> done);
   Result<Covered> cover(Instant at, const ReadOptions& options);
-  Result<Covered> cover_now(const ReadOptions& options, Instant names_at = last_instant);
+  Result<Covered> cover_known(const ReadOptions& options, Instant names_at = last_instant);
 
   DatasetPtr view(const DatasetPtr& latest, Instant at, const ReadOptions& options);
 
@@ -122,6 +122,11 @@ class DatasetReads {
   Pictures pictures{gatherer};
 
  private:
+  Result<std::shared_ptr<Scan>> scan_logged(RangeQuery range, const ReadOptions& options);
+
+  // Fails unless the catalogue has every sensor that has a rejection in the span.
+  Result<> check_knows_rejected(Instant from, Instant to, const ReadOptions& options);
+
   // Leaves out the sensors whose picture has a later record than their `late` one.
   Result<> drop_outdated(std::vector<SensorId>& sensors,
                          const std::map<SensorId, RangePosition>& late, Instant at,
@@ -134,6 +139,7 @@ class DatasetReads {
   std::atomic<std::size_t> in_flight_ = 0;
   std::atomic<Instant> last_revision_ = beginning_of_time;  // That a read chose, and was given.
 
+  std::mutex fetching_;  // So that a fetch is told its own outcome, and not another's.
   mutable std::mutex mutex_;
   std::uint64_t version_ = 0;
   std::shared_ptr<const Dataset> dataset_;

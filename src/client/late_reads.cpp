@@ -74,16 +74,48 @@ void DatasetReads::pin(Instant to, ReadOptions options, Done<ReadOptions> done) 
   });
 }
 
-// A writer hears of a verdict before the replicas know that it is final. So two of each group say
-// what they hold, and the list waits until the fate of that is known.
 Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant to,
                                                           const ReadOptions& options) {
-  LateQuery query{TRY(cover_now(options, to)).range(from, to)};
+  if (!needs_catalog(options))
+    return scan_logged(TRY(cover_known(options)).range(from, to), options);
+  const bool confirmed = refresh();
+  TRY(check_not_dropped());
+  if (!confirmed && !options.sensors && !view(dataset(), to, options)->has_names(options.filter)) {
+    TRY(check_knows_rejected(from, to, options));
+  }
+  const DatasetPtr known = dataset();
+  Result<Covered> covered = cover_known(options, to);
+  if (!confirmed && !covered && covered.error().code == ErrorCode::not_found) {
+    return fail(ErrorCode::unavailable, "the directory is silent, and by an older catalogue {}",
+                covered.error().message);
+  }
+  auto found = TRY(scan_logged(TRY(std::move(covered)).range(from, to), options));
+  // The groups that were asked have told of any change of their sensors' names.
+  if (!confirmed && !known->knows_labels(labels_heard())) return catalog_too_old();
+  return found;
+}
+
+// A writer hears of a verdict before the replicas know that it is final. So two of each group say
+// what they hold, and the list waits until the fate of that is known.
+Result<std::shared_ptr<Scan>> DatasetReads::scan_logged(RangeQuery range,
+                                                        const ReadOptions& options) {
+  LateQuery query{std::move(range)};
   const DatasetPtr known = dataset();
   if (known->archive) return scan(std::move(query), options);
-  query.awaited =
-      logged_in(TRY(gather(revision_query(to, query.range.sensors), terms_of(options)).get()));
+  const LateQuery held = revision_query(query.range.to, query.range.sensors);
+  query.awaited = logged_in(TRY(gather(held, terms_of(options)).get()));
   return scan(std::move(query), with_time_to_settle(options, *known));
+}
+
+// No notice names the sensors that have only `future` entries, so the entries themselves are read.
+Result<> DatasetReads::check_knows_rejected(Instant from, Instant to, const ReadOptions& options) {
+  const auto all = TRY(scan_logged({.from = from, .to = to}, options));
+  return stream(*all, to, [&](const Scan::Page& page) -> Result<> {
+    if (page.records.empty()) return {};
+    const SensorId newest = std::ranges::max(page.records.sensor);
+    if (dataset()->find(newest) == nullptr) TRY(dataset_with({&newest, 1}));
+    return {};
+  });
 }
 
 Result<std::vector<SensorId>> DatasetReads::late_sensors(LateQuery::Want want, Instant from,

@@ -220,7 +220,7 @@ std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait) {
 Result<Instant> Reader::stable(const ReadOptions& options) {
   const bool any_group = is_filtered(options) && !fetch_dataset()->has_names(options.filter);
   const ReadOptions named{.sensors = options.sensors, .filter = options.filter};
-  const Selection sensors = any_group ? Selection() : TRY(impl_->cover_now(named)).sensors;
+  const Selection sensors = any_group ? Selection() : TRY(impl_->cover_known(named)).sensors;
   ReadTerms terms = terms_of(options);
   terms.frontier_only = true;
   const PictureQuery query{beginning_of_time, sensors};
@@ -271,11 +271,19 @@ Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture
 }
 
 Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
-  return catalog_of_rejected(last_instant, options);
+  if (!impl_->refresh()) {
+    // The groups show whether it lacks a sensor or a change. An open archive has no frontier.
+    TRY(impl_->check_not_dropped());
+    const ReadOptions all{.wait = options.wait};
+    TRY(impl_->choose(dataset()->archive ? beginning_of_time : TRY(stable(all)), all));
+  }
+  const ChoicePtr choice = TRY(impl_->choose_known(options));
+  return CatalogView{choice->narrowed, choice->sensors};
 }
 
 Result<CatalogView> Reader::catalog_of_rejected(Instant to, const ReadOptions& options) {
-  const ChoicePtr choice = TRY(impl_->choose_now(options, to));
+  impl_->refresh();
+  const ChoicePtr choice = TRY(impl_->choose_known(options, to));
   return CatalogView{choice->narrowed, choice->sensors};
 }
 

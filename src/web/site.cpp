@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "client/picture_size.h"
+#include "reader/choice.h"
 #include "runtime/clock.h"
 #include "web/timing.h"
 
@@ -47,8 +48,9 @@ Result<Allowance::Share> Site::room_for(Reader& reader, const ReadOptions& optio
   };
   std::size_t bytes = held(picture_bytes(*reader.dataset()));
   if (bytes > small_picture_bytes && !options.filter.takes_all()) {
-    const Result<CatalogView> view = reader.catalog_now({.filter = options.filter, .wait = {}});
-    if (view) bytes = held(picture_bytes(*view->dataset, view->sensors));
+    const auto known = reader.fetch_dataset();
+    if (reads::check_filter(*known, options.filter))
+      bytes = held(picture_bytes(*known, known->select(options.filter)));
   }
   return pictures_.take(bytes);
 }
