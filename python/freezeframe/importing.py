@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from . import stored_nan
 from .channels import Channel, channel_of, dtype_of, pack
 from .errors import Invalid
 from .instants import array_to_nanos, each_to_nanos, wall_to_nanos
@@ -19,6 +20,7 @@ from .table import Array
 # A table that has these columns is one of our own answers, so they are not channels.
 _OWN_COLUMNS = {"sensor", "stamp", "time", "flags"}
 
+_STORED_FLOATS = (np.float32, np.float64)
 _MOVED_STAMP = 0b1001011  # The flags corrected, lifted, leap_second and untimed.
 _RECENT_SECONDS = (788_918_400, 4_102_444_800)  # From 1995 to 2100.
 
@@ -150,6 +152,8 @@ def _channel_values(name: str, column: _Column, rows: Array | slice) -> Array:
                 return values.astype(bytes)
     if values.dtype.kind not in "biuf":
         raise Invalid(f"column {name!r} is not all numbers, booleans or text; drop or convert it")
+    if values.dtype in _STORED_FLOATS:
+        values = stored_nan.unmarked(values)
     if not null.any():
         return values
     if values.dtype.kind != "f":
@@ -160,8 +164,9 @@ def _channel_values(name: str, column: _Column, rows: Array | slice) -> Array:
 
 def _is_absent(column: _Column, rows: Array | slice, own: bool) -> bool:
     """In a frame of several sensors, pandas fills the floats that one of them lacks with NaN."""
-    if own and column.values.dtype.kind == "f" and not column.null.any():
-        return bool(np.isnan(column.values[rows]).all() and not np.isnan(column.values).all())
+    if own and column.values.dtype in _STORED_FLOATS and not column.null.any():
+        return bool(stored_nan.is_filler(column.values[rows]).all()
+                    and not stored_nan.is_filler(column.values).all())
     return bool(column.null[rows].all())
 
 
@@ -169,7 +174,7 @@ def _known_headings(
     namesakes: list[dict[str, str]], others: set[str], blank: Mapping[str, _Column],
     names: Mapping[str, str]
 ) -> list[str]:
-    """The columns in which a sensor's NaN are its own values. Only the catalogue can say."""
+    """The columns in which a sensor's NaN are its own, though a file has dropped their mark."""
     units: dict[str, str] = next((each for each in namesakes if others <= each.keys()), {})
     wanted = units.keys() - others
     return list({names[heading]: heading for heading, column in blank.items()

@@ -11,6 +11,8 @@ from typing import TYPE_CHECKING, Any, Union
 import numpy as np
 import numpy.typing as npt
 
+from . import stored_nan
+
 if TYPE_CHECKING:
     import pandas
     import pyarrow
@@ -67,7 +69,7 @@ def _for_pandas(column: Column) -> Any:
     if isinstance(column, Sparse):
         values, missing = column.values, column.missing
         if values.dtype.kind == "f":
-            return np.where(missing, values.dtype.type("nan"), values)
+            return np.where(missing, values.dtype.type("nan"), stored_nan.marked(values))
         if values.dtype.kind in "SV":
             return np.where(missing, np.array(None), _decoded(values).astype(object))
         masked = pandas.arrays.BooleanArray if values.dtype == bool else pandas.arrays.IntegerArray
@@ -75,6 +77,8 @@ def _for_pandas(column: Column) -> Any:
     array = _for_numpy(column)
     if array.dtype.kind == "M":
         return pandas.DatetimeIndex(array.copy()).tz_localize("UTC")
+    if array.dtype.kind == "f":
+        return stored_nan.marked(array)
     # A copy, since pandas users expect to change their frames.
     return array.astype(object if array.dtype.kind == "V" else array.dtype)
 

@@ -39,11 +39,12 @@ Json json_of(const Channel& channel) {
 
 class CsvWriter {
  public:
-  explicit CsvWriter(const Output::Append& append) : append_(append) {}
+  CsvWriter(const Output::Append& append, Notation notation)
+      : append_(append), notation_(notation) {}
 
   Result<> add(const CatalogView& catalog, const Records& page) {
     if (printers_.empty()) {
-      RecordPrinter printer(RecordPrinter::Kind::range, Notation::csv, catalog.dataset,
+      RecordPrinter printer(RecordPrinter::Kind::range, notation_, catalog.dataset,
                             catalog.sensors);
       std::string headings;
       TRY(printer.print_rows(headings, Records()));
@@ -80,6 +81,7 @@ class CsvWriter {
   }
 
   const Output::Append& append_;
+  Notation notation_;
   std::vector<RecordPrinter> printers_;
   std::array<std::string, pages_at_once> texts_;
   std::vector<Records> waiting_;
@@ -122,7 +124,7 @@ Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
                               const AsBefore& as_before) {
   Excerpt excerpt;
   TRY(output.add(records_file, [&](const Output::Append& append) -> Result<> {
-    CsvWriter csv(append);
+    CsvWriter csv(append, head.guards_apostrophes ? Notation::csv : Notation::early_csv);
     excerpt = TRY(read_excerpt(reader, head.from, head.to, head.options,
                                std::bind_front(&CsvWriter::add, &csv), as_before));
     return csv.finish();

@@ -27,6 +27,7 @@ struct Head {
   std::uint64_t gaps = 0;
   std::uint64_t files = 0;  // In the manifest.
   std::string signer;       // The fingerprint of its key. Empty if it is not signed.
+  bool guards_apostrophes = true;
 };
 
 std::string print_head(const Head& head);

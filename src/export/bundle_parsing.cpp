@@ -39,21 +39,24 @@ std::string print_head(const Head& head) {
   const ReadOptions& options = head.options;
   std::vector<std::array<std::string, 2>> tags;
   for (const auto& [key, value] : options.filter.tags) tags.push_back({key, value});
-  return pretty({{"format", format_version},
-                 {"cluster", head.cluster},
-                 {"dataset", head.dataset},
-                 {"from", format_instant(head.from)},
-                 {"to", format_instant(head.to)},
-                 {"sensors", options.filter.globs},
-                 {"tags", tags},
-                 {"channels", options.channels},
-                 {"current_names", options.current_names},
-                 {"revision", options.revision ? Json(format_instant(*options.revision)) : Json()},
-                 {"line_frequency", head.line_frequency},
-                 {"records", head.records},
-                 {"gaps", head.gaps},
-                 {"files", head.files},
-                 {"signer", head.signer.empty() ? Json() : Json(head.signer)}});
+  Json json({{"format", format_version},
+             {"cluster", head.cluster},
+             {"dataset", head.dataset},
+             {"from", format_instant(head.from)},
+             {"to", format_instant(head.to)},
+             {"sensors", options.filter.globs},
+             {"tags", tags},
+             {"channels", options.channels},
+             {"current_names", options.current_names},
+             {"revision", options.revision ? Json(format_instant(*options.revision)) : Json()},
+             {"guards_apostrophes", true},
+             {"line_frequency", head.line_frequency},
+             {"records", head.records},
+             {"gaps", head.gaps},
+             {"files", head.files},
+             {"signer", head.signer.empty() ? Json() : Json(head.signer)}});
+  if (!head.guards_apostrophes) json.erase("guards_apostrophes");
+  return pretty(json);
 }
 
 Result<Head> parse_head(std::string_view text) {
@@ -73,6 +76,7 @@ Result<Head> parse_head(std::string_view text) {
     head.options.current_names = json.at("current_names");
     if (!json.at("revision").is_null())
       head.options.revision = TRY(instant_in(json.at("revision"), head_file));
+    head.guards_apostrophes = json.value("guards_apostrophes", false);
     head.line_frequency = json.at("line_frequency");
     head.records = json.at("records");
     head.gaps = json.at("gaps");

@@ -38,13 +38,16 @@ void append_blob(std::string& out, ByteSpan bytes, Notation notation) {
   fmt::format_to(std::back_inserter(out), "{0}0x{1:02x}{0}", quote, fmt::join(bytes, ""));
 }
 
-void append_csv_text(std::string& out, std::string_view text) {
+bool is_formula(std::string_view text) {
   const std::size_t first = text.find_first_not_of(' ');
-  const bool formula = first != std::string_view::npos && first == text.find_first_of("=+-@\t\r\n");
+  return first != std::string_view::npos && first == text.find_first_of("=+-@\t\r\n");
+}
+
+void append_csv_text(std::string& out, std::string_view text, bool guarded) {
   // Some spreadsheets split at semicolons and tabs too.
   const bool quoted = text.find_first_of(",;\t\"\r\n") != std::string_view::npos;
   if (quoted) out += '"';
-  if (formula) out += '\'';
+  if (guarded) out += '\'';
   for (const char c : text) out.append(c == '"' ? 2 : 1, c);
   if (quoted) out += '"';
 }
@@ -96,12 +99,18 @@ void append_value(std::string& out, Field field, ByteSpan bytes, Notation notati
   }
 }
 
+bool needs_guard(std::string_view text) {
+  return is_formula(text.substr(std::min(text.find_first_not_of('\''), text.size())));
+}
+
 void append_text(std::string& out, std::string_view text, Notation notation) {
   switch (notation) {
     case Notation::table:
       return append_printable(out, text);
     case Notation::csv:
-      return append_csv_text(out, text);
+      return append_csv_text(out, text, needs_guard(text));
+    case Notation::early_csv:
+      return append_csv_text(out, text, is_formula(text));
     case Notation::json:
       out += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }

@@ -10,7 +10,12 @@
 
 namespace freezeframe {
 
-enum class Notation { table, csv, json };
+// `early_csv` is what the bundles of releases up to 0.4 hold, in which "'=a" reads like "=a".
+enum class Notation { table, csv, early_csv, json };
+
+// Whether CSV puts an apostrophe before it: a spreadsheet would run it as a formula, or it is such
+// text behind apostrophes of its own.
+bool needs_guard(std::string_view text);
 
 // The fewest digits that read back as the same number. JSON has no NaN or infinity, so there they
 // are the strings "NaN", "Infinity" and "-Infinity".

@@ -109,7 +109,7 @@ Result<> RecordPrinter::print_picture(std::string& out, Instant at, const Record
 Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
                                    std::span<const Verdict> reasons) {
   if (notation_ == Notation::table && !table_) table_.emplace(headings());
-  if (notation_ == Notation::csv && !std::exchange(headed_, true)) {
+  if (is_csv() && !std::exchange(headed_, true)) {
     for (const std::string& heading : headings()) {
       append_text(out, heading, notation_);
       out += ',';
@@ -130,7 +130,7 @@ Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
     if (notation_ == Notation::table) {
       add_to_table(row);
       if (kind_ != Kind::picture) out += table_->take_if_full();
-    } else if (notation_ == Notation::csv) {
+    } else if (is_csv()) {
       print_csv(out, row);
     } else {
       if (kind_ == Kind::picture && i > 0) out += ',';

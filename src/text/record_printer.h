@@ -48,6 +48,7 @@ class RecordPrinter {
     std::string ending;  // All that follows the values, which is the units.
   };
 
+  bool is_csv() const { return notation_ == Notation::csv || notation_ == Notation::early_csv; }
   bool lists_values() const;
   std::vector<std::string> headings() const;
   void print_json(std::string& out, const Row& row);

@@ -206,3 +206,16 @@ def test_a_bundle_of_current_names_verifies_after_a_rate_changes_again(trio: Clu
     assert (bundle / "gaps.jsonl").read_text()
     trio("sensors", "ct", "--add", "i", "--rate", 0.01)
     assert verify(trio, bundle) == 0
+
+
+def test_a_bundle_that_guards_no_apostrophe_verifies(trio: Cluster, tmp_path: Path) -> None:
+    """Releases up to 0.4 printed `'=a` as they did `=a`."""
+    stamp = write(trio, {"sensor": "'=a", "values": {"i": 1}})[0]["stamp"]
+    trio("export", "now-5m", stamp, "--bundle", bundle := tmp_path / "bundle", "--wait", "60s")
+    assert "''=a" in (bundle / "records.csv").read_text() and verify(trio, bundle) == 0
+    edit(bundle / "records.csv", lambda old: old.replace("''=a", "'=a"))
+    write_manifest(bundle)
+    assert verify(trio, bundle) == 7
+    edit(bundle / "bundle.json", lambda old: old.replace('  "guards_apostrophes": true,\n', ""))
+    write_manifest(bundle)
+    assert verify(trio, bundle) == 0

@@ -8,7 +8,6 @@ import numpy as np
 import pandas as pd
 import pytest
 from harness import Cluster
-from known_bugs import known_bug
 from python_package import freezeframe as ff
 
 LONG = "60s"
@@ -83,8 +82,7 @@ def channels_in(cluster: Cluster, dataset: str) -> dict[str, Any]:
     return {sensor["name"]: sensor["channels"] for sensor in sensors}
 
 
-@pytest.mark.parametrize("elsewhere", [
-    False, pytest.param(True, marks=known_bug("another cluster drops a channel that is all NaN"))])
+@pytest.mark.parametrize("elsewhere", [False, True])
 def test_a_channel_that_is_all_nan_comes_back_from_pandas(
     make_cluster: Any, tmp_path: Path, elsewhere: bool
 ) -> None:
@@ -98,11 +96,18 @@ def test_a_channel_that_is_all_nan_comes_back_from_pandas(
     target = make_cluster(groups=1) if elsewhere else cluster
     ff.connect(target.file).import_table(frame, dataset="second")
     assert channels_in(target, "second") == first
+    stored = [ff.connect(each.file).at(SPAN[1], sensors="b", dataset=name, wait=LONG)["v [kV]"]
+              for each, name in ((cluster, "first"), (target, "second"))]
+    assert stored[0].tobytes() == stored[1].tobytes()
+
+    # With only the sensor whose values are NaN, and the one that lacks the channel.
+    parts = pd.concat([frame[frame.sensor == "c"], frame[frame.sensor == "b"]])
+    ff.connect(target.file).import_table(parts, dataset="third")
+    assert channels_in(target, "third") == {name: first[name] for name in "bc"}
 
 
 @pytest.mark.parametrize("text", [
-    " a", "a ", "\ta", "a\u00a0", " a, ", " =a",
-    pytest.param("'=a", marks=known_bug("a printed apostrophe is taken for a formula's guard"))])
+    " a", "a ", "\ta", "a\u00a0", " a, ", " =a", "'=a", "''-1", "' @a", "'a", "'", "-'"])
 def test_names_and_text_come_back_from_csv(cluster: Cluster, tmp_path: Path, text: str) -> None:
     store = ff.connect(cluster.file)
     store.import_table(pd.DataFrame({"time": TIMES, "sensor": [text, "a"], "a": [1.0, 2.0],

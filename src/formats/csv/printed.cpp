@@ -19,9 +19,7 @@ namespace {
 
 // Less the apostrophe that keeps a spreadsheet from running it.
 std::string unguarded(std::string text) {
-  const std::size_t first = text.find_first_not_of(' ', 1);
-  if (text.starts_with('\'') && first != text.npos && first == text.find_first_of("=+-@\t\r\n"))
-    text.erase(0, 1);
+  if (text.starts_with('\'') && needs_guard(text)) text.erase(0, 1);
   return text;
 }
 
