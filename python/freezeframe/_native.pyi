@@ -51,7 +51,7 @@ class ReadOptions:
 
 
 class ReportStream:
-    def next(self) -> tuple[int, int, _Records] | None: ...
+    def next(self, taken: list[tuple[int, int, _Records]]) -> None: ...
 
 
 class Reader:

@@ -151,7 +151,7 @@ class Subscription:
         self._source = source
         self._options = options
         self._stream = OfThisProcess(stream)
-        self._taken: tuple[int, int, Mapping[str, _native.Buffer]] | None = None
+        self._taken: list[tuple[int, int, Mapping[str, _native.Buffer]]] = []
         self._lock = threading.Lock()
 
     def __iter__(self) -> Subscription:
@@ -160,12 +160,13 @@ class Subscription:
     def __next__(self) -> Report:
         stream = self._stream.get()
         with self._lock:
-            self._taken = self._taken or stream.next()
-            if self._taken is None:
+            if not self._taken:
+                stream.next(self._taken)
+            if not self._taken:
                 raise StopIteration
             # It may have to fetch a name, and fail.
-            report = Report(self._source, self._options, *self._taken)
-            self._taken = None
+            report = Report(self._source, self._options, *self._taken[0])
+            self._taken = []
             return report
 
 

@@ -146,9 +146,8 @@ class Writer:
         self._settle(finish=False)
 
     def close(self) -> None:
-        """Flushes, and lets go of the sensors."""
+        """Flushes, and lets go of the sensors. If it raises Unavailable, it may be called again."""
         if not self._closed and not self._own.inherited:
-            self._closed = True
             self._settle(finish=True)
 
     def __enter__(self) -> Writer:
@@ -166,6 +165,7 @@ class Writer:
 
     def _settle(self, finish: bool) -> None:
         count, reasons = self._native.flush(finish)
+        self._closed |= finish
         if count:
             raise Rejected("\n  ".join([f"{count} of the records were rejected:", *reasons]))
 

@@ -36,6 +36,12 @@ auto without_gil(Call call) {
   }());
 }
 
+// Lets Ctrl-C end a long call. The exception passes through the library to the caller.
+inline void check_signals() {
+  const py::gil_scoped_acquire held;
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
 inline Instant instant(std::int64_t nanos) { return Instant(Duration(nanos)); }
 inline std::int64_t nanos(Instant instant) { return instant.time_since_epoch().count(); }
 

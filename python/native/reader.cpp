@@ -27,12 +27,6 @@ std::shared_ptr<Dataset> expose(const std::shared_ptr<const Dataset>& dataset) {
   return std::const_pointer_cast<Dataset>(dataset);
 }
 
-// Lets Ctrl-C end a long read. The exception passes through the Reader to the caller.
-void check_signals() {
-  const py::gil_scoped_acquire held;
-  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-}
-
 // Gives `each` tables of at least `rows` records, and then the rest, even if that is none.
 void read_range(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,
                 std::size_t rows, const py::function& each) {
@@ -56,12 +50,15 @@ void read_range(Reader& reader, std::int64_t from, std::int64_t to, const ReadOp
 auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options) {
   Chunk all;
   std::vector<std::string_view> reasons;
+  std::optional<SensorId> newest;
   const auto keep = [&](const Records& page, std::span<const Verdict> verdicts) -> Result<> {
     all.append(page);
+    if (!page.empty()) newest = std::max(newest, {std::ranges::max(page.sensor)});
     for (const Verdict verdict : verdicts) reasons.push_back(name_of(verdict));
     return {};
   };
   without_gil([&] { return reader.rejected(instant(from), instant(to), options, keep); });
+  if (newest) without_gil([&] { return reader.dataset_with(*newest); });
   const CatalogView view =
       without_gil([&] { return reader.catalog_of_rejected(instant(to), options); });
   return std::tuple(all.take(), reasons, expose(view.dataset));
@@ -195,17 +192,18 @@ auto read_extent(Reader& reader, std::int64_t wait) {
   return std::tuple(maybe(extent.first), maybe(extent.last), nanos(extent.stable));
 }
 
-// The report's nominal time, its picture's instant and its records.
-auto next_report(ReportStream& stream) {
+// Adds the report's nominal time, its picture's instant and its records, unless there is no more.
+// A result that was returned would be lost if a signal's handler raised before it was assigned.
+void next_report(ReportStream& stream, py::list taken) {
   const auto report = without_gil([&] {
     return stream.next([](const std::optional<Error>&) -> Result<> {
       check_signals();
       return {};
     });
   });
-  return report ? std::optional(std::tuple(nanos(report->time), nanos(report->picture.at),
-                                           columns_of(report->picture.records)))
-                : std::nullopt;
+  if (!report) return;
+  taken.append(std::tuple(nanos(report->time), nanos(report->picture.at),
+                          columns_of(report->picture.records)));
 }
 
 ReportStream subscribe(Reader& reader, double rate, std::optional<std::int64_t> from,

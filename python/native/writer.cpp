@@ -128,6 +128,7 @@ class Writer {
   // Gives how many records were rejected since the last call, and the reasons for the first few.
   std::pair<std::uint64_t, std::vector<std::string>> flush(bool finish) {
     without_gil([&] { return finish ? gateway_->finish() : gateway_->flush(); });
+    check_signals();  // Or Python would raise as this returns, and the count would be lost.
     const std::lock_guard lock(mutex_);
     return {std::exchange(rejected_, 0), std::exchange(reasons_, {})};
   }
