@@ -27,6 +27,12 @@ constexpr std::size_t line_size_max = 16 << 20;
 // Lines with no answer yet. Past it, input waits.
 constexpr std::size_t unprinted_max = 1 << 17;
 
+// P10. Lines that are timed this near the present would become late while they waited. So once one
+// has come, input waits only when the places for answers take about as much as the gateway's
+// buffer.
+constexpr Duration present_within = std::chrono::minutes(1);
+constexpr std::size_t bytes_per_answer = 128;
+
 // Once a line has had no answer for this long, the cluster is given its patience to answer it.
 constexpr int overdue_ms = 200;
 
@@ -38,8 +44,11 @@ constexpr std::uint32_t default_session = 1;
 
 class LineWriter {
  public:
-  LineWriter(Gateway& gateway, std::string dataset, AnswerPrinter& printer)
-      : gateway_(gateway), dataset_(std::move(dataset)), printer_(printer) {}
+  LineWriter(Gateway& gateway, const GatewayOptions& options, AnswerPrinter& printer)
+      : gateway_(gateway),
+        dataset_(options.dataset),
+        live_unprinted_max_(std::max(unprinted_max, options.buffer_bytes / bytes_per_answer)),
+        printer_(printer) {}
 
   Result<> read_all(int input);
 
@@ -60,6 +69,8 @@ class LineWriter {
 
   Gateway& gateway_;
   std::string dataset_;
+  std::size_t live_unprinted_max_;
+  bool is_live_ = false;
   AnswerPrinter& printer_;
   std::string chunk_ = std::string(read_size, '\0');
   std::string buffer_;
@@ -86,7 +97,7 @@ Result<> LineWriter::read_all(int input) {
       cut_lines(before);
     }
     TRY(advance());
-    if (printer_.unprinted() >= unprinted_max) {
+    if (printer_.unprinted() >= (is_live_ ? live_unprinted_max_ : unprinted_max)) {
       TRY(append_all());
       TRY(gateway_.flush());
       printer_.drain();
@@ -156,6 +167,7 @@ void LineWriter::take_line(std::string_view text) {
   const std::uint64_t ticket = printer_.expect(line_number_);
   Result<JsonRecord> record = parse_json_record(text);
   if (!record) return printer_.refuse(ticket, record.error().message);
+  if (!is_live_ && record->time) is_live_ = *record->time > wall_now() - present_within;
   lines_.push_back({ticket, std::move(*record)});
 }
 
@@ -277,7 +289,7 @@ Result<> write_lines(const std::string& cluster_file, GatewayOptions options, in
   options.on_verdicts = [&](const Verdicts& verdicts) { printer.answer(verdicts, *explainer); };
   std::unique_ptr<Gateway> gateway = TRY(Gateway::open(cluster_file, options));
   explainer = gateway.get();
-  Result<> written = LineWriter(*gateway, options.dataset, printer).read_all(input);
+  Result<> written = LineWriter(*gateway, options, printer).read_all(input);
   if (written || gateway->status().pending == 0) {
     const Result<> finished = gateway->finish();
     if (written) written = finished;

@@ -3,8 +3,11 @@
 import contextlib
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import PATIENCE_S, Cluster
+from harness import PATIENCE_S, Cluster, eventually
+from nodes import paused
 
 LINE = '{"sensor": "a", "values": {"x": 1}}'
 
@@ -24,3 +27,26 @@ def test_write_gives_up_though_lines_keep_coming(cluster: Cluster) -> None:
                 script.wait(0.005)
     assert script.poll() == 5
     assert "Line 2" in script.stderr.read()
+
+
+def test_timed_lines_are_read_through_an_outage_however_many_wait(trio: Cluster,
+                                                                  tmp_path: Path) -> None:
+    """A line that is left in the pipe becomes late."""
+    count = 200_000
+    trio("dataset", "set", "live", "--lateness", "10s")
+    with open(tmp_path / "answers", "w") as answers:
+        script = trio.spawn("write", "--wait", "120s", stdout=answers)
+    assert (lines := script.stdin)
+
+    def send(count: int) -> None:
+        for _ in range(count):
+            lines.write(f'{LINE[:-1]}, "time": "@{time.time_ns()}"}}\n')
+        lines.flush()
+
+    send(1)
+    eventually((tmp_path / "answers").read_text)
+    with ThreadPoolExecutor() as pool, paused(trio):
+        pool.submit(send, count).result(PATIENCE_S)
+    lines.close()
+    assert script.wait() == 0
+    assert (tmp_path / "answers").read_text().count('"saved"') == count + 1
