@@ -72,17 +72,4 @@ const RepeatedTime* settle_repeated_times(std::span<SensorTime> times,
   return nullptr;
 }
 
-bool settle_midnights(std::span<SensorTime> times, std::span<const std::uint32_t> rows) {
-  const Rows ordered = oldest_first(times, rows);
-  std::vector<SensorTime> moved;
-  Duration days{};
-  for (const std::uint32_t row : ordered) {
-    if (!moved.empty() && times[row] + days < moved.back() - 12h) days += 24h;
-    if (!moved.empty() && times[row] + days < moved.back()) return false;
-    moved.push_back(times[row] + days);
-  }
-  for (std::size_t i = 0; i < ordered.size(); ++i) times[ordered[i]] = moved[i];
-  return days > 0s;
-}
-
 }  // namespace freezeframe::formats

@@ -22,8 +22,4 @@ const RepeatedTime* settle_repeated_times(std::span<SensorTime> times,
                                           std::span<const std::uint32_t> rows,
                                           std::span<const RepeatedTime> repeated);
 
-// For times of day that have all been given one date: if they are in order but for passing
-// midnight, moves those that did to their day. Gives whether it did.
-bool settle_midnights(std::span<SensorTime> times, std::span<const std::uint32_t> rows);
-
 }  // namespace freezeframe::formats

@@ -98,8 +98,8 @@ Result<> TimeReader::plan_numbers(const Cells& row, const Decimal& number) {
 }
 
 Result<> TimeReader::plan_dates(RowReader body) {
-  order_ = options_->date_order.value_or(DateOrder::dmy);
-  if (options_->date_order) return {};
+  order_ = options_->date_order;
+  if (order_) return {};
   std::string_view doubtful;
   for (Cells row; !body.done();) {
     if (!body.next(row) || row.size() <= std::ranges::max(columns_)) continue;
@@ -300,7 +300,15 @@ Result<Int128> TimeReader::start_of_minute(const Cells& row, const WrittenTime& 
   const std::string_view cell = row[columns_[0]];
   std::optional<absl::CivilDay> date;
   if (written.date) {
-    date = written.date->read_as(order_);
+    date = written.date->read_as(order_.value_or(DateOrder::dmy));
+    const auto month_first = written.date->read_as(DateOrder::mdy);
+    if (!order_ && !written.date->order &&
+        (written.date->short_year || (month_first && month_first != date))) {
+      return fail(
+          ErrorCode::invalid,
+          "the date {} is not written like those before it: give --date-order dmy, mdy or ymd",
+          quote(cell));
+    }
     needs_.date_order |= !written.date->order;
     if (!date) return fail(ErrorCode::invalid, "there is no such date as {}", quote(cell));
   } else if (options_->start && !written.offset) {

@@ -57,7 +57,7 @@ class TimeReader {
   std::optional<Zone> headed_zone_;
   std::uint32_t time_base_ = 1;
   std::optional<TimeUnit> unit_;  // Empty if the times are written out.
-  DateOrder order_ = DateOrder::ymd;
+  std::optional<DateOrder> order_;  // Empty if the first dates showed their own.
   Needs needs_;
 
   // A look-up in a zone is slow, and most rows share their minute with the last.

@@ -346,6 +346,56 @@ TEST(Csv, TimesOfDayPassMidnightAndFollowTheClocks) {
   EXPECT_THAT(times_of({"12:00"}, from("2021-03-28 00:00")), ElementsAre("28T10:00"));
 }
 
+TEST(Csv, TimesOfDayFollowAChangeOfTheClocksAfterMidnight) {
+  const Zone berlin = parse_zone("Europe/Berlin").value();
+  const auto from = [&](const char* midnight) {
+    return FileOptions{.zone = berlin, .start = parse_instant(midnight, berlin, {}).value()};
+  };
+  EXPECT_THAT(times_of({"22:00", "23:00", "01:00", "03:00"}, from("2021-03-27 00:00")),
+              ElementsAre("27T21:00", "27T22:00", "28T00:00", "28T01:00"));
+  EXPECT_THAT(times_of({"22:00", "23:00", "01:00", "03:00"}, from("2021-03-28 00:00")),
+              ElementsAre("28T20:00", "28T21:00", "28T23:00", "29T01:00"));
+  for (const char* midnight : {"2021-03-27 00:00", "2021-10-30 00:00"}) {
+    EXPECT_THAT(times_of({"22:00", "23:00", "02:30"}, from(midnight)),
+                ElementsAre(says("clocks change")));
+  }
+}
+
+TEST(Csv, TheDayOfEachSensorsRowsIsFoundOrRefused) {
+  const FileOptions options{.start = parse_instant("2021-03-10T00:00:00Z").value()};
+  // The day of each row, sensor by sensor.
+  const auto days_of = [&](const Lines& rows) {
+    const auto contents =
+        read(fmt::format("time,sensor,v\n{},1\n", fmt::join(rows, ",1\n")), options);
+    if (!contents) return contents.error().message;
+    std::string days;
+    for (const Recording& recording : contents->recordings) {
+      for (const SensorTime time : recording.times) days += format_instant(as_instant(time))[9];
+    }
+    return days;
+  };
+  EXPECT_EQ(days_of({"23:58,a", "23:59,a", "00:00,b", "00:01,a", "00:02,b"}), "00111");
+  EXPECT_EQ(days_of({"00:02,b", "00:01,a", "00:00,b", "23:59,a", "23:58,a"}), "11100");
+  EXPECT_EQ(days_of({"23:58,a", "23:59,a", "00:00,b", "00:01,b"}), "0011");
+  EXPECT_EQ(days_of({"23:58,a", "23:59,a", "00:00,a", "23:58,b", "23:59,b", "00:00,b"}), "001001");
+  EXPECT_EQ(days_of({"08:00,a", "15:00,a", "22:00,a", "08:00,b", "15:00,b", "22:00,b"}), "000000");
+  EXPECT_EQ(days_of({"09:00,a", "08:00,b", "08:30,a", "10:00,b"}), "0000");
+  for (const Lines& doubtful : {Lines{"23:57,a", "23:59,a", "23:58,a", "00:00,a", "00:01,a"},
+                                {"23:58,a", "23:59,a", "23:57,b", "23:58,b", "00:01,c", "00:02,c"},
+                                {"20:00,a", "04:00,a", "14:00,a", "10:00,b", "13:00,b"},
+                                {"23:59,a", "00:00,a"}}) {
+    EXPECT_THAT(days_of(doubtful), says("past midnight")) << doubtful[1];
+  }
+}
+
+TEST(Csv, AFirstDateThatShowsItsOrderSettlesNoOther) {
+  for (const char* later : {"05/11/2017 10:00", "25/05/17 10:00"})
+    EXPECT_THAT(times_of({"2017-05-10 10:00", later}, {}),
+                ElementsAre(says("line 3", "--date-order")));
+  EXPECT_THAT(times_of({"2017-05-10 10:00", "25/05/2017 10:00"}, {}),
+              ElementsAre("10T10:00", "25T10:00"));
+}
+
 TEST(Csv, AHeadingMayGiveTheZone) {
   const FileOptions east{.zone = parse_zone("+01:00").value()};
   EXPECT_THAT(times_of({"2021-04-03 08:30"}, east, "Time (UTC)"), ElementsAre("03T08:30"));
