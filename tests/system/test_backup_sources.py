@@ -7,12 +7,13 @@ from pathlib import Path
 
 import numpy
 import pytest
+from clocks import own_clock
 from harness import PATIENCE_S, Cluster, eventually
 from namespaces import dropping
 from nodes import settle, start_nodes
 from python_package import freezeframe
-from usage import (MakeCluster, archived, import_text, now, picture, record, save, sleep_until,
-                   within, write)
+from usage import (MakeCluster, archived, import_text, loaded, now, picture, record, save,
+                   sleep_until, within, write)
 
 
 def test_an_open_archive_is_not_copied_from_a_replica_that_missed_an_import(
@@ -114,3 +115,40 @@ def test_a_backup_is_whole_if_its_second_source_keeps_more_than_its_first(
     trio.kill(2)
     assert backup.wait(PATIENCE_S) == 0
     trio("backup", "--check", tmp_path / "vault")
+
+
+def test_a_slow_machine_that_runs_a_node_too_backs_up_the_present(
+        trio: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    clock = own_clock(trio, 0)
+    loaded(trio, sensors=5, rate=50)  # Its stream of late records is open, and idle.
+    clock.set(-3600)
+    time.sleep(6)
+    stamp = save(trio, "relay")
+    trio("backup", "--to", tmp_path / "vault", env=clock.env)
+
+    restored = make_cluster(groups=1)
+    restored("restore", "--from", tmp_path / "vault")
+    assert picture(restored, stamp) == picture(trio, stamp) != []
+
+
+@pytest.mark.parametrize("first_to_expire", [0, 2])
+def test_a_backup_has_the_history_that_a_longer_retention_has_saved(
+        trio: Cluster, make_cluster: MakeCluster, tmp_path: Path, first_to_expire: int) -> None:
+    trio("dataset", "set", "live", "--retention", "30s", "--yes")
+    trio("replace", "--after", "never")
+    stamp = save(trio, "relay", 1)
+    save(trio, "relay", 2)
+    for node in set(trio.nodes) - {first_to_expire}:  # Their history outlives the third's.
+        trio.kill(node, signal.SIGTERM)
+        time.sleep(10)
+        start_nodes(trio, node)
+        settle(trio)
+    eventually(lambda: any(trio("at", stamp, "--replica", replica, expect=None).returncode == 4
+                           for replica in range(3)))
+    trio("dataset", "set", "live", "--retention", "forever")
+    kept = picture(trio, stamp)
+    trio("backup", "--to", tmp_path / "vault")
+
+    restored = make_cluster(groups=1)
+    restored("restore", "--from", tmp_path / "vault")
+    assert picture(restored, stamp) == kept

@@ -65,18 +65,14 @@ GroupStatus GroupCopier::survey() {
   return verified;
 }
 
-std::vector<Instant> GroupCopier::choose_source(Duration slack) {
-  std::vector<Instant> clocks;
-  std::map<NodeId, Instant> frontiers;
-  for (const auto& [node, status] : survey()) {
-    clocks.push_back(status.clock);
-    frontiers[node] = status.frontier;
+GroupStatus GroupCopier::choose_source(Duration slack) {
+  GroupStatus replicas = survey();
+  for (const auto& [node, status] : replicas) {
+    const auto present = replicas.find(copy_.source);
+    if (present == replicas.end() || status.frontier > present->second.frontier + slack)
+      copy_.source = node;
   }
-  for (const auto& [node, frontier] : frontiers) {
-    const auto present = frontiers.find(copy_.source);
-    if (present == frontiers.end() || frontier > present->second + slack) copy_.source = node;
-  }
-  return clocks;
+  return replicas;
 }
 
 Result<> GroupCopier::catch_up_to(Instant revision) {
@@ -119,7 +115,7 @@ Result<ReplicaStatus> GroupCopier::status_of(NodeId node) {
 
 Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
   if (new_base) {
-    TRY(status_of(node));
+    TRY(yardstick_.check_history(TRY(status_of(node))));
     Uptime began = long_ago;
     for (int pass = 0; pass < passes_max && steady_now() - began > timing::base_stays_fresh;
          ++pass) {

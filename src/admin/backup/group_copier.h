@@ -18,9 +18,8 @@ class GroupCopier {
   GroupStatus survey();
 
   // The same, and turns to the replica with the highest frontier, if that is over `slack` ahead of
-  // the present one's: one that is full or cut off stays verified. Gives the clocks of those that
-  // answered.
-  std::vector<Instant> choose_source(Duration slack);
+  // the present one's: one that is full or cut off stays verified.
+  GroupStatus choose_source(Duration slack);
 
   // Goes on to what is delivered now. With `new_base` it starts from the replica's present base,
   // and otherwise only if the log has moved on. It turns to another replica if one fails.

@@ -21,19 +21,26 @@ Result<> for_each(const Copiers& copiers, const std::function<Result<>(GroupCopi
   return in_parallel(copiers.size(), threads_max, [&](std::size_t i) { return work(*copiers[i]); });
 }
 
-// Gives the present, by the middle of this machine's clock and the replicas', since any may be
-// wrong.
+// Gives the present, by the middle of the replicas' clocks, since any may be wrong. This machine
+// may be one of theirs, so it only breaks a tie. And whatever they all say, what is stable has
+// passed.
 Instant choose_sources(const Copiers& copiers, Duration slack) {
   std::mutex mutex;
-  std::vector<Instant> clocks{wall_now()};
+  std::vector<Instant> clocks;
+  std::vector<Instant> frontiers;
   std::ignore = for_each(copiers, [&](GroupCopier& copier) -> Result<> {
-    const std::vector<Instant> theirs = copier.choose_source(slack);
+    const GroupStatus replicas = copier.choose_source(slack);
     const std::scoped_lock lock(mutex);
-    clocks.insert(clocks.end(), theirs.begin(), theirs.end());
+    Instant& frontier = frontiers.emplace_back(beginning_of_time);
+    for (const auto& [node, status] : replicas) {
+      clocks.push_back(status.clock);
+      frontier = std::max(frontier, status.frontier);
+    }
     return {};
   });
+  if (clocks.size() % 2 == 0) clocks.push_back(wall_now());
   std::ranges::sort(clocks);
-  return clocks[(clocks.size() - 1) / 2];
+  return std::max(clocks[clocks.size() / 2], std::ranges::min(frontiers));
 }
 
 Instant whole_to(const GroupCopier* copier) { return copier->copy().whole_to; }

@@ -6,6 +6,15 @@
 #include "text/time_text.h"
 
 namespace freezeframe::backup {
+namespace {
+
+// One that goes by earlier settings cannot say what it lacks.
+bool keeps_more(const Keeping& one, const Keeping& other) {
+  return std::pair(one.settings_version, other.short_until) >
+         std::pair(other.settings_version, one.short_until);
+}
+
+}  // namespace
 
 Yardstick::Yardstick(const GroupStatus& status, std::size_t roster_size)
     : of_majority_(status.size() > roster_size / 2) {
@@ -20,6 +29,14 @@ Yardstick::Yardstick(const GroupStatus& status, std::size_t roster_size)
     if (replica.keeping) lost = storage::common(lost, replica.keeping->lacking);
     for (const ReplicaStatus::Progress& progress : replica.streams)
       counts[progress.stream].push_back(progress.held.count);
+  }
+  for (const auto& [node, replica] : status) {
+    const std::optional<Keeping>& own = replica.keeping;
+    if (replica.role != ReplicaStatus::Role::member || !own ||
+        !storage::without(own->lacking, lost).empty()) {
+      continue;
+    }
+    if (!fullest_ || keeps_more(*own, *fullest_)) fullest_ = own;
   }
   if (!of_majority_) return;
   held_ = storage::without(held_, lost);
@@ -41,6 +58,11 @@ Result<> Yardstick::check_archive(const ReplicaStatus& source) const {
   };
   if (config.term >= term_ && std::ranges::none_of(source.streams, lacks)) return {};
   return fail(ErrorCode::unavailable, "a replica is behind the others");
+}
+
+Result<> Yardstick::check_history(const ReplicaStatus& source) const {
+  if (!fullest_ || !source.keeping || !keeps_more(*fullest_, *source.keeping)) return {};
+  return fail(ErrorCode::unavailable, "a replica keeps less of the history than another");
 }
 
 Result<> Yardstick::check_holds(const storage::Base& base) const {

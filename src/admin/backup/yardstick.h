@@ -19,11 +19,15 @@ class Yardstick {
   // `unavailable` if it lacks a held span that some replica may have.
   Result<> check_holds(const storage::Base& base) const;
 
+  // `unavailable` if a member keeps more of a retention that has been lengthened.
+  Result<> check_history(const ReplicaStatus& source) const;
+
  private:
   bool of_majority_;
   Term term_;
   std::map<StreamId, std::uint64_t> acked_;  // At most.
   storage::Spans held_;
+  std::optional<Keeping> fullest_;  // Of the members that lack no more of the holds than others.
 };
 
 }  // namespace freezeframe::backup
