@@ -20,6 +20,11 @@ void add_cluster_option(CLI::App& app, std::string& file) {
       ->required();
 }
 
+CLI::Option* take_as_typed(CLI::Option* list) {
+  constexpr int any_number = CLI::detail::expected_max_vector_size;
+  return list->expected(any_number, any_number)->take_all()->allow_extra_args(false);
+}
+
 void add_dataset_option(CLI::App& app, std::string& name) {
   name = "live";
   app.add_option("--dataset", name, "The dataset")->type_name("NAME")->capture_default_str();

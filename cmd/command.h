@@ -34,6 +34,9 @@ struct Command {
 // --cluster FILE, which defaults to $FREEZEFRAME_CLUSTER.
 void add_cluster_option(CLI::App& app, std::string& file);
 
+// For a list of arguments by position. CLI11 would read one such as "[12]" as a list itself.
+CLI::Option* take_as_typed(CLI::Option* list);
+
 // --dataset NAME, which defaults to "live".
 void add_dataset_option(CLI::App& app, std::string& name);
 

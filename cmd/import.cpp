@@ -185,7 +185,8 @@ void add_csv_options(CLI::App& app, Arguments& arguments) {
 
 Action define(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
-  app.add_option("FILE", arguments->files, "CSV, COMTRADE (.cfg or .cff) or a C37.118 capture")
+  take_as_typed(
+      app.add_option("FILE", arguments->files, "CSV, COMTRADE (.cfg or .cff) or a C37.118 capture"))
       ->required();
   add_cluster_option(app, arguments->cluster);
   std::string& dataset = arguments->import.dataset;

@@ -105,7 +105,7 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->common.add_to(app);
   add_dataset_option(app, options->dataset);
-  app.add_option("GLOB", options->globs, "The sensors; all, by default");
+  take_as_typed(app.add_option("GLOB", options->globs, "The sensors; all, by default"));
   app.add_option("--tag", options->tags, "Only those with this tag; with --add, a tag to give them")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);

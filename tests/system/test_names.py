@@ -146,3 +146,11 @@ def test_a_writer_of_a_dropped_dataset_declares_nothing_in_the_next(cluster: Clu
     assert "ghost" not in cluster.run("sensors").stdout
     with contextlib.suppress(ff.Error):
         writer.close()
+
+
+def test_a_glob_in_brackets_is_one_glob(trio: Cluster) -> None:
+    trio("sensors", "1", "2", "12", "[a,b]", "--add", "v")
+    trio("sensors", "[12]", "--retire")
+    listed = trio.json("sensors", "--json")["sensors"]
+    assert {each["name"]: each.get("retired", False) for each in listed} == {
+        "1": True, "2": True, "12": False, "[a,b]": False}
