@@ -4,12 +4,13 @@ import dataclasses
 import json
 import random
 import re
+import signal
 import subprocess
 import time
 from typing import Any
 
 from .readers import perform
-from .record import REJECTIONS, Backup, Breach, Read, Record
+from .record import EXPIRED, REJECTIONS, Backup, Breach, Read, Record
 from .scene import ClientScene
 from .site import HUB, PATIENCE_S, Client, private_host
 from .values import nanos
@@ -80,6 +81,8 @@ def _restore(site: Client, restored: Client, record: Record, cuts: dict[str, int
     time.sleep(draw.choice([0.03, 0.1, 0.3, 1]))
     process.kill()
     site.note(f"a restore is killed: exit {process.wait()}")
+    if process.returncode != -signal.SIGKILL:
+        return process.returncode == 0
     answering = [name for name, cut in cuts.items()
                  if (restored.operate("sensors", "--dataset", name) or {}).get("sensors")
                  and _digest(restored, name, cut, "2s").returncode == 0]
@@ -97,8 +100,9 @@ def _compare_digests(site: Client, restored: Client, record: Record, dataset: st
                      cut: int) -> None:
     done = [_digest(each, dataset, cut) for each in (site, restored)]
     digests = [each.stderr if each.returncode else json.loads(each.stdout) for each in done]
-    expired = dataset == record.dataset and not record.keeps(cut, cut, time.time_ns())
-    if (digests[0] != digests[1] or done[0].returncode) and not expired:
+    may_expire = dataset == record.dataset and not record.keeps(cut, cut, time.time_ns())
+    codes = {each.returncode for each in done}
+    if codes - ({0, EXPIRED} if may_expire else {0}) or (codes == {0} and digests[0] != digests[1]):
         record.breaches.append(Breach("D27", f"'{dataset}' and its backup give {digests}"))
 
 
