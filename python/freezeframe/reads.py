@@ -151,7 +151,7 @@ class Subscription:
         self._source = source
         self._options = options
         self._stream = OfThisProcess(stream)
-        self._taken: list[tuple[int, int, Mapping[str, _native.Buffer]]] = []
+        self._taken: list[tuple[int, int, dict[str, _native.Buffer]]] = []
         self._lock = threading.Lock()
 
     def __iter__(self) -> Subscription:

@@ -48,10 +48,10 @@ def test_close_fails_again_while_records_have_no_verdict(trio: Cluster) -> None:
 def test_an_interrupted_flush_keeps_its_rejections(trio: Cluster) -> None:
     writer = ff.connect(trio.file).writer()
     assert writer.append("a", {"v": 0}).status == "saved"
-    for node in trio.nodes:
-        trio.pause(node)
+    outage = contextlib.ExitStack()
+    outage.enter_context(paused(trio))
     writer.append("a", {"v": 1}, time=time.time_ns() - 20 * 10**9)
-    (waking := threading.Timer(2, lambda: [trio.resume(node) for node in trio.nodes])).start()
+    (waking := threading.Timer(2, outage.close)).start()
     with interrupted_after(0.5):
         writer.flush()
     waking.join()
@@ -66,7 +66,7 @@ def test_an_interrupted_subscription_skips_no_report(trio: Cluster) -> None:
     reports = store.subscribe(5)
     times = [next(reports).time]
     for _ in range(8):
-        while time.time_ns() > int(times[-1]) + 100_000_000:  # Until the next has to be awaited.
+        while time.time_ns() > times[-1].astype(int) + 10**8:  # Until the next has to be awaited.
             times.append(next(reports).time)
         with interrupted_after(0.02):
             times.append(next(reports).time)

@@ -55,8 +55,9 @@ def west(cluster: Cluster) -> Iterator[West]:
 @pytest.mark.parametrize("reason", ["late", "future"])
 def test_no_selection_leaves_out_a_new_sensors_rejections(west: West, reason: str) -> None:
     west.reject("bay/new", reason)
+    selections: list[Any] = [{"sensors": "bay/*"}, {"sensors": "bay/new"}, {"channels": "v"}, {}]
     with paused(west.cluster, *DIRECTORY):
-        for selection in ({"sensors": "bay/*"}, {"sensors": "bay/new"}, {"channels": "v"}, {}):
+        for selection in selections:
             with pytest.raises(ff.Unavailable):
                 west.rejected(**selection)
         assert west.rejected(sensors="bay/old") == ["bay/old"]

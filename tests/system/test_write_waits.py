@@ -36,9 +36,11 @@ def test_timed_lines_are_read_through_an_outage_however_many_wait(trio: Cluster,
     trio("dataset", "set", "live", "--lateness", "10s")
     with open(tmp_path / "answers", "w") as answers:
         script = trio.spawn("write", "--wait", "120s", stdout=answers)
-    assert (lines := script.stdin)
+    lines = script.stdin
+    assert lines
 
     def send(count: int) -> None:
+        assert lines
         for _ in range(count):
             lines.write(f'{LINE[:-1]}, "time": "@{time.time_ns()}"}}\n')
         lines.flush()

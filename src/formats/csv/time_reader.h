@@ -56,7 +56,7 @@ class TimeReader {
   bool parted_by_commas_ = false;
   std::optional<Zone> headed_zone_;
   std::uint32_t time_base_ = 1;
-  std::optional<TimeUnit> unit_;  // Empty if the times are written out.
+  std::optional<TimeUnit> unit_;    // Empty if the times are written out.
   std::optional<DateOrder> order_;  // Empty if the first dates showed their own.
   Needs needs_;
 
