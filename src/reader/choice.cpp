@@ -75,6 +75,10 @@ Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& 
     return std::vector(wanted.ids->begin(),
                        std::ranges::lower_bound(*wanted.ids, SensorId(dataset.sensors.size())));
   }
+  TRY(check_filter(dataset, wanted.filter));
+  std::vector<SensorId> ids = select(dataset, wanted);
+  if (!ids.empty() || wanted.filter.takes_all()) return ids;
+  // Later names may only reword a refusal.
   for (const std::string& glob : wanted.filter.globs) {
     const Sensor* named = dataset.find(glob) == nullptr ? latest.find(glob) : nullptr;
     if (named == nullptr || is_pattern(glob)) continue;
@@ -83,9 +87,6 @@ Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& 
                 "that name, or --current-names",
                 glob, dataset.find(named->id)->name);
   }
-  TRY(check_filter(dataset, wanted.filter));
-  std::vector<SensorId> ids = select(dataset, wanted);
-  if (!ids.empty() || wanted.filter.takes_all()) return ids;
   if (!latest.select(wanted.filter).empty()) {
     return fail(ErrorCode::not_found,
                 "no sensor of dataset {} matches by the names and tags of that instant, but some "

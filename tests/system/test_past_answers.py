@@ -69,10 +69,19 @@ def test_a_name_that_did_not_exist_then_is_refused_with_the_remedy(cluster: Clus
     save(cluster, "other")
     at = save(cluster, "relay")
     rename(cluster, "relay", "feeder")
-    for globs in (["feeder"], ["feed*"], ["other", "feeder"]):
+    for globs in (["feeder"], ["feed*"], ["none", "feeder"]):
         selection = [word for glob in globs for word in ("--sensors", glob)]
         assert "--current-names" in cluster.run("at", at, *selection, *LONG, expect=1).stderr
         assert "feeder" in shown(cluster, at, *selection, "--current-names")
+
+
+def test_a_name_that_is_given_later_refuses_no_read_that_was_answered(cluster: Cluster) -> None:
+    save(cluster, "bay-1")
+    at = save(cluster, "spare")
+    selection = ("--sensors", "bay-1", "--sensors", "bay-2")
+    before = shown(cluster, at, *selection)
+    rename(cluster, "spare", "bay-2")
+    assert shown(cluster, at, *selection) == before and list(before) == ["bay-1"]
 
 
 def test_pictures_taken_during_renames_and_a_failover_never_change(
