@@ -13,6 +13,7 @@
 #include "freezeframe/gateway.h"
 #include "import/captured_names.h"
 #include "import/pieces.h"
+#include "stream/opening.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -25,9 +26,6 @@ constexpr std::size_t kept_bytes_max = std::size_t{2} << 30;
 constexpr std::size_t unsaved_bytes_max = 64 << 20;
 constexpr std::size_t offered_bytes_max = 256 << 10;
 constexpr std::size_t noted_bytes_max = 256 << 10;
-
-// An archive's stream stays open if its writer dies, so a rerun must come in the same slot.
-constexpr const char* slot = "import";
 
 // Keys follow from the rows alone, so a rerun offers the same keys and nothing is stored twice. The
 // session is their first second, so that files in time order have rising keys.
@@ -122,7 +120,7 @@ class Import {
   Result<ImportReport> write(const std::string& cluster_file, Admin& admin) {
     const auto gateway = TRY(Gateway::open(
         cluster_file, {.dataset = options_.dataset,
-                       .slot = slot,
+                       .slot = std::string(import_slot),
                        .keys_fix_times = true,
                        .buffer_bytes = unsaved_bytes_max,
                        .on_verdicts = [this](const Verdicts& verdicts) { tally(verdicts); }}));

@@ -13,6 +13,9 @@ constexpr std::size_t open_streams_max = 256;
 // A script's `owner` begins with this.
 constexpr std::string_view script_owner = "a script";
 
+// An archive's stream stays open if its writer dies, so a rerun must come in the same slot.
+constexpr std::string_view import_slot = "import";
+
 // An archive waits for a slot's next run. But a script has none, and would keep its sensors for
 // ever.
 bool closes_if_silent(const Stream& stream, const Config& config);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "admin/admin.h"
+#include "admin/backup/archive_cut.h"
 #include "admin/backup/contents.h"
 #include "admin/backup/live_cut.h"
 #include "admin/timing.h"
@@ -35,13 +36,15 @@ std::size_t imports_noted(const Dataset& dataset) {
   return count;
 }
 
-// Whether an archive that was open may have rows by now of an import that `before` does not show.
-bool import_has_begun(const Catalog& before, const Catalog& after) {
+// Whether an archive that was open may have rows by now of an import, or of a sensor, that `before`
+// does not show.
+bool archive_has_grown(const Catalog& before, const Catalog& after) {
   return std::ranges::any_of(before.datasets, [&](const auto& each) {
     const Dataset& was = each.second;
     const Dataset* now = after.find(each.first);
     return was.archive && now != nullptr &&
-           (now->state != was.state || imports_noted(*now) != imports_noted(was));
+           (now->state != was.state || now->sensors.size() != was.sensors.size() ||
+            imports_noted(*now) != imports_noted(was));
   });
 }
 
@@ -69,7 +72,7 @@ class Backup {
         const bool agrees = TRY(copy_archives(*catalog));
         const CatalogPtr after = TRY(fetch_catalog());
         TRY(check_nothing_lost(*after));
-        if (agrees && !import_has_begun(*catalog, *after)) break;
+        if (agrees && !archive_has_grown(*catalog, *after)) break;
         catalog = after;
       }
       std::this_thread::sleep_for(timing::agreement_pause);
@@ -180,6 +183,14 @@ class Backup {
       TRY(copier->check_keeps_last(end_of_time));
       return copier->take_digest(end_of_time);
     }));
+    for (const auto& [name, dataset] : catalog.datasets) {
+      if (!dataset.archive || dataset.state == Dataset::State::finished) continue;
+      std::vector<GroupCopier*> copiers;
+      for (const auto& [copier, own] : wanted) {
+        if (own == &dataset) copiers.push_back(copier);
+      }
+      TRY(copy_causes(dataset, copiers));
+    }
     return agrees.load();
   }
 

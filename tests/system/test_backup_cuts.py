@@ -1,0 +1,61 @@
+"""A backup cuts the groups of a dataset together."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy
+from harness import Cluster, eventually
+from known_bugs import known_bug
+from nodes import paused
+from python_package import freezeframe as ff
+from usage import MakeCluster, archived, place
+
+
+def write_chain(cluster: Cluster, written: list[int], seconds: float) -> None:
+    with ff.connect(cluster.file).writer(dataset="event") as writer:
+        causes: list[ff.Receipt] = []
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            link = len(written)
+            causes = [writer.append("ab"[link % 2], {"v": link}, causes=causes,
+                                    time=1_600_000_000 * 10**9 + link * 1000)]
+            assert causes[0].status == "saved"
+            written.append(link)
+
+
+def test_an_open_archives_backup_has_the_cause_of_each_effect(
+        make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(groups=2)
+    cluster("dataset", "create", "event", "--archive", "--groups", 2)
+    for name in "ab":
+        cluster("sensors", name, "--add", "v", "--rate", 50_000, "--dataset", "event")
+    listed = cluster.json("sensors", "--dataset", "event", "--json")["sensors"]
+    assert listed[0]["group"] != listed[1]["group"]
+    cluster.kill(4)  # Its group is copied later than the other.
+
+    written: list[int] = []
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(write_chain, cluster, written, 8)
+        eventually(lambda: written)
+        cluster("backup", "--to", tmp_path / "vault")
+        writing.result()
+
+    restored = make_cluster(groups=1)
+    restored("restore", "--from", tmp_path / "vault")
+    restored("dataset", "finish", "event")
+    links = sorted(row["values"]["v"] for row in archived(restored, "event"))
+    assert links and links == list(range(len(links)))
+
+
+@known_bug("no backup can be taken once other groups have gone far past a stalled one")
+def test_a_dataset_is_backed_up_while_one_of_its_groups_is_stalled(
+        make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(groups=2)
+    place(cluster, "bulk", 0, ",".join(channels := [f"c{i}" for i in range(100)]))
+    dice = numpy.random.default_rng(1)
+    with paused(cluster, 3, 4), ff.connect(cluster.file).writer() as writer:
+        for _ in range(100):
+            writer.append_many("bulk", {name: dice.random(1000) for name in channels})
+            writer.flush()
+        cluster("backup", "--to", tmp_path / "vault", timeout=300)
