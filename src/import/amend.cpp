@@ -113,7 +113,7 @@ class Amendment {
 
   Result<formats::Contents> load(const ImportSource& source) {
     formats::Contents contents = TRY(load_checked(source));
-    names_.assign(contents);
+    TRY(names_.assign(contents));
     return contents;
   }
 

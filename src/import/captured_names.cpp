@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/fail.h"
 #include "devices/sensor_choice.h"
 #include "formats/c37/capture.h"
 #include "formats/c37/data.h"
@@ -30,6 +31,21 @@ bool is_apart(const SensorSpec& known, const SensorSpec& given) {
                              });
 }
 
+enum class Match { none, possible, same_host };
+
+Match match(const SensorSpec& known, const SensorSpec& given) {
+  const std::string& id = known.installation.device;
+  formats::Recording empty{given};
+  if (is_apart(known, given) || (!id.empty() && id != given.installation.device) ||
+      !fit(empty, known.channels))
+    return Match::none;
+  // A gateway goes on in another sensor when the rate changes.
+  if (!devices::origin_of(known.tags).empty() && known.timing.rate != given.timing.rate)
+    return Match::none;
+  if (host_of(known) == host_of(given)) return Match::same_host;
+  return host_of(known).empty() || host_of(given).empty() ? Match::possible : Match::none;
+}
+
 }  // namespace
 
 std::optional<SensorSpec> CapturedNames::find(const std::string& name) const {
@@ -52,22 +68,39 @@ std::string CapturedNames::choose(const formats::Recording& recording,
     std::string name = formats::c37::numbered_name(recording.station, number);
     const std::optional<SensorSpec> known = find(name);
     if (!known) return possible.empty() ? name : possible;
-    const std::string& id = known->installation.device;
-    formats::Recording empty{given};
-    if (taken.contains(name) || is_apart(*known, given) ||
-        (!id.empty() && id != given.installation.device) || !fit(empty, known->channels))
-      continue;
-    if (host_of(*known) == host_of(given)) return name;
-    if (possible.empty() && (host_of(*known).empty() || host_of(given).empty())) possible = name;
+    const Match found = taken.contains(name) ? Match::none : match(*known, given);
+    if (found == Match::same_host) return name;
+    if (found == Match::possible && possible.empty()) possible = name;
   }
 }
 
-void CapturedNames::assign(formats::Contents& contents) {
+// Gateways tell twins apart by what a capture need not show, and may have named them otherwise.
+Result<> CapturedNames::check_no_twin(const formats::Recording& recording,
+                                      const std::string& name) const {
+  const Sensor* chosen = dataset_ != nullptr ? dataset_->find(name) : nullptr;
+  if (chosen == nullptr) return {};
+  const SensorSpec& given = recording.sensor;
+  const Match best = match(*find(name), given);
+  const bool has_prefix = recording.station.ends_with("/" + given.installation.station);
+  for (const Sensor& other : dataset_->sensors) {
+    if (has_prefix && !other.name.starts_with(recording.station)) continue;
+    if (other.id == chosen->id || other.installation.station != given.installation.station ||
+        devices::origin_of(other.tags).empty() || match(*find(other.name), given) < best)
+      continue;
+    return fail(ErrorCode::invalid,
+                "{}: its PMU '{}' could be the sensor '{}' or '{}': say which with --sensor",
+                recording.origin, recording.station, name, other.name);
+  }
+  return {};
+}
+
+Result<> CapturedNames::assign(formats::Contents& contents) {
   std::set<std::string> taken;
   for (formats::Recording& recording : contents.recordings) {
     if (recording.station.empty()) continue;
     SensorSpec& sensor = recording.sensor;
     const std::string name = choose(recording, taken);
+    TRY(check_no_twin(recording, name));
     if (name != sensor.name) {
       const std::string_view host = host_of(sensor);
       contents.notes.push_back(fmt::format(
@@ -78,6 +111,7 @@ void CapturedNames::assign(formats::Contents& contents) {
     taken.insert(sensor.name = name);
     if (const auto known = find(name); !known || host_of(*known).empty()) planned_[name] = sensor;
   }
+  return {};
 }
 
 }  // namespace freezeframe

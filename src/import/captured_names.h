@@ -15,11 +15,13 @@ class CapturedNames {
   explicit CapturedNames(const Dataset* dataset) : dataset_(dataset) {}
 
   // Renames those of one file, and notes any change. The same file again gets the same names.
-  void assign(formats::Contents& contents);
+  // Fails if a PMU could be either of two sensors that gateways write.
+  Result<> assign(formats::Contents& contents);
 
  private:
   std::optional<SensorSpec> find(const std::string& name) const;
   std::string choose(const formats::Recording& recording, const std::set<std::string>& taken) const;
+  Result<> check_no_twin(const formats::Recording& recording, const std::string& name) const;
 
   const Dataset* dataset_;
   std::map<std::string, SensorSpec> planned_;

@@ -101,7 +101,7 @@ class Import {
     std::size_t kept_bytes = 0;
     for (const ImportSource& source : sources_) {
       formats::Contents contents = TRY(load_checked(source));
-      names_.assign(contents);
+      TRY(names_.assign(contents));
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       Input& input = inputs_.emplace_back();
       for (Recording& recording : contents.recordings) {
@@ -337,7 +337,7 @@ class Import {
       return fail(ErrorCode::failed, "input {} changed while it was being imported", index + 1);
     };
     formats::Contents contents = TRY(load_checked(sources_[index]));
-    names_.assign(contents);
+    TRY(names_.assign(contents));
     std::vector<Recording> recordings;
     for (Recording& recording : contents.recordings) {
       const auto sensor = sensor_by_name_.find(recording.sensor.name);
