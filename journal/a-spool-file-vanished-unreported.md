@@ -11,9 +11,9 @@ records with it. Nothing was counted, and the span covered only the last 200 ms.
 as `stopped` if any file does. A file is removed only after a marker without it has been written, and a takeover of a spool checks the list before it renames the files.
 
 **Tests.** `Harmed.AFileThatShowsNoDamageOfItsOwnIsSpanned`, `Left.AFileThatWasSentIsNotMissedAfterAKill`,
-`Stored.AWaitingFileThatIsEmptiedOrRemovedIsSpanned`.
+`TakenUp.AWaitingFileThatIsEmptiedOrRemovedIsSpanned`.
 
 **Cost.** The marker has a trailing list, which earlier releases pass over. Its changes are still not synced, so after a loss of power it may
 list a file that was done with, and the span is then longer than it need be.
 
-**What remains.** If the marker goes too, as when the whole folder is removed, nothing is left to tell.
+**What remains.** [A harmed marker](a-marker-and-a-file-vanished-together.md) is now noticed too. If the whole folder is removed, nothing is left to tell.

@@ -11,4 +11,4 @@
 
 **Wrong guesses.** A leak in HTTP was the fuzzer's own. And both fuzzers of spools first demanded a reported span even if a file was removed *and* the marker that lists it
 was cut. A cut marker is what an earlier release, or a loss of power, leaves. Spanning the whole run then would raise a false alarm after ordinary faults,
-so that double harm stays unreported. Either harm alone is reported, or loses nothing.
+so that double harm stayed unreported until [a witness](a-marker-and-a-file-vanished-together.md) told them apart.

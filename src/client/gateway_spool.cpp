@@ -73,15 +73,15 @@ struct Account {
   std::map<fs::path, Instant> heard_after;
 };
 
-// False if the folder has none.
+// False if the folder has none, and should have none.
 Result<bool> add_markers(Account& account, const fs::path& folder) {
-  bool found = false;
-  for (const bool killed : {true, false}) {
+  std::error_code error;
+  std::optional<Marker> latest;
+  for (const bool killed : {false, true}) {
     const fs::path path = folder / (killed ? Spool::marker_path : Spool::stopped_marker_path);
-    std::error_code error;
     if (!fs::exists(path, error) && !error) continue;
-    found = true;
-    const Marker marker = decode_marker(formats::as_bytes(TRY(read_whole_file(path))), real_now());
+    const Marker& marker =
+        latest.emplace(decode_marker(formats::as_bytes(TRY(read_whole_file(path))), real_now()));
     const auto size_of = [&](const std::string& name) -> std::uint64_t {
       const std::uint64_t size = fs::file_size(folder / name, error);
       return error ? 0 : size;
@@ -90,7 +90,9 @@ Result<bool> add_markers(Account& account, const fs::path& folder) {
     for (const ListedFile& file : marker.files.value_or(std::vector<ListedFile>()))
       account.heard_after[folder / file.name] = file.heard_after;
   }
-  return found;
+  const bool witnessed = fs::exists(folder / Spool::witness_path, error);
+  if (witnessed && !is_whole(latest)) account.lost_from = any_time;
+  return latest || witnessed;
 }
 
 Result<> put_marker(const Account& account, const fs::path& folder) {
@@ -114,7 +116,7 @@ Result<> move_spool(const fs::path& from, const fs::path& to) {
   if (marked) {
     TRY(add_markers(account, to));
     TRY(put_marker(account, to));
-    for (const char* name : {Spool::marker_path, Spool::stopped_marker_path})
+    for (const char* name : {Spool::witness_path, Spool::marker_path, Spool::stopped_marker_path})
       ::unlink((from / name).c_str());
   }
   const auto present = record_files_in(to);

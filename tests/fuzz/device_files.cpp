@@ -23,6 +23,7 @@ const c37::StreamConfig config{.pmus = {{.station = "North", .analogs = {{"v"}}}
 struct Original {
   Files files;
   std::string marker;
+  std::string witness;
   Instant heard;  // Nothing came before this.
 
   Original() {
@@ -44,6 +45,7 @@ struct Original {
     files = folder.files();
     for (const auto& [name, bytes] : files) {
       if (name.ends_with(".running")) marker = name;
+      if (name.ends_with(".witness")) witness = name;
     }
     files["configurations"] =
         serialize(std::vector{StoredSender::of(parse_device("127.0.0.1")->label(), sender)});
@@ -80,7 +82,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   WaitingFiles waiting({folder.path}, *feed);
   const bool whole = feed->visit(check_taken_up) >= std::size_t{2} * rounds;
   CHECK(size > 0 || whole, "sound files have everything");
-  if (!whole && !replaced && !has_lost_its_witness(files, original.files, original.marker))
+  if (!whole && !replaced &&
+      !leaves_no_trace(files, original.files, original.marker, original.witness))
     CHECK(waiting.lost_from().value_or(end_of_time) <= original.heard, "P11: a frame vanished");
   CHECK(waiting.store(0s), "it goes on");
   return 0;

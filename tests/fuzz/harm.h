@@ -39,8 +39,12 @@ inline bool harm(Files& files, ByteSpan input) {
   return replaced;
 }
 
-// Only a marker tells of a file that is cut or gone, so nothing can be demanded if both are harmed.
-inline bool has_lost_its_witness(Files harmed, Files sound, const std::string& marker) {
+// Only a marker tells of a file that is cut or gone, and only its witness of a marker that is. So
+// nothing can be demanded if all three are harmed.
+inline bool leaves_no_trace(Files harmed, Files sound, const std::string& marker,
+                            const std::string& witness) {
+  if (harmed.contains(witness)) return false;
+  sound.erase(witness);
   const auto its = harmed.extract(marker);
   const Bytes sound_marker = sound.extract(marker).mapped();
   return (!its || its.mapped() != sound_marker) && harmed != sound;

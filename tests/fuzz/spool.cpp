@@ -107,7 +107,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   CHECK(size > 1 || read.size() == records, "a sound spool has every record");
 
   const char* marker = killed ? Spool::marker_path : Spool::stopped_marker_path;
-  if (replaced || has_lost_its_witness(files, sound, marker)) return 0;
+  if (replaced || leaves_no_trace(files, sound, marker, Spool::witness_path)) return 0;
   const std::optional<GatewayStatus::Span>& span = context.counts.lost_span;
   std::uint64_t missing = 0;
   for (std::uint64_t seq = 0; seq < records; ++seq) {

@@ -109,6 +109,21 @@ def test_records_behind_a_damaged_label_are_reported(trio: Cluster, counting: Co
             or "neither stored nor logged" in said)
 
 
+def test_a_file_that_is_removed_with_its_marker_is_reported(
+        trio: Cluster, counting: Counting) -> None:
+    files = leave_a_spool(trio, listing(counting), seconds=2).spool_files()
+    largest = max(files, key=lambda file: file.stat().st_size)
+    largest.unlink()
+    (largest.parent / "stopped").unlink()
+
+    gateway = Gateway(trio, listing(counting))
+    gateway.stop()
+    assert any(nanos(counting.time_of(0)) in span for span in gateway.lost_spans())
+    gateway = Gateway(trio, listing(counting))
+    gateway.stop()
+    assert not gateway.lost_spans()
+
+
 def test_a_kill_before_the_cluster_is_reached_is_reported(
         trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "2s")

@@ -49,6 +49,9 @@ struct Marker {
   Instant lost_from(bool killed, const SizeOf& size_of) const;
 };
 
+// Otherwise nothing tells which files there were, or how old their records were.
+inline bool is_whole(const std::optional<Marker>& marker) { return marker && marker->files; }
+
 inline Instant machine_start_by(Now now) { return now.wall - now.steady.time_since_epoch(); }
 
 Bytes encode_marker(Instant began, const Statement& statement);

@@ -58,8 +58,13 @@ void Spool::recover(std::optional<Instant> lost_from) {
     recover_file(name, parsed->second, killed);
   }
   if (killed) heed(*killed, true);
-  if (const std::optional<Marker> stopped = read_marker(stopped_marker_path, *names))
-    heed(*stopped, false);
+  const std::optional<Marker> stopped = read_marker(stopped_marker_path, *names);
+  if (stopped) heed(*stopped, false);
+  const bool witnessed = std::ranges::count(*names, witness_path) > 0 || disk_.open(witness_path);
+  if (witnessed && !is_whole(killed ? killed : stopped)) {
+    add_to_lost_span(any_time);
+    on_trouble({ErrorCode::damaged, "its marker is missing or damaged"});
+  }
   for (const FilePtr& file : files_) {
     file->kept = file->size;
     file->heard_at = started_at_ - (started_ - file->heard_after);

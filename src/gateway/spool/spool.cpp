@@ -256,6 +256,7 @@ Result<> Spool::put_marker(Disk& disk, ByteSpan marker) {
   TRY((*file)->write(0, marker));
   TRY((*file)->sync());
   TRY(disk.sync_folder(""));
+  if (!disk.open(witness_path)) TRY(disk.create(witness_path));
   return remove_if_there(disk, stopped_marker_path);
 }
 
@@ -326,6 +327,8 @@ void Spool::end(bool clean) {
     const Bytes marker = last.files.empty() ? Bytes() : encode_marker(began_, last);
     run(write_lane, [&disk = disk_, marker]() -> Result<> {
       if (marker.empty()) {
+        TRY(remove_if_there(disk, witness_path));
+        TRY(disk.sync_folder(""));
         TRY(remove_if_there(disk, marker_path));
         TRY(remove_if_there(disk, stopped_marker_path));
       } else {

@@ -58,6 +58,10 @@ class Spool {
   static constexpr const char* marker_path = "running";
   static constexpr const char* stopped_marker_path = "stopped";
 
+  // An empty file that is made after the marker and removed before it. So a marker that is missing
+  // or lists nothing cannot be taken for a clean end, or for an earlier release's.
+  static constexpr const char* witness_path = "witness";
+
   // What earlier runs left for one group.
   struct Remains {
     std::vector<Parcel> parcels;  // In order of arrival.

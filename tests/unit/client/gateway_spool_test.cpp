@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "gateway/spool/marker.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe::gateway {
@@ -39,6 +40,18 @@ TEST_F(TakenOverSpool, BringsALargeFileFromAnotherFileSystem) {
       take_over_spool({.slot = "north", .spool = from}, {.slot = "north", .spool = to}, "cluster"));
   EXPECT_TRUE(read_whole_file(to / file, SIZE_MAX).value() == content);
   EXPECT_FALSE(fs::exists(from / file));
+}
+
+TEST_F(TakenOverSpool, PassesOnThatItsMarkerIsGone) {
+  from = to.string() + "-former";
+  const fs::path folder = "cluster-live-north-0";
+  make_folders(from / folder).value();
+  replace_whole_file(from / folder / "witness", "").value();
+  ASSERT_TRUE(
+      take_over_spool({.slot = "north", .spool = from}, {.slot = "north", .spool = to}, "cluster"));
+  const std::string marker = read_whole_file(to / folder / "running").value_or("");
+  EXPECT_EQ(decode_marker(Bytes(marker.begin(), marker.end()), {}).safe_through, any_time);
+  EXPECT_FALSE(fs::exists(from / folder));
 }
 
 }  // namespace

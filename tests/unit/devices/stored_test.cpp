@@ -56,24 +56,48 @@ TEST_F(Stored, WaitingRecordsAreTakenUp) {
   EXPECT_EQ(load<double>(&route->queued()[Reading::stored_size]), 89957591603LL % 0x10000);
 }
 
-TEST_F(Stored, AWaitingFileThatIsEmptiedOrRemovedIsSpanned) {
-  const std::filesystem::path path = folder / "1-1.waiting";
-  const auto run = [&](bool killed) {
+class TakenUp : public Stored {
+ protected:
+  // Gives where the span begins that the run finds.
+  Instant run(bool killed) {
     const auto feed = Feed::open({}, {.queued_bytes_max = 1 << 20}).value();
     WaitingFiles files({folder}, *feed);
     const std::optional<Instant> lost_from = files.lost_from();
     files.store(0s).value();
     if (!killed) files.close();
     return lost_from.value_or(end_of_time);
-  };
-  const Instant heard(89957591603LL * 20ms);
-  for (const int harm : {0, 1, 2, 3}) {
-    const bool killed = harm % 2 == 1;
+  }
+
+  void leave(bool killed) {
     std::filesystem::remove_all(folder);
     make_folders(folder).value();
     replace_whole_file(path, boost::algorithm::unhex(waiting_file)).value();
     EXPECT_EQ(run(false), end_of_time);
     EXPECT_EQ(run(killed), end_of_time);
+  }
+
+  const std::filesystem::path path = folder / "1-1.waiting";
+  const Instant heard{89957591603LL * 20ms};
+};
+
+TEST_F(TakenUp, AWaitingFileIsSpannedThoughItsMarkerIsHarmedToo) {
+  for (const bool killed : {false, true}) {
+    for (const int size : {-1, 0, 16, 40, 50}) {
+      leave(killed);
+      std::filesystem::remove(path);
+      const auto marker = RunFile::all_in({folder}, killed ? ".running" : ".stopped").at(0);
+      size < 0 ? void(std::filesystem::remove(marker)) : std::filesystem::resize_file(marker, size);
+      EXPECT_LE(run(killed), heard) << size;
+      EXPECT_LE(run(killed), heard) << "no gateway has taken the span over";
+      EXPECT_EQ(RunFile::all_in({folder}, ".witness").size(), 1U);
+    }
+  }
+}
+
+TEST_F(TakenUp, AWaitingFileThatIsEmptiedOrRemovedIsSpanned) {
+  for (const int harm : {0, 1, 2, 3}) {
+    const bool killed = harm % 2 == 1;
+    leave(killed);
     harm < 2 ? std::filesystem::resize_file(path, 0) : void(std::filesystem::remove(path));
     EXPECT_LE(run(killed), heard) << harm;
     EXPECT_LE(run(killed), heard) << "no gateway has taken the span over";

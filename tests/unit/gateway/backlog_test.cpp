@@ -52,7 +52,7 @@ class Outage : public testing::Test {
 TEST_F(Outage, AQuietRunSpoolsNothing) {
   start();
   run(500);
-  EXPECT_EQ(disk.files().size(), 1U);
+  EXPECT_EQ(disk.list("").value(), (std::vector<std::string>{"running", "witness"}));
   EXPECT_FALSE(status().lost_span);
 }
 
@@ -276,7 +276,8 @@ TEST_F(Outage, DamageAnywhereInTheSpoolIsNeverTakenForRecords) {
       Bytes bytes = whole;
       cut ? bytes.resize(at) : void(bytes[at] ^= 0x10);
       disk.put(path, bytes);
-      std::ignore = disk.remove("running");  // As after a clean stop, when nothing is torn.
+      // As after a clean stop, when nothing is torn.
+      for (const char* name : {"running", "witness"}) std::ignore = disk.remove(name);
       start();
       drain();
       EXPECT_TRUE(cut || status().spool_failures > 0) << at;

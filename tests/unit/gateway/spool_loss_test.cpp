@@ -168,6 +168,8 @@ TEST_F(Spooled, RecordsBehindADamagedLabelAreCounted) {
       << missing() << " are missing, and " << status.lost << " are counted";
 }
 
+enum class Harm { none, emptied, cut_between_entries, removed };
+
 class Left : public Spooled {
  protected:
   // A clean stop, with all of `far` in the spool.
@@ -199,6 +201,27 @@ class Left : public Spooled {
     EXPECT_EQ(second.core().status().pending, 0U);
     second.stop();
     EXPECT_EQ(disk.files().at(path), before);
+  }
+
+  void do_harm(Harm harm) {
+    if (harm == Harm::emptied) disk.put(path, {});
+    if (harm == Harm::removed) disk.remove(path).value();
+    if (harm != Harm::cut_between_entries) return;
+    const std::shared_ptr<File> file = disk.open(path).value();
+    std::uint64_t end = 0;
+    read_entry(*file, end).value();
+    ASSERT_LT(end, file->size().value());
+    file->resize(end).value();
+  }
+
+  // A run that can send nothing of `far`, and tells its span.
+  void run_between(bool killed) {
+    Station& between = rig.add_gateway({near, far}, {.slot = "north"}, false);
+    between.seat.cut_off_from = GroupId{1};
+    rig.run_for(500ms);
+    between.core().on_lost_span_told();
+    rig.run_for(200ms);
+    killed ? between.kill() : between.stop();
   }
 
   Instant heard_from;
@@ -246,34 +269,14 @@ TEST_F(Left, AFileThatIsEmptiedAfterACleanStopIsSpanned) {
   EXPECT_TRUE(span && span->from <= heard_from);
 }
 
-enum class Harm { none, emptied, cut_between_entries, removed };
-
 // Whether the run was killed; whether another has run since, which could send nothing; the harm.
-class Harmed : public Left, public testing::WithParamInterface<std::tuple<bool, bool, Harm>> {
- protected:
-  void cut_after_first_entry() {
-    const std::shared_ptr<File> file = disk.open(path).value();
-    std::uint64_t end = 0;
-    read_entry(*file, end).value();
-    ASSERT_LT(end, file->size().value());
-    file->resize(end).value();
-  }
-};
+class Harmed : public Left, public testing::WithParamInterface<std::tuple<bool, bool, Harm>> {};
 
 TEST_P(Harmed, AFileThatShowsNoDamageOfItsOwnIsSpanned) {
   const auto [killed, ran_again, harm] = GetParam();
   leave(killed);
-  if (ran_again) {
-    Station& between = rig.add_gateway({near, far}, {.slot = "north"}, false);
-    between.seat.cut_off_from = GroupId{1};
-    rig.run_for(500ms);
-    between.core().on_lost_span_told();
-    rig.run_for(200ms);
-    killed ? between.kill() : between.stop();
-  }
-  if (harm == Harm::emptied) disk.put(path, {});
-  if (harm == Harm::cut_between_entries) cut_after_first_entry();
-  if (harm == Harm::removed) disk.remove(path).value();
+  if (ran_again) run_between(killed);
+  do_harm(harm);
   const auto span = rig.add_gateway({near, far}).core().status().lost_span;
   ASSERT_EQ(span.has_value(), killed || harm != Harm::none);
   if (!span) return;
@@ -286,6 +289,43 @@ INSTANTIATE_TEST_SUITE_P(, Harmed,
                                           testing::Values(Harm::none, Harm::emptied,
                                                           Harm::cut_between_entries,
                                                           Harm::removed)));
+
+// Whether the run was killed; how many bytes are left of its marker, if it is there; the harm.
+class HarmedTwice : public Left, public testing::WithParamInterface<std::tuple<bool, int, Harm>> {};
+
+TEST_P(HarmedTwice, AFileIsSpannedThoughItsMarkerIsHarmedToo) {
+  const auto [killed, marker_size, harm] = GetParam();
+  leave(killed);
+  run_between(killed);
+  do_harm(harm);
+  const std::string marker = killed ? "running" : "stopped";
+  (marker_size < 0 ? disk.remove(marker) : disk.open(marker).value()->resize(marker_size)).value();
+  rig.add_gateway({near, far}, {.slot = "north"}, false).kill();
+  Station& next = rig.add_gateway({near, far});
+  const auto span = next.core().status().lost_span;
+  EXPECT_TRUE(span && span->from <= heard_from);
+  next.core().on_lost_span_told();
+  rig.run_for(2s);
+  next.stop();
+  EXPECT_FALSE(rig.add_gateway({near, far}).core().status().lost_span);
+}
+
+// Markers of earlier releases have 16 and 40 bytes.
+INSTANTIATE_TEST_SUITE_P(, HarmedTwice,
+                         testing::Combine(testing::Bool(), testing::Values(-1, 16, 40, 50),
+                                          testing::Values(Harm::cut_between_entries,
+                                                          Harm::removed)));
+
+TEST_F(Spooled, AKillIsSpannedThoughItsMarkerIsRemoved) {
+  Station& first = rig.add_gateway({near, far});
+  first.seat.cut_off_from = GroupId{1};
+  const Instant lost_from = rig.now();
+  send_for(first, 50);
+  first.kill();
+  disk.remove("running").value();
+  const auto span = rig.add_gateway({near, far}).core().status().lost_span;
+  EXPECT_TRUE(span && span->from <= lost_from);
+}
 
 TEST_F(Left, AFileThatWasSentIsNotMissedAfterAKill) {
   leave();
