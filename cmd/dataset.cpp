@@ -115,6 +115,27 @@ Result<bool> some_group_keeps(Reader& reader, const Dataset& dataset, Instant at
   return false;
 }
 
+// Those of the late log up to `at`. An entry from the future lasts only as long as the instant when
+// it was logged, which no read shows. So it cannot be counted, and neither can a long log, quickly.
+Result<std::uint64_t> count_rejected(Reader& reader, Instant at) {
+  constexpr std::uint64_t read_max = 1 << 20;
+  std::uint64_t read = 0;
+  std::uint64_t count = 0;
+  const auto each = [&](const Records& page, std::span<const Verdict> reasons) -> Result<> {
+    for (std::size_t row = 0; row < page.size(); ++row) {
+      if (page.stamp[row] <= at) {
+        ++count;
+      } else if (reasons[row] == Verdict::future) {
+        return fail(ErrorCode::failed, "the age of a record from the future is not known");
+      }
+    }
+    if ((read += page.size()) > read_max) return fail(ErrorCode::overloaded, "there are too many");
+    return {};
+  };
+  TRY(reader.rejected(beginning_of_time, end_of_time - 1ns, {}, each));
+  return count;
+}
+
 // How many records a shorter retention would delete at once. Some may be kept by a hold. It fails
 // if there may be some that it cannot count.
 Result<std::uint64_t> records_past(const Options& options, const Dataset& dataset,
@@ -130,7 +151,7 @@ Result<std::uint64_t> records_past(const Options& options, const Dataset& datase
   if (count == 0 && (wanted > frontier + dataset.lateness + lag_max ||
                      TRY(some_group_keeps(*reader, dataset, at))))
     return fail(ErrorCode::unstable, "the groups differ in what they keep");
-  return count;
+  return count + TRY(count_rejected(*reader, at));
 }
 
 Result<> confirm_retention(const Options& options, Admin& admin, Duration retention) {

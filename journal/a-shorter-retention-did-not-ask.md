@@ -12,3 +12,5 @@
 It now looks at each group, and asks if the frontier is too far back to count: `test_history_that_one_group_kept_is_not_deleted_unasked`, `test_cold_starts.py`.
 
 **Cost.** A few more reads. The question is also asked if the only older records are in a hold, and with holds it gives no number.
+
+It also [overlooked the late log](a-shorter-retention-overlooked-the-late-log.md).

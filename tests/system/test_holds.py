@@ -141,6 +141,16 @@ def test_a_wrong_clock_does_not_spare_a_deletion_its_question(trio: Cluster) -> 
         assert "the 1 records" in asked.stderr
 
 
+@pytest.mark.parametrize("status", ["late", "future"])
+def test_the_late_log_is_not_deleted_unasked(trio: Cluster, status: str) -> None:
+    assert verdict(trio, record("relay", time=now(-1 if status == "late" else 3600))) == status
+    time.sleep(2)
+    asked = trio.run("dataset", "set", "live", "--retention", "1s", expect=8)
+    assert ("the 1 records" if status == "late" else "any records") in asked.stderr
+    if status == "late":
+        trio("dataset", "set", "live", "--retention", "1h")
+
+
 def test_history_that_one_group_kept_is_not_deleted_unasked(cluster: Cluster) -> None:
     cluster("dataset", "set", "live", "--retention", "10s")
     place(cluster, "first", 0)
