@@ -16,4 +16,4 @@ Rows that 0.3.0 added do not, since a revision must keep its answer: new rows ha
 **A bug of the fix.** A second tester added a file during an upgrade. Nodes of 0.3.0 stored the new keys without the rule, so one revision had two answers.
 `--amend` now exits 8 while any node that answers is older (`Releases.*`).
 
-**What is left.** A replica compares only its own group's entries, by stamp. So both are still shown if the sensor has moved, since rows go to its first group, or if its clock was being corrected.
+A replica compared only its own group's entries, and by stamp: see [the moved and the corrected](a-row-stayed-beside-a-corrected-record.md), and [a silent old node](a-file-was-added-past-a-silent-old-node.md).

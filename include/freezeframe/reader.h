@@ -258,6 +258,7 @@ class Reader {
   Result<std::shared_ptr<const Dataset>> dataset_with(SensorId sensor);
 
  private:
+  friend struct ReaderInside;
   class Impl;
   explicit Reader(std::unique_ptr<Impl> impl);
 

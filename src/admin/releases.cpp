@@ -1,5 +1,6 @@
 #include "admin/releases.h"
 
+#include <set>
 #include <sstream>
 
 #include "admin/survey.h"
@@ -19,6 +20,32 @@ Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& sta
     }
   }
   return {};
+}
+
+Result<bool> all_know_wide_rows(const Catalog& catalog, const Dataset& dataset,
+                                const ClusterStatus& status) {
+  TRY(check_upgraded_to({0, 4}, status));
+  std::set<NodeId> answered;
+  std::set<NodeId> know;
+  for (const auto& [group, replicas] : status) {
+    for (const auto& [node, replica] : replicas) {
+      answered.insert(node);
+      know.insert(replica.know_wide_rows.begin(), replica.know_wide_rows.end());
+    }
+  }
+  bool all = true;
+  for (const GroupId group : dataset.groups) {
+    for (const NodeId node : replicas_of(catalog.groups.at(group))) {
+      if (know.contains(node)) continue;
+      all = false;
+      if (answered.contains(node)) continue;
+      return fail(ErrorCode::unsafe,
+                  "node {} does not answer, and may run a release before 0.4.0; start it, or "
+                  "replace it",
+                  raw(node));
+    }
+  }
+  return all;
 }
 
 }  // namespace freezeframe

@@ -8,4 +8,10 @@ namespace freezeframe {
 // `unsafe` if any node that has answered runs an earlier release than this major and minor one.
 Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& status);
 
+// Whether every replica of the dataset knows of wide rows (wire/amendment_keys.h). `unsafe` if any
+// may run a release before 0.4.0, by its own word or for want of any: a file's rows would not give
+// way there, so a revision would have two answers.
+Result<bool> all_know_wide_rows(const Catalog& catalog, const Dataset& dataset,
+                                const ClusterStatus& status);
+
 }  // namespace freezeframe

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/dataset_reads.h"
+#include "client/moved_sensors.h"
 #include "client/silences.h"
 #include "reader/events.h"
 #include "reader/summaries.h"
@@ -35,6 +36,8 @@ class Reader::Impl : public DatasetReads {
 
   std::atomic<Uptime> woke_groups_at = long_ago;
 };
+
+DatasetReads& ReaderInside::of(Reader& reader) { return *reader.impl_; }
 
 Reader::Reader(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 Reader::~Reader() = default;

@@ -83,6 +83,7 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
               state_.trusted(),   state_.intact(),
               answer_wanted,      proposes ? Term{} : state_.vote.promised};
   hello.knows_side_streams = true;
+  hello.knows_wide_rows = true;
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
   hello.keeping = state_.store.keeping();
@@ -147,10 +148,14 @@ Names PeerTable::names() const {
   return names;
 }
 
-Nodes PeerTable::know_side_streams() const {
+Nodes PeerTable::know_side_streams() const { return those_that(&Hello::knows_side_streams); }
+
+Nodes PeerTable::know_wide_rows() const { return those_that(&Hello::knows_wide_rows); }
+
+Nodes PeerTable::those_that(bool Hello::*know) const {
   Nodes nodes{state_.self};
   for (const auto& [node, peer] : entries_) {
-    if (peer.hello.knows_side_streams) nodes.push_back(node);
+    if (peer.hello.*know) nodes.push_back(node);
   }
   return nodes;
 }

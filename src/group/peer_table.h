@@ -45,6 +45,7 @@ class PeerTable {
   // T1: the latest incarnation known of each replica.
   Names names() const;
   Nodes know_side_streams() const;  // Of those incarnations.
+  Nodes know_wide_rows() const;
 
   // Whether a replica that is up cannot take part in the config, which does not name its
   // incarnation or lies beneath its promise (T8).
@@ -94,6 +95,7 @@ class PeerTable {
     std::optional<Duration> clock_ahead_of_uptime;
   };
 
+  Nodes those_that(bool Hello::*know) const;
   bool is_up(NodeId node, Now now) const;
   const Hello* last_hello(NodeId node) const;  // Null if it has not been heard.
 

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/check.h"
-#include "history/rivals.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -243,7 +242,12 @@ Result<std::shared_ptr<const FirstEntries>> LateLog::first_entries(const Section
 Result<std::vector<std::uint32_t>> LateLog::rows_that_stand(const Records& records,
                                                             std::span<const std::uint32_t> rows,
                                                             Instant revision) {
-  Rivals rivals(records, rows);
+  // The narrow search is much the cheaper, and mostly leaves nothing for the other.
+  const auto rest = TRY(rows_that_stand(Rivals(records, rows, false), revision));
+  return rows_that_stand(Rivals(records, rest, true), revision);
+}
+
+Result<std::vector<std::uint32_t>> LateLog::rows_that_stand(Rivals rivals, Instant revision) {
   if (rivals.sensors().empty()) return rivals.standing();
   const auto [least, greatest] = rivals.span();
   for (const Part& part : parts_in(least, greatest, revision)) {
@@ -324,14 +328,18 @@ Result<Records> LateLog::latest(const Records& picture, Instant at, const Select
   kept.append(best, standing);
   search.offer(kept);
   for (const auto& [stamp, ids] : gave_way) {
-    const Instant before = stamp - same_report_within;
+    // The record that it gave way to may be after it, and those of the rows before it too.
     Selection rest = ids;
-    TRY(scan({before, stamp, rest, revision}, [&](const LateEntries& entries, auto found) {
-      search.offer(entries.only(found).records);
-      return Result<>();
-    }));
-    // The record that it gave way to may be just after it.
-    std::erase_if(*rest, [&](SensorId sensor) { return search.floor_of(sensor) >= before; });
+    Instant before = stamp;
+    for (Duration width = same_report_within;
+         !rest->empty() && stamp - before < same_report_corrected_within; width *= 8) {
+      const Instant through = std::exchange(before, stamp - width);
+      TRY(scan({before, through, rest, revision}, [&](const LateEntries& entries, auto found) {
+        search.offer(entries.only(found).records);
+        return Result<>();
+      }));
+      std::erase_if(*rest, [&](SensorId sensor) { return search.floor_of(sensor) >= before; });
+    }
     if (!rest->empty()) search.offer(TRY(latest(picture, before, rest, revision)));
   }
   return search.later_than_picture();

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "history/late_file.h"
+#include "history/rivals.h"
 #include "history/sources.h"
 
 namespace freezeframe::storage {
@@ -77,6 +78,7 @@ class LateLog {
   Result<std::vector<std::uint32_t>> rows_that_stand(const Records& records,
                                                      std::span<const std::uint32_t> rows,
                                                      Instant revision);
+  Result<std::vector<std::uint32_t>> rows_that_stand(Rivals rivals, Instant revision);
   Result<Records> latest_entries(const Records& picture, Instant at, const Selection& sensors,
                                  Instant revision);
   Result<> scan_file(const LateRef& file, const Scan& scan, const Take& take);

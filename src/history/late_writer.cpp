@@ -26,6 +26,36 @@ std::uint64_t sieve_for(const LateRef& file, const Base& base) {
 
 bool is_due(const LateRef& file, const Base& base) { return sieve_for(file, base) != file.sieve; }
 
+// Entries that are kept for a picture, taken from the latest back.
+class StandIns {
+ public:
+  void add(Instant stamp, Instant revision) {
+    if (revision < first_revision()) steps_.push_back({stamp, revision});
+  }
+
+  // The first revision that has one which is stamped after that instant.
+  Instant first_revision(Instant after = Instant::min()) const {
+    const auto end = std::ranges::partition_point(
+        steps_, [after](const Step& step) { return step.stamp > after; });
+    return end == steps_.begin() ? end_of_time : end[-1].revision;
+  }
+
+ private:
+  struct Step {
+    Instant stamp;
+    Instant revision;
+  };
+  std::vector<Step> steps_;  // Both fall.
+};
+
+// Where any row that has given way to this record is stamped, within `same_report_within`.
+Instant place_of_rows_for(const Records& records, std::size_t row) {
+  const Instant time(records.time[row].time_since_epoch());
+  const Instant stamp = records.stamp[row];
+  const Duration reach = same_report_corrected_within + same_report_within;
+  return time > stamp - reach && time < stamp + reach ? time : stamp;
+}
+
 }  // namespace
 
 Result<> LateWriter::add(std::vector<BatchRef> batches) {
@@ -165,7 +195,9 @@ Result<> LateWriter::write(const LateEntries& sorted, bool carried) {
 
 // A picture in a kept span may show an entry from before the span, at a revision from the span's
 // start on. So such an entry stays unless a later one of its sensor is in every revision that it
-// is. An amendment may give way, so it stands in only for other amendments.
+// is. An amendment may give way, so it stands in only for other amendments, and only for those that
+// its rival would be after too. A record also stays for as long as a row that it may have
+// displaced.
 void LateWriter::sort_and_thin(LateEntries& entries) {
   if (const auto order = range_order(entries.records); !std::ranges::is_sorted(order)) {
     entries = entries.only(order);
@@ -174,25 +206,41 @@ void LateWriter::sort_and_thin(LateEntries& entries) {
   std::vector<std::uint32_t> kept;
   std::vector<std::uint32_t> carried;
   std::vector<std::uint32_t> expired;
-  struct FirstRevisions {
-    Instant of_own = end_of_time;
-    Instant of_any = end_of_time;
+  struct Later {
+    StandIns own;
+    StandIns rows;
+    StandIns wide_rows;  // Those whose rivals can only be before the span.
   };
-  boost::unordered_flat_map<std::pair<SensorId, const Hold*>, FirstRevisions> first_revisions;
+  boost::unordered_flat_map<std::pair<SensorId, const Hold*>, Later> later_entries;
   const auto fate_of = [&](std::size_t row) -> std::vector<std::uint32_t>& {
     const Instant time = entries.records.stamp[row];
     if (next_.keeps_entry(entries.logged[row], time, entries.shows(row))) return kept;
     if (!entries.shows(row)) return expired;
-    // An amendment at the very end of a hold may have given way to it.
-    if (next_.keeps(time - same_report_within, time - same_report_within)) return kept;
-    const Hold& span = *std::ranges::lower_bound(next_.kept, time, {}, &Hold::from);
+    const Instant rows_at = place_of_rows_for(entries.records, row);
+    const auto next_span = std::ranges::lower_bound(next_.kept, time, {}, &Hold::from);
+    // An amendment at the end of a hold may have given way to it.
+    if (next_span != next_.kept.begin() &&
+        next_span[-1].to >= std::min(time, rows_at) - same_report_within)
+      return kept;
+    const Hold& span = *next_span;
     const Instant revision = std::max(entries.logged[row], span.from);
-    const std::pair place(entries.records.sensor[row], &span);
-    const bool yields = gives_way(position_of(entries.records, row).key);
-    FirstRevisions& least = first_revisions[place];
-    if (revision >= (yields ? least.of_any : least.of_own)) return expired;
-    least.of_any = std::min(least.of_any, revision);
-    if (!yields) least.of_own = revision;
+    const Key key = position_of(entries.records, row).key;
+    Later& later = later_entries[{key.sensor, &span}];
+    if (gives_way(key)) {
+      const Instant reach = time + same_report_corrected_within;
+      if (revision >= std::min({later.own.first_revision(), later.rows.first_revision(),
+                                later.wide_rows.first_revision(reach)}))
+        return expired;
+      if (!gives_way_widely(key)) {
+        later.rows.add(time, revision);
+      } else if (reach <= span.from) {
+        later.wide_rows.add(time, revision);
+      }
+    } else {
+      const Instant needed_through = rows_at > time ? rows_at + same_report_within : Instant::min();
+      if (revision >= later.own.first_revision(needed_through)) return expired;
+      later.own.add(time, revision);
+    }
     return &span == &next_.kept.back() ? carried : kept;
   };
   for (auto row = static_cast<std::uint32_t>(entries.size()); row-- > 0;) {

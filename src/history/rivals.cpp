@@ -11,16 +11,24 @@ Key key_of(const Records& records, std::size_t row) {
 
 }  // namespace
 
-Rivals::Rivals(const Records& records, std::span<const std::uint32_t> rows)
-    : records_(records), rows_(rows) {
+Rivals::Rivals(const Records& records, std::span<const std::uint32_t> rows, bool widely)
+    : records_(records), rows_(rows), widely_(widely) {
   for (const std::uint32_t row : rows) {
-    if (!gives_way(key_of(records, row))) continue;
+    if (!may_give_way(row)) continue;
     const auto place = std::ranges::lower_bound(sensors_, records.sensor[row]);
     if (place == sensors_.end() || *place != records.sensor[row])
       sensors_.insert(place, records.sensor[row]);
-    span_.least = std::min(span_.least, records.stamp[row] - same_report_within);
-    span_.greatest = std::max(span_.greatest, records.stamp[row] + same_report_within);
+    span_.least = std::min(span_.least, records.stamp[row] - reach());
+    span_.greatest = std::max(span_.greatest, records.stamp[row] + reach());
   }
+}
+
+// A row of a leap second is not stamped at its time, so expiry could not tell its rival.
+bool Rivals::may_give_way(std::uint32_t row) const {
+  const Key key = key_of(records_, row);
+  if (!widely_) return gives_way(key);
+  return gives_way_widely(key) &&
+         records_.stamp[row].time_since_epoch() == records_.time[row].time_since_epoch();
 }
 
 std::vector<SensorId> Rivals::sensors_in(const Outline& outline) const {
@@ -42,9 +50,9 @@ void Rivals::add(const Records& found, std::span<const std::uint32_t> rows) {
   }
 }
 
-// The stamps must agree too, so that the answer does not depend on the span that was searched.
+// The stamps must be near too, so that the answer does not depend on the span that was searched.
 bool Rivals::has_rival(std::uint32_t row) const {
-  if (rivals_.empty() || !gives_way(key_of(records_, row))) return false;
+  if (rivals_.empty() || !may_give_way(row)) return false;
   const SensorId sensor = records_.sensor[row];
   const SensorTime time = records_.time[row];
   const auto first =
@@ -52,7 +60,7 @@ bool Rivals::has_rival(std::uint32_t row) const {
   const auto end =
       std::ranges::lower_bound(rivals_, Report{sensor, time + same_report_within, Instant::min()});
   return std::any_of(first, end, [&](const Report& rival) {
-    return std::chrono::abs(rival.stamp - records_.stamp[row]) < same_report_within;
+    return std::chrono::abs(rival.stamp - records_.stamp[row]) < reach();
   });
 }
 

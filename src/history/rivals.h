@@ -11,8 +11,8 @@ namespace freezeframe::storage {
 
 class Rivals {
  public:
-  // Both must outlive it.
-  Rivals(const Records& records, std::span<const std::uint32_t> rows);
+  // Both must outlive it. With `widely`, it seeks those whose stamps were corrected.
+  Rivals(const Records& records, std::span<const std::uint32_t> rows, bool widely);
 
   // Where rivals are to be sought. The sensors rise, and the span is (least, greatest].
   const std::vector<SensorId>& sensors() const { return sensors_; }
@@ -32,10 +32,13 @@ class Rivals {
     auto operator<=>(const Report&) const = default;
   };
 
+  bool may_give_way(std::uint32_t row) const;
+  Duration reach() const { return widely_ ? same_report_corrected_within : same_report_within; }
   bool has_rival(std::uint32_t row) const;
 
   const Records& records_;
   std::span<const std::uint32_t> rows_;
+  bool widely_;
   std::vector<SensorId> sensors_;
   TimeSpan span_{end_of_time, beginning_of_time};
   std::vector<Report> rivals_;

@@ -6,6 +6,7 @@
 #include "admin/admin.h"
 #include "admin/releases.h"
 #include "base/fail.h"
+#include "client/moved_sensors.h"
 #include "freezeframe/reader.h"
 #include "import/captured_names.h"
 #include "import/side_writers.h"
@@ -54,6 +55,8 @@ struct Cursor {
   const Recording* recording = nullptr;
   const Sensor* sensor = nullptr;
   std::vector<bool> stored;  // For each row, whether the dataset has it already.
+  GroupId group{};
+  bool wide = false;
   std::size_t row = 0;
   std::size_t shared_times = 0;  // Rows just before `row` that have its time.
 
@@ -64,7 +67,8 @@ struct Cursor {
   Key key() const {
     const bool leap = (recording->flags_of(row) & flag::leap_second) != 0;
     const Duration apart = Duration(shared_times) + (leap ? same_report_within / 2 : 0ns);
-    return amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart);
+    return amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart,
+                         wide);
   }
 
   void take_turn(BatchContent& content) {
@@ -88,8 +92,8 @@ struct Cursor {
 class Amendment {
  public:
   Amendment(const std::vector<ImportSource>& sources, const ImportOptions& options, Admin& admin,
-            Reader& reader)
-      : sources_(sources), options_(options), admin_(admin), reader_(reader) {}
+            Reader& reader, bool wide)
+      : sources_(sources), options_(options), admin_(admin), reader_(reader), wide_(wide) {}
 
   Result<ImportReport> run() {
     TRY(survey());
@@ -289,17 +293,23 @@ class Amendment {
   }
 
   // In order of time, as a gateway would have logged them, so that one file of the late log has a
-  // whole picture. A sensor's first group is one that every reader asks.
+  // whole picture. A row can give way only within its group, so it goes where the sensor's gateway
+  // now logs. The catalogue's group will not do: until the move is made, a reader may not ask it.
   Result<> write(std::vector<Recording> recordings) {
     TRY(note_present_corrections());
+    const std::map<SensorId, GroupId> moved = TRY(moved_sensors(reader_, stable_, patient()));
     std::vector<Cursor> cursors;
     for (Recording& recording : recordings) {
       const Sensor* sensor = dataset().find(recording.sensor.name);
       if (sensor == nullptr) return fail(ErrorCode::failed, "{} has changed", recording.origin);
       formats::sort_by_time(recording);
       TRY(formats::fit(recording, sensor->schema->channels));
-      TRY(mark_stored(
-          cursors.emplace_back(Cursor{&recording, sensor, std::vector<bool>(recording.size())})));
+      const auto move = moved.find(sensor->id);
+      const GroupId group = move != moved.end() ? move->second : sensor->home();
+      if (catalog_->find(group) == nullptr)
+        return fail(ErrorCode::unavailable, "the catalogue lacks group {}", raw(group));
+      TRY(mark_stored(cursors.emplace_back(
+          Cursor{&recording, sensor, std::vector<bool>(recording.size()), group, wide_})));
     }
     using Turn = std::pair<Instant, Cursor*>;
     std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
@@ -308,14 +318,14 @@ class Amendment {
     while (!turns.empty()) {
       Cursor& cursor = *turns.top().second;
       turns.pop();
-      BatchContent& content = contents[cursor.sensor->home()];
+      BatchContent& content = contents[cursor.group];
       done_ -= cursor.row;
       cursor.take_turn(content);
       done_ += cursor.row;
       if (!cursor.at_end()) turns.emplace(cursor.stamp(), &cursor);
       const Records& rows = content.rejected;
       if (rows.values.size() + rows.size() * row_overhead >= SideWriters::batch_bytes) {
-        TRY(send(cursor.sensor->home(), content));
+        TRY(send(cursor.group, content));
       }
     }
     for (auto& [group, content] : contents) TRY(send(group, content));
@@ -332,6 +342,7 @@ class Amendment {
   const ImportOptions& options_;
   Admin& admin_;
   Reader& reader_;
+  const bool wide_;  // Of the rows' keys.
   CatalogPtr catalog_ = admin_.cached();
   const CatalogPtr first_catalog_ = catalog_;
   CapturedNames names_{first_catalog_->find(options_.dataset)};
@@ -360,10 +371,10 @@ Result<ImportReport> amend_dataset(const std::string& cluster_file,
                 "'{}' is an archive, and only a live dataset can be amended: use --dataset",
                 options.dataset);
   }
-  // An earlier one would not let the rows give way, so a revision would have two answers.
-  TRY(check_upgraded_to({0, 4}, admin->status()));
+  const bool wide =
+      TRY(all_know_wide_rows(*catalog, *catalog->find(options.dataset), admin->status()));
   const auto reader = TRY(Reader::connect(cluster_file, options.dataset));
-  return Amendment(sources, options, *admin, *reader).run();
+  return Amendment(sources, options, *admin, *reader, wide).run();
 }
 
 }  // namespace freezeframe

@@ -110,6 +110,7 @@ struct Hello {
   bool full = false;           // Its disk has no room for more records.
   std::optional<Term> branch;  // As in a Report.
   Term accepted;
+  bool knows_wide_rows = false;  // See `gives_way_widely`.
 };
 
 // Also a replica's ack to a writer.
@@ -299,6 +300,7 @@ struct ReplicaStatus {
   bool awaits_time =
       false;  // It is live and has no ceiling, whether in doubt or for want of a client.
   std::uint32_t free_group_id = 0;  // When asked about the directory: above all that the node has.
+  Nodes know_wide_rows;  // Itself, and its peers by their last Hellos, even if they are down.
 };
 
 using GroupMessage =

@@ -1,26 +1,32 @@
 """A file's row is never shown beside, or in place of, the sensor's own record of its time."""
 
+import threading
 import time
 
 import pytest
 from harness import Cluster, eventually
 from known_bugs import known_bug
+from nodes import dead
 from pmu import RATE
-from scripted_pmu import Counting
-from site_gateway import Gateway, final_records
+from scripted_pmu import Counting, Scripted, data, magnitude
+from site_gateway import Gateway, final_records, late_log
 from usage import (MS, SECOND, import_text, nanos, now, picture, place, record, records_stored,
                    rows, save, write)
 
 
-@pytest.mark.parametrize("moved", [False, pytest.param(True, marks=known_bug(
-    "a file's row stays beside the late record of a sensor that has moved"))])
+def move(cluster: Cluster) -> None:
+    cluster("sensors", "relay", "--move-to", 1)
+    save(cluster, "relay", 0)
+
+
+@pytest.mark.parametrize("moved", ["never", "before", pytest.param("between", marks=known_bug(
+    "a file's row stays beside the late record of a sensor that was moved between the two"))])
 def test_a_backlog_takes_the_place_of_the_rows_that_filled_its_gap(cluster: Cluster,
-                                                                   moved: bool) -> None:
+                                                                   moved: str) -> None:
     place(cluster, "relay", 0)
     save(cluster, "relay", 0)
-    if moved:
-        cluster("sensors", "relay", "--move-to", 1)
-        save(cluster, "relay", 0)
+    if moved == "before":
+        move(cluster)
     first = time.time_ns() // MS * MS + MS
     times = [first + n * 20 * MS for n in range(10)]
     cluster("at", f"@{first + SECOND}", "--wait", "60s")
@@ -29,12 +35,51 @@ def test_a_backlog_takes_the_place_of_the_rows_that_filled_its_gap(cluster: Clus
     span = (f"@{first - MS}", f"@{times[-1] + MS}", "--with-late")
     revision = rows(cluster, "at", span[1], "--with-late")[0]["revision"]
 
+    if moved == "between":
+        move(cluster)
     backlog = [record("relay", 2, time=f"@{t - 333}") for t in times[3:]]
     assert {answer["status"] for answer in write(cluster, *backlog)} == {"late"}
     assert [row["values"]["v"] for row in rows(cluster, "range", *span)] == [1] * 3 + [2] * 7
     assert picture(cluster, span[1], "--with-late")[0]["values"]["v"] == 2
     before = rows(cluster, "range", *span, "--revision", revision)
     assert [row["values"]["v"] for row in before] == [1] * 10
+
+
+@pytest.mark.parametrize("behind", [-RATE // 4, RATE // 4, pytest.param(2 * RATE, marks=known_bug(
+    "a file's row stays beside a late record that was corrected by a second or more"))])
+def test_a_corrected_backlog_takes_the_place_of_the_rows(trio: Cluster, behind: int) -> None:
+    held: list[int] = []
+    holding = threading.Event()
+
+    def report(number: int, _: int) -> bytes:
+        held.append(number - behind)
+        if holding.is_set():
+            return b""
+        return b"".join(data(held.pop(0), (0, 2)) for _ in range(len(held)))
+
+    with Scripted(report) as device:
+        Gateway(trio, f'correction_max = "5s"\n'
+                      f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
+        eventually(lambda: records_stored(trio) > 3 * RATE)
+        holding.set()
+        eventually(lambda: len(held) > 20)
+        times = [number * 10**9 // RATE for number in held[10:20]]
+        trio("at", now(0.5), "--wait", "60s")
+        table = "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(f"{t},1,0,50,0\n" for t in times)
+        assert "Added 10 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
+        holding.clear()
+        eventually(lambda: any(nanos(row["time"]) > times[-1] + MS for row in late_log(trio)))
+
+    shown = [row for row in final_records(trio, "--with-late")
+             if times[0] - MS < nanos(row["time"]) < times[-1] + MS]
+    assert [(magnitude(row), "corrected" in row["flags"]) for row in shown] == [(2, True)] * 10
+
+
+def test_a_file_is_added_while_a_node_is_down(trio: Cluster) -> None:
+    stamp = save(trio, "relay")
+    with dead(trio, 2):
+        table = f"time,v\n{nanos(stamp) - MS},1\n"
+        assert "Added 1 rows" in import_text(trio, "relay.csv", table, "--amend", "live").stdout
 
 
 def test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew(

@@ -19,5 +19,28 @@ TEST(Releases, OneNodeOfAnEarlierReleaseIsNamed) {
   for (const char* later : {"0.4.0", "0.10.0", "1.0.0"}) EXPECT_TRUE(with_one_node_on(later));
 }
 
+TEST(Releases, ASilentNodeCountsAsOldUnlessAPeerHasHeardOtherwise) {
+  Catalog catalog;
+  catalog.groups[GroupId{0}].roster = {NodeId{0}, NodeId{1}, NodeId{2}};
+  Dataset dataset;
+  dataset.groups = {GroupId{0}};
+  ClusterStatus status;
+  GroupStatus& group = status[GroupId{0}];
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+    group[node].version = "0.4.0";
+    group[node].know_wide_rows = {NodeId{0}, NodeId{1}};
+  }
+  const Result<bool> silent = all_know_wide_rows(catalog, dataset, status);
+  ASSERT_FALSE(silent.has_value());
+  EXPECT_EQ(silent.error().code, ErrorCode::unsafe);
+
+  group[NodeId{2}].version = "0.4.0";
+  EXPECT_FALSE(all_know_wide_rows(catalog, dataset, status).value());
+
+  group.erase(NodeId{2});
+  group[NodeId{1}].know_wide_rows.push_back(NodeId{2});
+  EXPECT_TRUE(all_know_wide_rows(catalog, dataset, status).value());
+}
+
 }  // namespace
 }  // namespace freezeframe

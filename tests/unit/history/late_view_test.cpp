@@ -65,13 +65,13 @@ class Group {
     return some;
   }
 
-  void grow(int milliseconds) {
-    for (int step = 0; step < milliseconds; ++step) {
+  void grow(int ticks) {
+    for (int step = 0; step < ticks; ++step) {
       if (below(30) == 0) silent_ = below(1 << sensors);
       BatchContent content;
       for (std::uint32_t id = 0; id < sensors; ++id) {
         const Key key{SensorId{id}, 1, ++next_seq_.at(id)};
-        const Entry entry{{{now_ + 1ns + Duration(below(4) * 250'000)}, key}, below(1000)};
+        const Entry entry{{{now_ + 1ns + tick / 4 * below(4)}, key}, below(1000)};
         // The last sensor is never on time.
         if ((silent_ >> id & 1) != 0 || id == sensors - 1 || below(8) == 0) {
           backlog_.push_back(entry);
@@ -79,14 +79,14 @@ class Group {
           add(saved_.emplace_back(entry), content);
         }
       }
-      now_ += 1ms;
+      now_ += tick;
       if (below(6) == 0) reject_some(content, 3);
       send(main_stream, now_, content);
       for (const StreamId side : {StreamId{2}, StreamId{3}}) {
         if (!config.has_side_streams() || below(8) != 0) continue;
         content.clear();
         reject_some(content, below(4) == 0 ? 80 : 6);
-        send(side, now_ + 1ms * below(2), content);
+        send(side, now_ + tick * below(2), content);
       }
     }
   }
@@ -141,7 +141,9 @@ class Group {
       const auto is_rival = [&](const Entry& other) {
         return other.position.key.sensor == entry.position.key.sensor &&
                other.position.key.session == 1 &&
-               std::chrono::abs(other.position.stamp.instant - entry.position.stamp.instant) < 1us;
+               std::chrono::abs(time_of(other) - time_of(entry)) < 1us &&
+               std::chrono::abs(other.position.stamp.instant - entry.position.stamp.instant) <
+                   (gives_way_widely(entry.position.key) ? 1s : 1us);
       };
       if (entry.position.key.session != 1 && std::ranges::any_of(shown, is_rival)) continue;
       entry.flags |= flag::late;
@@ -177,26 +179,35 @@ class Group {
   Config config;
   bool repeats = true;
   bool amends = false;
+  Duration tick = 1ms;
+  std::array<Duration, sensors> corrections{};  // Stamps less times.
 
  private:
+  Instant time_of(const Entry& entry) const {
+    const auto& [stamp, key] = entry.position;
+    return stamp.instant - (key.session == 1 ? corrections.at(raw(key.sensor)) : 0ns);
+  }
+
   void add(const Entry& entry, BatchContent& content) {
     std::array<std::uint8_t, 8> value{};
     store(value.data(), entry.value);
     const bool saved = entry.reason == Verdict::saved;
     (saved ? content.saved : content.rejected)
         .push_back({entry.position.key, entry.position.stamp,
-                    SensorTime(entry.position.stamp.instant.time_since_epoch()), entry.flags,
-                    &layout_, value});
+                    SensorTime(time_of(entry).time_since_epoch()), entry.flags, &layout_, value});
     if (!saved) content.reasons.push_back(entry.reason);
     if (!saved) pending_.push_back(entry);
   }
 
   // Its time is the record's, or is rounded, or is just too far off.
   Entry row_of_a_file(const Entry& record) {
-    Instant time = record.position.stamp.instant + 500ns * (below(5) - 2);
+    Instant time = std::min(time_of(record), now_) + 500ns * (below(5) - 2);
+    const bool wide = tick > 1ms && below(8) != 0;
     while (!amended_.emplace(record.position.key.sensor, time).second) time += 1ns;
-    return {
-        {{time}, amendment_key(record.position.key.sensor, time)}, below(1000), 0, Verdict::late};
+    return {{{time}, amendment_key(record.position.key.sensor, time, wide)},
+            below(1000),
+            0,
+            Verdict::late};
   }
 
   // Mostly the oldest first. Some stay, to be logged again with another time, value or reason.
@@ -269,7 +280,8 @@ class LateView : public testing::TestWithParam<int> {
     const auto& holds = group.config.settings.holds;
     const Instant edge = holds.empty() || group.below(2) == 0 ? rig->horizon() : holds[0].from;
     const bool at_an_edge = edge > start && group.below(2) == 0;
-    return std::min(at_an_edge ? edge + 500us * group.below(12) : group.any_instant(), group.now());
+    return std::min(at_an_edge ? edge + group.tick / 2 * group.below(12) : group.any_instant(),
+                    group.now());
   }
 
   void check_picture(Rig& rig) {
@@ -296,7 +308,7 @@ class LateView : public testing::TestWithParam<int> {
 
   void check_span(Rig& rig) {
     const Instant from = any_instant(rig);
-    const Instant to = std::min(from + 1ms * group.below(60), group.now());
+    const Instant to = std::min(from + group.tick * group.below(60), group.now());
     const Selection selection = group.any_selection();
     const Instant revision = any_revision(to);
     if (!is_kept(rig, from, to, end_of_time)) return;
@@ -317,7 +329,7 @@ class LateView : public testing::TestWithParam<int> {
   // A page may have records too many, but they must give the same events.
   void check_changes(Rig& rig) {
     const Instant from = any_instant(rig);
-    const Instant to = std::min(from + 1ms * group.below(200), group.now());
+    const Instant to = std::min(from + group.tick * group.below(200), group.now());
     if (!is_kept(rig, from, to, end_of_time)) return;
     const std::int64_t limit = 1000 - group.below(40);
     const auto changes_in = [&](Entries entries) {
@@ -368,7 +380,8 @@ class LateView : public testing::TestWithParam<int> {
     const std::set<Key> real = group.keys_with_a_verdict();
     KeySought sought{.paced = group.below(2) == 0};
     for (std::uint32_t id = 0; id <= sensors; id += 1 + group.below(2)) {
-      const auto first = static_cast<std::uint64_t>(group.below((group.now() - start) / 1ms + 5));
+      const auto first =
+          static_cast<std::uint64_t>(group.below((group.now() - start) / group.tick + 5));
       sought.keys.push_back(
           {{SensorId{id}, 1, first}, static_cast<std::uint64_t>(1 + group.below(50))});
     }
@@ -476,6 +489,19 @@ TEST_P(LateView, ARowOfAFileGivesWayToItsSensorsOwnRecord) {
   rig.configure(group.config);
   live_a_while(35);
   EXPECT_GT(rig->horizon(), start + 130ms);
+  EXPECT_GT(answered, 30);
+}
+
+TEST_P(LateView, ARowGivesWayToARecordWhoseStampWasCorrected) {
+  group.repeats = false;
+  group.amends = true;
+  group.tick = 50ms;
+  for (Duration& correction : group.corrections) correction = 1ms * (group.below(2400) - 1200);
+  group.config.settings.retention = 1s + 100ms * group.below(20);
+  group.config.settings.holds = {{start + 5s, start + 5s + 100ms * group.below(20)}};
+  rig.configure(group.config);
+  live_a_while(35);
+  EXPECT_GT(rig->horizon(), start + 8s);
   EXPECT_GT(answered, 30);
 }
 
