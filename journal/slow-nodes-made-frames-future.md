@@ -14,6 +14,6 @@ What sensors have shown stands for 2 s against a jump backwards.
 
 **Wrong guess.** Asking the wall clock to be *near* the nodes' new time. A gateway that is ahead has its batches held, which loosens its bounds on their clocks, so it never came back (the simulator's sweep).
 
-**What is left.** A script's records are timed by its own clock, so they have no vote. If two nodes are behind, and their group has sealed nothing later, a script that starts is outvoted and its timed records are `future`. That is one explicit verdict.
+**What is left.** A script's records are timed by its own clock, so they have no vote. If two nodes are behind, and their group has sealed nothing later, a script that starts is outvoted and its timed records are `future`. That was [mended later](slow-nodes-outvoted-a-script.md).
 
 **Considered.** Having slow nodes show the ceiling. It only ever rises, so it may be above the true time, and in a leap second it would send gateways a second ahead.

@@ -33,6 +33,8 @@ constexpr int drift_parts = 2000;
 // What trusted sensors have shown stands for this long, since few hearings hear a slow one.
 constexpr Duration sensors_remembered = 2s;
 
+constexpr Duration third_vote_awaited = 500ms;
+
 constexpr Duration leap_slack = 50ms;
 
 Duration offset_of(Instant instant, Uptime now) {
@@ -78,10 +80,15 @@ OwnClock::Reading OwnClock::read(Now now) {
       agreed_at_ = now.steady;
     }
     const Duration before = std::exchange(proposed_, wanted);
-    if (abs(wanted - before) <= abs(wanted) / 2) reading.moved = std::exchange(proposed_, 0ns);
+    const bool waits = wanted <= -nodes_alone_min && !heard_.sensors && awaits_a_vote(now.steady);
+    if (abs(wanted - before) <= abs(wanted) / 2 && !waits)
+      reading.moved = std::exchange(proposed_, 0ns);
     // A slow link keeps any one reading from agreeing, but not the bounds of a whole hearing.
     const bool settled = reading.moved == wanted || abs(wanted) < nodes_alone_min;
-    confirmed_ = confirmed_ || (is_narrow(++hearings_ * narrow_step) && settled);
+    confirmed_ = confirmed_ || (!waits && is_narrow(++hearings_ * narrow_step) && settled);
+    if (reading.moved != 0ns) {
+      for (auto& [group, votes] : votes_) votes = {std::move(votes.heard)};
+    }
     heard_ = {};
     hearing_length_ = wanted != 0ns ? hearing_first : std::min(2 * hearing_length_, hearing_max);
     hearing_end_ = now.steady + hearing_length_;
@@ -175,17 +182,31 @@ void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before) {
 
 // One machine may have several nodes, but never two of one group.
 void OwnClock::hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now) {
+  if (confirmed_) return;
+  first_vote_at_ = std::min(first_vote_at_, now);
   const Instant own{now.time_since_epoch() + offset_};
-  if (confirmed_ || its_clock <= own - nodes_alone_min || its_clock >= own + nodes_alone_min)
-    return;
-  const auto abstainer = abstaining_.find(group);
-  confirmed_ = agreeing_.try_emplace(group, node).first->second != node ||
-               (abstainer != abstaining_.end() && abstainer->second != node);
+  count_vote(group, node, its_clock > own - nodes_alone_min && its_clock < own + nodes_alone_min,
+             heard_.nodes[node].most <= offset_ - nodes_alone_min);
+}
+
+void OwnClock::count_vote(GroupId group, NodeId node, bool agrees, bool is_behind) {
+  Votes& votes = votes_[group];
+  votes.heard.insert(node);
+  if (agrees || is_behind) votes.agreeing_or_behind.insert(node);
+  votes.any_agrees = votes.any_agrees || agrees;
+  confirmed_ = votes.any_agrees && votes.agreeing_or_behind.size() >= 2;
+}
+
+// Two replicas that are behind may be quicker to answer than the one that would confirm it.
+bool OwnClock::awaits_a_vote(Uptime now) const {
+  return !confirmed_ && now - third_vote_awaited < first_vote_at_ &&
+         std::ranges::none_of(votes_,
+                              [](const auto& each) { return each.second.heard.size() > 2; });
 }
 
 void OwnClock::discount_replica(GroupId group, NodeId node) {
   heard_.nodes.erase(node);
-  if (!confirmed_) abstaining_[group] = node;
+  if (!confirmed_) count_vote(group, node, false, true);
 }
 
 void OwnClock::hear_sensor(Instant its_clock, Uptime now) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <optional>
 
 #include "base/host.h"
@@ -24,7 +25,8 @@ class OwnClock {
   // a message will not do: it was read before the message was, on a busy machine long before.
   void hear_node(NodeId node, Instant its_clock, Uptime not_before);
 
-  // The same reading, as a vote for this clock. Two of one group confirm it.
+  // The same reading, as a vote for this clock. Two of one group confirm it, or one if another is
+  // behind: a replica shows no time past its group's ceiling, so that one has not jumped ahead.
   void hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now);
 
   // Its clock is behind what its group has sealed, and so is plainly wrong. It has no vote, and one
@@ -57,6 +59,13 @@ class OwnClock {
     std::size_t rows = 0;
   };
 
+  // Of one group's replicas, until it is confirmed.
+  struct Votes {
+    boost::container::flat_set<NodeId> heard;
+    boost::container::flat_set<NodeId> agreeing_or_behind;
+    bool any_agrees = false;
+  };
+
   struct Shown {
     Duration offset{};
     Uptime at;
@@ -64,6 +73,8 @@ class OwnClock {
 
   bool do_first_sensors_side_with(Duration wall_offset, Uptime now) const;
   Duration verdict(Duration wall_offset) const;
+  bool awaits_a_vote(Uptime now) const;
+  void count_vote(GroupId group, NodeId node, bool agrees, bool is_behind);
   bool is_narrow(Duration width) const;
   bool have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const;
 
@@ -73,8 +84,8 @@ class OwnClock {
   bool differed_ = false;
   bool confirmed_ = false;
   int hearings_ = 0;  // Before that.
-  boost::container::flat_map<GroupId, NodeId> agreeing_;
-  boost::container::flat_map<GroupId, NodeId> abstaining_;
+  boost::container::flat_map<GroupId, Votes> votes_;
+  Uptime first_vote_at_ = never;
   std::optional<Shown> sensors_;  // The most that they have shown lately.
   Uptime first_sensor_at_ = never;
   std::optional<Instant> leap_midnight_;

@@ -1,7 +1,6 @@
 // Two of a group's three clocks are behind, and the gateway's is right.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -70,13 +69,32 @@ TEST_F(SlowNodes, ThatAreBehindTheFrontierDoNotOutvoteAScript) {
 }
 
 TEST_F(SlowNodes, ThatHaveCaughtUpWithTheFrontierDoNotOutvoteAScript) {
-  const ExpectedToFail known_fault;
   step_nodes(-500ms);
   rig.run_for(1s);
   Station& script = rig.add_gateway({sensor}, {}, false);
   rig.run_for(100ms);
   send_frames(script, 0ms);
   expect_all_saved(script);
+}
+
+TEST_F(SlowNodes, ThatAnswerBeforeTheThirdDoNotEither) {
+  step_nodes(-500ms);
+  rig.run_for(1s);
+  rig.node(2).mute = true;
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  rig.run_for(200ms);
+  rig.node(2).mute = false;
+  send_frames(script, 0ms);
+  expect_all_saved(script);
+}
+
+// The case that looks most like it.
+TEST_F(SlowNodes, AreRightIfTheThirdAndTheScriptHaveJumpedAhead) {
+  rig.gateway_clock_error = rig.node(2).clock_error = 500ms;
+  rig.run_for(1s);
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  EXPECT_EQ(script.write({sensor, 1, rig.now() + 500ms}).verdict, Verdict::future);
+  EXPECT_LT(std::chrono::abs(script.write({sensor, 2}).stamp.instant - rig.now()), 5ms);
 }
 
 }  // namespace
