@@ -12,7 +12,7 @@
 
 **Wrong guess.** Any time that went back first counted. A second tester swapped two frames as a path got slower, and the frames after them were saved 40 ms wrong.
 
-**Left.** A step is missed if that one frame is lost, or has the same values. A step forward is not taken out at once (`AStepForwardIsTakenOutAtOnce`, expected to fail).
+**Left.** A step is missed if that one frame is lost, or has the same values.
 
 **What no rule can do.** A step back that repeats no time (it is under a period, or the device keeps silent through it) gives the same frames at the same moments as a path that got slower.
 After a step of one period or less than two, one frame may be stamped early before the third has come.

@@ -14,4 +14,4 @@
 
 **A bug of the fix.** A second tester stepped such a clock by 160 to 300 ms beside a pair. Each of the two corrects a step at its own pace, so one saved up to 105 frames that the other logged as `future` under another key.
 In a pair a frame now gives up its key only if it is half a second further ahead still: `KeyedByTime.APairThatDiffers*`.
-Nearer ones take the true frames' keys, as before, and those are counted as lost.
+Nearer ones take the true frames' keys, and those get [spare ones](a-near-false-time-took-a-true-key.md).

@@ -17,7 +17,8 @@ void Context::set_catalog(CatalogPtr latest) {
   catalog = std::move(latest);
   dataset = catalog->find(setup.options.dataset);
   CHECK(dataset != nullptr, "a gateway's catalogue lacks its dataset");
-  limits = {dataset->lateness, setup.options.correction_max.value_or(dataset->max_skew)};
+  limits = {dataset->lateness, setup.options.correction_max.value_or(dataset->max_skew),
+            dataset->max_skew};
 }
 
 void Context::log(const Event& event) const {

@@ -139,6 +139,31 @@ def test_sound_frames_after_a_glitch_of_the_clock_are_kept(
     assert set(range(len(counting.sent))) - set(counting.wild) - kept == set()
 
 
+@pytest.mark.parametrize("ahead, frames", [(10, 4), (20, 50), (4, 50)])
+def test_a_pair_keeps_each_frame_once_through_a_glitch_of_a_tracked_clock(
+        trio: Cluster, counting: Counting, ahead: int, frames: int) -> None:
+    trio("dataset", "set", "live", "--lateness", "2s")
+    text = ('slot = "site"\nstandby = true\n'
+            f'devices = [{{address = "{counting.address}", clock = "tracked"}}]')
+    pair = [Gateway(trio, text, name) for name in ("one", "two")]
+    counting.wait_for_links(2)
+    time.sleep(3)
+    counting.ahead = ahead
+    eventually(lambda: len(counting.wild) >= frames)
+    counting.ahead = 0
+    time.sleep(2)
+    counting.hush()
+    sound = set(range(counting.wild[-1] + 1, len(counting.sent)))
+
+    def kept() -> list[int]:
+        return list(map(magnitude, final_records(trio) + late_log(trio)))
+
+    eventually(lambda: sound <= set(kept()))
+    assert len(found := kept()) == len(set(found))
+    for gateway in pair:
+        gateway.stop()
+
+
 def test_frames_with_uneven_stamps_are_kept(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "2s")
     uneven = range(0)

@@ -14,9 +14,16 @@ namespace freezeframe::gateway {
 // No path is this slow, so a larger delay is an error of the clock.
 constexpr Duration path_delay_max = std::chrono::seconds(2);
 
+// A busy gateway may take a frame to have come this much sooner than it did.
+constexpr Duration device_step_min = std::chrono::milliseconds(10);
+
 struct ClockLimits {
+  // Of a device's step forward that is taken out, and so of what the two of a pair may differ by.
+  Duration step_max() const { return correction_max + std::chrono::milliseconds(500); }
+
   Duration lateness{};
   Duration correction_max{};  // Of all fresh estimates together.
+  Duration max_skew = correction_max;
 };
 
 // Arrivals are gathered in windows. A correction comes from windows that have ended, so it never
@@ -37,7 +44,7 @@ class ClockTracker {
   // Notes an arrival, and gives the record's base time. If numbers are made from times, `content`
   // is a checksum of its values.
   Instant observe(SensorTime time, std::uint64_t seq, ClockClaim claim, Instant arrival,
-                  const ClockLimits& limits, std::uint32_t content = 0) {
+                  const ClockLimits& limits, std::optional<std::uint32_t> content = {}) {
     if (claim != claim_ || arrival >= window_end_) [[unlikely]] {
       turn_window(time, claim, arrival, limits);
     }
@@ -45,9 +52,11 @@ class ClockTracker {
     Duration rest{};
     if (corrects_) {
       if (!in_rhythm(time, seq)) consider_step(time, seq, arrival, limits);
+      if (content && (seq != last_seq_ + 1 || rise_ != Rise::none)) [[unlikely]]
+        consider_rise(time, seq, arrival, limits);
       if (time <= last_time_ || fallen_) [[unlikely]]
-        consider_fall(time, content, arrival, limits);
-      last_content_ = content;
+        consider_fall(time, content.value_or(0), arrival, limits);
+      last_content_ = content.value_or(0);
       last_seq_ = seq;
       line = line_.at(time);
       if (excess_ > Duration::zero()) rest = excess_at(time);
@@ -63,6 +72,9 @@ class ClockTracker {
 
   // The base time that such a record would get now.
   Instant base_of(SensorTime time, ClockClaim claim) const;
+
+  // Whether a next record with this time goes back on ones that came too soon.
+  bool falls_from_ahead(SensorTime time, const ClockLimits& limits) const;
 
   const Timing& timing() const { return past_->timing; }
   bool corrects() const { return corrects_; }
@@ -98,6 +110,15 @@ class ClockTracker {
     std::uint32_t count = 1;
   };
 
+  // A device's step forward: its frames skip some times, and come before they can have been taken.
+  enum class Rise : std::uint8_t { none, watched, taken_out };
+  struct Risen {
+    SensorTime time;  // Of the first of those that are evenly paced.
+    Instant arrival;
+    Duration least{};  // Of arrival minus sensor time.
+    ClockLine before;
+  };
+
   // What only the end of a window needs.
   struct Past {
     Timing timing;
@@ -116,6 +137,7 @@ class ClockTracker {
     bool inherited = false;
     bool just_estimated = false;
     Fall fall;
+    Risen risen;
   };
 
   static constexpr Duration rhythm_slack = std::chrono::microseconds(250);
@@ -145,6 +167,11 @@ class ClockTracker {
                      const ClockLimits& limits);
   void consider_fall(SensorTime time, std::uint32_t content, Instant arrival,
                      const ClockLimits& limits);
+  void consider_rise(SensorTime time, std::uint64_t seq, Instant arrival,
+                     const ClockLimits& limits);
+  bool take_back_rise(SensorTime time, Instant arrival, const ClockLimits& limits);
+  void jump_to(const ClockLine& line, Instant arrival);
+  void forget_windows(SensorTime time, Instant arrival);
   Duration delay_of(SensorTime time, Instant arrival) const;
   Duration usual_delay(const ClockLimits& limits) const;
   void turn_window(SensorTime time, ClockClaim claim, Instant arrival, const ClockLimits& limits);
@@ -169,6 +196,7 @@ class ClockTracker {
   bool corrects_ = false;
   bool acquiring_ = false;
   bool fallen_ = false;
+  Rise rise_ = Rise::none;
   ClockClaim claim_;
   Duration bound_ = Duration::max();  // Of the correction that is applied.
   std::uint64_t last_seq_ = 0;

@@ -1,6 +1,7 @@
 #include "gateway/door/door.h"
 
 #include "base/check.h"
+#include "gateway/door/spare_key.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -37,12 +38,15 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
   const bool is_new = group_.is_new(index, offer, base);
   if (is_new && !late) return false;
   if (is_new ? reject_at_once(index, offer, base)
-             : is_owed_a_verdict(arrival.origin) && repeat_at_once(index, offer)) {
+             : is_owed_a_verdict(arrival.origin) && repeat_at_once(index, offer, base)) {
     group_.drafts.open().include(arrival);
     return true;
   }
-  // Its key may yet prove to be new.
-  if (!late && sensors.fits(index, offer.key, group_.drafts.seal())) return false;
+  // Its key may yet prove to be new, or to be a false frame's.
+  if (!late && (sensors.fits(index, offer.key, group_.drafts.seal()) ||
+                sensors.false_times().covers(offer.time))) {
+    return false;
+  }
   RARE_PATH("gateway: a record takes the late lane");
   group_.late.add(offer, base, sensors.hot(index).layout, arrival);
   return true;
@@ -76,12 +80,14 @@ bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base)
   return true;
 }
 
-bool Door::repeat_at_once(std::uint32_t index, const Offer& offer) {
+bool Door::repeat_at_once(std::uint32_t index, const Offer& offer, Instant base) {
   repeated_at_ = context_.now.steady;
   const Hot& hot = group_.sensors.hot(index);
   const auto first = has_room() ? group_.drafts.find(hot.latest, offer.key) : std::nullopt;
-  if (first) group_.drafts.open().repeat(offer, *first, hot.layout);
-  return first.has_value();
+  // Only what the group has may send a frame to a spare key, since a draft may yet be lost.
+  if (!first || spare_key(context_, offer, base, *first)) return false;
+  group_.drafts.open().repeat(offer, *first, hot.layout);
+  return true;
 }
 
 bool Door::sees_repeats() const { return context_.now.steady < repeated_at_ + repeats_remembered; }

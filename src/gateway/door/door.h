@@ -33,7 +33,7 @@ class Door {
  private:
   bool has_room() const;
   bool reject_at_once(std::uint32_t index, const Offer& offer, Instant base);
-  bool repeat_at_once(std::uint32_t index, const Offer& offer);
+  bool repeat_at_once(std::uint32_t index, const Offer& offer, Instant base);
 
   Context& context_;
   GroupState& group_;

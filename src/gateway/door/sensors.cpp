@@ -155,8 +155,12 @@ bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
 Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
   ClockTracker& clock = clocks_[index];
   const bool unlocked = (flags & flag::unlocked) != 0;
-  const bool keyed_by_time = clock.corrects() && context_.setup.options.session_of;
-  const auto content = static_cast<std::uint32_t>(keyed_by_time ? checksum(offer.values) : 0);
+  std::optional<std::uint32_t> content;
+  if (context_.setup.options.session_of && (clock.corrects() || !clock.steady())) {
+    content = static_cast<std::uint32_t>(checksum(offer.values));
+    if (clock.falls_from_ahead(offer.time, context_.limits))
+      false_times_.add(offer.time, offer.time + context_.limits.step_max() + 1s);
+  }
   const Instant base = clock.observe(offer.time, offer.key.seq, ClockClaim(flags),
                                      context_.clock - offer.waited, context_.limits, content);
   Hot& hot = hot_[index];
@@ -209,21 +213,20 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
 // has measured the clock, and the other of a pair after any step. They cannot differ on a time that
 // no correction would bring back.
 bool Sensors::is_early_to_all(std::uint32_t index, const Offer& offer) const {
-  constexpr Duration pair_differs_by_max = 500ms;  // Beyond what a fresh estimate may correct.
   const ClockTracker& clock = clocks_[index];
-  if (clock.timing().clock == ClockKind::trusted) return true;
+  if (clock.timing().clock == ClockKind::trusted && (offer.flags & flag::unlocked) == 0)
+    return true;
   const Instant time = instant_of(offer.time);
-  const Duration margin = context_.limits.correction_max;
   if (!context_.setup.options.standby)
-    return clock.steady() || context_.came_ahead(offer, time - margin);
+    return clock.steady() || context_.came_ahead(offer, time - context_.limits.correction_max);
   const Instant base = clock.corrects() ? clock.base_of(offer.time, ClockClaim(offer.flags)) : time;
-  return context_.came_ahead(offer, std::min(time, base) - margin - pair_differs_by_max);
+  return context_.came_ahead(offer, std::min(time, base) - context_.limits.step_max());
 }
 
 void Sensors::set_came_early(std::uint32_t index, Offer& offer, bool early) const {
   offer.flags = early ? offer.flags | came_early : offer.flags & ~came_early;
   const auto& session_of = context_.setup.options.session_of;
-  if (!session_of) return;
+  if (!session_of || has_last_spare_key(offer)) return;
   offer.key.session =
       early && is_early_to_all(index, offer) ? 0 : session_of(offer, clocks_[index].timing());
 }

@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "gateway/door/sensor_state.h"
+#include "gateway/door/spare_key.h"
 #include "gateway/door/window.h"
 #include "gateway/records/draft.h"
 
@@ -172,6 +173,8 @@ class Sensors {
   // Marks the record as `future` by the clock as it came, or takes that back.
   void set_came_early(std::uint32_t index, Offer& offer, bool early) const;
 
+  const FalseTimes& false_times() const { return false_times_; }
+
   // The base time of a record that was kept with this stamp: less any lift, and with any correction
   // that has been inherited since. That may change whether it came early, and so its key.
   Instant base_again(std::uint32_t index, Offer& offer, Instant stamp,
@@ -249,6 +252,7 @@ class Sensors {
   std::vector<SensorId> ids_;
   std::vector<Instant> reported_;
   std::vector<ClockTracker> clocks_;
+  FalseTimes false_times_;
   std::optional<Instant> least_reported_;
   Duration spacing_ = std::chrono::seconds(1);  // Half the least period of any sensor, at most.
   bool writable_ = false;

@@ -65,10 +65,14 @@ std::size_t Confirmer::step() {
   Told own;
   Told repeats;
   std::size_t row = 0;
-  part.parcel.records->for_each([&](const Offer& offer, Instant, std::uint32_t) {
+  part.parcel.records->for_each([&](Offer offer, Instant base, std::uint32_t) {
     Record record = part.parcel.records->record(row);
     const Verdict given = part.verdicts[row++];
     Verdict verdict = given;
+    if (const std::optional<Key> spare = lookup_.spare_key_of(offer, base)) {
+      offer.key = *spare;
+      return context_.reroute(Held(offer, base, part.parcel.arrival));
+    }
     if (const std::optional<Judged> first = lookup_.first_of(offer.key)) {
       verdict = is_retry_of(offer, first->record) ? first->verdict : Verdict::conflict;
       record.stamp = first->record.stamp;

@@ -195,6 +195,10 @@ std::size_t LateLane::resolve(Parcel parcel) {
       arrival.origin = Origin::own;  // So the next look-up asks what its verdict is.
       return doubtful_.add(item.offer, item.base, layout, arrival);
     }
+    if (const std::optional<Key> spare = lookup_.spare_key_of(item.offer, item.base)) {
+      item.offer.key = *spare;
+      return group_.late.add(item.offer, item.base, layout, item.arrival);
+    }
     if (lookup_.settle(item.offer, item.base, layout, item.arrival)) return;
     // A short search proves nothing, and the live lane may be about to judge another copy.
     if (origin == Origin::overheard || group_.waiting.has(item.index, key) ||
@@ -337,7 +341,7 @@ void LateLane::start_lookup() {
     scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
   }
   if (!runs.empty() && group_.stream.writer()->config()->has_side_streams() &&
-      (origin == Origin::overheard || !any_moved)) {
+      (origin == Origin::overheard || !any_moved) && !may_share_keys(asked_)) {
     lookup_.ask(std::move(runs), scope);
   } else {
     asked_ = parcels_within(verdicts_bytes_max);
@@ -352,6 +356,17 @@ void LateLane::start_lookup() {
   placed_.clear();
   const Duration rest = origin == Origin::own ? small_lookup_every : standby_lookup_every;
   ask_at_ = others.empty() ? context_.now.steady + rest : long_ago;
+}
+
+// If so, that a key has a verdict does not show that its frame has.
+bool LateLane::may_share_keys(std::size_t parcels) const {
+  const FalseTimes& times = group_.sensors.false_times();
+  bool any = false;
+  for (std::size_t nth = 0; nth < parcels && !times.empty(); ++nth) {
+    doubtful_.parcels()[nth].records->for_each(
+        [&](const Offer& offer, Instant, std::uint32_t) { any |= times.covers(offer.time); });
+  }
+  return any;
 }
 
 KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved) {

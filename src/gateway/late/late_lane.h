@@ -62,6 +62,7 @@ class LateLane {
   std::size_t pass_skipped(const Parcel& parcel);
   std::size_t sort(Parcel parcel);
   void start_lookup();
+  bool may_share_keys(std::size_t parcels) const;
   KeyRuns runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved);
   std::size_t resolve(Parcel parcel);
   void place(const Item& item, Held::Search search, Instant frontier);

@@ -1,6 +1,7 @@
 #include "gateway/late/lookup.h"
 
 #include "base/check.h"
+#include "gateway/door/spare_key.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::gateway {
@@ -202,6 +203,11 @@ std::optional<Judged> Lookup::first_of(const Key& key) const {
   const Found& found = entry->second;
   const Records& table = found.verdict == Verdict::saved ? round_->saved : round_->rejected;
   return Judged{table[found.row], found.verdict};
+}
+
+std::optional<Key> Lookup::spare_key_of(const Offer& offer, Instant base) const {
+  const std::optional<Judged> first = first_of(offer.key);
+  return first ? spare_key(context_, offer, base, *first) : std::nullopt;
 }
 
 bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,

@@ -48,6 +48,10 @@ void Doubts::on_message(GroupId from, const KeyMessage& message) {
     const std::uint32_t layout = group_.sensors.hot(line.index).layout;
     group_.waiting.erase_if(line, [&](Held& held) {
       if (held.search != Search::under_way) return false;
+      if (const std::optional<Key> spare = lookup_.spare_key_of(held.offer(), held.base)) {
+        std::tie(held.key, held.search) = std::pair(*spare, Search::none);
+        return false;
+      }
       held.search = Search::found_nothing;
       return lookup_.settle(held.offer(), held.base, layout, held.arrival);
     });

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "base/host.h"
-#include "support/expected_to_fail.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -142,11 +141,32 @@ TEST_F(TrackedDevice, ASlowerPathIsNoStepThoughFramesChangePlacesOrComeAgain) {
   }
 }
 
-TEST_F(TrackedDevice, AStepForwardIsTakenOutAtOnce) {
-  const ExpectedToFail known_fault;
-  offset += 400ms;
-  report_for(3 * period);
-  EXPECT_LT(report_for(3s), 500us);
+TEST_F(TrackedDevice, AStepForwardIsTakenOutBeforeAnyFrameIsSavedByIt) {
+  for (const Duration step : {80ms, 21ms, 47ms, 99ms}) {
+    offset += step;
+    EXPECT_LT(report_for(3s), 700us) << step.count();
+  }
+}
+
+TEST_F(TrackedDevice, OneThatMakesFramesFutureIsTakenOutOnceItHasLastedForItsSize) {
+  for (const Duration step : {400ms, 110ms, 190ms, 590ms}) {
+    offset += step;
+    for (const Instant end = now + step - period; now < end;)
+      ASSERT_GT(report_for(1ms), 100ms) << step.count();
+    report_for(3 * period);
+    EXPECT_LT(report_for(3s), 500us) << step.count();
+  }
+}
+
+TEST_F(TrackedDevice, AStepForwardThatIsTakenBackMovesNoLaterFrame) {
+  for (const Duration step : {60ms, 150ms, 400ms, 3000ms}) {
+    for (const Duration lasts : {1ms, 100ms, 300ms, 2000ms}) {
+      offset += step;
+      report_for(lasts);
+      offset -= step;
+      EXPECT_LT(report_for(4s), 700us) << step.count() << " " << lasts.count();
+    }
+  }
 }
 
 TEST_F(TrackedDevice, RepeatsAndReplaysAreNoStep) {

@@ -1,0 +1,152 @@
+// A tracked device's clock is a little too far ahead for a moment, and then gives those times
+// again.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+class NearFalseTime : public testing::Test {
+ protected:
+  static constexpr Duration period = 10ms;
+
+  Station& add_gateway(bool standby, bool wait = true) {
+    const GatewayOptions options{
+        .slot = "north", .standby = standby, .session_of = [](auto&&...) { return 1U; }};
+    return rig.add_gateway({sensor}, options, wait);
+  }
+
+  void report(int frames, const std::vector<Station*>& gateways, Duration ahead = {}) {
+    for (; frames > 0; --frames) {
+      const Instant time = rig.now() + ahead;
+      const auto number = static_cast<std::uint64_t>(time.time_since_epoch() / period);
+      sent.push_back({{sensor, number, time, static_cast<double>(sent.size()), {}, flags}, ahead});
+      for (Station* each : gateways) each->send(sent.back().first);
+      rig.run_for(period);
+    }
+  }
+
+  // Each frame has one entry, under whichever key, and no gateway has lost one.
+  void expect_all_kept(const std::vector<Station*>& gateways, std::size_t late = 0) {
+    rig.run_for(2s);
+    std::map<Verdict, std::size_t> entries;
+    std::set<Key> keys;
+    for (const auto& [frame, ahead] : sent) {
+      const std::uint64_t time = frame.time->time_since_epoch().count();
+      keys.insert({{sensor, 1, frame.seq}, {sensor, 0, frame.seq}});
+      keys.insert({{sensor, 0, time}, {sensor, 0, time + 1}});
+    }
+    for (const Key& key : keys) {
+      if (const auto verdict = rig.verdict_in_group(key)) ++entries[*verdict];
+    }
+    const std::size_t sound = std::ranges::count(sent, 0ns, &Sent::second);
+    EXPECT_EQ(entries[Verdict::future], sent.size() - sound);
+    EXPECT_EQ(entries[Verdict::late], late);
+    EXPECT_EQ(entries[Verdict::saved], sound - late);
+    for (Station* each : gateways) {
+      EXPECT_EQ(each->core().status().lost, 0U);
+      EXPECT_EQ(each->core().status().pending, 0U);
+    }
+    const Records stored = rig.stored();
+    for (std::size_t row = 0; row < stored.size(); ++row) {
+      EXPECT_LT(std::chrono::abs(stored[row].stamp.instant - instant_of(stored[row].time)), 1ms);
+    }
+  }
+
+  using Sent = std::pair<Reading, Duration>;
+
+  Rig rig{{.lateness = 200ms}};
+  SensorId sensor = rig.add_sensor(0, {.rate = 100, .clock = ClockKind::tracked, .rising = true});
+  std::uint32_t flags = 0;
+  std::vector<Sent> sent;
+};
+
+TEST_F(NearFalseTime, CostsAPairNoTrueFrame) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(4, pair, 150ms);
+  report(100, pair);
+  expect_all_kept(pair);
+}
+
+TEST_F(NearFalseTime, CostsNoneWhileTheClockIsBeingMeasured) {
+  const std::vector lone{&add_gateway(false)};
+  report(2, lone, 150ms);
+  report(100, lone);
+  expect_all_kept(lone);
+}
+
+TEST_F(NearFalseTime, CostsNoneThatOnlyTheStandbyHears) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(4, pair, 150ms);
+  report(11, pair);
+  report(4, {pair[1]});
+  report(100, pair);
+  expect_all_kept(pair, 4);
+}
+
+TEST_F(NearFalseTime, IsLoggedThoughOnlyTheStandbyHearsIt) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(4, {pair[1]}, 150ms);
+  report(100, pair);
+  expect_all_kept(pair);
+}
+
+TEST_F(NearFalseTime, CostsNoneAcrossATakeover) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(4, pair, 150ms);
+  report(5, pair);
+  pair[0]->kill();
+  report(100, {pair[1]});
+  expect_all_kept({pair[1]});
+}
+
+TEST_F(NearFalseTime, CostsNoneAfterAnOutage) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  rig.pause_group(0, true);
+  report(4, pair, 150ms);
+  report(30, pair);
+  rig.pause_group(0, false);
+  report(100, pair);
+  expect_all_kept(pair);
+}
+
+TEST_F(NearFalseTime, ThatIsTakenForAStepCostsNoneEither) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  for (const Duration ahead : {60ms, 150ms, 400ms}) {
+    report(100, pair);
+    report(50, pair, ahead);
+  }
+  report(100, pair);
+  rig.run_for(2s);
+  EXPECT_EQ(pair[0]->count(Verdict::future), 15U + 40);
+  const Records stored = rig.stored();
+  ASSERT_EQ(stored.size(), sent.size() - 15 - 40);
+  for (std::size_t row = 0; row < stored.size(); ++row) {
+    const auto& [frame, ahead] = sent.at(std::lround(load<double>(stored[row].values.data())));
+    EXPECT_LT(std::chrono::abs(stored[row].stamp.instant + ahead - *frame.time), 1ms) << row;
+  }
+}
+
+TEST_F(NearFalseTime, OfAnUnlockedClockHasOneKeyThoughAPairDiffersOnIt) {
+  sensor = rig.add_sensor(0, {.rate = 100, .rising = true});
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(50, pair);
+  flags = flag::unlocked;
+  report(50, pair);
+  report(10, {pair[0]}, 150ms);
+  report(100, pair, 150ms);
+  rig.run_for(2s);
+  for (const auto& [frame, ahead] : sent) {
+    ASSERT_NE(rig.verdict_in_group({sensor, 0, frame.seq}).has_value(),
+              rig.verdict_in_group({sensor, 1, frame.seq}).has_value());
+  }
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
