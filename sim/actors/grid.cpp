@@ -274,9 +274,9 @@ void Grid::send(Device& device, Sample& sample) {
 
   if (reach_ >= Faults::Reach::within_model || !site.ready()) return;
   // Until a correction is in the stream, a gateway that restarts must measure it again.
-  const Instant last_out = site.outages().last_out();
-  if (last_out >= device.spell_from &&
-      (device.spell <= first_spell || device.measured_by->logged_at > last_out)) {
+  const Instant restart = site.outages().last_restart();
+  if (restart >= device.spell_from &&
+      (device.spell <= first_spell || device.measured_by->logged_at > restart)) {
     device.spell = 0;
     device.spell_from = now;
   }

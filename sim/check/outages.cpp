@@ -25,7 +25,7 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   if (spans.empty() || now > spans.back().until + site_.batch_period + margin) {
     spans.push_back({.from = now, .until = now, .sealed = sealed_});
   }
-  last_out_ = now;
+  if (kind != Kind::silent) last_restart_ = now;
   spans.back().until = std::max(spans.back().until, now);
   spans.back().dead |= kind == Kind::dead;
   spans.back().stopped |= kind == Kind::stopping;

@@ -56,7 +56,7 @@ class Outages {
   // A standby does not stand by in a group that its sensors have left, where a stream may be open.
   void on_move() { has_moves_ = true; }
 
-  Instant last_out() const { return last_out_; }
+  Instant last_restart() const { return last_restart_; }  // Of any gateway, as of its last moment.
 
   // Up to when the frontier has had a reason to wait for this site.
   Instant held_until() const { return held_until_; }
@@ -79,7 +79,7 @@ class Outages {
   Site site_;
   bool has_moves_ = false;
   Instant sealed_ = beginning_of_time;
-  Instant last_out_ = beginning_of_time;
+  Instant last_restart_ = beginning_of_time;
   Instant held_until_ = beginning_of_time;
   std::vector<std::vector<Span>> spans_;  // For each gateway.
   std::vector<Span> unbroken_;            // Its latest time out without a break.
