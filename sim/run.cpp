@@ -102,6 +102,7 @@ class Run {
   }
 
   void recover() {
+    if (world_.random().one_in(2)) demand_frontiers_unprompted();
     bear_witness(world_.now());
     demand_the_operators_changes();
     demand_progress("after the faults");
@@ -151,6 +152,17 @@ class Run {
  private:
   static bool is_live(const GroupChecker& checker) {
     return checker.latest().settings.kind == DatasetKind::live;
+  }
+
+  // C2: with no client, a group that has ever had the time outlasts its outage ten times over.
+  void demand_frontiers_unprompted() {
+    const Instant now = world_.now();
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      if (!is_live(checker) || checker.stable() < start_of_run) continue;
+      REQUIRE(world_.run_until([&, &checker = checker] { return checker.stable() >= now; },
+                               patience + 10 * (now - checker.stable())),
+              "stuck: waited in vain for a frontier with no operator\n{}", cluster_.survey());
+    }
   }
 
   // C2: a group takes no time that no client bears out, and the directory may yet make one.
