@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "runtime/scheduling.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe {
@@ -25,6 +26,7 @@ class RealFile final : public File {
       : file_(std::move(file)), path_(std::move(path)), in_memory_(in_memory) {}
 
   Result<std::size_t> read(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    runtime::PriorityLoan::give_way();
     std::size_t done = 0;
     while (done < into.size()) {
       const ssize_t got =
@@ -37,6 +39,7 @@ class RealFile final : public File {
   }
 
   bool read_cached(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    runtime::PriorityLoan::give_way();
     const iovec piece{into.data(), into.size()};
     const int flags = in_memory_ ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
     return ::preadv2(file_.get(), &piece, 1, static_cast<off_t>(offset), flags) == std::ssize(into);

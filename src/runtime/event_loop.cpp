@@ -67,6 +67,7 @@ class EventLoop::State final : public Network {
       priority.set_needed(machine.on_live_path());
       priority.review(now_.steady);
       endpoint.has_live_priority = priority.held();
+      if (!must_be_heard) due = std::min(due, workers.lend_priority(now_.steady, priority.held()));
       if (priority.held() && !must_be_heard)
         std::this_thread::sleep_for(workers.rest_due(now_.steady));
     }

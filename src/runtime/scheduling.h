@@ -3,6 +3,7 @@
 
 #include <sched.h>
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <span>
@@ -95,6 +96,32 @@ class Starvation {
   Duration rested_for_{};  // Of the live thread's time on a core.
   int rest_per_run_ = 0;
   Uptime reviewed_ = long_ago;
+};
+
+// A frontier may be waiting for a worker, and live threads that wait keep each other busy with
+// asking. On a full machine the worker would then never run. So while it has work and gets too
+// little of a core, a live thread lends it its own priority.
+class PriorityLoan {
+ public:
+  // On the worker's thread, at its start.
+  void begin();
+
+  // On the live thread, after each turn. Gives the time by which to call it again.
+  Uptime review(Uptime now, bool has_work);
+
+  // Call it between the steps of a long job. A borrower must not keep a live thread off its core
+  // for the whole of the kernel's slice.
+  static void give_way();
+
+ private:
+  void lend(bool wanted);
+
+  std::atomic<pid_t> worker_ = 0;  // Once it is set, so are the next two.
+  clockid_t clock_{};
+  int own_policy_ = 0;
+  std::atomic<bool> lent_ = false;
+  Uptime watched_from_ = never;
+  Duration ran_{};  // By then.
 };
 
 // For a worker thread, at its start.

@@ -74,6 +74,12 @@ constexpr Duration review_workers_every = 1s;
 // Its peers must go on hearing a node that rests.
 constexpr Duration starved_rest_max = 50ms;
 
+// A worker's job seldom takes this long unless it waits for a core, and a grace is far longer.
+constexpr Duration review_loan_every = 10ms;
+
+// About as long as a long turn of a live thread.
+constexpr Duration borrower_runs_for = 1ms;
+
 // --- worker_threads.cpp
 
 // A loop that is held up for much more than a batch period answers its peers and readers late.

@@ -47,6 +47,7 @@ class WorkerThreads::Thread {
       : thread_([this, lane, &mailbox, must_be_heard] {
           id_ = gettid();
           schedule_as_lane(lane, must_be_heard);
+          loan_.begin();
           serve(lane, mailbox, must_be_heard);
         }) {}
 
@@ -61,7 +62,12 @@ class WorkerThreads::Thread {
 
   pid_t id() const { return id_; }  // Zero until it has begun.
 
+  Uptime review_loan(Uptime now, bool may_lend) {
+    return loan_.review(now, may_lend && unfinished_ > 0);
+  }
+
   void add(Job job) {
+    ++unfinished_;
     {
       const std::lock_guard lock(mutex_);
       jobs_.push_back(std::move(job));
@@ -86,6 +92,7 @@ class WorkerThreads::Thread {
       job->work();
       job->work = nullptr;  // Here, since closing a removed file can take long.
       if (job->done) mailbox.post(std::move(job->done));
+      --unfinished_;
       if (priority) priority->review(steady_now());
     }
   }
@@ -95,6 +102,8 @@ class WorkerThreads::Thread {
   std::deque<Job> jobs_;
   bool stopping_ = false;
   std::atomic<pid_t> id_ = 0;
+  std::atomic<std::size_t> unfinished_ = 0;
+  PriorityLoan loan_;
   std::thread thread_;
 };
 
@@ -187,6 +196,11 @@ Duration WorkerThreads::rest_due(Uptime now) {
     starvation_.review(now, ids);
   }
   return starvation_.rest_due();
+}
+
+Uptime WorkerThreads::lend_priority(Uptime now, bool held) {
+  const std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(Lane::query));
+  return thread ? thread->review_loan(now, held) : never;
 }
 
 void WorkerThreads::stop() {

@@ -33,6 +33,10 @@ class WorkerThreads final : public Workers {
   // too little of the cores.
   Duration rest_due(Uptime now);
 
+  // Lends the loop's priority, if that is `held`, to a starved worker for which a frontier may be
+  // waiting. Gives the time by which to call it again.
+  Uptime lend_priority(Uptime now, bool held);
+
   // Waits for the jobs that are running, and drops the rest.
   void stop();
 

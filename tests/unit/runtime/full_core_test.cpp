@@ -66,5 +66,25 @@ TEST(FullCore, LiveThreadsLeaveTimeForTheirWorkersAndKeepTheirPriority) {
   EXPECT_EQ(first.ordinary_turns + second.ordinary_turns, 0);
 }
 
+// A job that sleeps gets as little of a core as one that live threads crowd out.
+TEST(FullCore, AStarvedWorkerThatAFrontierMayWaitForBorrowsThePriority) {
+  if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
+  const TestCluster cluster;
+  std::atomic<pid_t> worker = 0;
+  std::atomic<bool> may_end = false;
+  const std::unique_ptr<Station> node = cluster.node(0);
+  const auto job = [&] {
+    worker = gettid();
+    while (!may_end) std::this_thread::sleep_for(1ms);
+  };
+  const auto has_priority = [&] {
+    return worker != 0 && (sched_getscheduler(worker) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
+  };
+  node->loop->call([&] { node->loop->workers().run(Lane::query, job, {}); });
+  EXPECT_TRUE(eventually(has_priority));
+  may_end = true;
+  EXPECT_TRUE(eventually([&] { return !has_priority(); }));
+}
+
 }  // namespace
 }  // namespace freezeframe::runtime
