@@ -17,6 +17,16 @@ constexpr std::size_t replayed_per_turn = 4096;
 // A script's record that is this much later than `lateness` allows is no near miss.
 constexpr Duration old_beyond = 1s;
 
+// A cause is given up once its writer has read as far as its effect's arrival. Were that the
+// restart, the writer would first take into its lines all the backlog since the effect really came.
+void date_leftovers(const Context& context, Parcel& parcel) {
+  if (parcel.left_at == end_of_time || !context.clock_confirmed) return;
+  const Duration clocks_apart_max = 2 * context.dataset->max_skew;
+  const Duration sooner = context.clock_at(parcel.arrival.latest) - parcel.left_at;
+  parcel.arrival.sooner_by = std::chrono::floor<decltype(Arrival::sooner_by)>(
+      std::clamp<Duration>(sooner - clocks_apart_max, 0ns, 24h));
+}
+
 }  // namespace
 
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
@@ -160,6 +170,7 @@ bool GroupWriter::replay() {
     // A record after a gap must not take the rest of its own parcel for read.
     const Instant drained = std::exchange(context_.drained, group_.backlog.drained());
     Parcel parcel = group_.backlog.pop_front();
+    date_leftovers(context_, parcel);
     parcel.records->for_each_frame([&](std::span<Offer> frame, Instant stamp) {
       for (Offer& offer : frame.subspan(replay_plain(frame, stamp, parcel.arrival))) {
         replay(offer, stamp, parcel.arrival);

@@ -172,7 +172,7 @@ Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
                                      bool first_in_line) {
   const bool holds_seal = !is_untimed(offer.flags) || context_.setup.options.standby;
   return causes_.outcome_of(offer.causes, group_,
-                            {offer.key, arrival.latest, holds_seal, first_in_line});
+                            {offer.key, arrival.came_by(), holds_seal, first_in_line});
 }
 
 void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least) {

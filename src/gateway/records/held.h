@@ -41,11 +41,16 @@ struct Arrival {
   Uptime latest = long_ago;
   Uptime unspooled = never;  // The earliest of those that the spool lacks.
   Origin origin = Origin::own;
+  // They had all come at least this long before `latest`, as those of an earlier run may have.
+  std::chrono::duration<std::uint32_t, std::milli> sooner_by{};
+
+  Uptime came_by() const { return latest - sooner_by; }
 
   void include(const Arrival& other) {
     earliest = std::min(earliest, other.earliest);
     latest = std::max(latest, other.latest);
     unspooled = std::min(unspooled, other.unspooled);
+    sooner_by = std::min(sooner_by, other.sooner_by);
   }
 };
 

@@ -126,6 +126,7 @@ void ParcelQueue::join_last_spooled() {
     first.all_untimed = first.all_untimed && next.all_untimed;
     first.arrival.include(next.arrival);
     first.greatest_base = std::max(first.greatest_base, next.greatest_base);
+    first.left_at = std::max(first.left_at, next.left_at);
     close();
     parcels_.erase(parcels_.begin() + static_cast<std::ptrdiff_t>(nth));
   }

@@ -1,6 +1,7 @@
 // On a full machine every message is slow and dear. A backlog must shrink all the same.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -11,6 +12,7 @@ class CatchingUp : public testing::Test {
  protected:
   static constexpr std::uint32_t groups = 2;
   static constexpr std::size_t sensors_each = 8;
+  static constexpr Duration hop_on_a_full_machine = 50ms;
 
   CatchingUp() {
     rig.on_demand = true;
@@ -60,6 +62,19 @@ class CatchingUp : public testing::Test {
   }
 
   Duration lag() { return rig.now() - std::min(rig.frontier(0), rig.frontier(1)); }
+
+  // By how much the lag shrinks in two seconds, while each message takes this long.
+  Duration gain_after_an_outage(Duration hop, bool chains) {
+    run(60);
+    pause(true);
+    run(6000, chains);
+    pause(false);
+    rig.hop = hop;
+    run(2000, chains);
+    const Duration before = lag();
+    run(2000, chains);
+    return before - lag();
+  }
 
   Rig rig{{.groups = groups}};
   std::array<std::vector<SensorId>, groups> sensors;
@@ -116,16 +131,52 @@ TEST_F(CatchingUp, AGatewayThatDiesFarBehindHoldsTheFrontierForFiveSecondsMore) 
   EXPECT_LT(lag(), 200ms);
 }
 
-TEST_F(CatchingUp, ABacklogWithChainsShrinksThoughMessagesAreSlow) {
+// Or else each restart would have a writer take its whole backlog into lines, to find one cause.
+TEST_F(CatchingUp, ARestartedGatewaysEffectGivesItsCauseNoLongerThanItHad) {
+  MemoryDisk spool;
+  gateways[0]->kill();
+  rig.spool = &spool;
+  gateways[0] = &rig.add_gateway(sensors[0], {.slot = "site-0"});
+  const Reading never_sent{rig.add_sensor(1), 1};
+  gateways[1]->core().set_catalog(rig.catalog());
+  ASSERT_TRUE(gateways[1]->core().adopt({&never_sent.sensor, 1}, gateways[1]->seat.now()));
   run(60);
-  pause(true);
-  run(6000, true);
-  pause(false);
-  rig.hop = 20ms;
-  run(2000, true);
-  const Duration before = lag();
-  run(2000, true);
-  EXPECT_LT(lag(), before - 1s);
+  gateways[1]->per_poll = 0;
+  run(10);
+  const Reading effect{sensors[0][0], last, rig.now(), 0, {rig.token(never_sent)}, 0, 2};
+  gateways[0]->send(effect);
+  for (int each = 0; each < 50; ++each) {
+    gateways[1]->send({sensors[1][0], 1000U + each, rig.now()});
+    rig.run_for(100ms);
+  }
+  gateways[0]->kill();
+  Station& successor = rig.add_gateway(sensors[0], {.slot = "site-0"});
+  const Key key{effect.sensor, effect.session, effect.seq};
+  rig.run_for(200ms);
+  ASSERT_FALSE(successor.recovered.contains(key));
+
+  // The writer reads one of the five seconds.
+  gateways[1]->per_poll = 1;
+  const std::uint64_t offered = gateways[1]->core().status().offered + 10 * sensors_each + 10;
+  ASSERT_TRUE(rig.run_until([&] { return gateways[1]->core().status().offered >= offered; }));
+  gateways[1]->per_poll = 0;
+  ASSERT_TRUE(rig.run_until([&] { return successor.recovered.contains(key); }, 500ms));
+  EXPECT_EQ(successor.recovered.at(key), Verdict::cause_rejected);
+}
+
+TEST_F(CatchingUp, ABacklogWithChainsShrinksThoughMessagesAreSlow) {
+  EXPECT_GT(gain_after_an_outage(20ms, true), 1s);
+}
+
+TEST_F(CatchingUp, ABacklogWithNoChainsIsClearedOnAFullMachine) {
+  gain_after_an_outage(hop_on_a_full_machine, false);
+  EXPECT_LT(lag(), 500ms);
+}
+
+// A sensor's effects wait in turn, and each link takes six messages.
+TEST_F(CatchingUp, ABacklogWithChainsShrinksOnAFullMachine) {
+  const ExpectedToFail known_issue;
+  EXPECT_GT(gain_after_an_outage(hop_on_a_full_machine, true), 1s);
 }
 
 TEST_F(CatchingUp, AGatewayThatIsFarBehindItsSourcesCutsFewBatches) {
