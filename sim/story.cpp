@@ -110,6 +110,10 @@ class Stage {
 
  private:
   bool play_network(const std::string& verb, Line& line) {
+    if (verb == "delay") {
+      cluster_.fabric().weather.between_nodes = line.duration(line.word());
+      return true;
+    }
     if (verb == "heal") {
       cluster_.fabric().lift_all();
       return true;

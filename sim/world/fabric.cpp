@@ -72,6 +72,7 @@ Fabric::ActiveBlock* Fabric::block_on(const Packet& packet, const Message& messa
 void Fabric::launch(const Packet& packet) {
   Random& random = world_.random();
   Instant arrival = world_.now() + random.between(10us, weather.delay_max);
+  if (packet.from->node() && packet.to->node()) arrival += weather.between_nodes;
   if (weather.in_order) {
     Instant& last = last_arrival_[{packet.from, packet.to}];
     const Duration cost = packet.to->time_per_batch;

@@ -17,6 +17,7 @@ class Fabric {
     std::uint64_t loss_odds = 0;
     std::uint64_t repeat_odds = 0;
     std::uint64_t stray_odds = 0;  // Of arriving up to half a second late.
+    Duration between_nodes{};      // On top of any other delay.
   };
 
   // Drops the messages that match, or holds them until it is lifted. An empty field matches all.

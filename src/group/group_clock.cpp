@@ -14,6 +14,10 @@ Instant instant_at(Duration offset, Now now) {
 
 bool is_a_time(Instant instant) { return instant > beginning_of_time && instant < end_of_time; }
 
+bool is_an_uptime(Duration uptime) {
+  return uptime > -std::chrono::years(50) && uptime < std::chrono::years(50);
+}
+
 }  // namespace
 
 void GroupClock::on_hello(NodeId from, const Hello& hello) {
@@ -23,6 +27,15 @@ void GroupClock::on_hello(NodeId from, const Hello& hello) {
   if (std::exchange(reading.incarnation, hello.incarnation) != hello.incarnation) {
     reading.ceiling.reset();
     reading.ceiling_just_heard.reset();
+    reading.uptime.reset();
+  }
+  if (hello.uptime && is_an_uptime(*hello.uptime)) reading.uptime_just_heard = hello.uptime;
+  reading.offset_max.reset();
+  for (const UptimeEcho& echo : hello.echoes) {
+    if (echo.node == state_.self && echo.incarnation == state_.incarnation && hello.wall &&
+        is_a_time(*hello.wall) && is_an_uptime(echo.uptime)) {
+      reading.offset_max = hello.wall->time_since_epoch() - echo.uptime;
+    }
   }
   if (is_a_time(hello.ceiling)) reading.ceiling_just_heard = hello.ceiling;
 }
@@ -55,6 +68,12 @@ bool GroupClock::lacks_a_ceiling() const {
 void GroupClock::tell(Hello& hello) const {
   hello.wall = now_.wall;
   if (ceiling_) hello.ceiling = instant_at(*ceiling_, now_);
+  if (!lacks_a_ceiling() || now_.steady == long_ago) return;
+  hello.uptime = now_.steady.time_since_epoch();
+  for (const auto& [node, reading] : readings_) {
+    if (reading.uptime)
+      hello.echoes.push_back({node, reading.incarnation, *hello.uptime + *reading.uptime});
+  }
 }
 
 void GroupClock::advance(Now now) {
@@ -63,6 +82,8 @@ void GroupClock::advance(Now now) {
   for (auto& [node, reading] : readings_) {
     if (const auto ceiling = std::exchange(reading.ceiling_just_heard, std::nullopt))
       reading.ceiling = offset_of(*ceiling, now);
+    if (const auto uptime = std::exchange(reading.uptime_just_heard, std::nullopt))
+      reading.uptime = *uptime - now.steady.time_since_epoch();
     if (!reading.just_heard) continue;
     reading.offset = offset_of(*std::exchange(reading.just_heard, std::nullopt), now);
     reading.at = now.steady;
@@ -88,6 +109,22 @@ std::vector<Duration> GroupClock::offsets_since(Uptime since, Now now) const {
   return offsets;
 }
 
+// A ceiling that a slow link set too low would outvote right gateways. So a peer is taken to have
+// this replica's own clock, if a round trip allows that.
+std::vector<Duration> GroupClock::offsets_at_a_start(Now now) const {
+  const Duration own = offset_of(now.wall, now);
+  std::vector<Duration> offsets{own};
+  for (const auto& [node, reading] : readings_) {
+    if (!reading.offset || !contains(state_.current->roster, node)) continue;
+    const bool may_agree = reading.offset_max && own > *reading.offset &&
+                           own <= *reading.offset_max + timing::jump_min &&
+                           own <= *reading.offset + timing::hello_delay_max;
+    offsets.push_back(may_agree ? own : *reading.offset);
+  }
+  std::ranges::sort(offsets);
+  return offsets;
+}
+
 // Only from a run that shares a term with this one: a dead one's last Hello may be of any age.
 void GroupClock::inherit() {
   const std::optional<Config>& config = state_.committed;
@@ -103,7 +140,7 @@ void GroupClock::inherit() {
 void GroupClock::begin(Now now) {
   const Config& config = *state_.current;
   working_since_ = std::min(working_since_, now.steady);
-  const std::vector<Duration> offsets = offsets_since(long_ago, now);
+  const std::vector<Duration> offsets = offsets_at_a_start(now);
   const bool awaits_more = now.steady < working_since_ + timing::all_clocks_heard;
   if (offsets.size() < (awaits_more ? config.roster.size() : 2)) return;
   const Duration middle = offsets[offsets.size() - 2];

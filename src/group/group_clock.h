@@ -60,6 +60,9 @@ class GroupClock {
     Incarnation incarnation{};
     std::optional<Instant> ceiling_just_heard;
     std::optional<Duration> ceiling;
+    std::optional<Duration> uptime_just_heard;
+    std::optional<Duration> uptime;      // Less this replica's.
+    std::optional<Duration> offset_max;  // By a round trip. A delay makes `offset` too low.
   };
 
   struct BorneOut {
@@ -69,6 +72,7 @@ class GroupClock {
 
   void hear(NodeId from, Instant wall);
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
+  std::vector<Duration> offsets_at_a_start(Now now) const;           // Likewise.
   void inherit();
   void begin(Now now);
   std::optional<Witnesses::Word> witness() const;

@@ -82,6 +82,9 @@ constexpr Duration idle_clock_step = 100 * clock_step;
 // A group that starts waits this long for the third clock, and as long before it tells of a doubt.
 constexpr Duration all_clocks_heard = 1s;
 
+// At such a start, a peer's clock that seems this much behind may only have a slow link.
+constexpr Duration hello_delay_max = 2s;
+
 // At such a start, a client's clock decides between two that differ by no more than this.
 constexpr Duration clocks_differ = 10s;
 

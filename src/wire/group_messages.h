@@ -91,6 +91,13 @@ struct Keeping {
   Instant short_until = beginning_of_time;
 };
 
+// What a peer's monotonic clock has at least come to, by its last Hello.
+struct UptimeEcho {
+  NodeId node{};
+  Incarnation incarnation{};
+  Duration uptime{};
+};
+
 struct Hello {
   Incarnation incarnation{};
   Term committed;  // The latest term that the sender knows to be committed.
@@ -110,7 +117,9 @@ struct Hello {
   bool full = false;           // Its disk has no room for more records.
   std::optional<Term> branch;  // As in a Report.
   Term accepted;
-  bool knows_wide_rows = false;  // See `gives_way_widely`.
+  bool knows_wide_rows = false;    // See `gives_way_widely`.
+  std::optional<Duration> uptime;  // As `wall` was read, and so are the echoes.
+  std::vector<UptimeEcho> echoes;
 };
 
 // Also a replica's ack to a writer.
