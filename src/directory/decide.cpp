@@ -184,7 +184,19 @@ Result<Edits> edits_for(const Catalog& catalog, const NoteImports& change) {
   const Dataset& dataset = *TRY(open_dataset(catalog, change.dataset));
   if (!dataset.archive) return fail(ErrorCode::unsafe, "'{}' is not an archive", dataset.name);
   for (const ImportedRows& rows : change.imports) TRY(sensor_in(dataset, rows.sensor));
-  return Edits{change};
+  std::map<SensorId, std::set<ImportId>> all;
+  for (const ImportedRows& rows : change.imports) all[rows.sensor].insert(id_of(rows));
+  for (const auto& [sensor, count] : change.known) {
+    const auto noted = dataset.imports.find(sensor);
+    if (noted == dataset.imports.end()) continue;
+    for (const ImportedRows& rows : noted->second) all[sensor].insert(id_of(rows));
+    if (all[sensor].size() <= count) continue;
+    return fail(ErrorCode::unsafe,
+                "another import has meanwhile brought rows of '{}', which could be stored twice; "
+                "run this one again",
+                dataset.find(sensor)->name);
+  }
+  return Edits{NoteImports{change.dataset, change.imports}};
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const FinishDataset& change) {

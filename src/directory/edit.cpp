@@ -112,9 +112,8 @@ Result<> apply_edit(const NoteImports& edit, Catalog& catalog) {
   Dataset& dataset = *TRY(dataset_to_edit(catalog, edit.dataset));
   for (const ImportedRows& rows : edit.imports) {
     std::vector<ImportedRows>& noted = dataset.imports[rows.sensor];
-    const auto same = std::ranges::find_if(noted, [&](const ImportedRows& each) {
-      return each.hash == rows.hash && each.session == rows.session;
-    });
+    const auto same = std::ranges::find_if(
+        noted, [&](const ImportedRows& each) { return id_of(each) == id_of(rows); });
     if (same != noted.end()) {
       same->saved = same->saved || rows.saved;
     } else {

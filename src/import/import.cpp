@@ -266,20 +266,27 @@ class Import {
   }
 
   // The directory will not finish an archive between the two notes.
-  Result<> note(Admin& admin, bool saved) const {
+  Result<> note(Admin& admin, bool saved) {
     NoteImports note{options_.dataset};
+    std::map<SensorId, std::uint64_t> known;
     std::size_t bytes = 0;
+    const auto send = [&] {
+      for (const auto& [sensor, count] : known) note.known.push_back({sensor, count});
+      known.clear();
+      bytes = 0;
+      return admin.change(std::exchange(note, {options_.dataset}));
+    };
     for (const Input& input : inputs_) {
       for (const Part& part : input.parts) {
         if (part.copy || part.rows.saved) continue;
         note.imports.emplace_back(part.rows).saved = saved;
+        noted_[part.sensor].insert(id_of(part.rows));
+        if (!saved) known[part.rows.sensor] = noted_[part.sensor].size();
         bytes += sizeof part.rows + part.rows.origin.size();
-        if (bytes < noted_bytes_max) continue;
-        TRY(admin.change(std::exchange(note, {options_.dataset})));
-        bytes = 0;
+        if (bytes >= noted_bytes_max) TRY(send());
       }
     }
-    return note.imports.empty() ? Result<>() : admin.change(std::move(note));
+    return note.imports.empty() ? Result<>() : send();
   }
 
   // Several inputs may hold rows of one sensor, whose channels must then suit them all.
@@ -297,6 +304,8 @@ class Import {
         const auto noted = existing->imports.find(registered->id);
         if (noted != existing->imports.end()) imports_.back() = noted->second;
       }
+      noted_.emplace_back();
+      for (const ImportedRows& rows : imports_.back()) noted_.back().insert(id_of(rows));
     }
     SensorSpec& sensor = sensors_[found->second];
     auto common = formats::common_channels(sensor.channels, given.channels);
@@ -399,6 +408,7 @@ class Import {
   std::vector<SensorSpec> sensors_;
   std::unordered_map<std::string, std::size_t> sensor_by_name_;
   std::vector<std::vector<ImportedRows>> imports_;  // Of each sensor, those to come included.
+  std::vector<std::set<ImportId>> noted_;           // Those of them that the directory has.
   // By sensor and hash, the input and the part.
   std::map<std::pair<std::size_t, std::uint64_t>, std::pair<std::size_t, std::size_t>> places_;
   std::set<std::tuple<std::size_t, std::uint32_t, std::uint64_t>> seen_;  // Sensor, session, hash.

@@ -116,10 +116,22 @@ struct DropHold {
   std::uint32_t id = 0;
 };
 
+// Among those of one sensor.
+using ImportId = std::pair<std::uint32_t, std::uint64_t>;
+inline ImportId id_of(const ImportedRows& rows) { return {rows.session, rows.hash}; }
+
 // Rows that are noted as saved stay so.
 struct NoteImports {
   std::string dataset;
   std::vector<ImportedRows> imports;
+
+  // How many the sender knows of for a sensor, with these. Its keys follow from those, so the note
+  // is refused if there are more.
+  struct Known {
+    SensorId sensor{};
+    std::uint64_t count = 0;
+  };
+  std::vector<Known> known;
 };
 
 // Deletes its history, and frees its name. Refused while it has a hold.

@@ -1,6 +1,7 @@
 """`import` and `export`, on files that the tests make."""
 
 import json
+import os
 from pathlib import Path
 from typing import Any
 
@@ -160,3 +161,22 @@ def test_a_capture_exported_as_comtrade_imports_the_same(cluster: Cluster, tmp_p
     cluster("import", *(tmp_path / "out").iterdir(), "--dataset", "again")
     assert [(row["stamp"], row["values"]) for row in records(cluster, "again")] == [
         (row["stamp"], row["values"]) for row in heard]
+
+
+def test_an_import_that_another_has_overtaken_stores_no_row_twice(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    early, later = (tmp_path / folder / "log.csv" for folder in ("early", "later"))
+    for file, count in (early, 10), (later, 30):
+        file.parent.mkdir()
+        table(file, range(count))
+    cluster("dataset", "create", "a", "--archive")
+    os.mkfifo(slow := tmp_path / "slow.csv")
+    overtaken = cluster.spawn("import", later, slow, "--dataset", "a", "--keep-open")
+    with open(slow, "w") as pipe:  # It has its catalogue by now.
+        cluster("import", early, "--dataset", "a", "--keep-open")
+        pipe.write("time,v\n2020-01-01T00:00:00Z,1\n")
+    if overtaken.wait() != 0:
+        assert overtaken.returncode == 8, overtaken.communicate()
+        cluster("import", later, "--dataset", "a", "--keep-open")
+    cluster("dataset", "finish", "a")
+    assert sum(row["sensor"] == "log" for row in records(cluster, "a")) == 30
