@@ -109,7 +109,10 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   watch.silent_for[from] = {};
   discount_if_foreign(kept, watch.life);
   losses_.on_status(from, group, kept);
-  if (kept.role != ReplicaStatus::Role::failed) watch.dead_for[from] = {};
+  // One that joins with a full disk would never catch up, and its group would stay at two.
+  const bool joins_in_vain = kept.full && watch.joining == from;
+  if (joins_in_vain) found_full_.insert(from);
+  if (kept.role != ReplicaStatus::Role::failed && !joins_in_vain) watch.dead_for[from] = {};
   watch.news = true;
   awake_.insert(group);
   due_ = long_ago;
@@ -313,8 +316,13 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, c
   // here.
   const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
   if (evicts && contains(best.view.members, *dead)) return {};
-  const Result<NodeId> joining =
-      choose_replacement(catalog, group, *dead, running_spares(catalog, now));
+  const std::set<NodeId> spares = running_spares(catalog, now);
+  std::set<NodeId> roomy = spares;
+  std::erase_if(roomy, [&](NodeId node) { return found_full_.contains(node); });
+  Result<NodeId> joining = choose_replacement(catalog, group, *dead, roomy);
+  if (!joining && (joining = choose_replacement(catalog, group, *dead, spares))) {
+    found_full_.clear();  // Any may have room by now, so each is tried again in turn.
+  }
   if (!joining) return {};
   RARE_PATH("directory: a dead replica is replaced");
   Group with = group;
@@ -432,6 +440,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   watch.ask_at = rests_until(catalog, group, watch);
   if (now.steady < watch.ask_at) return;
   const Nodes replicas = replicas_of(group);
+  watch.joining = group.replacement ? std::optional(group.replacement->joining) : std::nullopt;
   const auto gone = [&](const auto& each) { return !contains(replicas, each.first); };
   std::erase_if(watch.status, gone);
   std::erase_if(watch.silent_for, gone);

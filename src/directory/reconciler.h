@@ -40,6 +40,7 @@ class Reconciler {
     GroupStatus status;                     // Of the replicas that have answered lately.
     std::map<NodeId, Duration> silent_for;  // Since each last answered.
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
+    std::optional<NodeId> joining;
     std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
     std::optional<Config> elsewhere;        // Of a replica on a node that the catalogue lacks.
     Uptime seek_at = never;                 // When to ask every node for such a one.
@@ -78,6 +79,7 @@ class Reconciler {
   bool catalog_changed_ = true;
   Uptime due_ = long_ago;
   std::map<NodeId, Uptime> heard_at_;
+  std::set<NodeId> found_full_;  // As they joined a group.
   Uptime ask_spares_at_ = long_ago;
   Uptime spares_known_at_ = never;
   std::set<std::pair<GroupId, NodeId>> deleted_;  // Replicas of dropped groups that have said so.

@@ -1,0 +1,13 @@
+# A full spare was kept
+
+**How it showed.** A dead node's replacement went to a spare with a full disk. The group stayed at two replicas, beside a sound spare.
+
+**Who found it.** A tester.
+
+**Cause.** The newcomer answered, so it never counted as dead.
+
+**Fix.** One that is full counts as dead, and the directory tries the other spares before it again.
+
+**Test.** `test_a_spare_with_a_full_disk_is_given_up_for_another`.
+
+**Cost.** None. The first try still takes its 30 s, as a spare says nothing of its disk until it has a replica.
