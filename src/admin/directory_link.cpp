@@ -157,6 +157,7 @@ Uptime DirectoryLink::on_turn(Now now) {
   if (!errand_) return never;
   const bool done = errand_->done();
   if (!done && now.steady < errand_->deadline) {
+    if (errand_->machine == &client_) client_.set_nodes(ids_in(loop_->reread_cluster()), now);
     return std::min(errand_->machine->on_turn(now), errand_->deadline);
   }
   std::exchange(errand_, std::nullopt)->outcome.set_value(done);

@@ -44,6 +44,12 @@ void DirectoryClient::cancel() {
   request_.reset();
 }
 
+void DirectoryClient::set_nodes(std::vector<NodeId> nodes, Now now) {
+  if (nodes == nodes_) return;
+  nodes_ = std::move(nodes);
+  survey_at_ = sweep_at_ = now.steady;
+}
+
 CatalogPtr DirectoryClient::snapshot() {
   shared_ = true;
   return catalog_;

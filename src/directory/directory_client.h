@@ -24,6 +24,9 @@ class DirectoryClient final : public Machine {
   void cancel();
   bool busy() const { return refreshing_ || request_.has_value(); }
 
+  // The directory may have moved to nodes that were added.
+  void set_nodes(std::vector<NodeId> nodes, Now now);
+
   // Of the last request, if it came.
   const std::optional<DirectoryMessage::Body>& answer() const { return answer_; }
 

@@ -13,6 +13,9 @@ namespace {
 // Each attempt learns of at least one more group, or one more move of a sensor.
 constexpr unsigned attempts_max = 64;
 
+// A subscription ends at `lost`, and a directory that has moved too takes a while to find.
+constexpr unsigned refreshes_before_lost = 5;
+
 // So few groups are quicker to ask than their collectors.
 constexpr std::size_t direct_groups_max = 2;
 
@@ -133,9 +136,13 @@ void Gatherer::conclude(Attempt& last) {
 }
 
 void Gatherer::refresh_and_retry(Request request, Error error) {
+  ++request.refreshes;
   dispatcher_.refresh_within(request.terms, [this, request, error = std::move(error)] {
     if (update([](Placement& known) { return known.version(); }) != request.version) {
       return attempt(request);
+    }
+    if (error.code == ErrorCode::lost && request.refreshes < refreshes_before_lost) {
+      return refresh_and_retry(request, error);
     }
     request.receiver->finish(fail(error));
   });

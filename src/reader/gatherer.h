@@ -71,6 +71,7 @@ class Gatherer {
     ReadTerms terms;
     std::shared_ptr<Receiver> receiver;
     unsigned attempts = 0;
+    unsigned refreshes = 0;
     std::uint64_t version = 0;  // Of the placement, at the latest attempt.
   };
   struct Attempt;

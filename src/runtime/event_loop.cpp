@@ -218,6 +218,11 @@ std::optional<int> EventLoop::process_of(NodeId node) const {
   return state_->transport.process_of(node);
 }
 
+const ClusterFile& EventLoop::reread_cluster() {
+  state_->endpoint.refresh_cluster();
+  return state_->endpoint.cluster();
+}
+
 std::vector<std::string> EventLoop::warnings() { return state_->endpoint.warnings(); }
 
 Now EventLoop::now() const { return state_->now(); }

@@ -88,6 +88,9 @@ class EventLoop {
   // and from another thread, it waits for that.
   void stop();
 
+  // On the loop's thread: the file as last read. It is read again soon, for a later call.
+  const ClusterFile& reread_cluster();
+
   // A machine sees a refusal (a wrong cluster, certificate or role) only as silence. Given the
   // timeout that followed, this returns the refusal if there was one, or else `error`.
   Error explain(Error error) const;

@@ -1,0 +1,53 @@
+"""Groups move to spares that work, and clients that were idle meanwhile follow them."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+from disks import fill
+from harness import Cluster, eventually
+from nodes import start_nodes, status
+from python_package import freezeframe as ff
+from usage import MakeCluster, save
+
+
+def test_a_spare_with_a_full_disk_is_given_up_for_another(make_cramped: MakeCluster) -> None:
+    cluster = make_cramped({3: 200}, spares=2)  # Node 3 is in the rack of node 0.
+    cluster("replace", "--after", "2s")
+    save(cluster, "relay")
+    fill(cluster.data_dir(3), leaving=10)
+    cluster.kill(0)
+    eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
+
+
+@pytest.mark.parametrize("old_nodes", ["off", "empty"])
+def test_idle_readers_find_nodes_that_were_added_since(trio: Cluster, old_nodes: str) -> None:
+    stamp = save(trio, "relay")
+    store = ff.connect(trio.file)
+    store.at(stamp, wait="60s")
+    watch = trio.spawn("watch", "--every", "1s", "--json")
+    assert watch.stdout and watch.stdout.readline()
+    watch.send_signal(signal.SIGSTOP)
+    began = time.monotonic()
+
+    trio.spares = 3
+    trio.up()
+    for node in range(3):
+        trio("replace", node, "--with", node + 3)
+    for node in range(3):
+        trio.kill(node)
+        if old_nodes == "empty":
+            trio.wipe(node)
+            start_nodes(trio, node)
+
+    watch.send_signal(signal.SIGCONT)
+    for _ in range(int(time.monotonic() - began) + 3):
+        assert watch.stdout.readline(), watch.communicate()
+
+    def read() -> list[float]:
+        with contextlib.suppress(ff.Unavailable):
+            return list(store.at(stamp)["v"])
+        return []
+
+    assert eventually(read) == [1]
