@@ -58,7 +58,8 @@ def _implied_channel(name: str, value: Any) -> Channel:
     """As for the `write` command: a plain number is a float64."""
     if np.asarray(value).dtype.kind == "U":
         raise Invalid(f"channel {name!r} is text, so declare its length: {{{name!r}: 'U16'}}")
-    plain = isinstance(value, (int, float)) and not isinstance(value, bool)
+    plain = all(isinstance(each, (int, float)) and not isinstance(each, bool)
+                for each in (value if isinstance(value, (list, tuple, range)) else [value]))
     return channel_of(name, np.float64 if plain else np.asarray(value).dtype)
 
 

@@ -244,6 +244,12 @@ std::vector<Line> LineWriter::take_ready_lines() {
 Result<Offer> LineWriter::offer_of(const Line& line, const Dataset& dataset) {
   const JsonRecord& record = line.record;
   const SensorId id = taken_on_.at(record.sensor);
+  const SensorTime time{record.time.value_or(Instant{}).time_since_epoch()};
+  if ((record.flags & flag::leap_second) != 0 &&
+      !formats::may_follow_leap_second(formats::stamp_for(time, record.flags).time_since_epoch())) {
+    return fail(ErrorCode::invalid,
+                "it is flagged leap_second, but its time is not at a month's end");
+  }
   const std::size_t start = values_.size();
   const Result<> packed = pack_values(record, dataset.find(id)->schema->channels, values_);
   if (!packed) {
@@ -252,7 +258,7 @@ Result<Offer> LineWriter::offer_of(const Line& line, const Dataset& dataset) {
   }
   return Offer{record.seq ? Key{id, record.session.value_or(default_session), *record.seq}
                           : gateway_.next_key(id),
-               SensorTime{record.time.value_or(Instant{}).time_since_epoch()},
+               time,
                record.flags | (record.time ? 0 : flag::untimed),
                ByteSpan(values_).subspan(start),
                record.causes,

@@ -9,6 +9,7 @@ import pandas as pd
 import pytest
 from harness import Cluster
 from python_package import freezeframe as ff
+from usage import record, verdict
 
 LONG = "60s"
 SPAN = ("2021-04-03T00:00:00Z", "2021-04-04T00:00:00Z")
@@ -118,3 +119,17 @@ def test_names_and_text_come_back_from_csv(cluster: Cluster, tmp_path: Path, tex
     first, second = (store.range(*SPAN, dataset=name, wait=LONG).to_pandas().to_dict("list")
                      for name in ("first", "second"))
     assert first[text] == ["a", text] and second == first
+
+
+def test_a_list_of_plain_numbers_makes_the_same_channel_as_one(cluster: Cluster) -> None:
+    with ff.connect(cluster.file).writer() as writer:
+        writer.append("one", {"v": 1})
+        writer.append_many("many", {"v": [1, 2]})
+    channels = channels_in(cluster, "live")
+    assert channels["many"] == channels["one"]
+
+
+def test_a_leap_second_on_an_ordinary_day_is_invalid(cluster: Cluster) -> None:
+    cluster("dataset", "create", "event", "--archive")
+    line = record("relay", time="2020-03-03T10:00:20Z", flags=["leap_second"])
+    assert verdict(cluster, line, "--dataset", "event") == "invalid"
