@@ -41,9 +41,9 @@ class Reconciler {
     std::map<NodeId, Duration> silent_for;  // Since each last answered.
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
     std::optional<NodeId> joining;
-    std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
-    std::optional<Config> elsewhere;        // Of a replica on a node that the catalogue lacks.
-    Uptime seek_at = never;                 // When to ask every node for such a one.
+    std::optional<Instant> listed_at;  // A bound of the anchor, once it lists this group.
+    std::optional<Config> elsewhere;   // Of a replica on a node that the catalogue lacks.
+    Uptime seek_at = never;            // When to ask every node for such a one.
     Duration seek_interval{};
     Life life{};
     Uptime asked_at = long_ago;
