@@ -16,6 +16,22 @@ sender's own sensors can differ.
 |---|---|
 | A hash of the prefix in each row | Two rows can be compared only at one count. Members seldom sync the same batches together, and the writer chooses what each has. To deliver only at equal counts would stall under load; to let unequal ones pass prevents nothing. |
 | The same, checked against the batches | Replicas and writers could, and readers have no batches. And a term that hears two replicas with different prefixes cannot tell which of them the third delivered with. It would wait for the whole roster, and then need a log that can be cut and written again under the same numbers. |
-| Replicas tell each other each batch's checksum before they store it | This is sound, and the only thing that is: a replica cannot know of a second batch unless a peer tells it. It adds a hop before every sync and doubles the messages, and an honest writer would pay that always. Ingest would also stop whenever the links between replicas are slow, which it now rides out. |
+| Replicas tell each other each batch's checksum before they store it | Only this can be sound: a replica cannot know of a second batch unless a peer tells it. It adds a hop before every sync and doubles the messages, and an honest writer would pay that always. Ingest would also stop whenever the links between replicas are slow, which it now rides out. |
+
+**The third was then built, as a trial.** A replica chooses the first checksum that it hears for a number, from the writer or a peer, and tells its peers. It stores the batch once one of them has chosen the same.
+One with another batch fetches the chosen one. Rows, terms, readers and the log stay as they are, and it takes 60 lines.
+
+| Tried | Result |
+|---|---|
+| The test above | It passes. |
+| 150 seeds, and 97 of the 100 stories | They pass. The other stories were not run, and no simulated writer sends two batches. |
+| `bench`, one group of 400 sensors on a busy machine, three runs each | The nodes took 0.65 to 0.71 cores, against 0.58 to 0.65. The median lag was 0.9 to 1.1 ms, against 1.0 to 1.3; the p99 was noise. It sent 12 messages a batch, where 6 would do. |
+
+So it costs less than we had guessed. It was not kept, because it is not yet sound, and what would make it so is a change to the terms that needs the model and a run on 300 nodes:
+
+- A choice is only in memory. A stores a batch on B's word, B stops cleanly, and B and C make a term without A (S4). They can then choose another batch of that number. A replacement has the same hole. Choices would have to
+  travel in the farewell and in reports, or the stream be closed by any term that names a new incarnation.
+- The checksum is not made to withstand a sender who seeks a collision.
+- A replica of an earlier release makes no choice, so it would need a rule like L1.
 
 A writer's credential can already write false values and hold back the frontier. We kept the 10 ms, and say in `docs/security.md` what a writer is trusted with.
