@@ -12,13 +12,8 @@ class FormerRun::Station final : public Machine {
   Station(FormerRun& run, Process& process) : run_(run), first_(run.catalog_()) {
     // Started again, it would be the later run.
     if (process.starts() > 1) return;
-    const auto on_event = [&run](const gateway::Event& event) {
-      if (run.succeeded_ && event.kind == gateway::Event::Kind::stream_opened)
-        run.opened_at_ = run.world_.now();
-    };
-    core_.emplace(
-        process, gateway::Setup{run.options_, process.name(), run.world_.random().next(), on_event},
-        first_, process.now());
+    core_.emplace(process, gateway::Setup{run.options_, process.name(), run.world_.random().next()},
+                  first_, process.now());
     REQUIRE(core_->adopt(run.sensors_, process.now()), "a gateway refuses its sensors");
   }
 

@@ -15,10 +15,6 @@ class FormerRun {
 
   void on_successor_started();
 
-  // It hears only some of its groups. Unless its successor pushes it aside, a stream that it opens
-  // in another may hold the frontier for a grace.
-  Instant holds_frontier_until() const { return opened_at_ + *options_.grace; }
-
  private:
   class Station;
 
@@ -28,7 +24,6 @@ class FormerRun {
   std::function<CatalogPtr()> catalog_;
   Action start_successor_;
   Process& process_;
-  Instant opened_at_ = beginning_of_time;  // Its latest stream, since its successor started.
   bool writes_ = false;
   bool succeeded_ = false;
 };

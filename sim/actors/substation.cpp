@@ -37,6 +37,12 @@ gateway::Setup setup_of(const GatewayOptions& options, Process& process, World& 
       spools ? &process : nullptr};
 }
 
+bool is_failing(Cluster& cluster, Process* node) {
+  return !node->up() || node->paused() || !cluster.fabric().blocks_of(*node).empty() ||
+         node->job_time_max > Process::usual_job_time_max || node->time_per_batch > 0ns ||
+         node->drive().refuses();
+}
+
 }  // namespace
 
 // One run of a gateway's process.
@@ -196,7 +202,8 @@ Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)
       may_start_(!setup.starts_later),
       catalog_(std::move(setup.catalog)),
       outages_({options_.standby ? 2U : 1U, options_.slot.empty(), *options_.grace,
-                options_.unawaited_period, options_.takeover_after}) {
+                options_.unawaited_period, options_.takeover_after,
+                cluster.checker(GroupId{0}).latest().settings.lateness}) {
   cluster.world().note(
       "a site: slot '{}'{}{}{}, grace {}, periods {} and {}, buffer {}, sensors from {}",
       options_.slot, is_pair() ? ", a pair" : "", options_.spool.empty() ? "" : ", a spool",
@@ -284,9 +291,22 @@ void Substation::arrive_again(const Key& key, bool impostor) {
   }
 }
 
+Instant Substation::own_seal() const {
+  Instant least = end_of_time;
+  for (const auto& [group, checker] : cluster_.checkers()) {
+    for (const SensorId sensor : sensors_) {
+      if (const Stream* claimant = claimant_of(checker.latest(), sensor))
+        least = std::min(least, checker.seal_of(*claimant));
+    }
+  }
+  return least;
+}
+
 Instant Substation::watch(Instant sealed) {
-  outages_.on_sealed(sealed);
+  outages_.on_sealed(sealed, own_seal());
   const Instant now = cluster_.world().now();
+  if (std::ranges::any_of(cluster_.nodes(), std::bind_front(is_failing, std::ref(cluster_))))
+    outages_.on_storage_fault(now);
   for (std::size_t index = 0; index < gateways_.size(); ++index) {
     const Process& gateway = *gateways_[index];
     const std::vector<Fabric::BlockId> blocks = cluster_.fabric().blocks_of(gateway);
@@ -306,7 +326,6 @@ Instant Substation::watch(Instant sealed) {
     }
     if (!gateway.up() || gateway.paused() || !blocks.empty()) {
       outages_.on_out(index, now, gateway.up() ? Outages::Kind::silent : Outages::Kind::dead);
-      if (former_) outages_.hold_until(std::min(now, former_->holds_frontier_until()));
     }
   }
   return std::max(outages_.held_until(), reads_slowly_until_);

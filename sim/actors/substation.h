@@ -74,6 +74,7 @@ class Substation {
     std::vector<Fabric::BlockId> blocks;
   };
 
+  Instant own_seal() const;
   CatalogPtr catalog_to_start_with();
   void before_start(std::size_t gateway, Process& process);
   void forgive_losses(std::size_t gateway, const GatewayStatus& successor);

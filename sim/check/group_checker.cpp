@@ -229,11 +229,14 @@ Instant GroupChecker::sealed() const {
   Instant least = end_of_time;
   for (const Stream& stream : latest_.streams) {
     if (stream.closed || stream.side || stream.slot == clock_slot) continue;
-    const Account& account = accounts_.at(stream.id);
-    least = std::min(
-        least, account.delivered > 0 ? account.sent[account.delivered - 1].seal : stream.floor);
+    least = std::min(least, seal_of(stream));
   }
   return least;
+}
+
+Instant GroupChecker::seal_of(const Stream& stream) const {
+  const Account& account = accounts_.at(stream.id);
+  return account.delivered > 0 ? account.sent[account.delivered - 1].seal : stream.floor;
 }
 
 // Only what has been stable for the retention, in true time, may go. No process's clock counts.

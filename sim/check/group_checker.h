@@ -35,6 +35,7 @@ class GroupChecker {
   const Config& latest() const { return latest_; }
   // The least delivered seal of the writers' open streams, or the end of time if there is none.
   Instant sealed() const;
+  Instant seal_of(const Stream& stream) const;  // Delivered.
   Instant reach() const;  // The greatest seal or stamp that is delivered or stable.
   std::uint64_t acks() const { return acks_; }
   const Epoch& epoch() const { return epoch_; }  // The highest that has been in force.

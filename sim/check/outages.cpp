@@ -14,6 +14,12 @@ constexpr Duration reopening = 100ms;
 // A gateway that has just started asks for a stream this often, and may need to ask twice.
 constexpr Duration open_period = 20ms;
 
+// A gateway's sources may skip what is timed within `lateness` and this of its start.
+constexpr Duration sources_start = 30ms;
+
+// From the nodes' last fault until their groups open streams, on a network that loses messages.
+constexpr Duration storage_recovery = 100ms;
+
 // Some round trips and syncs.
 constexpr Duration margin = 5ms;
 
@@ -37,9 +43,10 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   unbroken.until = now;
   unbroken.dead = dead;
   Instant held = std::min(now, unbroken.from + site_.grace);
-  if (dead && site_.gateways > 1 &&
-      has_sound_partner(gateway, std::min(spans.back().from, spans.back().sealed))) {
-    const Duration patience = std::max(site_.takeover_after, site_.grace * 3 / 4);
+  if (dead && site_.gateways > 1 && has_sound_partner(gateway, spans.back().from)) {
+    const Duration patience = may_have_what_its_partner_lacks(gateway)
+                                  ? site_.grace
+                                  : std::max(site_.takeover_after, site_.grace * 3 / 4);
     held = unbroken.from + std::min(patience, site_.grace);
   } else if (dead && (site_.script || site_.gateways > 1)) {
     held = now + site_.grace;
@@ -48,6 +55,8 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
 }
 
 void Outages::await_storage(Instant now, bool has_claims) {
+  // A dead script keeps its sensors for its grace, which each outage of the group starts again.
+  if (now > storage_failed_at_ + storage_recovery + (site_.script ? site_.grace : 0ns)) return;
   for (std::vector<Span>& spans : spans_) {
     if (spans.empty()) continue;
     Span& last = spans.back();
@@ -56,10 +65,16 @@ void Outages::await_storage(Instant now, bool has_claims) {
   }
 }
 
-bool Outages::has_sound_partner(std::size_t gateway, Instant sealed) const {
+bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
   const std::vector<Span>& spans = spans_.at(1 - gateway);
-  // It waits for the whole grace until the frontier is well past its start.
-  return !has_moves_ && (spans.empty() ? start_of_run : spans.back().until) + reopening < sealed;
+  return !has_moves_ && (spans.empty() || spans.back().until + reopening < since);
+}
+
+// The partner cannot tell a death from a pause, after which P10 demands that those are saved.
+bool Outages::may_have_what_its_partner_lacks(std::size_t gateway) const {
+  const std::vector<Span>& spans = spans_.at(1 - gateway);
+  const Instant started = spans.empty() ? start_of_run : spans.back().until;
+  return own_seal_ < started + site_.lateness + sources_start + margin;
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {

@@ -17,6 +17,7 @@ class Outages {
     Duration grace{};
     Duration batch_period{};  // The longest.
     Duration takeover_after{};
+    Duration lateness{};
   };
 
   explicit Outages(const Site& site)
@@ -36,10 +37,16 @@ class Outages {
 
   // The same for one with a time, which an outage cannot harm once every seal has passed it.
   bool excuse_timed(Instant arrival) const;
-  void on_sealed(Instant sealed) { sealed_ = sealed; }
+
+  // The least seal of all the writers' open streams, and of this site's.
+  void on_sealed(Instant by_all, Instant own) {
+    sealed_ = by_all;
+    own_seal_ = own;
+  }
 
   // Where nodes fail too, it is told at each watch. A gateway that is back has nothing to protect
-  // its records until its groups let it write again.
+  // its records until its groups let it write again. They must, soon after the nodes' last fault.
+  void on_storage_fault(Instant now) { storage_failed_at_ = now; }
   void await_storage(Instant now, bool has_claims);
 
   // One of its cuts has begun or ended, so it may be heard again, and have a new grace.
@@ -60,7 +67,6 @@ class Outages {
 
   // Up to when the frontier has had a reason to wait for this site.
   Instant held_until() const { return held_until_; }
-  void hold_until(Instant until) { held_until_ = std::max(held_until_, until); }
 
  private:
   struct Span {
@@ -74,12 +80,15 @@ class Outages {
 
   bool may_close_streams(const Span& span) const;
   bool excuse(Instant arrival, const std::function<bool(const Span&)>& finds_it_unsaved) const;
-  bool has_sound_partner(std::size_t gateway, Instant sealed) const;
+  bool has_sound_partner(std::size_t gateway, Instant since) const;
+  bool may_have_what_its_partner_lacks(std::size_t gateway) const;
 
   Site site_;
   bool has_moves_ = false;
   Instant sealed_ = beginning_of_time;
   Instant last_restart_ = beginning_of_time;
+  Instant own_seal_ = beginning_of_time;
+  Instant storage_failed_at_ = beginning_of_time;
   Instant held_until_ = beginning_of_time;
   std::vector<std::vector<Span>> spans_;  // For each gateway.
   std::vector<Span> unbroken_;            // Its latest time out without a break.

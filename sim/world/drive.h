@@ -59,6 +59,8 @@ class Drive final : public Disk {
     troubled_ |= full;
   }
 
+  bool refuses() const { return full_ || failure_odds_ > 0; }
+
   // Whether it has ever been full, given errors, lost power or been halted.
   bool troubled() const { return troubled_; }
 

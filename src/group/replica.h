@@ -78,6 +78,9 @@ class Replica final : public Standing {
   Instant late_frontier() const override { return delivery_.late_frontier(); }
   void await_revision(Instant revision) override;
   std::uint64_t delivered(StreamId stream) const override { return delivery_.delivered(stream); }
+  Instant delivered_seal(StreamId stream) const override {
+    return state_.store.delivered_seal(stream);
+  }
   std::optional<Peer> writer_of(StreamId stream) const override {
     return publisher_.writer_of(stream);
   }

@@ -77,6 +77,9 @@ void KeyService::tell_frontier(Peer to, const AskFrontier& ask, Instant clock) {
   Frontier answer{frontier, ask.since, context_.history.moves(ask.since, frontier),
                   context_.replica.current()->term};
   if (ask.asked_at) answer.reading = {*ask.asked_at, clock};
+  const Stream* latest = context_.replica.current()->latest_in(ask.slot);
+  if (latest != nullptr && !latest->closed)
+    answer.slot_sealed = context_.replica.delivered_seal(latest->id);
   context_.network.send(to, {context_.group, KeyMessage{std::move(answer)}});
 }
 

@@ -184,6 +184,7 @@ struct WriterNews {
 struct AskFrontier {
   Instant since = beginning_of_time;
   std::optional<Uptime> asked_at;  // By the asker's clock. It only comes back with the answer.
+  Slot slot{};                     // The asker's.
 };
 
 struct Frontier {
@@ -198,6 +199,9 @@ struct Frontier {
     Instant clock;
   };
   std::optional<Reading> reading;
+
+  // The delivered seal of that slot's open stream. Another writer may hold the frontier far behind.
+  Instant slot_sealed = beginning_of_time;
 };
 
 using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,

@@ -10,8 +10,9 @@ Uptime FrontierWatch::ask(bool urgently) {
   if (context_.now.steady >= next_multiple(asked_at_, step)) {
     asked_at_ = context_.now.steady;
     const Nodes& replicas = writer->replicas();
-    context_.network.send(peer_of(replicas[asks_++ % replicas.size()]),
-                          {group_.id, KeyMessage{AskFrontier{frontier_, asked_at_}}});
+    context_.network.send(
+        peer_of(replicas[asks_++ % replicas.size()]),
+        {group_.id, KeyMessage{AskFrontier{frontier_, asked_at_, context_.slot}}});
   }
   return next_multiple(asked_at_, step);
 }
@@ -23,7 +24,8 @@ Uptime FrontierWatch::ask_for_clocks() {
   const Duration step = writer->config() != nullptr ? period / 5 : 2 * period;
   if (context_.now.steady >= clocks_asked_at_ + step) {
     clocks_asked_at_ = context_.now.steady;
-    const Message ask{group_.id, KeyMessage{AskFrontier{end_of_time, clocks_asked_at_}}};
+    const Message ask{group_.id,
+                      KeyMessage{AskFrontier{end_of_time, clocks_asked_at_, context_.slot}}};
     for (const NodeId node : writer->replicas()) context_.network.send(peer_of(node), ask);
   }
   return clocks_asked_at_ + step;
@@ -47,6 +49,7 @@ void FrontierWatch::on_frontier(const Frontier& answer) {
     group_.claims.on_moved_away(*index);
   }
   frontier_ = std::max(frontier_, frontier);
+  slot_sealed_ = std::max(slot_sealed_, answer.slot_sealed);
   heard_at_ = context_.now.steady;
 }
 

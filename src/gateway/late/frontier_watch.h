@@ -13,6 +13,7 @@ class FrontierWatch {
   // No further than a move that is yet to be followed, since it says nothing of a sensor's records
   // past its move.
   Instant frontier() const { return frontier_; }
+  Instant slot_sealed() const { return slot_sealed_; }
   bool is_fresh() const { return context_.now.steady < heard_at_ + 2 * period; }
 
   // Call it in each turn in which the frontier is wanted; `urgently` if a seal waits for it.
@@ -32,6 +33,7 @@ class FrontierWatch {
   Context& context_;
   GroupState& group_;
   Instant frontier_ = beginning_of_time;
+  Instant slot_sealed_ = beginning_of_time;
   Uptime asked_at_ = long_ago;
   Uptime heard_at_ = long_ago;
   Uptime clocks_asked_at_ = long_ago;

@@ -165,7 +165,8 @@ Duration Standby::patience() const {
   Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   // Taking over before it hears everything would make late what only the other has.
-  if (may_be_deaf_ || frontier < hears_from()) return std::max(least, context_.grace());
+  if (may_be_deaf_ || std::max(frontier, watch_.slot_sealed()) < hears_from())
+    return std::max(least, context_.grace());
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 

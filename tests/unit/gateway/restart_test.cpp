@@ -50,6 +50,19 @@ TEST_P(OneOfAPair, MayBeOutForItsGraceJustAfterTheOtherDies) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, OneOfAPair, testing::Values(390, 460));
 
+TEST(NewStandby, IsNotSlowedByAnotherSitesHoldOnTheFrontier) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor}, paired);
+  rig.add_gateway({rig.add_sensor(0)}, {.slot = "south", .grace = 1min}).seat.paused = true;
+  rig.run_for(10ms);
+  Station& standby = rig.add_gateway({sensor}, paired);
+  rig.run_for(200ms);
+  writer.kill();
+  rig.run_for(400ms);
+  EXPECT_EQ(standby.core().status().groups_writing, 1U);
+}
+
 // Its source takes the sensor on only once it has heard the device, and asked the directory.
 class Leftovers : public testing::Test {
  protected:
