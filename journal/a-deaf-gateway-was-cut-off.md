@@ -14,7 +14,7 @@ and after 256 it cuts only four in a grace, so they last for nearly four minutes
 `AGatewayThatIsDeafForMinutesHoldsTheFrontierForLessThanItsGrace` and `ADeafGatewayLeavesMostOfItsBufferToWhatCanBeSpooled`.
 
 **What failed.** Letting a gateway with a spool go on in the same way broke `Outage.AStorageOutageMakesNothingLateAndTakesLittleMemory`, since to it
-an outage is deafness too. It keeps the limit of 64 MB, and after four seconds that of 8 MB: half a minute of fifty PMUs. One whose effect has waited a grace stops too.
+an outage is deafness too. It [now lets its batches leave memory](a-deaf-gateway-with-a-spool-stopped.md). One whose effect has waited a grace stops.
 
 **Cost.** A group that is down cannot be told from one that is not heard, so an outage takes up to a quarter of `buffer_bytes` more.
 After two seconds of deafness, pictures come up to a quarter of the grace later.

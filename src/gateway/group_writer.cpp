@@ -219,6 +219,7 @@ std::size_t GroupWriter::drain_late() {
 
 void GroupWriter::spool(Uptime arrived_by) {
   group_.drafts.spool(group_.id, arrived_by);
+  let_drafts_leave_memory();
   std::vector<const Held*> old;
   for (Waiting::Line& line : group_.waiting.lines()) {
     for (const Held& held :
@@ -239,6 +240,22 @@ void GroupWriter::spool(Uptime arrived_by) {
   group_.backlog.spool(arrived_by);
   group_.side.drafts().spool(group_.id, arrived_by);
   late_.spool(arrived_by);
+}
+
+// P10. One of a pair has the other to take over, and one that is behind has stopped sealing
+// already.
+void GroupWriter::let_drafts_leave_memory() {
+  Drafts& drafts = group_.drafts;
+  const bool begins = drafts.is_outgrowing_memory() && flowing_ && !context_.is_script() &&
+                      !context_.setup.options.standby;
+  if (begins || drafts.any_left_memory()) group_.stream.writer()->give_up(drafts.leave_memory());
+}
+
+// G3. The next stream's floor shows which of them were delivered.
+void GroupWriter::replace_stream_if_drafts_left() {
+  if (!group_.drafts.any_left_memory()) return;
+  group_.stream.leave();
+  on_closed();
 }
 
 void GroupWriter::shed(std::size_t bytes) {
@@ -337,6 +354,7 @@ void GroupWriter::start_or_end_streams() {
 }
 
 void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
+  replace_stream_if_drafts_left();
   if (auto undelivered = group_.side.on_message(from, message)) {
     late_.restart();
     doubts_.restart();

@@ -143,6 +143,8 @@ class GroupWriter final : public Writer {
   bool replay();
   std::size_t replay_plain(Frame frame, Instant stamp, const Arrival& arrival);
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
+  void let_drafts_leave_memory();
+  void replace_stream_if_drafts_left();
 
   bool is_quiet() const;
   bool expects_times() const;

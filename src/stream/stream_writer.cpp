@@ -324,6 +324,11 @@ std::optional<Batch> StreamWriter::take_acked() {
   return batch;
 }
 
+void StreamWriter::give_up(std::size_t batches) {
+  for (; batches > 0; --batches, unacked_.pop_front())
+    unacked_bytes_ -= unacked_.front().body.size();
+}
+
 void StreamWriter::claim(std::span<const SensorId> sensors) {
   for (const SensorId sensor : sensors) {
     if (!holds(sensor)) wanted_.push_back(sensor);

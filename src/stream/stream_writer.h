@@ -100,6 +100,9 @@ class StreamWriter {
   // The oldest batch that is acked and not yet taken.
   std::optional<Batch> take_acked();
 
+  // Drops so many of the oldest. The owner then takes no ack, but replaces the stream.
+  void give_up(std::size_t batches);
+
   // Sent and not yet taken, oldest first.
   const std::deque<Batch>& unacked() const { return unacked_; }
   std::size_t unacked_bytes() const { return unacked_bytes_; }

@@ -168,7 +168,7 @@ std::size_t LateLane::sort(Parcel parcel) {
     const bool ready = sensors.is_ready(item.index);
     const bool denied = !ready && group_.claims.is_denied(item.index);
     if (denied && !group_.logs_when_denied(item.offer.flags) &&
-        (item.arrival.origin == Origin::own || group_.claims.stopped() || !group_.side.is_open())) {
+        (is_own(item.arrival.origin) || group_.claims.stopped() || !group_.side.is_open())) {
       sensors.refuse(item.index, item.offer);
     } else if (!ready && !denied) {
       defer(item);
@@ -336,7 +336,7 @@ void LateLane::start_lookup() {
   Instant least_base = end_of_time;
   bool any_moved = false;
   asked_ = parcels_within(keys_bytes_max);
-  KeyRuns runs = origin == Origin::own ? KeyRuns() : runs_in_first(asked_, least_base, any_moved);
+  KeyRuns runs = is_own(origin) ? KeyRuns() : runs_in_first(asked_, least_base, any_moved);
   if (origin == Origin::overheard && !runs.empty()) {
     scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
   }
@@ -354,7 +354,7 @@ void LateLane::start_lookup() {
   }
   for (Parcel& parcel : others) doubtful_.push_back(std::move(parcel));
   placed_.clear();
-  const Duration rest = origin == Origin::own ? small_lookup_every : standby_lookup_every;
+  const Duration rest = is_own(origin) ? small_lookup_every : standby_lookup_every;
   ask_at_ = others.empty() ? context_.now.steady + rest : long_ago;
 }
 

@@ -217,7 +217,11 @@ bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
   const std::optional<Judged> first = first_of(offer.key);
   if (first && is_owed_a_verdict(origin)) {
     repeats_.include(arrival);
-    repeats_.repeat(offer, *first, layout);
+    if (origin == Origin::unacked && is_retry_of(offer, first->record)) {
+      repeats_.restore(offer, *first, layout);
+    } else {
+      repeats_.repeat(offer, *first, layout);
+    }
   } else if (first || contains(round_->known, offer.key)) {
     CHECK(!is_owed_a_verdict(origin), "a record is dropped that is owed a verdict");
     ++context_.answered;

@@ -21,9 +21,12 @@ constexpr std::size_t unacked_batches_max = 512;
 constexpr std::size_t deaf_unacked_batches_max = 2048;
 
 // But it is more likely that its group is down, and a spool is then to keep its memory level. So
-// with one it goes past the usual bytes only to these, and only for a while.
+// with one it goes past the usual bytes only to these, and only for a while unless drafts leave
+// memory. They begin to a little before it would stop.
 constexpr std::size_t deaf_unacked_bytes_max = 64 << 20;
 constexpr Duration short_deafness = 4s;
+constexpr Duration leave_memory_after = short_deafness * 3 / 4;
+constexpr std::size_t leave_memory_above = unacked_bytes_max * 3 / 4;
 
 // A script may come in a flood, and every picture waits for the seal that is queued behind that.
 constexpr std::size_t script_unacked_bytes_max = 1 << 20;
@@ -44,6 +47,8 @@ void Draft::start(std::uint64_t number, Instant seal_before) {
     part->table.clear();
     part->earlier.clear();
     part->spooled = 0;
+    part->extent.reset();
+    part->left.reset();
     part->verdicts.clear();
   }
   notes_.clear();
@@ -88,8 +93,21 @@ void Draft::repeat(const Offer& offer, const Judged& first, std::uint32_t layout
   add_other(repeats_, shown, record.stamp, same ? first.verdict : Verdict::conflict, layout);
 }
 
+void Draft::restore(Offer offer, const Judged& first, std::uint32_t layout) {
+  const Record& record = first.record;
+  std::tie(offer.time, offer.flags) = std::tie(record.time, record.flags);
+  if (first.verdict == Verdict::saved) {
+    saved_.table.add(offer, offer.flags, record.stamp, layout);
+  } else {
+    add_other(rejected_, offer, record.stamp, first.verdict, layout);
+  }
+}
+
 std::size_t Draft::offers() const {
-  return saved_.table.size() + rejected_.table.size() + repeats_.table.size();
+  std::size_t count = 0;
+  for (const Part* part : {&saved_, &rejected_, &repeats_})
+    count += part->left ? part->left->count : part->table.size();
+  return count;
 }
 
 void Draft::send(StreamWriter& writer, Instant seal) {
@@ -146,10 +164,13 @@ Parcel Draft::label_of(const RunTable& table) const {
   return parcel;
 }
 
-void Draft::take_back(std::vector<Parcel>& parcels) {
+void Draft::take_back(std::vector<Parcel>& parcels, Origin origin) {
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
-    if (part->table.size() == 0) continue;
-    Parcel& parcel = parcels.emplace_back(label_of(part->table));
+    if (!part->left && part->table.size() == 0) continue;
+    Parcel& parcel =
+        parcels.emplace_back(part->left ? std::move(*part->left) : label_of(part->table));
+    if (part != &repeats_) parcel.arrival.origin = origin;
+    if (part->left) continue;
     parcel.records = context_.new_table();
     std::swap(*parcel.records, part->table);
   }
@@ -160,18 +181,35 @@ void Draft::spool(GroupId group, Uptime arrived_by) {
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
     RunTable& table = part->table;
     if (context_.spool->rewriting()) part->spooled = 0;
-    if (table.size() > part->spooled && !context_.spool->write(group, label_of(table), table))
-      return;
+    if (table.size() == part->spooled) continue;
+    part->extent = context_.spool->write(group, label_of(table), table);
+    if (!part->extent) return;
     part->spooled = table.size();
   }
   arrival_.unspooled = sent_at_ == never ? context_.now.steady : never;
+}
+
+bool Draft::leave_memory() {
+  const std::array parts{&saved_, &rejected_, &repeats_};
+  const auto is_spooled = [](const Part* part) {
+    return part->table.size() == 0 ||
+           (part->table.size() == part->spooled && part->extent && is_written(*part->extent));
+  };
+  if (!std::ranges::all_of(parts, is_spooled)) return false;
+  for (Part* part : parts) {
+    Part emptied{RunTable(context_.layouts)};
+    if (part->table.size() > 0) emptied.left.emplace(label_of(part->table)).extent = part->extent;
+    *part = std::move(emptied);
+  }
+  other_bytes_ = 0;
+  return true;
 }
 
 Drafts::Drafts(Context& context) : context_(context), open_(std::make_unique<Draft>(context)) {}
 
 void Drafts::restart(Instant floor) {
   sent_.clear();
-  acked_ = unacked_bytes_ = 0;
+  acked_ = left_ = unacked_bytes_ = 0;
   open_->start(1, floor);
 }
 
@@ -187,6 +225,7 @@ void Drafts::cut(StreamWriter& writer, Instant seal) {
 
 Draft& Drafts::ack() {
   CHECK(acked_ < sent_.size(), "an ack for a batch that was not sent");
+  CHECK(left_ == 0, "a draft is acked that has left memory");
   Draft& draft = *sent_[acked_++];
   unacked_bytes_ -= draft.bytes();
   return draft;
@@ -228,7 +267,10 @@ Draft& Drafts::unacked(std::size_t nth) const {
 
 std::vector<Parcel> Drafts::take_back_unacked() {
   std::vector<Parcel> parcels;
-  for (std::size_t nth = 0; nth <= unacked_batches(); ++nth) unacked(nth).take_back(parcels);
+  // Unless the stream was given up, its end has shown that none of them is delivered.
+  const Origin origin = left_ > 0 ? Origin::unacked : Origin::own;
+  for (std::size_t nth = 0; nth <= unacked_batches(); ++nth)
+    unacked(nth).take_back(parcels, origin);
   if (!parcels.empty()) RARE_PATH("gateway: records are judged again");
   restart(seal());
   return parcels;
@@ -238,12 +280,29 @@ void Drafts::spool(GroupId group, Uptime arrived_by) {
   for (std::size_t nth = 0; nth <= unacked_batches(); ++nth) unacked(nth).spool(group, arrived_by);
 }
 
+bool Drafts::is_outgrowing_memory() const {
+  return deaf_ && !stuck_ && unacked_for(leave_memory_after) &&
+         unacked_bytes_ >= leave_memory_above;
+}
+
+std::size_t Drafts::leave_memory() {
+  const std::size_t before = left_;
+  for (; left_ < unacked_batches(); ++left_) {
+    Draft& draft = unacked(left_);
+    const std::size_t bytes = draft.bytes();
+    if (!draft.leave_memory()) break;
+    RARE_PATH("gateway: a draft leaves memory");
+    unacked_bytes_ -= bytes - draft.bytes();
+  }
+  return left_ - before;
+}
+
 bool Drafts::is_saturated() const {
   const bool long_deaf = deaf_ && unacked_for(short_deafness);
   if (long_deaf && stuck_) return true;
   std::size_t most = unacked_bytes_max;
   if (deaf_ && context_.has_memory_to_spare) {
-    if (!long_deaf) most = deaf_unacked_bytes_max;
+    if (!long_deaf || left_ > 0) most = deaf_unacked_bytes_max;
     if (context_.spool == nullptr) most = SIZE_MAX;
   }
   if (context_.is_script()) most = script_unacked_bytes_max;

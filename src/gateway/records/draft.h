@@ -66,6 +66,9 @@ class Draft {
   // A retry of `first`, or in conflict with it. It is not stored, but is answered with this batch.
   void repeat(const Offer& offer, const Judged& first, std::uint32_t layout);
 
+  // The very record that `first` is, whose verdict has not been told. The draft is not sent.
+  void restore(Offer offer, const Judged& first, std::uint32_t layout);
+
   void add_note(SensorNote note) { notes_.push_back(std::move(note)); }
 
   void set_seal_before(Instant seal) { seal_before_ = seal; }
@@ -118,9 +121,12 @@ class Draft {
   std::optional<Judged> match(Link& link, const Key& key) const;
 
   // Gives up its records, with retries last. Their base times are their stamps, lifted or not.
-  void take_back(std::vector<Parcel>& parcels);
+  void take_back(std::vector<Parcel>& parcels, Origin origin);
 
   void spool(GroupId group, Uptime arrived_by);
+
+  // False unless the spool has all its records. Afterwards it can only be taken back.
+  bool leave_memory();
 
  private:
   // With one more record of the largest size, a draft still encodes within `batch_size_max`.
@@ -131,7 +137,9 @@ class Draft {
     RunTable table;
     std::vector<Link> earlier;
     std::vector<Verdict> verdicts;
-    std::size_t spooled = 0;  // Rows.
+    std::optional<Parcel> left;         // In place of the table, once only the spool has that.
+    std::size_t spooled = 0;            // Rows.
+    std::optional<SpoolExtent> extent;  // Of those.
   };
 
   Link link_to(const Part& part, std::size_t row) const {
@@ -189,6 +197,15 @@ class Drafts {
   // Copies to the spool each that has a record which had arrived by then, and is not there yet.
   void spool(GroupId group, Uptime arrived_by);
 
+  // A long deafness would fill the memory, and one that stopped the seal would make records late.
+  bool is_outgrowing_memory() const;
+
+  // Keeps only in the spool the oldest that are not acked. Gives how many more have left.
+  std::size_t leave_memory();
+
+  // Then they can be neither sent again nor reported, so their stream must be replaced.
+  bool any_left_memory() const { return left_ > 0; }
+
   // How many batches hold every verdict given so far, once the open one is sent.
   std::uint64_t count_with_open() const { return open_->number() - (open_->offers() > 0 ? 0 : 1); }
   bool is_acked(std::uint64_t number) const { return number + unacked_batches() < open_->number(); }
@@ -216,6 +233,7 @@ class Drafts {
   std::unique_ptr<Draft> open_;
   std::deque<std::unique_ptr<Draft>> sent_;
   std::size_t acked_ = 0;  // How many of `sent_`.
+  std::size_t left_ = 0;   // How many after those are only in the spool.
   std::size_t unacked_bytes_ = 0;
   bool deaf_ = false;   // No replica is heard, so the batches may be delivered all the same.
   bool stuck_ = false;  // An effect has waited for a grace, which a deaf stream does not outlast.

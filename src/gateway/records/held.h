@@ -27,12 +27,14 @@ constexpr Instant instant_of(SensorTime time) { return Instant{time.time_since_e
 
 enum class Origin : std::uint8_t {
   own,
+  unacked,    // Its own too, of a batch that was given up. A verdict that it has is no repeat.
   recovered,  // From an earlier run's spool. It is owed a verdict too, but few such have one yet.
   // The other of a pair had it too. If its key has a verdict, nobody is owed that.
   overheard,
   lacking,  // The same, but the group may well lack it, so it is worth a whole search.
 };
 
+constexpr bool is_own(Origin origin) { return origin <= Origin::unacked; }
 constexpr bool is_owed_a_verdict(Origin origin) { return origin <= Origin::recovered; }
 
 // Of one record, or of several that are kept together.

@@ -97,7 +97,7 @@ void ParcelQueue::spool(Uptime arrived_by, bool may_leave_memory) {
     if (!parcel.records) continue;
     const bool leaves = may_leave_memory && nth >= read_ahead;
     const std::optional<SpoolExtent>& extent = parcel.extent;
-    const bool written = extent && extent->offset + extent->size <= extent->file->written;
+    const bool written = extent && is_written(*extent);
     if (written && leaves) {
       bytes_ -= parcel.records->bytes();
       context_.give_back(std::move(parcel.records));

@@ -81,7 +81,7 @@ class ParcelQueue {
   Context& context_;
 
  private:
-  static constexpr std::size_t kinds = 4;
+  static constexpr std::size_t kinds = raw(Origin::lacking) + 1;
 
   Parcel& start_parcel(unsigned kind, Origin origin);
   void close(const Parcel& parcel) { std::ranges::replace(open_, &parcel, nullptr); }

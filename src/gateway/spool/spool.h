@@ -42,6 +42,10 @@ struct SpoolFile {
   boost::unordered_flat_set<SensorId> sensors;  // That its entries have named.
 };
 
+inline bool is_written(const SpoolExtent& extent) {
+  return extent.offset + extent.size <= extent.file->written;
+}
+
 class Spool {
  public:
   // A record is written once it is this old, at the next review. So a kill loses at most the sum of

@@ -63,8 +63,27 @@ TEST_F(Pressure, ABusyGatewayWithASpoolThatIsDeafForManySecondsHasNothingRejecte
   run(6000);
   gateway->seat.deaf = false;
   ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
-  const ExpectedToFail known;
   EXPECT_EQ(gateway->count(Verdict::saved), sent);
+  EXPECT_LT(stall, 100ms);
+}
+
+// Its first batches of the outage are delivered, and the rest are lost on their way.
+TEST_F(Pressure, BatchesThatHaveLeftMemoryAreSavedOnceWhetherOrNotTheyArrived) {
+  MemoryDisk spool;
+  rig.spool = &spool;
+  start({.slot = "north", .grace = 100ms});
+  run(20);
+  rig.pause_group(0, true);
+  run(2000);
+  gateway->seat.mute = true;
+  run(3000);
+  EXPECT_LT(gateway->core().status().buffered_bytes, 4U << 20);
+  gateway->seat.mute = false;
+  rig.pause_group(0, false);
+  run(100);
+  ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
+  EXPECT_EQ(gateway->count(Verdict::saved), sent);
+  EXPECT_EQ(gateway->core().status().saved, sent);
 }
 
 TEST_F(Pressure, AGatewayThatIsDeafForMinutesHoldsTheFrontierForLessThanItsGrace) {
