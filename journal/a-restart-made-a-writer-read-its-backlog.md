@@ -12,3 +12,16 @@ arrived at the restart. So the writer had to take all its backlog, up to the pre
 **Test.** `CatchingUp.ARestartedGatewaysEffectGivesItsCauseNoLongerThanItHad`.
 
 **Cost.** None in speed or format. A cause that reaches its gateway long after its effect is no longer let in by a restart of the effect's gateway, which the rules never promised.
+
+## The restarted gateway did the same to itself
+
+**How it showed.** In the same trace, a restarted gateway had 125 MB in one group's lines, and that group's seal stood until its spool had been read to the end.
+
+**Cause.** Each parcel of the spool says how far the sources had been read before it. A rule for moved sensors capped that by how far the new run had read, which at its start is nowhere.
+So until the whole spool was replayed no gap ended, no cause was overdue, and the seal of a sensor that is not rising stood.
+
+**Fix.** Once its clock is confirmed and its tails are loaded, a gateway puts those times to use. Each is lowered by twice `max_skew`, to the least of those behind it, and to its records' own times.
+
+**Test.** `CatchingUpFromASpool.TheFrontierFollowsWhatASuccessorSaves`. In `long-run.toml` with an outage of 9 s, no group then held over 8 MB in lines.
+
+**What remains.** Records that were unacked or in lines at the kill carry no such time, so the seal waits until those have been read.

@@ -17,16 +17,6 @@ constexpr std::size_t replayed_per_turn = 4096;
 // A script's record that is this much later than `lateness` allows is no near miss.
 constexpr Duration old_beyond = 1s;
 
-// A cause is given up once its writer has read as far as its effect's arrival. Were that the
-// restart, the writer would first take into its lines all the backlog since the effect really came.
-void date_leftovers(const Context& context, Parcel& parcel) {
-  if (parcel.left_at == end_of_time || !context.clock_confirmed) return;
-  const Duration clocks_apart_max = 2 * context.dataset->max_skew;
-  const Duration sooner = context.clock_at(parcel.arrival.latest) - parcel.left_at;
-  parcel.arrival.sooner_by = std::chrono::floor<decltype(Arrival::sooner_by)>(
-      std::clamp<Duration>(sooner - clocks_apart_max, 0ns, 24h));
-}
-
 }  // namespace
 
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
@@ -170,7 +160,6 @@ bool GroupWriter::replay() {
     // A record after a gap must not take the rest of its own parcel for read.
     const Instant drained = std::exchange(context_.drained, group_.backlog.drained());
     Parcel parcel = group_.backlog.pop_front();
-    date_leftovers(context_, parcel);
     parcel.records->for_each_frame([&](std::span<Offer> frame, Instant stamp) {
       for (Offer& offer : frame.subspan(replay_plain(frame, stamp, parcel.arrival))) {
         replay(offer, stamp, parcel.arrival);
@@ -392,6 +381,7 @@ void GroupWriter::on_loaded() {
   // A gateway that takes over can save these, but not after later ones.
   group_.backlog.push_front(late_.take_if(&Parcel::has_untimed));
   pass_beneath_seal();
+  group_.backlog.date_leftovers();
 }
 
 // The floor decides: what is above it is on time, and the rest drains behind the present.

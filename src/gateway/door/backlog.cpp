@@ -1,5 +1,7 @@
 #include "gateway/door/backlog.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 namespace freezeframe::gateway {
 
 void Backlog::keep(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival) {
@@ -55,6 +57,27 @@ void Backlog::mark_overheard() {
     parcel.arrival.origin = std::max(parcel.arrival.origin, Origin::overheard);
     return false;
   });
+}
+
+void Backlog::date_leftovers() {
+  if (!context_.clock_confirmed) return;
+  const Duration clocks_apart_max = 2 * context_.dataset->max_skew;
+  std::vector<Parcel> all = take_all();
+  // The spool is not quite in the order of arrival, so each must speak for those behind it too.
+  Instant drained = context_.drained;
+  for (Parcel& parcel : boost::adaptors::reverse(all)) {
+    const Duration sooner = context_.clock_at(parcel.arrival.latest) - parcel.left_at;
+    if (sooner < 0ns) {
+      drained = std::min(drained, parcel.drained);
+      continue;
+    }
+    drained = std::min(drained, parcel.left_drained - clocks_apart_max);
+    // Its records' own times bear that clock out.
+    parcel.drained = std::max(parcel.drained, std::min(drained, parcel.greatest_base));
+    parcel.arrival.sooner_by = std::chrono::floor<decltype(Arrival::sooner_by)>(
+        std::clamp<Duration>(sooner - clocks_apart_max, 0ns, 24h));
+  }
+  push_front(std::move(all));
 }
 
 // A script's keep their order, since one may be a retry of a record that stays.

@@ -34,6 +34,12 @@ class Backlog : public ParcelQueue {
   // Another gateway has had all that has come so far.
   void mark_overheard();
 
+  // Puts the times of an earlier run's parcels to use, once this run's clock is confirmed. Until
+  // then they all seem to have come at the restart, and to be older than any other record. So no
+  // gap or missing cause could be given up until the whole spool, or another's backlog, was in
+  // lines.
+  void date_leftovers();
+
   // The parcels of which no record can be saved any more.
   std::vector<Parcel> take_beneath(Instant floor);
 

@@ -32,7 +32,9 @@ struct Parcel {
   Instant greatest_base = beginning_of_time;  // Or more.
   bool has_untimed = false;
   bool all_untimed = false;
-  Instant left_at = end_of_time;  // When an earlier run spooled it, if by a confirmed clock.
+  // Of an earlier run, by its clock if that was confirmed: when it was spooled, and its `drained`.
+  Instant left_at = end_of_time;
+  Instant left_drained = beginning_of_time;
 
   std::optional<SpoolExtent> extent;
   std::function<bool(SensorId)> has;  // Which of its sensors, if it is shared with another group.

@@ -127,6 +127,7 @@ void ParcelQueue::join_last_spooled() {
     first.arrival.include(next.arrival);
     first.greatest_base = std::max(first.greatest_base, next.greatest_base);
     first.left_at = std::max(first.left_at, next.left_at);
+    first.left_drained = std::min(first.left_drained, next.left_drained);
     close();
     parcels_.erase(parcels_.begin() + static_cast<std::ptrdiff_t>(nth));
   }

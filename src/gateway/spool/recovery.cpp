@@ -181,10 +181,10 @@ Result<> Spool::read_labels(Left& left, bool killed) {
     if (file.end != SpoolFile::End::removed) add_sensors_of_entry(*opened, start, left.sensors);
     left.parcels.emplace_back(
         label->arrived, Parcel{.count = label->count,
-                               .drained = label->drained,
                                .greatest_base = label->greatest_base,
                                .has_untimed = label->has_untimed,
                                .left_at = label->unconfirmed_at ? end_of_time : label->written,
+                               .left_drained = label->drained,
                                .extent = {{left.file, start, offset - start}}});
   }
   return {};
