@@ -155,6 +155,7 @@ struct Context {
   Raised raised;
   Uptime clock_lowered_at = long_ago;   // As it was confirmed.
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
+  bool sources_go_first = false;        // In this turn, no backlog is replayed.
   bool input_ended = false;
   bool has_memory_to_spare = false;  // Most of its buffer is free.
   bool is_out_of_memory = false;     // It has read on for causes, far past its buffer.

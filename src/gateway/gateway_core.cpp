@@ -20,6 +20,10 @@ constexpr std::size_t late_per_turn = 4096;
 // To a burst at the sources. One that is always behind must not stop the late lanes for good.
 constexpr Duration late_gives_way_for = 100ms;
 
+// P11. What is unread is in no spool, and its socket may overflow. So while a source is this far
+// behind, the backlogs get only one turn in this long.
+constexpr Duration replay_gives_way_for = 20ms;
+
 // Late records, and a standby's, have at least this much memory of their own.
 constexpr std::size_t late_bytes_min = 64 << 20;
 
@@ -452,21 +456,27 @@ Uptime Core::poll_sources() {
   if (spool_ && spool_->closing()) buffer_limit_ += pressure();
   Uptime next = never;
   Instant drained = context_.clock;
+  bool pressed = false;
   for (Polled& polled : sources_) {
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
       next = std::min(next, now + full_poll_after);
     } else {
+      const std::uint64_t offered = context_.counts.offered;
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
       const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
       polled.drained = std::clamp(behind ? progress.offered_through : context_.clock,
                                   std::min(polled.drained, context_.clock), context_.clock);
+      pressed = pressed || (progress.backlog && context_.counts.offered > offered &&
+                            polled.drained < context_.clock - replay_gives_way_for);
       const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);
       next = std::min(next, progress.backlog ? now : now + (due - context_.clock));
     }
     drained = std::min(drained, polled.drained);
   }
   context_.drained = drained;
+  context_.sources_go_first = pressed && !full() && now < replayed_at_ + replay_gives_way_for;
+  if (!context_.sources_go_first) replayed_at_ = now;
   return next;
 }
 

@@ -152,6 +152,7 @@ Uptime GroupWriter::judge(bool cause_news) {
 
 // The seal follows, since it goes by the first parcel that is left.
 bool GroupWriter::replay() {
+  if (context_.sources_go_first) return false;
   // What a gateway that has stopped has in its spool is left for its next run.
   const bool refusing = group_.claims.stopped() && context_.spool == nullptr;
   for (std::size_t done = 0;
