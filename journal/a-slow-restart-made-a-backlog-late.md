@@ -22,3 +22,6 @@ longer than all the grace. Without real-time priority such a run rejected none, 
 | Resting a node until its starved worker gets as much as it does, and not an eighth | The frontier fell behind just as fast. |
 
 **A bug of the fix.** The simulator's seeds 509 and 997: a new group's first batch may seal next to nothing, which passed for an hour's backlog. Such a stream now gets no longer.
+
+**Later: from 1 s.** A gateway that had nearly caught up, to 1.7 s, took 590 ms to restart, and 1.1 million records were late. The benchmark's checker found that. Reads wait for 1 s by default, so those were being refused anyway,
+and the excess now counts from there (`CatchingUp.SoDoesOneThatIsOnlyFurtherBehindThanAReadWaits`). A gateway that dies for good while it is behind stalls reads up to 1 s longer than before, still within the 5 s.

@@ -13,8 +13,8 @@ Duration touch_lasts(Duration grace) { return grace / 5; }
 
 // P10. Closing the stream of a gateway that is catching up would make its whole backlog late. Its
 // restart is slow just then, with a long spool on a full machine, and reads are far behind anyway.
-// So it gets as much longer as its seal trails by more than this, within a limit.
-constexpr Duration backlog_min = 2s;
+// So it gets as much longer as its seal trails by more than a read waits, within a limit.
+constexpr Duration backlog_min = 1s;
 constexpr Duration reprieve_max = 5s;
 
 Duration reprieve_for(const Stream& stream, Duration seal_age) {

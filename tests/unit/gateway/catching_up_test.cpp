@@ -63,6 +63,20 @@ class CatchingUp : public testing::Test {
 
   Duration lag() { return rig.now() - std::min(rig.frontier(0), rig.frontier(1)); }
 
+  // A pause stands for a restart that is slow for the length of its spool, or for want of cores.
+  void expect_all_saved_after(int rounds_behind, int rounds_paused) {
+    run(60);
+    gateways[0]->per_poll = 0;
+    run(rounds_behind);
+    gateways[0]->seat.paused = true;
+    run(rounds_paused);
+    gateways[0]->seat.paused = false;
+    gateways[0]->per_poll = SIZE_MAX;
+    ASSERT_TRUE(
+        rig.run_until([&] { return gateways[0]->core().status().pending == 0 && lag() < 20ms; }));
+    EXPECT_EQ(gateways[0]->count(Verdict::saved), last * sensors_each);
+  }
+
   // By how much the lag shrinks in two seconds, while each message takes this long.
   Duration gain_after_an_outage(Duration hop, bool chains) {
     run(60);
@@ -108,18 +122,12 @@ TEST_F(CatchingUp, TheWriterRemembersARecordFromTheFuture) {
   expect_rejected_with_no_search({sensors[0][0], 1}, {sensors[1][0], 100});
 }
 
-// A pause stands for a restart that is slow for the length of its spool, or for want of cores.
 TEST_F(CatchingUp, AGatewayThatFallsSilentFarBehindHasLongerThanItsGrace) {
-  run(60);
-  gateways[0]->per_poll = 0;
-  run(4000);
-  gateways[0]->seat.paused = true;
-  run(2000);
-  gateways[0]->seat.paused = false;
-  gateways[0]->per_poll = SIZE_MAX;
-  ASSERT_TRUE(
-      rig.run_until([&] { return gateways[0]->core().status().pending == 0 && lag() < 20ms; }));
-  EXPECT_EQ(gateways[0]->count(Verdict::saved), last * sensors_each);
+  expect_all_saved_after(4000, 2000);
+}
+
+TEST_F(CatchingUp, SoDoesOneThatIsOnlyFurtherBehindThanAReadWaits) {
+  expect_all_saved_after(1500, 800);
 }
 
 TEST_F(CatchingUp, AGatewayThatDiesFarBehindHoldsTheFrontierForFiveSecondsMore) {
@@ -226,6 +234,78 @@ TEST(CatchingUpInFullBatches, TheFrontierKeepsUpWithWhatIsSaved) {
   }));
   EXPECT_EQ(gateway.count(Verdict::saved), gateway.answers.size());
   EXPECT_LT(unsealed_most, 300ms);
+}
+
+// One group, whose disks stall for three seconds. Its sensors are not rising, so the seal goes only
+// by how far the backlog has been read.
+class CatchingUpFromASpool : public testing::Test {
+ protected:
+  static constexpr std::size_t sensors_count = 300;
+
+  CatchingUpFromASpool() {
+    rig.spool = &spool;
+    for (std::size_t each = 0; each < sensors_count; ++each) sensors.push_back(rig.add_sensor(0));
+    gateway = &rig.add_gateway(sensors);
+    stall(true);
+    send_for(3000);
+  }
+
+  void stall(bool stalled) {
+    for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).stalled = stalled;
+  }
+
+  void send_for(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      for (const SensorId sensor : sensors) gateway->send({sensor, seq, rig.now()});
+      sent += sensors_count;
+    });
+  }
+
+  // The stall ends while this many milliseconds of input are unread.
+  void resume_behind_its_source(int rounds, std::size_t per_poll) {
+    gateway->per_poll = 0;
+    send_for(rounds);
+    stall(false);
+    rig.run_for(1ms);
+    gateway->per_poll = per_poll;
+  }
+
+  MemoryDisk spool;
+  Rig rig{{.groups = 1}};
+  std::vector<SensorId> sensors;
+  Station* gateway = nullptr;
+  std::size_t sent = 0;
+};
+
+TEST_F(CatchingUpFromASpool, TheFrontierFollowsWhatASuccessorSaves) {
+  const Instant end = rig.now();
+  gateway->stop();
+  stall(false);
+  rig.hop = 5ms;
+  const Station& successor = rig.add_gateway(sensors, {.slot = "north"}, false);
+  ASSERT_TRUE(rig.run_until([&] { return rig.frontier() > end - 1s; }));
+  EXPECT_LT(rig.frontier(), end - 400ms);
+
+  rig.hop = {};
+  ASSERT_TRUE(rig.run_until([&] { return successor.recovered.size() == sent; }));
+  EXPECT_TRUE(std::ranges::all_of(successor.recovered,
+                                  [](const auto& each) { return each.second == Verdict::saved; }));
+}
+
+// What is unread is in no spool, so a kill would lose it, and a socket may drop it.
+TEST_F(CatchingUpFromASpool, ASourceThatIsBehindIsReadFirst) {
+  resume_behind_its_source(500, 100);
+  ASSERT_TRUE(rig.run_until([&] { return gateway->core().status().offered == sent; }));
+  EXPECT_LT(gateway->answers.size(), sent * 2 / 3);
+  ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
+  EXPECT_EQ(gateway->count(Verdict::saved), sent);
+}
+
+TEST_F(CatchingUpFromASpool, ASourceThatIsAlwaysBehindDoesNotStopTheBacklog) {
+  const std::size_t backlog = sent;
+  resume_behind_its_source(500, 1);
+  ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() >= backlog; }));
+  EXPECT_LT(gateway->core().status().offered, sent);
 }
 
 TEST_F(CatchingUp, AnEffectThatHasWaitedLongAsksSeldom) {
