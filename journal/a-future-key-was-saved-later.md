@@ -18,4 +18,4 @@ A device's frames are exempt, since one from the future leaves its key to the tr
 found that. Now a sensor has at most 128, and past that the lowest session's are forgotten. Test: `ExpiredRejections.OfTwoSessionsShutOutNeithersLaterKeys`.
 
 **Considered.** Keeping such entries until their times expire lets a wild clock fill the disk. Refusing every key beneath an expired rejection lets it shut its sensor out.
-For that reason too, a rejection that its sensor has gone back beneath is still forgotten.
+For that reason too, a rejection that its session has gone back beneath is [in the end forgotten](a-rejection-shut-out-lower-sessions.md).

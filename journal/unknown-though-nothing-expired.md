@@ -42,13 +42,4 @@ the count is not listed, and its unused keys are `unknown` as before.
 **Considered.** Seeking the count's first kept record at each look-up leaves in doubt the hole just before it, which for a slow sensor is the
 latest. Listing holes or changes of count in the tails has no bound.
 
-## A session that is forgotten
-
-The simulator's sweep still finds this, once in some 50,000 runs. A sensor has begun over 16 sessions since one of its untimed records was overtaken, and some older record has expired. That
-record is `unknown`, and in no log, where it should be `out_of_order`. A replica keeps only the range of the sessions that it has forgotten, and not when each began (`AForgottenSession.*`).
-
-| Option | Why not |
-|---|---|
-| Forget no session until it has expired | A writer with a session for each record would fill the memory. Any bound only moves the fault. |
-| Note the greatest session among the expiring records | A device has a session a day, so under a retention of a month every expiring block would be read. |
-| Take it for new | A retry of a key that was saved, and has expired, would be logged. |
+[Forgotten sessions](a-forgotten-session-was-unknown.md) and [rejections in other sessions](a-rejection-shut-out-lower-sessions.md) were mended later.

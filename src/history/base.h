@@ -53,6 +53,12 @@ struct ExpiredCounts {
   std::vector<Key> greatest;            // Sorted.
 };
 
+// These keys, and all between them.
+struct KeySpan {
+  Key least;
+  Key greatest;
+};
+
 struct Base {
   CheckpointEntry checkpoint;
   SensorTails sensor_tails;  // Of every batch beneath the base, and maybe of more.
@@ -69,7 +75,7 @@ struct Base {
 
   // By sensor: the greatest key whose rejection has expired, of those not in `lapsed_runs`. A
   // rejected record goes with its batch, whatever its own time, so the picture at the horizon
-  // cannot tell.
+  // cannot tell. It stands for all lower keys, unless the sensor has `lapsed_spans`.
   std::vector<Key> lapsed;
 
   LateFiles late;
@@ -77,13 +83,19 @@ struct Base {
   KeyRuns lapsed_runs;  // Each sensor's greatest few such keys, exactly.
   ExpiredCounts expired_counts;
   std::vector<EarlyLapse> early_lapses;  // A few for each sensor, by sensor and then by time.
+  std::vector<KeySpan> lapsed_spans;  // Rising. One for each count, but that old ones are joined.
 
-  void add_lapsed(Key key);
+  void add_lapsed(Key key);  // It stands for the lower keys of its count too.
+  void add_lapsed(KeySpan span);
   void add_lapsed(const KeyRun& run);
   void add_lapsed(const EarlyLapse& lapse);
-  bool has_lapsed(Key key) const;  // By `lapsed` alone.
+  void add_lapsed_of(const Base& other);
 
-  // Cut to the keys that `lapsed` stands for. Any other is in `lapsed_runs`, or is forgotten.
+  // These leave out `lapsed_runs`.
+  std::optional<KeySpan> lapsed_span_with(const Key& key) const;
+  bool has_lapsed(const Key& key) const { return lapsed_span_with(key).has_value(); }
+
+  // Cut to the keys of `has_lapsed`. Any other is in `lapsed_runs`, or is forgotten.
   std::vector<EarlyLapse> early_lapses_of(SensorId sensor) const;
 
   // The greatest saved key of this one's count that has expired. Null if it is not listed.

@@ -11,7 +11,9 @@
 namespace freezeframe::storage {
 namespace {
 
-constexpr std::ptrdiff_t lapsed_runs_max = 8;  // For each sensor.
+// For each sensor; and with those that their counts have gone back beneath.
+constexpr std::ptrdiff_t lapsed_runs_max = 8;
+constexpr std::ptrdiff_t wild_runs_max = 64;
 
 // Puts an index over each full set of roots of one level. A damaged child only postpones that.
 Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) {
@@ -103,16 +105,27 @@ void Lapses::note(const Records& rejected, Instant reach, Base& base) const {
     if (base.keeps(time, time)) base.add_lapsed(EarlyLapse{key, key, {time, time}});
     if (base.has_lapsed(key)) continue;
     base.add_lapsed(KeyRun{key});
-    KeyRuns& runs = base.lapsed_runs;
-    const auto least = std::ranges::lower_bound(runs, Key{key.sensor}, {}, &KeyRun::first);
-    if (runs.end() - least <= lapsed_runs_max || least[lapsed_runs_max].first.sensor != key.sensor)
-      continue;
-    const Key dropped = least->last();
+    sum_up(key.sensor, reach, base);
+  }
+}
+
+void Lapses::sum_up(SensorId sensor, Instant reach, Base& base) const {
+  KeyRuns& runs = base.lapsed_runs;
+  const auto sensor_of = [](const KeyRun& run) { return run.first.sensor; };
+  const auto least = std::ranges::lower_bound(runs, sensor, {}, sensor_of);
+  const auto end = std::ranges::upper_bound(runs, sensor, {}, sensor_of);
+  if (end - least <= lapsed_runs_max) return;
+  const Counts counts = sensor_tails->counts(sensor);
+  const auto tame = std::find_if(least, end, [&](const KeyRun& run) {
+    const Count* count = counts.find(run.first);
+    return count == nullptr || count->greatest.seq >= run.last().seq ||
+           count->last.instant - stamps_ahead_max <= reach;
+  });
+  if (tame != end) {
+    base.add_lapsed(tame->last());
+    runs.erase(tame);
+  } else if (end - least > wild_runs_max) {
     runs.erase(least);
-    const auto latest = sensor_tails->tail(key.sensor).value_or(SensorTail()).latest;
-    if (latest && latest->key < dropped && latest->stamp.instant - stamps_ahead_max > reach)
-      continue;
-    base.add_lapsed(dropped);
   }
 }
 

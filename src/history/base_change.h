@@ -13,14 +13,15 @@ struct BaseStep {
 };
 
 // Notes the keys of rejections that expire. Past a few runs of them, the least stands for all lower
-// keys of its sensor too. So it is left out if the sensor has since gone back to lower keys, or
-// they would be refused for ever.
+// keys of its count too. But not one that its count has since gone back beneath, whose keys would
+// then be refused for ever. More of those are listed, and past that they are forgotten.
 struct Lapses {
   std::shared_ptr<const SensorTails> sensor_tails;
   Duration stamps_ahead_max;
 
   // Their batches reach no further than `reach`.
   void note(const Records& rejected, Instant reach, Base& base) const;
+  void sum_up(SensorId sensor, Instant reach, Base& base) const;
 };
 
 struct ChangeInputs {

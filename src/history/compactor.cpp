@@ -202,9 +202,7 @@ void Compactor::adopt(Base offered) {
     if (found == offered.streams.end()) offered.streams.push_back(beneath);
   }
   // The peer may still keep what has expired here, and those files were not copied.
-  for (const Key& key : own.lapsed) offered.add_lapsed(key);
-  for (const KeyRun& run : own.lapsed_runs) offered.add_lapsed(run);
-  for (const EarlyLapse& lapse : own.early_lapses) offered.add_lapsed(lapse);
+  offered.add_lapsed_of(own);
   busy_ = true;
   began_under_ = retention_.version();
   commit({std::move(offered), std::move(*checkpoint), {}}, true);

@@ -286,16 +286,18 @@ bool Holdings::advance_tails() {
   std::vector<BatchRef> batches = not_in_tails(step_bytes);
   if (batches.empty()) return false;
   if (at_hand(batches, step_bytes, [](const BatchRef&) { return true; })) {
-    CHECK(unshared(sensor_tails).add(batches, reader), "a batch that was checked does not decode");
+    CHECK(unshared(sensor_tails).add(batches, reader, base->horizon),
+          "a batch that was checked does not decode");
     return !not_in_tails(1).empty();
   }
   tails_job_ = true;
   jobs.run(
       Lane::query,
-      [from = sensor_tails, batches = not_in_tails(16 * step_bytes)]() -> Result<SensorTails> {
+      [from = sensor_tails, batches = not_in_tails(16 * step_bytes),
+       horizon = base->horizon]() -> Result<SensorTails> {
         SensorTails next = *from;
         BatchReader reader;
-        TRY(next.add(batches, reader));
+        TRY(next.add(batches, reader, horizon));
         return next;
       },
       [this, from = sensor_tails](Result<SensorTails> next) {

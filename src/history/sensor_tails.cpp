@@ -40,7 +40,8 @@ void add_key(SensorTails::Keys& keys, const Key& key) {
 }
 
 // Of a saved record and its sensor's latest, keeps the earlier if the later does not stand for it.
-void add_count(SensorTails& tails, SensorTails::Keys& keys, const Count& added, bool is_latest) {
+void add_count(SensorTails& tails, SensorTails::Keys& keys, const Count& added, bool is_latest,
+               Instant horizon) {
   const Key latest{keys.sensor, keys.session, keys.seq};
   if (keys.stamp == beginning_of_time) {
     keys.count_began = added.first;
@@ -49,7 +50,7 @@ void add_count(SensorTails& tails, SensorTails::Keys& keys, const Count& added, 
   const bool one_count = is_of_one_count(added.greatest, latest);
   if (!one_count || is_latest != (added.greatest > latest)) [[unlikely]] {
     std::size_t guess = 0;
-    find_or_add(tails.others, keys.sensor, guess).counts.add(is_latest ? keys.count() : added);
+    find_or_add(tails.others, keys.sensor, guess).add(is_latest ? keys.count() : added, horizon);
   }
   if (one_count) keys.count_began = std::min(keys.count_began, added.first);
   if (!one_count && is_latest) keys.count_began = added.first;
@@ -85,7 +86,7 @@ void end_counts(Counts& counts, SensorId sensor, Instant at, const std::vector<K
 // An archive's stamps follow no order, so it has no use for counts. The records may stand for
 // others of their counts, from `first` on.
 VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved, bool live,
-                         Instant first = end_of_time) {
+                         Instant horizon, Instant first = end_of_time) {
   std::vector<SensorTails::Keys>& all = tails.keys;
   std::size_t guess = 0;
   for (std::size_t row = 0; row < records.size(); ++row) {
@@ -102,7 +103,8 @@ VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved,
     const bool is_latest =
         records.rank(row) > std::tie(keys.stamp, keys.logical, keys.session, keys.seq);
     const Stamp stamp{records.stamp[row], records.logical[row]};
-    if (live) add_count(tails, keys, {key, stamp, std::min(first, stamp.instant)}, is_latest);
+    if (live)
+      add_count(tails, keys, {key, stamp, std::min(first, stamp.instant)}, is_latest, horizon);
     if (is_latest) set_latest(keys, records, row);
   }
 }
@@ -120,22 +122,40 @@ void add_notes(std::vector<SensorTails::Notes>& all, const std::vector<SensorNot
   }
 }
 
+// An earlier release kept only their range.
+void list_forgotten(SensorTails::Others& others) {
+  const Counts& counts = others.counts;
+  if (others.forgotten.ranges.empty() && counts.least_forgotten <= counts.greatest_forgotten)
+    others.forgotten.ranges.push_back({counts.least_forgotten, counts.greatest_forgotten});
+}
+
 }  // namespace
+
+void SensorTails::Others::add(const Count& count, Instant horizon) {
+  list_forgotten(*this);
+  const std::optional<Count> gone = counts.add(count);
+  if (!gone) return;
+  const std::uint32_t session = gone->greatest.session;
+  // One of unknown age is from before counts were listed, as any lower session may be.
+  const bool dated = gone->first != beginning_of_time;
+  forgotten.add({dated ? session : 0, session, gone->first, gone->last.instant, dated}, horizon);
+}
 
 std::uint64_t SensorTails::count(StreamId stream) const {
   const auto found = std::ranges::find(progress, stream, &Progress::stream);
   return found == progress.end() ? 0 : found->count;
 }
 
-Result<> SensorTails::add(const std::vector<BatchRef>& batches, BatchReader& reader) {
+Result<> SensorTails::add(const std::vector<BatchRef>& batches, BatchReader& reader,
+                          Instant horizon) {
   for (const BatchRef& batch : batches) {
     const bool live = batch.seal != beginning_of_time;
     if (const Records* round = last_round_of(batch)) {
-      add_keys(*this, *round, true, live, batch.stamps.least);
+      add_keys(*this, *round, true, live, horizon, batch.stamps.least);
     } else {
       const BatchContent& content = *TRY(reader.read(batch));
-      add_keys(*this, content.saved, true, live);
-      add_keys(*this, content.rejected, false, live);
+      add_keys(*this, content.saved, true, live, horizon);
+      add_keys(*this, content.rejected, false, live, horizon);
       add_notes(notes, content.notes, batch.seal);
     }
     const auto found = std::ranges::find(progress, batch.stream, &Progress::stream);
@@ -149,16 +169,16 @@ void SensorTails::cut_back(Instant at, std::vector<Key> left_out, const Records&
   std::size_t guess = 0;
   for (Keys& each : keys) {
     if (each.stamp <= at) continue;
-    Counts all = counts(each.sensor);
-    end_counts(all, each.sensor, at, left_out);
+    Others all = all_of(each.sensor);
+    end_counts(all.counts, each.sensor, at, left_out);
     each.stamp = beginning_of_time;
     const auto row = std::ranges::lower_bound(picture.sensor, each.sensor);
     if (row != picture.sensor.end() && *row == each.sensor) {
       set_latest(each, picture, row - picture.sensor.begin());
-      const Count* count = all.find(each.count().greatest);
+      const Count* count = all.counts.find(each.count().greatest);
       each.count_began = count != nullptr ? count->first : beginning_of_time;
     }
-    find_or_add(others, each.sensor, guess).counts = std::move(all);
+    find_or_add(others, each.sensor, guess) = std::move(all);
   }
   progress.clear();
 }
@@ -186,11 +206,13 @@ std::optional<SensorTail> SensorTails::tail(SensorId sensor) const {
   return tail;
 }
 
-Counts SensorTails::counts(SensorId sensor) const {
+SensorTails::Others SensorTails::all_of(SensorId sensor) const {
   const Keys* known = find(keys, sensor);
   const Others* more = find(others, sensor);
-  Counts all = more != nullptr ? more->counts : Counts();
-  if (known != nullptr && known->stamp != beginning_of_time) all.add(known->count());
+  Others all = more != nullptr ? *more : Others{sensor};
+  list_forgotten(all);
+  if (known != nullptr && known->stamp != beginning_of_time)
+    all.add(known->count(), beginning_of_time);
   return all;
 }
 

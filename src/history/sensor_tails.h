@@ -1,6 +1,7 @@
 // What a sensor's next writer must know. It follows delivery, and so runs ahead of the frontier.
 #pragma once
 
+#include "history/forgotten.h"
 #include "log/batch_reader.h"
 #include "wire/counts.h"
 
@@ -30,6 +31,9 @@ struct SensorTails {
   struct Others {
     SensorId sensor{};
     Counts counts;
+    Forgotten forgotten;
+
+    void add(const Count& count, Instant horizon);
   };
 
   struct Notes {
@@ -52,8 +56,9 @@ struct SensorTails {
   // How many of the stream's batches are included.
   std::uint64_t count(StreamId stream) const;
 
-  // Each stream's batches must come in order.
-  Result<> add(const std::vector<BatchRef>& batches, BatchReader& reader);
+  // Each stream's batches must come in order. `horizon` only helps to keep `Forgotten` exact.
+  Result<> add(const std::vector<BatchRef>& batches, BatchReader& reader,
+               Instant horizon = beginning_of_time);
 
   // For a restore, which leaves out the saved records past `at`: those of `left_out`. Their sensors
   // go back to `picture`, which is the base's, so the batches above the base must be added again.
@@ -62,7 +67,8 @@ struct SensorTails {
   std::optional<SensorTail> tail(SensorId sensor) const;
 
   // All of them, with the latest record's.
-  Counts counts(SensorId sensor) const;
+  Others all_of(SensorId sensor) const;
+  Counts counts(SensorId sensor) const { return all_of(sensor).counts; }
 };
 
 }  // namespace freezeframe::storage

@@ -17,11 +17,11 @@ class Passed {
  public:
   // `latest` is its last saved record at the horizon.
   Passed(const Base& base, SensorId sensor, std::optional<Key> latest)
-      : base_(base), latest_(latest), counts_(base.sensor_tails.counts(sensor)) {
+      : base_(base), latest_(latest), all_(base.sensor_tails.all_of(sensor)) {
     const auto is_of_unknown_age = [](const Count& count) {
       return count.first == beginning_of_time;
     };
-    if (std::ranges::any_of(counts_.kept, is_of_unknown_age)) {
+    if (std::ranges::any_of(all_.counts.kept, is_of_unknown_age)) {
       unlisted_through_ = base.sensor_tails.tail(sensor).value().last_key;
     }
     const Key automatic{sensor, 0, automatic_seq_min};
@@ -33,22 +33,31 @@ class Passed {
   bool has(const Key& key) const {
     if (base_.has_lapsed(key)) return true;
     if (!latest_) return false;
-    const Count* count = counts_.find(key);
-    if (counts_.may_have_forgotten(key) || (count == nullptr && key <= unlisted_through_))
-      return true;
+    const Count* count = all_.counts.find(key);
+    if (count == nullptr && key <= unlisted_through_) return true;
     const bool of_latest = is_of_one_count(key, *latest_);
     if ((of_latest || unlisted_through_) && key <= *latest_) return true;
     if (const Key* greatest = base_.greatest_expired(key)) return key.seq <= greatest->seq;
     if (is_automatic(key) && key.seq <= overtaking_through_) return true;
+    if (!of_latest && (count == nullptr || key.seq <= count->greatest.seq) && is_forgotten(key))
+      return true;
     // A count that goes on past the horizon had got no further than its latest record there.
     return count != nullptr && key.seq <= count->greatest.seq &&
            (of_latest ? count->last.instant : count->first) <= base_.horizon;
   }
 
  private:
+  // Whether its count may have been forgotten with a record that has expired.
+  bool is_forgotten(const Key& key) const {
+    const bool latest_too = !is_automatic(*latest_) && all_.counts.find(*latest_) == nullptr;
+    return !is_automatic(key) &&
+           all_.forgotten.began_by(key.session, base_.horizon,
+                                   latest_too ? std::optional(latest_->session) : std::nullopt);
+  }
+
   const Base& base_;
   std::optional<Key> latest_;
-  Counts counts_;
+  SensorTails::Others all_;
   std::optional<Key> unlisted_through_;   // An earlier release listed no counts.
   std::uint64_t overtaking_through_ = 0;  // Automatic keys up to this may be before lower ones.
 };

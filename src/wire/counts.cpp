@@ -4,7 +4,7 @@
 
 namespace freezeframe {
 
-void Counts::add(const Count& count) {
+std::optional<Count> Counts::add(const Count& count) {
   const auto is_it = [&](const Count& each) {
     return is_of_one_count(each.greatest, count.greatest);
   };
@@ -12,16 +12,18 @@ void Counts::add(const Count& count) {
     known->greatest.seq = std::max(known->greatest.seq, count.greatest.seq);
     known->last = std::max(known->last, count.last);
     known->first = std::min(known->first, count.first);
-    return;
+    return std::nullopt;
   }
   kept.push_back(count);
-  if (kept.size() <= kept_max) return;
+  if (kept.size() <= kept_max) return std::nullopt;
   const auto oldest = std::ranges::min_element(kept, {}, [](const Count& each) {
     return is_automatic(each.greatest) ? Stamp{end_of_time} : each.last;
   });
   least_forgotten = std::min(least_forgotten, oldest->greatest.session);
   greatest_forgotten = std::max(greatest_forgotten, oldest->greatest.session);
+  const Count forgotten = *oldest;
   kept.erase(oldest);
+  return forgotten;
 }
 
 void Counts::add(const Counts& others) {

@@ -2,6 +2,7 @@
 // session, or else the automatic keys.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "freezeframe/ids.h"
@@ -35,7 +36,8 @@ struct Counts {
   std::uint32_t least_forgotten = UINT32_MAX;
   std::uint32_t greatest_forgotten = 0;
 
-  void add(const Count& count);
+  // Gives the count that is forgotten in its place, if any.
+  std::optional<Count> add(const Count& count);
   void add(const Counts& others);
   const Count* find(const Key& key) const;
 

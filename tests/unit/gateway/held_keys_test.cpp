@@ -2,7 +2,6 @@
 // expired although its time is kept.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -97,21 +96,94 @@ TEST(ExpiredRejections, OfTwoSessionsShutOutNeithersLaterKeys) {
     ASSERT_EQ(name_of(gateway.write({sensor, seq, rig.now()}).verdict), "saved") << seq;
 }
 
-// A replica does not know when a session that it has forgotten began.
-TEST(AForgottenSession, ThatHasNotExpiredHasItsUntimedRecordLogged) {
-  const ExpectedToFail known_fault;
-  Rig rig({.retention = 1s});
-  const SensorId sensor = rig.add_sensor(0);
-  const SensorId other = rig.add_sensor(0);
+class SessionsUnderARetention : public testing::Test {
+ protected:
+  void pass(int milliseconds) {
+    rig.run_rounds(milliseconds, [&](std::uint64_t seq) { gateway.send({other, seq, rig.now()}); });
+  }
+  std::string_view write(std::uint32_t session, std::uint64_t seq,
+                         std::optional<Instant> time = {}) {
+    const Reading reading{.sensor = sensor, .seq = seq, .time = time, .session = session};
+    return name_of(gateway.write(reading).verdict);
+  }
+
+  // A session every 5 ms, for longer than the retention.
+  void expect_each_session_to_expire_in_turn(bool interleaved, std::uint32_t in_doubt) {
+    for (std::uint32_t session = 2; session < 400; ++session) {
+      ASSERT_EQ(write(session, 2), "saved");
+      pass(5);
+      if (interleaved && session > 2) {
+        ASSERT_EQ(write(session - 1, 3), "saved");
+      }
+    }
+    std::uint32_t first_kept = 2;
+    while (first_kept < 400 && !rig.verdict_in_group({sensor, first_kept, 2})) ++first_kept;
+    ASSERT_GT(first_kept, 100U);
+    ASSERT_LT(first_kept, 350U);
+    EXPECT_EQ(write(first_kept + in_doubt, 1), "out_of_order");
+    EXPECT_EQ(write(first_kept - 1, 2), "unknown");
+  }
+
+  Rig rig{{.retention = 1s}};
+  SensorId sensor = rig.add_sensor(0);
+  SensorId other = rig.add_sensor(0);
   Station& gateway = rig.add_gateway({sensor, other});
-  const auto send = [&](std::uint64_t seq) { gateway.send({other, seq, rig.now()}); };
-  gateway.write({sensor, 1});
-  rig.run_rounds(3000, send);
-  for (std::uint32_t session = 2; session < 25; ++session)
-    gateway.write({.sensor = sensor, .seq = 2, .session = session});
-  rig.run_rounds(700, send);
-  EXPECT_EQ(name_of(gateway.write({.sensor = sensor, .seq = 1, .session = 3}).verdict),
-            "out_of_order");
+};
+
+TEST_F(SessionsUnderARetention, OneThatIsForgottenButHasNotExpiredHasItsUntimedRecordLogged) {
+  write(1, 1);
+  pass(3000);
+  for (std::uint32_t session = 2; session < 25; ++session) write(session, 2);
+  pass(700);
+  EXPECT_EQ(write(3, 1), "out_of_order");
+  EXPECT_EQ(write(1, 1), "unknown");
+}
+
+TEST_F(SessionsUnderARetention, HundredsExpireEachInItsTurn) {
+  expect_each_session_to_expire_in_turn(false, 1);
+}
+
+TEST_F(SessionsUnderARetention, HundredsThatOverlapExpireNearlySo) {
+  expect_each_session_to_expire_in_turn(true, 16);
+}
+
+TEST_F(SessionsUnderARetention, OneGoesOnBetweenForgottenOnesThatHaveExpired) {
+  std::uint64_t seq = 0;
+  for (std::uint32_t session = 1; session < 100; ++session) {
+    ASSERT_EQ(write(5, ++seq), "saved");
+    if (session != 5) write(session, 1);
+  }
+  pass(3000);
+  EXPECT_EQ(write(5, seq + 1), "saved");
+  EXPECT_EQ(write(5, seq), "unknown");
+  EXPECT_EQ(write(6, 1), "unknown");
+}
+
+TEST_F(SessionsUnderARetention, ExpiredRejectionsOfHigherOnesShutOutNoLowerOne) {
+  ASSERT_EQ(write(1, 1), "saved");
+  const Instant past = rig.now() - 100ms;
+  for (std::uint32_t session = 2; session < 80; ++session)
+    ASSERT_EQ(write(session, 7, past), "late");
+  pass(3000);
+  EXPECT_EQ(write(1, 2), "saved");
+  for (std::uint32_t session = 2; session < 79; ++session)  // The last stays in pictures.
+    EXPECT_EQ(write(session, 7), "unknown") << session;
+}
+
+// Its sensor goes back beneath each: to a lower session, or to a key that was overtaken.
+TEST_F(SessionsUnderARetention, AFutureKeyGetsNoSecondVerdict) {
+  const Instant due = rig.now() + 4s;
+  std::vector<std::pair<std::uint32_t, std::uint64_t>> keys;
+  for (std::uint32_t session = 2; session < 22; ++session) {
+    for (std::uint64_t seq = 2; seq < 20; seq += 2) keys.emplace_back(session, seq);
+  }
+  for (const auto& [session, seq] : keys) ASSERT_EQ(write(session, seq, due), "future");
+  pass(500);
+  ASSERT_EQ(write(21, 1), "saved");
+  ASSERT_EQ(write(1, 1), "saved");
+  pass(3600);
+  for (const auto& [session, seq] : keys)
+    ASSERT_EQ(write(session, seq, due), "unknown") << session << '/' << seq;
 }
 
 }  // namespace
