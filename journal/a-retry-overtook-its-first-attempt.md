@@ -15,5 +15,4 @@ And a script's late record does not pass others that are queued, nor, as a teste
 
 **Considered.** Merging the two queues by arrival when the next stream opens. Parcels overlap in time, so that orders neither a standby's records nor retries surely.
 
-**Left.** A gateway with a slot logs a trickle of late records ahead of its backlog. So of two *late* records with one key and different values, both still unanswered, it may log the
-second and call the first a `conflict`. The key has one verdict all the same.
+A gateway with a slot had [a further way](a-late-retry-passed-a-backlog.md) to the same fault.

@@ -1,5 +1,7 @@
 #include "gateway/door/door.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include "base/check.h"
 #include "gateway/door/spare_key.h"
 
@@ -37,7 +39,7 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
   const bool late = group_.is_late(index, offer.flags, base);
   const bool is_new = group_.is_new(index, offer, base);
   if (is_new && !late) return false;
-  if (is_new ? reject_at_once(index, offer, base)
+  if (is_new ? reject_at_once(index, offer, base, arrival)
              : is_owed_a_verdict(arrival.origin) && repeat_at_once(index, offer, base)) {
     group_.drafts.open().include(arrival);
     return true;
@@ -62,12 +64,24 @@ bool Door::has_room() const {
   return group_.drafts.open().unsaved_bytes() < unsaved_bytes_max && !group_.untold.full();
 }
 
+// The late lane may have an earlier record with this key. A script's is short. A gateway's may be
+// long, so there a record passes it if its time is later than any in it.
+bool Door::may_follow_a_first_attempt(Instant base, const Arrival& arrival) const {
+  if (group_.late.empty() || context_.is_script()) return !group_.late.empty();
+  if (arrival.latest < group_.late.front().arrival.earliest) return false;
+  for (const Parcel& parcel : boost::adaptors::reverse(group_.late.parcels())) {
+    if (context_.greatest_base_of(parcel) >= base) return true;
+    if (context_.clock_at(parcel.arrival.latest) + context_.dataset->max_skew < base) break;
+  }
+  return false;
+}
+
 // A sensor whose clock or path is slow is late every time, so its window follows that too.
-bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base) {
+bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base,
+                          const Arrival& arrival) {
   Sensors& sensors = group_.sensors;
   sensors.check_rising(index, offer.key, base);
-  // A script's late lane is short, and may have an earlier record with this key.
-  if (!has_room() || (context_.is_script() && !group_.late.empty())) return false;
+  if (!has_room() || may_follow_a_first_attempt(base, arrival)) return false;
   Hot& hot = sensors.hot(index);
   if (!hot.window.reject(offer.key)) {
     sensors.pass(index, offer.key);

@@ -32,7 +32,9 @@ class Door {
 
  private:
   bool has_room() const;
-  bool reject_at_once(std::uint32_t index, const Offer& offer, Instant base);
+  bool may_follow_a_first_attempt(Instant base, const Arrival& arrival) const;
+  bool reject_at_once(std::uint32_t index, const Offer& offer, Instant base,
+                      const Arrival& arrival);
   bool repeat_at_once(std::uint32_t index, const Offer& offer, Instant base);
 
   Context& context_;

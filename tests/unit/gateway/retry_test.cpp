@@ -1,6 +1,7 @@
 // A retry never overtakes its own first attempt.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -62,18 +63,69 @@ TEST(ARetryOfALateRecord, DoesNotPassItAmongUntimedOnes) {
   EXPECT_EQ(name_of(script.answer(ticket).verdict), "late");
 }
 
-TEST(ARetryOfALateRecord, DoesNotPassAFloodThatHasIt) {
+void expect_no_retry_to_pass_a_flood(const GatewayOptions& options) {
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
-  Station& script = rig.add_gateway({sensor}, {});
+  Station& writer = rig.add_gateway({sensor}, options);
+  rig.run_for(100ms);
   Reading last{sensor, 0, rig.now() - 5s};
   std::uint64_t ticket = 0;
-  while (++last.seq < 100'000) ticket = script.send(last);
+  while (++last.seq < 100'000) ticket = writer.send(last);
   rig.run_for(1ms);
   --last.seq;
   last.value = 1;
-  EXPECT_EQ(name_of(script.write(last).verdict), "conflict");
-  EXPECT_EQ(name_of(script.answer(ticket).verdict), "late");
+  EXPECT_EQ(name_of(writer.write(last).verdict), "conflict");
+  EXPECT_EQ(name_of(writer.answer(ticket).verdict), "late");
+}
+
+TEST(ARetryOfALateRecord, DoesNotPassAFloodThatHasIt) { expect_no_retry_to_pass_a_flood({}); }
+
+TEST(ARetryOfALateRecord, DoesNotPassAGatewaysFloodThatHasIt) {
+  expect_no_retry_to_pass_a_flood({.slot = "north"});
+}
+
+// Another gateway holds the frontier beneath the first attempt, which so cannot be logged yet.
+TEST(ARetryOfALateRecord, DoesNotPassOneThatWaitsForTheFrontier) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor});
+  Station& other = rig.add_gateway({rig.add_sensor(0)}, {.slot = "south"});
+  rig.run_for(100ms);
+  other.seat.paused = true;
+  rig.run_for(100ms);
+  Reading last{sensor, 0, rig.now() - 50ms};
+  std::uint64_t ticket = 0;
+  while (++last.seq < 5000) ticket = writer.send(last);
+  rig.run_for(50ms);
+  --last.seq;
+  last.value = 1;
+  const std::uint64_t retry = writer.send(last);
+  rig.run_for(10ms);
+  other.seat.paused = false;
+  const ExpectedToFail known;
+  EXPECT_EQ(name_of(writer.answer(retry).verdict), "conflict");
+  EXPECT_EQ(name_of(writer.answer(ticket).verdict), "late");
+}
+
+// Only the retry's parcel is wholly beneath the next stream's floor.
+TEST(ARetryOfALateRecord, DoesNotPassItInAGatewaysBacklog) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor});
+  writer.seat.mute = writer.seat.deaf = true;
+  rig.run_for(1s);
+  writer.seat.deaf = false;
+  rig.run_for(100ms);
+  for (std::uint64_t seq = 1; seq < 20'000; ++seq) writer.send({sensor, seq});
+  Reading reading{sensor, 20'000, rig.now()};
+  const std::uint64_t ticket = writer.send(reading);
+  rig.run_for(200ms);
+  reading.value = 1;
+  const std::uint64_t retry = writer.send(reading);
+  rig.run_for(200ms);
+  writer.seat.mute = false;
+  EXPECT_EQ(name_of(writer.answer(retry).verdict), "conflict");
+  EXPECT_EQ(name_of(writer.answer(ticket).verdict), "late");
 }
 
 }  // namespace
