@@ -1,8 +1,9 @@
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy.typing as npt
 
+_T = TypeVar("_T")
 _Channel = tuple[str, str, int]
 _Schema = tuple[list[_Channel], list[str]]
 _Records = dict[str, Buffer]
@@ -112,6 +113,7 @@ class Writer:
         units: dict[str, str]
     ) -> Buffer: ...
     def adopt(self, sensors: npt.NDArray[Any]) -> None: ...
+    def holding_seals(self, times: npt.NDArray[np.int64], append: Callable[[], _T]) -> _T: ...
 
     def append(
         self, sensor: int, time: int | None, values: bytes, causes: list[str]

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "gateway/withheld.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -65,6 +66,14 @@ bool must_read_on(const std::map<GroupId, Writer*>& writers) {
   return wanted_for != end_of_time && std::ranges::all_of(writers, [&](const auto& each) {
            return wanted_for <= each.second->reads_on_for();
          });
+}
+
+bool watches_a_rival(const std::pair<const GroupId, GroupWriter>& entry) {
+  const Sensors& sensors = entry.second.sensors();
+  for (std::uint32_t index = 0; index < sensors.size(); ++index) {
+    if (sensors[index].rival && sensors[index].claim == SensorState::Claim::wanted) return true;
+  }
+  return false;
 }
 
 bool is_in_span(SensorTime time) {
@@ -464,7 +473,9 @@ Uptime Core::poll_sources() {
     } else {
       const std::uint64_t offered = context_.counts.offered;
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
-      const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
+      bool behind = progress.backlog || progress.offered_through != beginning_of_time;
+      if (behind && dynamic_cast<const Withheld*>(polled.source) != nullptr)
+        behind = std::ranges::none_of(writers_, watches_a_rival);
       polled.drained = std::clamp(behind ? progress.offered_through : context_.clock,
                                   std::min(polled.drained, context_.clock), context_.clock);
       pressed = pressed || (progress.backlog && context_.counts.offered > offered &&

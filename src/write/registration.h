@@ -3,7 +3,8 @@
 
 #include <unordered_map>
 
-#include "freezeframe/gateway.h"
+#include "base/host.h"
+#include "client/seal_holds.h"
 #include "write/json_record.h"
 
 namespace freezeframe {
@@ -11,6 +12,8 @@ namespace freezeframe {
 struct Line {
   std::uint64_t ticket = 0;
   JsonRecord record;
+  std::optional<Uptime> waits_since;  // For a registration.
+  SealHolds::Hold hold;
 };
 
 struct Registration {

@@ -1,12 +1,14 @@
 """A Python writer takes on a further sensor, whatever happened to it before."""
 
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Cluster, eventually
 from nodes import paused
 from python_package import freezeframe as ff
-from usage import Script
+from usage import Script, now, place, record
 
 
 def test_a_sensor_is_taken_on_through_an_outage_that_outlasts_idling(trio: Cluster) -> None:
@@ -21,6 +23,36 @@ def test_a_sensor_is_taken_on_through_an_outage_that_outlasts_idling(trio: Clust
         appending.join(2.5)
     appending.join()
     assert statuses == ["saved"]
+
+
+@pytest.mark.parametrize("many", [False, True], ids=["append", "append_many"])
+@pytest.mark.parametrize("sensor", ["breaker", "new"])
+def test_a_sensors_first_timed_record_is_saved_through_an_outage(
+        trio: Cluster, sensor: str, many: bool) -> None:
+    trio("dataset", "set", "live", "--lateness", "500ms")
+    trio("sensors", "relay", "breaker", "--add", "v")
+    writer = ff.connect(trio.file).writer()
+    assert writer.append("relay", {"v": 1}).status == "saved"
+    assert writer.append("relay", {"v": 2}, time=time.time_ns()).status == "saved"
+    append = writer.append_many if many else writer.append
+    with ThreadPoolExecutor() as pool, paused(trio):
+        appended = pool.submit(lambda: append(sensor, {"v": 3}, time=time.time_ns()))
+        time.sleep(2.5)
+    appended.result()
+    writer.close()
+
+
+def test_a_new_sensors_line_is_saved_through_an_outage_of_the_directory_alone(
+        cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--lateness", "500ms")
+    place(cluster, "relay", 1)
+    script = Script(cluster)
+    script.save("relay")
+    script.save("relay", time=now())
+    with paused(cluster, 0, 1, 2):
+        script.send(record("new", time=now()))
+        time.sleep(2.5)
+    assert script.answer()["status"] == "saved"
 
 
 def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(trio: Cluster) -> None:

@@ -1,0 +1,18 @@
+# A script's seal passed a record whose sensor it was taking on
+
+**How it showed.** A running script gave an on-time record of a new sensor while the directory was out, and it was `late`. From Python so was the first record of a known sensor, if its group was out.
+
+**Who found it.** A tester found the first, and a reading of the code the second.
+
+**Cause.** The record waited outside the gateway, for its sensor's id or claim. The gateway knew nothing of it and sealed on. The new sensor could also be placed in a group where the script had no stream.
+
+**Fix.** Such a record now holds its script's seals beneath its time, if it was on time when it came. A script's new sensor is placed in a group that it writes already, if that has room.
+
+**Tests.** `test_a_line_of_a_new_sensor_is_saved_through_an_outage`, `test_a_new_sensors_line_is_saved_through_an_outage_of_the_directory_alone`, `test_a_sensors_first_timed_record_is_saved_through_an_outage`, `AWithheldRecord.*`.
+
+**Cost.** Pictures wait for a registration that outlasts `lateness`, and so for an outage of the directory, until the script's patience ends. We had turned the fix down for that. But P10 asks for it, and only
+an on-time record of a running script causes it.
+
+**A mistake on the way.** At first the seal was held while the script waited to be denied a sensor, too. A rival counts as alive only while the frontier keeps up, so that could have lasted the whole patience.
+
+**Left.** [A group where the script has no stream](a-first-record-in-an-outage.md).
