@@ -18,8 +18,7 @@ records drains more slowly. Past 16 MB of untold ones a group logs no more. `Fou
 **Considered.** Looking up before logging does not stop two that look at once. Leaving all logging to the writer would send a standby's whole
 backlog through it.
 
-**Left.** The gateway that holds a sensor does not know of another slot that logs it, so it tells its own verdict (`LoggedByASecondSlot.*`). Looking up every
-gateway's rejections would mend that, and slow every backlog. Once its input has ended, one of a pair seals no more, and so does not wait for the revision.
+**Left.** [A second slot](a-second-slots-entry-was-not-known.md) was mended later. Once its input has ended, one of a pair seals no more, and so does not wait for the revision.
 
 ## Found on the way
 

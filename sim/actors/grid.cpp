@@ -230,7 +230,6 @@ void Grid::report(Device& device) {
   sample.may_be_late = device.flags != flag::untimed;
   sample.may_be_corrected = device.clock_offset != 0ns;
   sample.heard_by_two = sites_[device.site].is_pair() || device.overheard_by != nullptr;
-  sample.overheard_unawares = sample.heard_by_two && !sites_[device.site].is_pair();
   sample.causes = std::move(causes);
   sample.taken = now;
   send(device, sample);

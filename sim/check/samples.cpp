@@ -83,13 +83,11 @@ bool Samples::may_be_logged_as(const Sample& sample, Verdict verdict) const {
           (any_wrong_clock_ || (sample.may_seem_early && sample.may_seem_sound)));
 }
 
-// A known fault: a lone gateway need not know of a key that one in another slot has logged. Nor can
-// either of a pair find the other's entry once that has expired.
+// A gateway cannot find another's entry once that has expired.
 bool Samples::may_miss_first_entry(const Sample& sample) const {
   const Instant stamp = truth_.record(*truth_.find(sample.key)).stamp.instant;
   const Instant from = std::min(sample.taken, stamp) - rules_.lateness;
-  return sample.overheard_unawares ||
-         (sample.heard_by_two && rules_.may_have_expired(from, sample.logged_at));
+  return sample.heard_by_two && rules_.may_have_expired(from, sample.logged_at);
 }
 
 void Samples::check_told(const Sample& sample, Verdict verdict) const {

@@ -29,9 +29,8 @@ struct Sample {
   bool may_seem_early = false;
   bool may_seem_sound = false;
   bool may_be_corrected = false;
-  bool heard_by_two = false;        // Gateways.
-  bool overheard_unawares = false;  // By another slot, while its own has no pair.
-  bool has_impostor = false;        // Its key is sent again with other values.
+  bool heard_by_two = false;  // Gateways.
+  bool has_impostor = false;  // Its key is sent again with other values.
   std::optional<Verdict> told;
 };
 

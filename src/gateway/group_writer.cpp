@@ -345,6 +345,7 @@ void GroupWriter::start_or_end_streams() {
 
 void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
   replace_stream_if_drafts_left();
+  group_.untold.on_message(message);
   if (auto undelivered = group_.side.on_message(from, message)) {
     late_.restart();
     doubts_.restart();

@@ -58,6 +58,7 @@ bool open_side_stream(Config& config, Nonce nonce, const Open& writer) {
   stream.owner = writer.owner;
   stream.writer = writer.writer;
   stream.side = true;
+  stream.of_a_rival = writer.of_a_rival;
   return true;
 }
 

@@ -34,7 +34,8 @@ StreamWriter::StreamWriter(Network& network, Options options)
             .after_silence = options.after_silence,
             .side = options.side,
             .with_side = options.with_side,
-            .answers_for_causes = true},
+            .answers_for_causes = true,
+            .of_a_rival = options.of_a_rival},
       wanted_(std::move(options.claims)) {
   sort_unique(wanted_);
   follow(options.roster);

@@ -34,7 +34,8 @@ class StreamWriter {
     std::optional<Duration> after_silence;
     // A side stream has no slot or claims. It stays `opening` until the group `has_side_streams`.
     bool side = false;
-    Nonce with_side{};  // Of the owner's side stream, so that one term opens both.
+    Nonce with_side{};        // Of the owner's side stream, so that one term opens both.
+    bool of_a_rival = false;  // As in Open.
   };
 
   StreamWriter(Network& network, Options options);

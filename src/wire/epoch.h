@@ -97,6 +97,7 @@ struct Stream {
   bool answers_for_causes = false;  // As in its Open.
   std::uint64_t run = 0;            // Likewise.
   WriterId writer{};                // Likewise.
+  bool of_a_rival = false;          // Likewise.
 
   bool takes_from(WriterId sender) const { return writer == WriterId{} || writer == sender; }
   bool holds_frontier() const { return !closed && !side; }

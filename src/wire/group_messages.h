@@ -29,6 +29,7 @@ struct Open {
   bool answers_for_causes = false;  // The writer says whether it holds one, if asked.
   std::uint64_t run = 0;            // Higher for a later run of the slot. Zero if it is not known.
   WriterId writer{};                // The node fills it in.
+  bool of_a_rival = false;          // L5. This side stream logs sensors that another slot writes.
 };
 
 // How long a replica took to ack a batch. Only the writer can time all the replicas alike.

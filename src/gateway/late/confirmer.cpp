@@ -27,7 +27,8 @@ struct Told {
 
 // One of a pair whose input has ended seals no more, so no revision might ever be final.
 bool Confirmer::awaits_revision() const {
-  return !context_.input_ended || !context_.setup.options.standby;
+  return group_.untold.may_be_overtaken() &&
+         (!context_.input_ended || !context_.setup.options.standby);
 }
 
 void Confirmer::start_lookup() {

@@ -263,6 +263,13 @@ Instant LateLane::base_by_a_right_clock(const Item& item, Instant frontier) cons
   return is_behind ? time : std::min(time, context_.clock_at(item.arrival.latest));
 }
 
+bool LateLane::is_another_slots(const Item& item) const {
+  if (group_.sensors.is_ready(item.index)) return false;
+  if (!group_.stream.standing_by()) return true;
+  const Stream* claimant = claimant_of(*group_.stream.writer()->config(), item.offer.key.sensor);
+  return claimant != nullptr && claimant->slot != context_.slot;
+}
+
 bool LateLane::log(const Item& item, Instant frontier) {
   const std::uint32_t layout = group_.sensors.hot(item.index).layout;
   if (!group_.side.is_open()) {
@@ -279,6 +286,7 @@ bool LateLane::log(const Item& item, Instant frontier) {
   const Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
   if (item.base + margin > frontier) return false;
   if (!shared && base_by_a_right_clock(item, frontier) + margin > frontier) return false;
+  if (is_another_slots(item) && !group_.side.make_a_rivals(lookup_.asked_at())) return false;
   if (!group_.sensors.is_ready(item.index)) RARE_PATH("gateway: a standby logs a record");
   if (group_.stream.standing_by()) note_miss(item);
   group_.side.log(item.offer, item.base, layout, item.arrival, frontier);

@@ -68,6 +68,7 @@ class LateLane {
   void place(const Item& item, Held::Search search, Instant frontier);
   void hand_to_writer(const Item& item);
   Instant base_by_a_right_clock(const Item& item, Instant frontier) const;
+  bool is_another_slots(const Item& item) const;
   bool log(const Item& item, Instant frontier);
   void note_miss(const Item& item);
   void defer(const Item& item);

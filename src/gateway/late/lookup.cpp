@@ -21,7 +21,7 @@ Ask& Lookup::start(Ask ask, const Scope& scope) {
   CHECK(idle() && writer != nullptr && writer->config() != nullptr, "a look-up needs a config");
   round_ = Round{context_.random(), scope, context_.now.steady};
   ask.request = round_->request;
-  ask.term = writer->config()->term;
+  ask.term = std::max(writer->config()->term, group_.side.term());
   if (group_.stream.opened()) {
     ask.stream = writer->stream();
     ask.count = group_.drafts.count_with_open();

@@ -27,7 +27,15 @@ void SideStream::start(const Nodes& replicas) {
                                                           .nonce = nonce_,
                                                           .owner = context_.setup.owner,
                                                           .grace = context_.grace(),
-                                                          .side = true});
+                                                          .side = true,
+                                                          .of_a_rival = of_a_rival_});
+}
+
+bool SideStream::make_a_rivals(Uptime asked_at) {
+  if (std::exchange(of_a_rival_, true)) return asked_at > opened_at_;
+  RARE_PATH("gateway: a side stream becomes a rival's");
+  finish();
+  return false;
 }
 
 void SideStream::finish() {
@@ -42,7 +50,12 @@ std::optional<std::vector<Parcel>> SideStream::on_message(NodeId from,
                                                           const GroupMessage& message) {
   if (!writer_) return std::nullopt;
   on_heard();
+  const bool had_stream = has_stream();
   writer_->on_message(from, message, context_.now);
+  if (has_stream() && !had_stream) {
+    opened_in_ = writer_->config()->term;
+    opened_at_ = context_.now.steady;
+  }
   while (const std::optional<Batch> batch = writer_->take_acked()) {
     if (batch->body.empty()) continue;
     untold_.on_acked(*batch);

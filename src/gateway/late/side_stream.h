@@ -13,7 +13,12 @@ class SideStream {
 
   // Asks for a stream of these nodes, unless it has one or was refused lately.
   void start(const Nodes& replicas);
-  Nonce nonce() const { return writer_ ? nonce_ : Nonce{}; }
+  Nonce nonce() const { return writer_ && !of_a_rival_ ? nonce_ : Nonce{}; }  // To open with.
+
+  // L5. Whether it may log a sensor that another slot writes, and the group lacked when that was
+  // asked. If not, it is replaced by one that may.
+  bool make_a_rivals(Uptime asked_at);
+  Term term() const { return has_stream() ? opened_in_ : Term{}; }
 
   // Closes it once all is acked.
   void finish();
@@ -56,6 +61,9 @@ class SideStream {
   Drafts drafts_;  // Not of the batches that the writer cuts by itself, which are empty.
   Instant frontier_ = beginning_of_time;  // As last told.
   bool finishing_ = false;
+  bool of_a_rival_ = false;
+  Term opened_in_;
+  Uptime opened_at_ = long_ago;
   Uptime heard_at_ = long_ago;
   Uptime silent_until_ = long_ago;  // While it is deaf.
   Uptime start_at_ = long_ago;

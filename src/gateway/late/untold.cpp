@@ -1,15 +1,29 @@
 #include "gateway/late/untold.h"
 
 namespace freezeframe::gateway {
+namespace {
 
-// Only a sensor's writer gives any other verdict. Beside a pair, only a gateway with a spool logs
-// the records of a sensor that it does not hold.
-bool Untold::may_be_logged_twice(const RunTable& records,
-                                 const std::vector<Verdict>& verdicts) const {
-  const auto is_of_the_log = [](Verdict verdict) {
-    return verdict == Verdict::late || verdict == Verdict::future || verdict == Verdict::conflict;
-  };
-  if (context_.dataset->archive || std::ranges::none_of(verdicts, is_of_the_log)) return false;
+// Only a sensor's writer gives any other verdict.
+bool is_of_the_log(Verdict verdict) {
+  return verdict == Verdict::late || verdict == Verdict::future || verdict == Verdict::conflict;
+}
+
+}  // namespace
+
+// The tails show what was logged by a stream that had closed before this gateway came.
+void Untold::on_message(const GroupMessage& message) {
+  if (const auto* update = std::get_if<RowUpdate>(&message))
+    term_heard_of_ = std::max(term_heard_of_, update->row.epoch.term);
+  const auto* committed = std::get_if<Committed>(&message);
+  if (committed == nullptr || committed->config.term <= term_known_) return;
+  for (const Stream& stream : committed->config.streams)
+    had_a_rival_ |= stream.of_a_rival && (!stream.closed || raw(stream.id) > streams_known_);
+  term_known_ = committed->config.term;
+  streams_known_ = committed->config.streams_opened;
+}
+
+// Beside a pair, only a gateway with a spool logs the records of a sensor that it does not hold.
+bool Untold::is_shared(const RunTable& records) const {
   if (context_.setup.options.standby) return true;
   if (context_.spool == nullptr) return false;
   bool any = false;
@@ -23,7 +37,10 @@ bool Untold::may_be_logged_twice(const RunTable& records,
 void Untold::report(Draft& draft, GroupId group) {
   draft.report(group, [this](Parcel parcel, const RunTable& records,
                              const std::vector<Verdict>& verdicts, Instant seal, bool repeats) {
-    if (!may_be_logged_twice(records, verdicts)) return false;
+    if (context_.dataset->archive || std::ranges::none_of(verdicts, is_of_the_log)) return false;
+    const bool shared = is_shared(records);
+    if (!shared && !may_have_a_rival()) return false;
+    any_shared_ = shared || (any_shared_ && !empty());
     parcel.records = context_.new_table();
     *parcel.records = records;
     bytes_ += records.bytes();

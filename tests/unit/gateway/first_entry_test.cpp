@@ -2,7 +2,6 @@
 // stands.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -120,12 +119,35 @@ class LoggedByASecondSlot : public testing::Test {
   Station* second = nullptr;
 };
 
-// The first does not know that another gateway hears its sensor, and looks no new key up.
 TEST_F(LoggedByASecondSlot, AKeyIsAConflictToTheFirst) {
-  const ExpectedToFail known_fault;
   const Instant time = rig.now();
   second->write({sensor, 1, time, 1.0});
   EXPECT_EQ(name_of(first.write({sensor, 1, time, 2.0}).verdict), "conflict");
+}
+
+TEST_F(LoggedByASecondSlot, AKeyIsAConflictThoughTheFirstHearsOfNoConfigUntilItsAck) {
+  first.seat.hears = [](Message& message) {
+    const auto* body = std::get_if<GroupMessage>(&message.body);
+    if (body != nullptr && std::holds_alternative<Committed>(*body))
+      message.body = KeyMessage{AskFrontier{}};
+  };
+  const Instant time = rig.now();
+  second->write({sensor, 1, time, 1.0});
+  second->stop();
+  const std::uint64_t ticket = first.send({sensor, 1, time, 2.0});
+  rig.run_for(20ms);
+  first.seat.hears = {};
+  EXPECT_EQ(name_of(first.answer(ticket).verdict), "conflict");
+}
+
+TEST(LoggedByOneSlot, ALateRecordIsNotLookedUpBesideAnotherGateway) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  rig.add_gateway({rig.add_sensor(0)}, {.slot = "south"});
+  rig.run_for(100ms);
+  EXPECT_EQ(name_of(gateway.write({sensor, 1, rig.now() - 1s}).verdict), "late");
+  EXPECT_EQ(rig.lookups(), 0U);
 }
 
 }  // namespace
