@@ -5,11 +5,12 @@
 **Who found it.** A reading of the code, after a tester had found the same in scripts.
 
 **Cause.** A trickle of late records is logged at the door, ahead of the late lane's queue, whose keys are not known until it is read.
+And a record that waits for the frontier to pass it was put aside, and then to the back of that queue.
 
-**Fix.** A record passes that queue only if its time is later than any in it.
+**Fix.** A record passes that queue only if its time is later than any in it. None passes one of its time that is put aside, and those return to the front.
 
-**Test.** `ARetryOfALateRecord.DoesNotPassAGatewaysFloodThatHasIt`.
+**Test.** `ARetryOfALateRecord.DoesNotPassAGatewaysFloodThatHasIt`, `.DoesNotPassOneThatWaitsForTheFrontier`.
 
 **Cost.** While a backlog drains, a record that is as old as it waits behind it for its verdict.
 
-**Left.** A late record that another writer's seal keeps from being logged is put aside, and a retry can pass it there (`.DoesNotPassOneThatWaitsForTheFrontier`).
+**Limit.** A retry with a later time can still be judged first, as one that is on time must be (P12). The key has one verdict and one record all the same.

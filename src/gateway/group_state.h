@@ -65,6 +65,15 @@ struct GroupState {
   Claims claims;
 
   ParcelQueue late;
+  // Covers the base times of its own late records that wait for the frontier. No record of such a
+  // time may be logged before them, since it may be a retry.
+  struct {
+    Instant least = end_of_time;
+    Instant greatest = beginning_of_time;
+
+    bool empty() const { return least > greatest; }
+    bool has(Instant base) const { return least <= base && base <= greatest; }
+  } put_off;
   Untold untold;
   SideStream side;
 };

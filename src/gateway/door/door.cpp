@@ -67,6 +67,7 @@ bool Door::has_room() const {
 // The late lane may have an earlier record with this key. A script's is short. A gateway's may be
 // long, so there a record passes it if its time is later than any in it.
 bool Door::may_follow_a_first_attempt(Instant base, const Arrival& arrival) const {
+  if (group_.put_off.has(base)) return true;
   if (group_.late.empty() || context_.is_script()) return !group_.late.empty();
   if (arrival.latest < group_.late.front().arrival.earliest) return false;
   for (const Parcel& parcel : boost::adaptors::reverse(group_.late.parcels())) {

@@ -100,14 +100,35 @@ std::size_t LateLane::step() {
   if (group_.claims.stopped()) confirmer_.give_back();
   if (const std::size_t told = confirmer_.step(); told > 0) return told;
   const bool can_log = group_.side.is_open() || !group_.stream.standing_by();
-  if (!deferred_.empty() && context_.now.steady >= retry_at_ && can_log) {
-    for (Parcel& parcel : deferred_.take_all()) group_.late.push_back(std::move(parcel));
-  }
+  const bool due = !deferred_.empty() && context_.now.steady >= retry_at_ && can_log;
+  const bool must_wait = due && !retry_deferred();
   if (!has_room() && !group_.claims.stopped()) return 0;
-  if (!lookup_.answered()) return may_sort() ? sort(group_.late.pop_front()) + 1 : 0;
+  if (!lookup_.answered()) return !must_wait && may_sort() ? sort_next() + 1 : 0;
   const std::size_t count = resolve(doubtful_.pop_front());
   if (--asked_ == 0) lookup_.end();
   return count + 1;
+}
+
+// What was put off goes ahead of all that came later, so the look-ups must end first.
+bool LateLane::retry_deferred() {
+  if (group_.put_off.empty()) {
+    for (Parcel& parcel : deferred_.take_all()) group_.late.push_back(std::move(parcel));
+    return true;
+  }
+  if (!doubtful_.empty()) return false;
+  retried_ = deferred_.parcels().size();
+  group_.late.push_front(deferred_.take_all());
+  group_.put_off = {};
+  return true;
+}
+
+// However many were put off, the others have their turn before those are tried again.
+std::size_t LateLane::sort_next() {
+  if (retried_ > 0) {
+    --retried_;
+    retry_at_ = context_.now.steady + retry_after;
+  }
+  return sort(group_.late.pop_front());
 }
 
 template <class Take>
@@ -131,7 +152,8 @@ std::size_t LateLane::unpack(Parcel parcel, Take take) {
 std::size_t LateLane::pass_skipped(const Parcel& parcel) {
   std::size_t passed = 0;
   if (!group_.side.is_open() || parcel.records->bytes() < Parcel::bytes_max / 4) return passed;
-  const Instant through = std::min(watch_.frontier(), group_.drafts.seal());
+  const Instant through =
+      std::min({watch_.frontier(), group_.drafts.seal(), group_.put_off.least - 1ns});
   bool stopped = context_.is_misjudged(parcel.arrival);
   parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
     stopped = stopped || base > through ||
@@ -228,8 +250,11 @@ void LateLane::place(const Item& item, Held::Search search, Instant frontier) {
   } else if (!ready &&
              (is_untimed(item.offer.flags) || item.base > frontier + context_.dataset->max_skew)) {
     hand_to_writer(item);
-  } else if (!log(item, frontier)) {
+  } else if (group_.put_off.has(item.base) || !log(item, frontier)) {
     defer(item);
+    if (!ready || !is_owed_a_verdict(item.arrival.origin)) return;
+    group_.put_off = {std::min(group_.put_off.least, item.base),
+                      std::max(group_.put_off.greatest, item.base)};
   } else if (ready) {
     group_.sensors.pass(item.index, item.offer.key);
   }

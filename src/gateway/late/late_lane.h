@@ -57,6 +57,8 @@ class LateLane {
 
   bool has_room() const;
   bool may_sort();
+  bool retry_deferred();
+  std::size_t sort_next();
   template <class Take>
   std::size_t unpack(Parcel parcel, Take take);
   std::size_t pass_skipped(const Parcel& parcel);
@@ -83,7 +85,8 @@ class LateLane {
   Misses misses_;
   std::size_t asked_ = 0;  // How many of the doubtful parcels the look-up is for.
   boost::unordered_flat_set<std::tuple<SensorId, std::uint32_t, std::uint64_t>>
-      placed_;  // Of their keys.
+      placed_;               // Of their keys.
+  std::size_t retried_ = 0;  // How many of the first parcels were put off.
   std::vector<AskWriter::Handed> handed_;
   Uptime ask_at_ = long_ago;
   Uptime retry_at_ = long_ago;
