@@ -277,9 +277,11 @@ void StreamWriter::judge_opening() {
   const Stream* latest = config_->latest_in(open_.slot);
   const StreamId replaces = latest != nullptr ? latest->id : StreamId{};
   if (std::exchange(open_.replaces, replaces) != replaces) ask_at_ = long_ago;
-  trouble_ = obstacle_to(opening(), *config_);
+  std::optional<Error> obstacle = obstacle_to(opening(), *config_);
   // One replica alone may be behind, and show an obstacle that is gone.
-  if (trouble_ && !open_.after_silence && config_->is_majority(witnesses_)) state_ = State::refused;
+  if (obstacle && !config_->is_majority(witnesses_)) return;
+  trouble_ = std::move(obstacle);
+  if (trouble_ && !open_.after_silence) state_ = State::refused;
 }
 
 void StreamWriter::judge_stream() {

@@ -1,5 +1,6 @@
 """A script's sound records are saved, whether it was idle or its forerunner was killed."""
 
+import json
 import time
 
 import pytest
@@ -50,6 +51,15 @@ def test_a_line_of_a_new_sensor_is_saved_through_an_outage(trio: Cluster) -> Non
         script.send(record("breaker", time=now()))
         time.sleep(1.5)
     assert script.answer()["status"] == "saved"
+
+
+def test_a_script_that_is_run_again_in_an_outage_does_not_blame_its_dead_forerunner(
+        trio: Cluster) -> None:
+    first = Script(trio)
+    first.save("relay")
+    with dead(trio, 1, 2):
+        first.process.kill()
+        trio("write", "--wait", "3s", input=json.dumps(record("relay")) + "\n", expect=5)
 
 
 def test_a_script_that_began_too_late_is_not_told_to_raise_the_lateness(trio: Cluster) -> None:

@@ -123,7 +123,8 @@ void MainStream::on_closed() {
 }
 
 void MainStream::on_refused(bool try_again_at_once) {
-  trouble_ = writer_->trouble();
+  // A rival may be dead. Only once it is seen to write are its sensors denied.
+  trouble_ = try_again_at_once ? std::nullopt : writer_->trouble();
   start_at_ = context_.now.steady + (try_again_at_once ? 0ms : reopen_after);
   writer_.reset();
 }
