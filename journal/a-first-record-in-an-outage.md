@@ -20,6 +20,7 @@ So are those of an outage's first 350 ms if one replica stayed up, and all if th
 |---|---|
 | The other writers stop sealing while they get no acks | A writer cannot tell an outage from its own deafness, in which it must go on sealing or lose its stream. |
 | Replicas store no batch until they have heard the writers | One that stays up cannot tell its peers' outage from a cut between them, through which it still delivers. And each stall of 20 ms would cost every group 40 more, which is how an overload feeds itself. |
+| The other writers stop sealing only while they hear a replica, and get no acks | It does nothing when all three are paused or down, and costs each stall the same 40 ms. |
 | A floor beneath what a lone replica has stored | A replica that did not report may have served that far (T4). |
 | A script opens a stream in every group, in case | Each short script would cost a term in every group, and each killed one would stall them all. |
 

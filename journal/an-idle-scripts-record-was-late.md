@@ -24,7 +24,7 @@ started is then past a stable instant, and must be `late`. To save it, every pic
 Its error now says so, and no longer advises a longer `lateness`.
 
 The same holds for the first recent record of a script that has sent only old ones. In both cases there are two runs that are alike until the record comes: in
-one it comes, and in the other never. In the second, P8 or P12 demands that the present be answered at once. So it is answered in the first too, and P7 then forbids the record.
+one it comes, and in the other never. In the second, P12 or the 10 ms demands that the present be answered at once: `gateway` raises `lateness` past 10 ms, so only sealing early meets that. So it is answered in the first too, and P7 then forbids the record.
 
 | Option | Why not |
 |---|---|
