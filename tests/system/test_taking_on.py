@@ -34,9 +34,15 @@ def test_a_sensors_first_timed_record_is_saved_through_an_outage(
     writer = ff.connect(trio.file).writer()
     assert writer.append("relay", {"v": 1}).status == "saved"
     assert writer.append("relay", {"v": 2}, time=time.time_ns()).status == "saved"
-    append = writer.append_many if many else writer.append
+
+    def append() -> None:
+        if many:
+            writer.append_many(sensor, {"v": [3]}, time=time.time_ns())
+        else:
+            writer.append(sensor, {"v": 3}, time=time.time_ns())
+
     with ThreadPoolExecutor() as pool, paused(trio):
-        appended = pool.submit(lambda: append(sensor, {"v": 3}, time=time.time_ns()))
+        appended = pool.submit(append)
         time.sleep(2.5)
     appended.result()
     writer.close()
