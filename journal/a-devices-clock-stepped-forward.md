@@ -1,23 +1,21 @@
 # A tracked device's step forward was only worked off
 
-**How it showed.** After a step of 80 ms, frames were saved that much too late for half a second, and less so for four times the step. After one of over 200 ms they were `future` for good.
+**How it showed.** After a step of 80 ms, frames were saved that much too late for half a second, and less so for four times the step. After one of over 200 ms they are `future` for good.
 
 **Who found it.** A tester.
 
 **Cause.** A device's numbers step with its times, so the rhythm showed nothing, and the step passed for a faster path.
 
-**Fix.** A frame that skips a report, and comes over a period before it can have been taken, is a step. If it would be saved, the step is taken out before it is stamped.
-If it is `future`, the step is taken out whole once it has lasted for its size. The old correction is kept for 10 s, in case the clock comes back.
+**Fix.** A frame that skips a report, and comes over a period before it can have been taken, shows a step. Until the correction has followed, the step is taken out of each frame that shows it and would be saved.
+A frame that does not show it goes by the old correction, so a clock that comes back needs no detecting.
 
-**Tests.** `TrackedDevice.AStepForward*`, `TrackedDevice.OneThatMakesFramesFuture*`, `NearFalseTime.ThatIsTakenForAStepCostsNoneEither`.
+**Tests.** `TrackedDevice.AStepForwardIsTakenOutBeforeAnyFrameIsSavedByIt`, `ALargerOneMakesFramesFutureButMovesNone`, `AGlitchMovesNoLaterFrame`, `NearFalseTime.ThatIsTakenForAStepCostsNoneEither`.
 
-**A test that was replaced.** The expected failure asked that a step of 400 ms be gone by the fourth frame. But a step and a glitch are the same until the glitch ends. Had that frame been saved, a clock that came back
-a moment later would give 20 numbers beneath a saved one, and all those sound frames would be `out_of_order`. `KeyedByTime.SoDoesAFalseTimeOfATrackedClock` demands the opposite.
-So false times are rejected for as long as the step is large, and true ones are not.
+**A first fix that was undone.** It moved the correction itself: at once, or for `future` frames once the step had lasted for its size, and moved it back if a time fell and fitted the old one. A second tester broke it twice.
+If the first frames after a glitch were lost or delayed, the correction stayed too low, and that heals at 500 ppm: every frame was `late` for minutes. And steps added up past what a pair may differ by, so a restarted standby logged saved frames as `future`.
 
 **Cost.** A glitch under `max_skew` that is shorter than its size has up to that many true frames `out_of_order`. They are in the late log, and before, as many were lost or wrongly stamped.
-With a lone gateway the same holds for a larger one that lasts between once and twice its size.
+For 2 s after a step, a frame that is delayed by over half of it is stamped by the old correction.
 
-**What is left.** A step of under a period gives the same frames at the same moments as a faster path, and is worked off. One of over `correction_max` and half a second is a wild clock, as at a start.
-
-**Considered.** Waiting for three frames, as for a step back. Stamps cannot fall, so the two that were saved would have to be worked off.
+**What is left.** Frames over `max_skew` ahead are still `future` (`AStepForwardIsTakenOutAtOnce`, expected to fail). A step and a glitch are the same until the glitch ends. Had such frames been saved, a clock that came back
+would give numbers beneath saved ones, and those sound frames would be `out_of_order`. A step of under a period gives the same frames at the same moments as a faster path, and is worked off.

@@ -26,8 +26,9 @@ constexpr Duration silence_max = 10s;
 // A correction that proves too large falls by this share of the time that passes.
 constexpr int excess_drain_ratio = 4;
 
-// For this long a device's clock that has stepped forward may come back as it was.
-constexpr Duration rise_remembered = 10s;
+// A device's step forward is forgotten once no frame has shown it for this long.
+constexpr Duration rise_remembered = 1s;
+constexpr Duration glitch_max = 2s;
 
 constexpr Duration fall_max = 50us;
 
@@ -125,62 +126,42 @@ void ClockTracker::consider_fall(SensorTime time, std::uint32_t content, Instant
   fallen_ = false;
   if (fall.least_delay > fall.step_max) return;
   RARE_PATH("gateway: a device's clock stepped back");
-  rise_ = Rise::none;
-  jump_to({time, correction_at(std::max(time, line_.anchor)) + fall.least_delay, fall.slope},
-          arrival);
+  line_ = {time, correction_at(std::max(time, line_.anchor)) + fall.least_delay, fall.slope};
+  excess_ = Duration::zero();
+  past_->jump = fall.least_delay;
+  past_->envelope.clear();
+  risen_ = false;
+  forget_windows(time, arrival);
 }
 
-// No delay makes a frame early. If it would be saved, the step is taken out before it is stamped.
-// If it is `future`, that waits until the step has lasted for its size: a clock that came back any
-// sooner would give numbers that it had skipped, and those could not be stamped in order.
-void ClockTracker::consider_rise(SensorTime time, std::uint64_t seq, Instant arrival,
-                                 const ClockLimits& limits) {
-  if (rise_ == Rise::taken_out && take_back_rise(time, arrival, limits)) return;
+// No delay makes a frame early, so one that skips a report and is early shows a step. That may be a
+// glitch, and a correction that is too low heals slowly. So the line follows only at its own pace,
+// and until then the step is taken out of each frame that shows it. Gives that, for this frame.
+Duration ClockTracker::consider_rise(SensorTime time, std::uint64_t seq, Instant arrival,
+                                     const ClockLimits& limits) {
   const Duration period{static_cast<std::int64_t>(period_ns_)};
   const Duration early = -delay_of(time, arrival);
-  if (rise_ == Rise::watched && time <= last_time_ && time >= past_->risen.time) return;
-  if (early <= std::max(period, device_step_min) || early > limits.step_max() || acquiring_) {
-    if (rise_ != Rise::watched) return;
-    rise_ = Rise::none;
-    return forget_windows(time, arrival);
+  if (acquiring_ || early > 2 * limits.correction_max) return 0ns;
+  const Duration correction = correction_at(time);
+  Rise& rise = past_->rise;
+  if (!risen_) {
+    if (seq <= last_seq_ + 1 || early <= std::max(period, device_step_min)) return 0ns;
+    RARE_PATH("gateway: a device's clock stepped forward");
+    rise = {{time, correction - early, line_.slope}, arrival};
   }
-  if (rise_ != Rise::watched && seq <= last_seq_ + 1) return;
-  Risen& risen = past_->risen;
-  const Duration sample = arrival - Instant{time.time_since_epoch()};
-  if (rise_ != Rise::watched || sample < risen.least - period) {
-    risen = {time, arrival, sample, {time, correction_at(time), line_.slope}};
+  rise.line.offset -= std::max(rise.line.at(time) - (correction - early), 0ns);
+  const Duration step = correction - rise.line.at(time);
+  risen_ = step > rhythm_slack && arrival < rise.shown_at + rise_remembered;
+  if (!risen_) return 0ns;
+  if (early <= step / 2) {
+    if (!std::exchange(rise.has_lapsed, true) && excess_ <= rhythm_slack)
+      forget_windows(time, arrival);
+    return 0ns;
   }
-  rise_ = Rise::watched;
-  risen.least = std::min(risen.least, sample);
+  rise.shown_at = arrival;
+  // Were it saved, the true frames of a glitch would have numbers beneath it.
   const bool is_future = early - path_delay() > limits.max_skew;
-  if (is_future && (arrival - risen.arrival < early || time - risen.time < early)) return;
-  RARE_PATH("gateway: a device's clock stepped forward");
-  rise_ = Rise::taken_out;
-  std::tie(risen.time, risen.arrival) = std::pair(time, arrival);
-  jump_to({time, risen.least - path_delay(), risen.before.slope}, arrival);
-}
-
-// The clock may only have been wrong for a moment. Later on, that needs a time that goes back.
-bool ClockTracker::take_back_rise(SensorTime time, Instant arrival, const ClockLimits& limits) {
-  const Risen& risen = past_->risen;
-  if (arrival > risen.arrival + rise_remembered) rise_ = Rise::none;
-  if (rise_ == Rise::none || (time > last_time_ && last_time_ != risen.time)) return false;
-  const Duration before = risen.before.at(time);
-  const Duration delay = arrival - Instant{time.time_since_epoch() + before} - path_delay();
-  const Duration slack =
-      std::min(usual_delay(limits) + device_step_min / 2, (before - correction_at(time)) / 2);
-  if (std::chrono::abs(delay) > slack) return false;
-  rise_ = Rise::none;
-  jump_to({time, before, risen.before.slope}, arrival);
-  return true;
-}
-
-void ClockTracker::jump_to(const ClockLine& line, Instant arrival) {
-  past_->jump = line.offset - correction_at(std::max(line.anchor, line_.anchor));
-  line_ = line;
-  excess_ = Duration::zero();
-  past_->envelope.clear();
-  forget_windows(line.anchor, arrival);
+  return is_future ? 0ns : step;
 }
 
 // Those since a step have been measured against a line that did not hold for them.
@@ -196,7 +177,7 @@ void ClockTracker::forget_windows(SensorTime time, Instant arrival) {
 
 bool ClockTracker::falls_from_ahead(SensorTime time, const ClockLimits& limits) const {
   return time <= last_time_ &&
-         (rise_ != Rise::none || delay_of(last_time_, last_arrival_) < -limits.max_skew / 2);
+         (risen_ || delay_of(last_time_, last_arrival_) < -limits.max_skew / 2);
 }
 
 void ClockTracker::turn_window(SensorTime time, ClockClaim claim, Instant arrival,
@@ -258,7 +239,7 @@ void ClockTracker::change_trust(SensorTime time, bool doubted) {
   line_ = {time};
   excess_ = past_->granted = Duration::zero();
   past_->inherited = false;
-  rise_ = Rise::none;
+  risen_ = false;
   past_->envelope.clear();
   if (corrects_) past_->envelope.add({time, path_delay()});
   count_ = 0;
@@ -319,7 +300,12 @@ void ClockTracker::follow(const ClockLimits& limits) {
     return;
   }
   // Times far in the future say that the clock is wild, not that it drifts.
-  if (path_delay() - lowest_ > 2 * limits.correction_max || rise_ == Rise::watched) return;
+  if (path_delay() - lowest_ > 2 * limits.correction_max) return;
+  // A step that is taken out of each frame can wait, in case it is a glitch.
+  if (risen_ && -lowest_ <= limits.max_skew && excess_ <= rhythm_slack &&
+      last_time_ < past_->rise.line.anchor + glitch_max) {
+    return;
+  }
   // Arrivals far below the line show that the clock stepped, and earlier ones are of no more use.
   if (path_delay() - lowest_ > 2 * rhythm_slack) {
     past_->envelope.clear();
@@ -379,7 +365,7 @@ void ClockTracker::shift(Duration by) {
   }
   past_->envelope.clear();
   past_->last_lowest.reset();
-  rise_ = Rise::none;
+  risen_ = false;
   past_->in_doubt = true;  // Which of the two it was is a guess, until a window is on time.
   last_arrival_ += by;
   window_end_ = beginning_of_time;

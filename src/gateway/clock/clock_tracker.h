@@ -18,7 +18,7 @@ constexpr Duration path_delay_max = std::chrono::seconds(2);
 constexpr Duration device_step_min = std::chrono::milliseconds(10);
 
 struct ClockLimits {
-  // Of a device's step forward that is taken out, and so of what the two of a pair may differ by.
+  // By this much the two of a pair may differ on a clock that has stepped.
   Duration step_max() const { return correction_max + std::chrono::milliseconds(500); }
 
   Duration lateness{};
@@ -52,14 +52,14 @@ class ClockTracker {
     Duration rest{};
     if (corrects_) {
       if (!in_rhythm(time, seq)) consider_step(time, seq, arrival, limits);
-      if (content && (seq != last_seq_ + 1 || rise_ != Rise::none)) [[unlikely]]
-        consider_rise(time, seq, arrival, limits);
       if (time <= last_time_ || fallen_) [[unlikely]]
         consider_fall(time, content.value_or(0), arrival, limits);
+      if (content && (seq != last_seq_ + 1 || risen_)) [[unlikely]]
+        rest = -consider_rise(time, seq, arrival, limits);
       last_content_ = content.value_or(0);
       last_seq_ = seq;
       line = line_.at(time);
-      if (excess_ > Duration::zero()) rest = excess_at(time);
+      if (excess_ > Duration::zero()) rest += excess_at(time);
     }
     const Instant base{time.time_since_epoch() + line};
     lowest_ = std::min(lowest_, arrival - base);
@@ -111,12 +111,10 @@ class ClockTracker {
   };
 
   // A device's step forward: its frames skip some times, and come before they can have been taken.
-  enum class Rise : std::uint8_t { none, watched, taken_out };
-  struct Risen {
-    SensorTime time;  // Of the first of those that are evenly paced.
-    Instant arrival;
-    Duration least{};  // Of arrival minus sensor time.
-    ClockLine before;
+  struct Rise {
+    ClockLine line;  // As it is since.
+    Instant shown_at;
+    bool has_lapsed = false;  // Some frame has not shown it.
   };
 
   // What only the end of a window needs.
@@ -137,7 +135,7 @@ class ClockTracker {
     bool inherited = false;
     bool just_estimated = false;
     Fall fall;
-    Risen risen;
+    Rise rise;
   };
 
   static constexpr Duration rhythm_slack = std::chrono::microseconds(250);
@@ -167,10 +165,8 @@ class ClockTracker {
                      const ClockLimits& limits);
   void consider_fall(SensorTime time, std::uint32_t content, Instant arrival,
                      const ClockLimits& limits);
-  void consider_rise(SensorTime time, std::uint64_t seq, Instant arrival,
-                     const ClockLimits& limits);
-  bool take_back_rise(SensorTime time, Instant arrival, const ClockLimits& limits);
-  void jump_to(const ClockLine& line, Instant arrival);
+  Duration consider_rise(SensorTime time, std::uint64_t seq, Instant arrival,
+                         const ClockLimits& limits);
   void forget_windows(SensorTime time, Instant arrival);
   Duration delay_of(SensorTime time, Instant arrival) const;
   Duration usual_delay(const ClockLimits& limits) const;
@@ -196,7 +192,7 @@ class ClockTracker {
   bool corrects_ = false;
   bool acquiring_ = false;
   bool fallen_ = false;
-  Rise rise_ = Rise::none;
+  bool risen_ = false;
   ClockClaim claim_;
   Duration bound_ = Duration::max();  // Of the correction that is applied.
   std::uint64_t last_seq_ = 0;

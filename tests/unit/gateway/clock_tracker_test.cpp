@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/host.h"
+#include "support/expected_to_fail.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -148,23 +149,36 @@ TEST_F(TrackedDevice, AStepForwardIsTakenOutBeforeAnyFrameIsSavedByIt) {
   }
 }
 
-TEST_F(TrackedDevice, OneThatMakesFramesFutureIsTakenOutOnceItHasLastedForItsSize) {
-  for (const Duration step : {400ms, 110ms, 190ms, 590ms}) {
-    offset += step;
-    for (const Instant end = now + step - period; now < end;)
-      ASSERT_GT(report_for(1ms), 100ms) << step.count();
-    report_for(3 * period);
-    EXPECT_LT(report_for(3s), 500us) << step.count();
+TEST_F(TrackedDevice, ALargerOneMakesFramesFutureButMovesNone) {
+  offset += 160ms;
+  for (int frames = 0; frames < 150; ++frames) {
+    const Duration error = report_for(1ms);
+    ASSERT_TRUE(error < 700us || (error > 100ms && frames < 60)) << frames;
   }
 }
 
-TEST_F(TrackedDevice, AStepForwardThatIsTakenBackMovesNoLaterFrame) {
-  for (const Duration step : {60ms, 150ms, 400ms, 3000ms}) {
-    for (const Duration lasts : {1ms, 100ms, 300ms, 2000ms}) {
+TEST_F(TrackedDevice, AStepForwardIsTakenOutAtOnce) {
+  const ExpectedToFail known_fault;
+  offset += 400ms;
+  report_for(3 * period);
+  EXPECT_LT(report_for(3s), 500us);
+}
+
+// It may give its times again, or keep silent through them, and its first frame may be delayed.
+TEST_F(TrackedDevice, AGlitchMovesNoLaterFrame) {
+  const std::array<std::pair<Duration, Duration>, 6> glitches{
+      {{60ms, 1ms}, {60ms, 30ms}, {80ms, 600ms}, {150ms, 30ms}, {300ms, 500ms}, {3s, 2s}}};
+  for (const auto& [step, lasts] : glitches) {
+    for (int round = 0; round < 12; ++round) {
       offset += step;
       report_for(lasts);
       offset -= step;
-      EXPECT_LT(report_for(4s), 700us) << step.count() << " " << lasts.count();
+      now += round % 2 * step;
+      delay = round % 3 * 8ms;
+      Duration worst = report_for(1ms);
+      delay = 0ms;
+      worst = std::max(worst, report_for(3s + round * period));
+      ASSERT_LT(worst, 700us) << step.count() << " " << lasts.count() << " " << round;
     }
   }
 }

@@ -118,15 +118,12 @@ TEST_F(NearFalseTime, CostsNoneAfterAnOutage) {
 
 TEST_F(NearFalseTime, ThatIsTakenForAStepCostsNoneEither) {
   const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
-  for (const Duration ahead : {60ms, 150ms, 400ms}) {
-    report(100, pair);
-    report(50, pair, ahead);
-  }
+  report(100, pair);
+  report(10, pair, 60ms);
   report(100, pair);
   rig.run_for(2s);
-  EXPECT_EQ(pair[0]->count(Verdict::future), 15U + 40);
   const Records stored = rig.stored();
-  ASSERT_EQ(stored.size(), sent.size() - 15 - 40);
+  ASSERT_EQ(stored.size(), sent.size());
   for (std::size_t row = 0; row < stored.size(); ++row) {
     const auto& [frame, ahead] = sent.at(std::lround(load<double>(stored[row].values.data())));
     EXPECT_LT(std::chrono::abs(stored[row].stamp.instant + ahead - *frame.time), 1ms) << row;
