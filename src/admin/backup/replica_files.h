@@ -3,6 +3,7 @@
 
 #include "admin/backup/backup_folder.h"
 #include "wire/copy_messages.h"
+#include "wire/counts.h"
 
 namespace freezeframe::backup {
 
@@ -19,12 +20,19 @@ struct Renumbering {
 struct Cut {
   Instant at;               // Later records.
   std::size_t sensors = 0;  // Those of sensors that the catalogue lacks.
+  // A sensor that has moved is cut back in all its groups together.
+  std::map<SensorId, Counts> moved;  // How far each has got without those records.
+  std::vector<Key> moved_left_out;
 };
+
+// Fills in the cut for the sensors that `cut.moved` names, from all the groups of their dataset.
+Result<> count_moved(const BackupFolder& folder, const std::vector<const GroupCopy*>& groups,
+                     Cut& cut);
 
 using FileSink = std::function<Result<>(SeedFile, ByteSpan)>;
 
 // The base comes last.
-Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, Cut cut,
+Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, const Cut& cut,
                             Renumbering renumber, const FileSink& sink);
 
 }  // namespace freezeframe::backup

@@ -44,6 +44,7 @@ class Restore {
 
   Result<Outcome> run() {
     Outcome outcome = outcome_of(backup_.manifest, backup_.catalog);
+    TRY(make_cuts());
     TRY(begin());
     for (Entry& entry : backup_.entries) TRY(replay(std::move(entry)));
     catalog_ = *admin_.cached();
@@ -118,6 +119,21 @@ class Restore {
     return std::ranges::find(backup_.manifest.datasets, dataset, &DatasetCut::name)->at;
   }
 
+  Result<> make_cuts() {
+    for (const auto& [name, dataset] : backup_.catalog.datasets) {
+      Cut& cut = cuts_[name] = {instant_of(name), dataset.sensors.size()};
+      for (const Sensor& sensor : dataset.sensors) {
+        if (!dataset.archive && !sensor.former_groups.empty()) cut.moved[sensor.id];
+      }
+      std::vector<const GroupCopy*> groups;
+      for (const GroupId id : dataset.groups) {
+        if (const GroupCopy* group = backup_.manifest.find(id)) groups.push_back(group);
+      }
+      TRY(count_moved(*backup_.folder, groups, cut));
+    }
+    return {};
+  }
+
   // Returns false for what concerned only the old cluster's machines.
   bool translate(Edit& edit) {
     if (auto* put = std::get_if<directory::PutGroup>(&edit)) {
@@ -184,8 +200,7 @@ class Restore {
       }
       return {};
     };
-    return make_replica_files(*backup_.folder, group,
-                              {instant_of(dataset.name), dataset.sensors.size()}, renumber_, send);
+    return make_replica_files(*backup_.folder, group, cuts_.at(dataset.name), renumber_, send);
   }
 
   Config first_config_of(const GroupCopy& group) const {
@@ -235,6 +250,7 @@ class Restore {
   Contents backup_;
   const std::uint64_t id_ = random_seed() | 1U;
   Renumbering renumber_;
+  std::map<std::string, Cut> cuts_;   // By dataset.
   std::map<GroupId, Nodes> rosters_;  // By each group's old id.
   Catalog catalog_;                   // As it will be.
 };

@@ -82,4 +82,19 @@ void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(Gr
   clock = serialize(*left);
 }
 
+void cut_back(std::optional<Bytes>& clock, Instant at, const Counts& saved) {
+  if (!clock) return;
+  Result<Inheritance> left = deserialize<Inheritance>(*clock);
+  if (!left || !left->tail || !left->tail->latest || left->tail->latest->stamp.instant <= at)
+    return;
+  SensorTail& tail = *left->tail;
+  tail.counts = saved;
+  tail.latest.reset();
+  if (!saved.kept.empty()) {
+    const Count last = std::ranges::max(saved.kept, {}, &Count::last);
+    tail.latest = {{tail.sensor, last.greatest.session, last.greatest.seq}, last.last};
+  }
+  clock = serialize(*left);
+}
+
 }  // namespace freezeframe::gateway

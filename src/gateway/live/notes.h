@@ -22,4 +22,8 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
 // For a restore, which gives groups new ids. `clock` is that of a SensorNote.
 void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(GroupId)>& renumber);
 
+// For a restore, which leaves out the records past `at`. If the note tells of any, it tells of
+// `saved` instead: what the sensor has left in all its groups.
+void cut_back(std::optional<Bytes>& clock, Instant at, const Counts& saved);
+
 }  // namespace freezeframe::gateway
