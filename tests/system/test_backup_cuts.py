@@ -1,5 +1,7 @@
 """A backup cuts the groups of a dataset together."""
 
+import json
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,7 +11,7 @@ from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import paused
 from python_package import freezeframe as ff
-from usage import MakeCluster, archived, place
+from usage import MakeCluster, archived, picture, place, record, write
 
 
 def write_chain(cluster: Cluster, written: list[int], seconds: float) -> None:
@@ -59,3 +61,28 @@ def test_a_dataset_is_backed_up_while_one_of_its_groups_is_stalled(
             writer.append_many("bulk", {name: dice.random(1000) for name in channels})
             writer.flush()
         cluster("backup", "--to", tmp_path / "vault", timeout=300)
+
+
+def test_a_rename_that_the_directory_stalls_in_has_one_instant(
+        cluster: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    """The group has heard of it, and the directory has yet to log when. It is a narrow window."""
+    cluster("dataset", "create", "first")
+    cluster("dataset", "create", "west")  # On nodes 3 to 5, away from the directory.
+    cluster("dataset", "drop", "first", "--yes")
+    cluster("dataset", "drop", "live", "--yes")
+    west = "--dataset", "west"
+    write(cluster, record("s0"), args=west)
+    restored, dice = make_cluster(groups=1), random.Random(1)
+    for turn in range(30):
+        rename = cluster.spawn("sensors", "s*", "--rename", f"s{turn + 1}", *west)
+        time.sleep(dice.uniform(0.01, 0.05))
+        with paused(cluster, 1, 2):
+            time.sleep(0.1)
+            backup = cluster.spawn("backup", "--to", tmp_path / "vault", "--json")
+            time.sleep(0.3)
+        report = backup.communicate()[0]
+        assert (rename.wait(), backup.returncode) == (0, 0)
+        [cut] = json.loads(report)["datasets"]
+        restored("restore", "--from", tmp_path / "vault")
+        assert picture(restored, cut["at"], *west) == picture(cluster, cut["at"], *west)
+        restored("dataset", "drop", "west", "--yes")

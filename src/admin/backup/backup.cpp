@@ -68,7 +68,7 @@ class Backup {
       const auto is_covered = [&](const auto& each) {
         return each.second.archive || covers(*catalog, each.second);
       };
-      if (std::ranges::all_of(catalog->datasets, is_covered)) {
+      if (std::ranges::all_of(catalog->datasets, is_covered) && TRY(has_labels(*catalog))) {
         const bool agrees = TRY(copy_archives(*catalog));
         const CatalogPtr after = TRY(fetch_catalog());
         TRY(check_nothing_lost(*after));
@@ -141,6 +141,27 @@ class Backup {
   bool covers(const Catalog& catalog, const Dataset& dataset) const {
     return std::ranges::all_of(groups_of(catalog, dataset),
                                [&](const Group* group) { return copiers_.contains(group->id); });
+  }
+
+  // A change of a name that a group has heard of may be in force before the cut. Until the
+  // directory has logged its instant, a restored cluster would give it another.
+  Result<bool> has_labels(const Catalog& catalog) {
+    for (const auto& [name, dataset] : catalog.datasets) {
+      for (const std::size_t place : dataset.unfixed_changes) {
+        const LabelChange& change = dataset.label_changes[place];
+        const auto copier = copiers_.find(dataset.find(change.sensor)->home());
+        if (copier == copiers_.end() ||
+            copier->second.copy().config.settings.labels_version < change.version)
+          continue;
+        labels_due_ = std::min(labels_due_, steady_now() + timing::replica_patience);
+        if (steady_now() < labels_due_) return false;
+        return fail(ErrorCode::unavailable,
+                    "a change of sensor '{}' has no instant yet; see `freezeframe status`",
+                    dataset.find(change.sensor)->name);
+      }
+    }
+    labels_due_ = never;
+    return true;
   }
 
   GroupCopier& copier_for(const Group& group) {
@@ -246,6 +267,7 @@ class Backup {
   BackupFolder& folder_;
   const Manifest last_;
   const Instant started_ = wall_now();
+  Uptime labels_due_ = never;
   std::map<GroupId, GroupCopier> copiers_;
   std::map<GroupId, DatasetCut> cuts_;  // By anchor, since a name may pass to another dataset.
 };
