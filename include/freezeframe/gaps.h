@@ -10,7 +10,7 @@ struct Gap {
   SensorId sensor{};
   Instant from;                    // The last record before it, or a silent gateway's later seal.
   Instant to;                      // The first record after it, or the gateway's return.
-  std::uint64_t late_records = 0;  // In the late log, so far.
+  std::uint64_t late_records = 0;  // That the view with late records has in it, so far.
   // It follows from the saved records and the sensor's rate alone, so it will always be reported.
   bool final = true;
   bool operator==(const Gap&) const = default;
@@ -22,9 +22,10 @@ struct GapEffort {
   std::optional<Duration> budget;  // Once it has passed, the search fails as `overloaded`.
   // Goes by the rates and retirements of this catalogue, in place of the read's own.
   std::shared_ptr<const Dataset> rates_of;
-  // Begins a silence at its gateway's last seal even if records follow that, as releases up to
-  // 0.4.0 did. It is only for checking what those listed (journal/a-gap-held-saved-records.md).
-  bool from_seals = false;
+  // Begins a silence at its gateway's last seal even if records follow that, and counts `future`
+  // records, as releases up to 0.4.0 did. Off, since it is only for checking what those listed
+  // (journal/a-gap-held-saved-records.md).
+  bool as_of_0_4 = false;
 };
 
 struct Gaps {

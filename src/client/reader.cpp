@@ -184,7 +184,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
     end = last.records->empty() ? beginning_of_time : std::ranges::max(last.records->stamp);
   }
   std::vector<Silence> silences = finder.silences(from, to);
-  if (!effort.from_seals)
+  if (!effort.as_of_0_4)
     TRY(start_after_records(*impl_, *found.dataset, from, to, plain, deadline, silences));
   found.gaps = finder.finish(end, silences);
   if (effort.counts_late && !found.gaps.empty()) {
@@ -193,7 +193,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
     const Instant first = std::ranges::min(found.gaps, {}, &Gap::from).from;
     const Instant last = std::ranges::max(found.gaps, {}, &Gap::to).to;
     TRY(rejected(first, last, plain, [&](const Records& late, auto reasons) -> Result<> {
-      count_late(*found.dataset, late, reasons, found.gaps);
+      count_late(*found.dataset, late, reasons, found.gaps, effort.as_of_0_4);
       return {};
     }));
   }

@@ -202,7 +202,7 @@ Result<std::uint64_t> verify_against(Reader& reader, Duration wait, const fs::pa
   const auto differs = [](const auto& result) {
     return !result && result.error().code == ErrorCode::mismatch;
   };
-  // A bundle does not say which release made it, and so where its silences begin.
+  // A bundle does not say which release made it, and so how its gaps were found.
   const auto compare_named_at = [&](std::optional<Instant> names_at) {
     auto result = compare(reader, wait, folder, bundle, may_have_forgotten, {names_at});
     if (!differs(result) || bundle.head.gaps == 0) return result;

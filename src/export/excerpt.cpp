@@ -109,7 +109,7 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
       TRY(part_for(id, dataset, parts));
   }
   const GapEffort effort{.rates_of = names_at ? catalog.dataset : nullptr,
-                         .from_seals = as_before.gaps_from_seals};
+                         .as_of_0_4 = as_before.gaps_as_of_0_4};
   excerpt.gaps = TRY(reader.gaps(from, to, options, effort)).gaps;
   for (const Gap& gap : excerpt.gaps)
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);

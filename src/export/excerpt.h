@@ -29,7 +29,7 @@ using EachPage = std::function<Result<>(const CatalogView& catalog, const Record
 // For reading it again as an earlier export did.
 struct AsBefore {
   std::optional<Instant> names_at;  // With `current_names`: when they were current.
-  bool gaps_from_seals = false;     // As in a GapEffort.
+  bool gaps_as_of_0_4 = false;      // As in a GapEffort.
 };
 
 // `each`, if given, also sees the range go by. Fails as a range does; and with `not_found` if there

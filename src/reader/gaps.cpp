@@ -129,10 +129,12 @@ std::vector<Gap> GapFinder::finish(Instant end, std::span<const Silence> silence
 }
 
 void count_late(const Dataset& dataset, const Records& late, std::span<const Verdict> reasons,
-                std::span<Gap> gaps) {
+                std::span<Gap> gaps, bool counts_future) {
   for (std::size_t row = 0; row < late.size(); ++row) {
     // A conflict is another version of a record that has its own place.
     if (reasons[row] == Verdict::conflict) continue;
+    // Its time is known to be wrong, and it expires by when it was logged, even under a hold.
+    if (reasons[row] == Verdict::future && !counts_future) continue;
     const auto next =
         std::ranges::lower_bound(gaps, std::pair(late.sensor[row], late.stamp[row]), {}, place_of);
     if (next == gaps.begin()) continue;

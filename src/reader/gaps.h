@@ -66,7 +66,7 @@ class GapFinder {
 // Counts each of these records of the late log in its gap, if it has one. `gaps` are as `finish`
 // gives them. One before a sensor's first saved record begins where its late ones do.
 void count_late(const Dataset& dataset, const Records& late, std::span<const Verdict> reasons,
-                std::span<Gap> gaps);
+                std::span<Gap> gaps, bool counts_future = false);
 
 // Leaves out what turned out to be no gap, and sorts by time.
 void conclude_gaps(const Dataset& dataset, std::vector<Gap>& gaps);
