@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <optional>
+#include <utility>
 
 #include "base/fail.h"
 
@@ -23,19 +24,30 @@ class Counter {
   Counter(std::span<const SensorTime> times, std::span<const Rows> sensors)
       : times_(times), sensors_(sensors), all_(times.size()), days_(times.size()) {
     std::iota(all_.begin(), all_.end(), 0);
-    for (const Rows rows : sensors) rises_ += count_rises(rows);
-    if (rises_ == 0) rises_ = count_rises(all_);
   }
 
   std::optional<std::vector<int>> count() && {
-    if (!has_long_step(all_) && extent_of(all_).length() <= half_a_day) return std::move(days_);
-    if (rises_ == 0 && !std::ranges::is_sorted(times_)) return std::nullopt;
-    if (follow(all_) && (!passes_midnight(all_) || is_one_sequence())) return std::move(days_);
-    std::ranges::fill(days_, 0);
+    const auto is_long = [&](Rows rows) { return has_long_step(rows); };
+    if (std::ranges::is_sorted(times_) ||
+        (!is_long(all_) && std::ranges::none_of(sensors_, is_long)))
+      return std::move(days_);
+    if (!find_direction()) return std::nullopt;
+    const bool is_in_order = follow(all_);
+    if (is_in_order && (!passes_midnight(all_) || extent_of(all_).length() <= half_a_day))
+      return std::move(days_);
+
+    // A fall may also be where the next sensor's rows start, so each one's own order must tell.
+    std::vector<int> by_file = std::exchange(days_, std::vector<int>(days_.size()));
+    const int last_day = std::ranges::max(by_file);
+    bool each_is_in_order = true;
     for (const Rows rows : sensors_) {
-      if (!follow(rows) && has_long_step(rows)) return std::nullopt;
+      each_is_in_order &= follow(rows) || !is_long(rows);
+      const auto agrees = [&](std::uint32_t row) { return days_[row] == by_file[row]; };
+      if (is_in_order && std::ranges::all_of(rows, agrees) &&
+          std::max(days_[rows.front()], days_[rows.back()]) == last_day)
+        return by_file;
     }
-    return sensors_agree() ? std::optional(std::move(days_)) : std::nullopt;
+    return each_is_in_order && sensors_agree() ? std::optional(std::move(days_)) : std::nullopt;
   }
 
  private:
@@ -60,6 +72,14 @@ class Counter {
     return rises;
   }
 
+  bool find_direction() {
+    std::int64_t own = 0;
+    for (const Rows rows : sensors_) own += count_rises(rows);
+    const std::int64_t all = count_rises(all_);
+    newest_first_ = own + all < 0;
+    return own + all != 0 && ((own < 0) == (all < 0) || own == 0 || all == 0);
+  }
+
   bool has_long_step(Rows rows) const {
     for (std::size_t nth = 1; nth < rows.size(); ++nth) {
       if (std::chrono::abs(step_to(rows, nth)) > half_a_day) return true;
@@ -70,14 +90,17 @@ class Counter {
   // Sets their days, if they are in order but for passing midnight.
   bool follow(Rows rows) {
     const auto row = [&](std::size_t nth) {
-      return rows[rises_ < 0 ? rows.size() - 1 - nth : nth];
+      return rows[newest_first_ ? rows.size() - 1 - nth : nth];
     };
     std::vector<int> days{0};
+    bool may_step_back = false;
     for (std::size_t nth = 1; nth < rows.size(); ++nth) {
       const Duration fall = times_[row(nth - 1)] - times_[row(nth)];
       if (fall > 0s && fall <= half_a_day) return false;
       days.push_back(days.back() + (fall > 0s ? 1 : 0));
+      may_step_back |= -fall > half_a_day;
     }
+    if (may_step_back && days.back() > 0) return false;
     for (std::size_t nth = 0; nth < rows.size(); ++nth) days_[row(nth)] = days[nth];
     return true;
   }
@@ -93,35 +116,26 @@ class Counter {
     return extent;
   }
 
-  // In a file that has one sensor after another, a fall may be where the next one starts.
-  bool is_one_sequence() const {
-    const auto is_scattered = [](Rows rows) { return rows.back() - rows.front() >= rows.size(); };
-    return sensors_.size() == 1 || std::ranges::any_of(sensors_, is_scattered) ||
-           extent_of(all_).length() <= half_a_day;
-  }
-
-  // Each has been taken to start on the first day. Would none fit in as well on the next?
+  // Each has been taken to start on the first day. Do all then have an instant in common, and would
+  // none fit in as well on the next?
   bool sensors_agree() const {
     const SensorTime end = extent_of(all_).last;
     const bool any_passes =
         std::ranges::any_of(sensors_, [&](Rows rows) { return passes_midnight(rows); });
-    std::vector<Extent> extents;
-    for (const Rows rows : sensors_) extents.push_back(extent_of(rows));
-    std::ranges::sort(extents, {}, &Extent::first);
-    SensorTime reached = extents.front().first;
-    for (const Extent& extent : extents) {
-      if (extent.first - reached > half_a_day) return false;
-      if (any_passes && extent.last + 24h <= end + overhang) return false;
-      reached = std::max(reached, extent.last);
+    Extent common{SensorTime::min(), SensorTime::max()};
+    for (const Rows rows : sensors_) {
+      const Extent own = extent_of(rows);
+      if (any_passes && own.last + 24h <= end + overhang) return false;
+      common = {std::max(common.first, own.first), std::min(common.last, own.last)};
     }
-    return true;
+    return common.first <= common.last;
   }
 
   std::span<const SensorTime> times_;
   std::span<const Rows> sensors_;
   std::vector<std::uint32_t> all_;
   std::vector<int> days_;
-  std::int64_t rises_ = 0;  // Below zero, the newest row comes first.
+  bool newest_first_ = false;
 };
 
 }  // namespace
