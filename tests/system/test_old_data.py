@@ -6,7 +6,7 @@ answers.json has the SHA-256 of what the version that wrote it printed for each 
 one: when a format changes, add another. The second is the first after an upgrade and two
 amendments, so it has files of the late log, side streams and revisions. Those named for a release
 were written by it, through old_data/make.py. From that of 5bf9aa5 on they have two groups, and a
-sensor that has moved from one to the other and back. That of 0.3.0 has a signed bundle too.
+sensor that has moved from one to the other and back. From 0.3.0 on they have a signed bundle too.
 """
 
 import hashlib
@@ -77,8 +77,8 @@ def written_by(*releases: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize("old", archives, indirect=True, ids=releases)
 
 
-WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0")
-WITH_MOVES = written_by("5bf9aa5", "0.3.0")
+WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0")
+WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0")
 
 
 @WITH_EXTRAS
@@ -149,7 +149,7 @@ def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
     eventually(lambda: digests(old, stamp) == before)
 
 
-@written_by("0.3.0")
+@written_by("0.3.0", "0.4.0")
 def test_its_bundle_verifies_against_the_store(old: Cluster) -> None:
     report = old.json("verify", "--bundle", old.dir / "bundle", "--json")
     assert report["store_checked"] and report["records"] > 1000
