@@ -101,8 +101,8 @@ def _compare_digests(site: Client, restored: Client, record: Record, dataset: st
     done = [_digest(each, dataset, cut) for each in (site, restored)]
     digests = [each.stderr if each.returncode else json.loads(each.stdout) for each in done]
     may_expire = dataset == record.dataset and not record.keeps(cut, cut, time.time_ns())
-    codes = {each.returncode for each in done}
-    if codes - ({0, EXPIRED} if may_expire else {0}) or (codes == {0} and digests[0] != digests[1]):
+    has_expired = may_expire and done[0].returncode == EXPIRED
+    if done[1].returncode or (digests[0] != digests[1] and not has_expired):
         record.breaches.append(Breach("D27", f"'{dataset}' and its backup give {digests}"))
 
 
