@@ -135,7 +135,19 @@ Notation Reading::notation() const {
   return format_ == "csv" ? Notation::csv : Notation::table;
 }
 
+void Reading::print_later_names(Instant at) const {
+  const auto latest = reader_->dataset();
+  if (options_.current_names || latest->has_labels_of(at)) return;
+  const Dataset then = latest->as_of(at);
+  for (const std::string& name : options_.filter.globs) {
+    if (then.find(name) != nullptr || latest->find(name) == nullptr) continue;
+    fmt::print(stderr, "no sensor was named '{}' at that instant; see --current-names\n",
+               printable(name));
+  }
+}
+
 void Reading::print_late_notice(std::span<const Instant> instants) {
+  print_later_names(instants.back());
   const std::string text =
       options_.revision ? "with late records, at revision " + format_instant(*options_.revision)
                         : find_late_notice(*reader_, instants, options_).text();

@@ -45,6 +45,9 @@ class Reading {
   Result<RecordPrinter> printer_for(const Picture& picture);
 
  private:
+  // Of those that were passed over, because a sensor has taken them only since.
+  void print_later_names(Instant at) const;
+
   Result<std::unique_ptr<Reader>> connect() const;
   void explain_local_time(const std::vector<std::string>& texts) const;
 

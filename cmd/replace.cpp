@@ -45,8 +45,10 @@ Result<> await_copy(Admin& admin, GroupId id, NodeId leaving) {
     const Group& group = catalog->groups.at(id);
     if (std::ranges::count(group.roster, leaving) == 0) return {};
     if (!group.replacement || group.replacement->leaving != leaving) {
-      return fail(ErrorCode::unavailable, "{} still has node {}, because another of its nodes died",
-                  describe_group(id), raw(leaving));
+      return fail(
+          ErrorCode::unavailable,
+          "{} still has node {}, because another of its nodes died, or the new one's disk is full",
+          describe_group(id), raw(leaving));
     }
     if (checks % checks_per_message == 0) tell_progress(admin, group);
     std::this_thread::sleep_for(check_every);

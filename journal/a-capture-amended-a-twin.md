@@ -10,4 +10,4 @@
 
 **Tests.** `test_amended_captures.py`.
 
-**Cost.** That flag. Archives are not affected.
+**Cost.** That flag. For a capture of several PMUs it is a prefix, so that must show their hosts; a second tester found that the first advice made stray sensors there. Archives are not affected.

@@ -11,4 +11,4 @@ One case of an older test demanded the refusal, and now names no sensor that mat
 
 **Test.** `test_a_name_that_is_given_later_refuses_no_read_that_was_answered`.
 
-**Cost.** Beside a name that matches, one that is newer than the instant is passed over with no hint, as any unknown name is.
+**Cost.** Beside a name that matches, one that is newer than the instant is passed over, as any unknown name is. A command still gives the hint, on standard error.

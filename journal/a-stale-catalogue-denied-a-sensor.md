@@ -12,6 +12,8 @@ are read first, and one of an unknown sensor makes the read `unavailable`; so do
 
 A notice would have been cheaper, but none names a sensor that has only `future` entries. Refusing every pattern would have stopped readers that lack nothing.
 
+A list of sensors can still lack one with no stable record, of which no group need know. Refusing every list would stop a running console and `publish`.
+
 **Tests.** `test_stale_catalogue.py`.
 
 **Cost.** Only while the directory is silent: a pattern reads the span's whole late log once, and sensors are not listed if a group is silent too.

@@ -75,8 +75,8 @@ std::string CapturedNames::choose(const formats::Recording& recording,
 }
 
 // Gateways tell twins apart by what a capture need not show, and may have named them otherwise.
-Result<> CapturedNames::check_no_twin(const formats::Recording& recording,
-                                      const std::string& name) const {
+Result<> CapturedNames::check_no_twin(const formats::Recording& recording, const std::string& name,
+                                      bool alone) const {
   const Sensor* chosen = dataset_ != nullptr ? dataset_->find(name) : nullptr;
   if (chosen == nullptr) return {};
   const SensorSpec& given = recording.sensor;
@@ -87,9 +87,10 @@ Result<> CapturedNames::check_no_twin(const formats::Recording& recording,
     if (other.id == chosen->id || other.installation.station != given.installation.station ||
         devices::origin_of(other.tags).empty() || match(*find(other.name), given) < best)
       continue;
-    return fail(ErrorCode::invalid,
-                "{}: its PMU '{}' could be the sensor '{}' or '{}': say which with --sensor",
-                recording.origin, recording.station, name, other.name);
+    return fail(ErrorCode::invalid, "{}: its PMU '{}' could be the sensor '{}' or '{}': {}",
+                recording.origin, recording.station, name, other.name,
+                alone ? "say which with --sensor"
+                      : "with several PMUs, only a capture that shows their hosts can say which");
   }
   return {};
 }
@@ -100,7 +101,7 @@ Result<> CapturedNames::assign(formats::Contents& contents) {
     if (recording.station.empty()) continue;
     SensorSpec& sensor = recording.sensor;
     const std::string name = choose(recording, taken);
-    TRY(check_no_twin(recording, name));
+    TRY(check_no_twin(recording, name, contents.recordings.size() == 1));
     if (name != sensor.name) {
       const std::string_view host = host_of(sensor);
       contents.notes.push_back(fmt::format(

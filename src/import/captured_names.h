@@ -21,7 +21,8 @@ class CapturedNames {
  private:
   std::optional<SensorSpec> find(const std::string& name) const;
   std::string choose(const formats::Recording& recording, const std::set<std::string>& taken) const;
-  Result<> check_no_twin(const formats::Recording& recording, const std::string& name) const;
+  Result<> check_no_twin(const formats::Recording& recording, const std::string& name,
+                         bool alone) const;
 
   const Dataset* dataset_;
   std::map<std::string, SensorSpec> planned_;

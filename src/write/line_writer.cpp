@@ -31,7 +31,7 @@ constexpr std::size_t unprinted_max = 1 << 17;
 // P10. Lines that are timed this near the present would become late while they waited. So once one
 // has come, input waits only when the places for answers take about as much as the gateway's
 // buffer.
-constexpr Duration present_within = std::chrono::minutes(1);
+constexpr Duration present_within = std::chrono::hours(2);  // Past the longest `lateness`.
 constexpr std::size_t bytes_per_answer = 128;
 
 // Once a line has had no answer for this long, the cluster is given its patience to answer it.

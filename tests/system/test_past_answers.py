@@ -82,6 +82,7 @@ def test_a_name_that_is_given_later_refuses_no_read_that_was_answered(cluster: C
     before = shown(cluster, at, *selection)
     rename(cluster, "spare", "bay-2")
     assert shown(cluster, at, *selection) == before and list(before) == ["bay-1"]
+    assert "--current-names" in cluster.run("at", at, *selection, *LONG).stderr
 
 
 def test_pictures_taken_during_renames_and_a_failover_never_change(

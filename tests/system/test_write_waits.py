@@ -52,3 +52,16 @@ def test_timed_lines_are_read_through_an_outage_however_many_wait(trio: Cluster,
     lines.close()
     assert script.wait() == 0
     assert (tmp_path / "answers").read_text().count('"saved"') == count + 1
+
+
+def test_lines_of_a_source_that_is_minutes_behind_are_read_too(trio: Cluster) -> None:
+    script = trio.spawn("write", "--wait", "120s")
+    assert script.stdin and script.stdout
+    line = f'{LINE[:-1]}, "time": "@{time.time_ns() - 300 * 10**9}"}}\n'
+    print(line, file=script.stdin, flush=True)
+    assert script.stdout.readline()
+    with ThreadPoolExecutor() as pool, paused(trio):
+        try:
+            assert pool.submit(script.stdin.write, line * 150_000).result(PATIENCE_S) > 0
+        finally:
+            script.kill()
