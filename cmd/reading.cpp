@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include ""
 #include "base/bytes.h"
 #include "frontend/late_notice.h"
 #include "runtime/clock.h"
