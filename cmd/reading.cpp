@@ -5,9 +5,9 @@
 #include <csignal>
 #include <thread>
 
-#include ""
 #include "base/bytes.h"
 #include "frontend/late_notice.h"
+#include "operator.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 #include "wire/records_encoding.h"
