@@ -12,3 +12,6 @@ What is unread is in no spool, so the kill lost it. The span was reported. A dev
 **Tests.** `CatchingUpFromASpool.ASourceThatIsBehindIsReadFirst`, and `ASourceThatIsAlwaysBehindDoesNotStopTheBacklog`.
 
 **Cost.** A gateway that cannot even read its input as fast as it comes saves little until that falls, or its spool and buffer are full.
+
+**A bug that the fix made likelier.** One run of `overload.toml` then had a stream closed, and 7.9 million records late. That run was not traced. In others, a gateway's longest turn had grown from 250 to 370 ms on a slow host, and
+samples found it in the spool's encoding: one review took up to 64 MB that a slow disk had left. A review now stops at 4 MB of a backlog, and goes on in the next turn (`AHeapOfRecordsIsSpooledOverSeveralTurns`).

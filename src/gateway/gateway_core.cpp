@@ -532,6 +532,7 @@ Uptime Core::tend_spool() {
   spool_at_ = now + Spool::review_every;
   const Uptime arrived_by = spool_->closing() ? now : now - Spool::patience;
   for (auto& [group, writer] : writers_) writer.spool(arrived_by);
+  if (spool_->has_put_off()) spool_at_ = now;
   spool_->flush(arrived_by, oldest_pending());
   return spool_at_;
 }

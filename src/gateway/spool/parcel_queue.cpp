@@ -105,6 +105,7 @@ void ParcelQueue::spool(Uptime arrived_by, bool may_leave_memory) {
     } else if (extent ? !written && extent->file->failed
                       : context_.spool->lacks(parcel.arrival, arrived_by) ||
                             (leaves && parcel.arrival.earliest <= arrived_by)) {
+      if (context_.spool->puts_off()) continue;
       parcel.extent = context_.spool->write(group_, parcel, *parcel.records);
       if (!parcel.extent) continue;
       parcel.arrival.unspooled = never;

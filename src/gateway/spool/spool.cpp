@@ -22,6 +22,9 @@ constexpr std::uint64_t files_min = 8;  // In a full spool, so that room is made
 // A disk that is this far behind counts as failing.
 constexpr std::uint64_t unwritten_bytes_max = 64 << 20;
 
+// P10. Encoding all that a slow disk has left in one turn would make the gateway seem silent.
+constexpr std::uint64_t review_bytes_max = 4 << 20;
+
 // A failing disk is left alone for this long, and a file that is partly done with is ended.
 constexpr Duration rest = 10 * Spool::review_every;
 
@@ -58,6 +61,13 @@ Result<> remove_if_there(Disk& disk, const std::string& path) {
 }  // namespace
 
 // ---- Writing ----
+
+// A rewriting starts afresh in each review, so it must end within one.
+bool Spool::puts_off() {
+  const bool enough = review_bytes_ >= review_bytes_max && !rewriting_ && !closing_;
+  put_off_ = put_off_ || enough;
+  return enough;
+}
 
 std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunTable& records) {
   const std::uint64_t limit = context_.setup.options.spool_bytes;
@@ -105,6 +115,7 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   file->newest = context_.now.steady;
   bytes_ += extent.size;
   unwritten_bytes_ += extent.size;
+  review_bytes_ += extent.size;
   RARE_PATH("gateway: records are spooled");
   return extent;
 }
@@ -131,7 +142,9 @@ void Spool::close() {
 
 void Spool::flush(Uptime arrived_by, Uptime oldest_pending) {
   const Uptime now = context_.now.steady;
-  const bool refused = std::exchange(refused_, false);
+  review_bytes_ = 0;
+  const bool put_off = std::exchange(put_off_, false);
+  const bool refused = std::exchange(refused_, false) || put_off;
   rewriting_ = rewriting_ && refused;
   for (const FilePtr& file : files_) {
     if (!file->pending.empty()) start_write(file);

@@ -93,6 +93,11 @@ class Spool {
   }
   bool rewriting() const { return rewriting_; }
 
+  // Whether this review has written enough for one turn, so that a parcel is to wait for the next.
+  // Then that is due at once.
+  bool puts_off();
+  bool has_put_off() const { return put_off_; }
+
   // Nothing if the spool is full or failing. `label` is the parcel of these records.
   std::optional<SpoolExtent> write(GroupId group, const Parcel& label, RunTable& records);
 
@@ -197,6 +202,8 @@ class Spool {
   Uptime troubled_at_ = long_ago;
   Uptime retry_at_ = long_ago;
   bool rewriting_ = false;
+  std::uint64_t review_bytes_ = 0;
+  bool put_off_ = false;
   bool refused_ = false;  // A write, in this review.
   bool closing_ = false;
   std::optional<bool> ended_clean_;  // As the marker was last made to say.

@@ -292,6 +292,26 @@ TEST_F(CatchingUpFromASpool, TheFrontierFollowsWhatASuccessorSaves) {
                                   [](const auto& each) { return each.second == Verdict::saved; }));
 }
 
+// A turn that lasts for a grace has the stream closed.
+TEST_F(CatchingUpFromASpool, AHeapOfRecordsIsSpooledOverSeveralTurns) {
+  gateway->per_poll = 0;
+  send_for(2000);
+  gateway->per_poll = SIZE_MAX;
+  const auto spooled = [&] { return gateway->core().status().spooled_bytes; };
+  const std::uint64_t before = spooled();
+  gateway->seat.stalled = true;  // So it takes one turn in a tick.
+  ASSERT_TRUE(rig.run_until([&] { return spooled() > before; }));
+  const std::uint64_t at_first = spooled() - before;
+  gateway->seat.stalled = false;
+  rig.run_for(1ms);
+  EXPECT_LT(2 * at_first, spooled() - before);
+
+  gateway->kill();
+  stall(false);
+  const Station& successor = rig.add_gateway(sensors);
+  EXPECT_TRUE(rig.run_until([&] { return successor.recovered.size() == sent; }));
+}
+
 // What is unread is in no spool, so a kill would lose it, and a socket may drop it.
 TEST_F(CatchingUpFromASpool, ASourceThatIsBehindIsReadFirst) {
   resume_behind_its_source(500, 100);
