@@ -103,7 +103,8 @@ class Core final : public Machine, private Intake {
 
   struct Move {
     Place to;
-    std::optional<Instant> after;  // Once it is chosen.
+    std::optional<Instant> after;    // Once it is chosen.
+    std::optional<Uptime> ready_at;  // Since then it has lacked only a sign of the old group.
   };
 
   void offer(std::span<const Offer> offers) override;

@@ -85,6 +85,7 @@ bool Core::advance(SensorId sensor, Move& move) {
     return false;
   }
   const std::optional<Instant> chosen = std::exchange(move.after, {});
+  const Uptime ready_at = std::exchange(move.ready_at, {}).value_or(context_.now.steady);
   const Sensor& listed = *context_.dataset->find(sensor);
   const bool wanted = listed.group != from.writer->group() && !finishing_;
   // Only the sensor's writer moves it. A standby follows the note.
@@ -107,6 +108,11 @@ bool Core::advance(SensorId sensor, Move& move) {
   if (!to.sensors().holds(move.to.index) || !safe) return false;
   // The new seal stands still until the note is acked, which then may be never.
   if (from.writer->drafts().unacked_for(context_.grace() / 2)) return false;
+  // With no other to make way for, it also waits for a fresh ack.
+  if (!options.standby && from.writer->acked_at() <= ready_at) {
+    move.ready_at = ready_at;
+    return false;
+  }
   if (options.standby && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
     if (to.drafts().unacked_for(patience)) return false;

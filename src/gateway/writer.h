@@ -50,6 +50,7 @@ class Writer {
   const MainStream& stream() const { return group_.stream; }
   const Drafts& drafts() const { return group_.drafts; }
   bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
+  Uptime acked_at() const { return acked_at_; }
   bool closed() const { return stream().writer() == nullptr && group_.side.closed(); }
 
   // Base times of effects elsewhere: the oldest that waits for the sources to be read; and the

@@ -79,8 +79,17 @@ TEST_F(CutOffInAMove, AGatewayBeginsNoneFromAGroupThatItCannotHear) {
   EXPECT_EQ(rig.verdict_in_group({relay, 1, 1}, 1), Verdict::saved);
 }
 
-TEST_F(CutOffInAMove, AGatewayThatHasJustNotedOneHoldsTheNewGroupOnlyForItsGrace) {
+TEST_F(CutOffInAMove, AGatewayBeginsNoneFromAGroupThatItHasOnlyJustLost) {
   gateway.seat.cut_off_from = GroupId{0};
+  rig.move_sensor(relay, 1);
+  EXPECT_LT(lag_of_the_new_group_after(1s), 200ms);
+}
+
+TEST_F(CutOffInAMove, AGatewayThatHasJustNotedOneHoldsTheNewGroupOnlyForItsGrace) {
+  rig.node(0).hears = [&](const Message& message) {
+    const auto* append = std::get_if<Append>(std::get_if<GroupMessage>(&message.body));
+    if (append != nullptr && !append->batch.body.empty()) gateway.seat.cut_off_from = GroupId{0};
+  };
   rig.move_sensor(relay, 1);
   const Duration lag = lag_of_the_new_group_after(1s);
   const ExpectedToFail known;
