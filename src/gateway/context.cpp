@@ -21,6 +21,12 @@ void Context::set_catalog(CatalogPtr latest) {
             dataset->max_skew};
 }
 
+// A stream's grace runs from its opening, and its first batch comes a round trip after that.
+Duration Context::grace() const {
+  if (setup.options.grace || !is_script()) return setup.options.grace.value_or(500ms);
+  return std::clamp<Duration>(2 * round_trip.value_or(0ns), 100ms, 1s);
+}
+
 void Context::log(const Event& event) const {
   if (setup.on_event) setup.on_event(event);
 }

@@ -79,7 +79,7 @@ struct Context {
 
   void set_catalog(CatalogPtr latest);
   bool is_script() const { return setup.options.slot.empty(); }
-  Duration grace() const { return setup.options.grace.value_or(is_script() ? 100ms : 500ms); }
+  Duration grace() const;
   void log(const Event& event) const;
 
   // Empty if the group is not known to be of this dataset.
@@ -147,6 +147,7 @@ struct Context {
   std::size_t acked_verdict_bytes = 0;  // Of all its groups.
 
   boost::container::flat_map<NodeId, Uptime> heard_at;
+  std::optional<Duration> round_trip;  // The shortest to any node.
 
   Now now;
   Instant clock;  // The gateway's own, as of the last turn.

@@ -365,6 +365,10 @@ void Core::note_clock_moved(Duration by) {
 }
 
 void Core::hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, Uptime not_before) {
+  if (not_before > long_ago) {
+    const Duration took = context_.now.steady - not_before;
+    context_.round_trip = std::min(took, context_.round_trip.value_or(took));
+  }
   if (clock <= beginning_of_time || clock >= end_of_time) return;  // Its group has yet to learn it.
   if (clock + context_.dataset->max_skew < sealed) return clock_.discount_replica(group, node);
   clock_.hear_node(node, clock, not_before);

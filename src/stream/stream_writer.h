@@ -69,6 +69,9 @@ class StreamWriter {
     open_.after_silence = silence;
   }
 
+  // Changes `grace`, likewise.
+  void open_with_grace(Duration grace) { open_.grace = grace; }
+
   // Takes back the request to open, which could otherwise open a stream that nobody writes. The
   // writer is of no more use.
   void withdraw() { broadcast(Finish{.withdrawn = open_.nonce}); }

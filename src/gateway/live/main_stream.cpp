@@ -65,6 +65,7 @@ bool MainStream::asks_the_wrong_nodes() const {
 }
 
 MainStream::News MainStream::on_message(NodeId from, const GroupMessage& message) {
+  if (!opened_) writer_->open_with_grace(context_.grace());
   writer_->on_message(from, message, context_.now);
   News news;
   const Config* config = writer_->config();

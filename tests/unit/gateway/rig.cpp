@@ -153,7 +153,9 @@ void Rig::carry(Peer from, Peer to, const Message& message) {
   const auto* keys = std::get_if<KeyMessage>(&message.body);
   if (keys != nullptr) ++carried_.at(keys->index());
   if (keys != nullptr && loses && loses(*keys)) return;
-  in_flight_.push_back({from, to, message, now_ + hop});
+  Instant arrives = now_ + hop;
+  for (const Peer end : {from, to}) arrives += seat_of_.contains(end) ? seat_of_[end]->hop : 0ns;
+  in_flight_.push_back({from, to, message, arrives});
 }
 
 void Rig::step() {

@@ -33,6 +33,7 @@ struct Seat : Network {
   std::function<void(Message&)> hears;  // It may change what is sent to this process.
   Duration clock_error{};
   Duration uptime_offset{};
+  Duration hop{};      // What it sends or is sent takes this much longer.
   Duration held_up{};  // Between reading its clock and reading its messages.
 };
 

@@ -25,6 +25,18 @@ TEST(IdleScript, LosesNoRecordToAnOutageOfItsGroup) {
   }
 }
 
+TEST(FarScript, WritesThoughARoundTripOutlastsItsUsualGrace) {
+  for (const Duration hop : {60ms, 150ms, 400ms}) {
+    Rig rig({.lateness = 2s});
+    Station& script = rig.add_gateway({rig.add_sensor(0)}, {}, false);
+    script.seat.hop = hop;
+    for (std::uint64_t seq = 1; seq <= 20; ++seq, rig.run_for(30ms))
+      script.send({SensorId{0}, seq});
+    EXPECT_TRUE(rig.run_until([&] { return script.count(Verdict::saved) == 20; })) << hop / 1ms;
+    EXPECT_EQ(script.core().status().streams_opened, 1U);
+  }
+}
+
 // The script has written only another group, when this one goes out.
 Verdict verdict_on_a_first_record_in_an_outage(Rig& rig) {
   const SensorId relay = rig.add_sensor(0);
