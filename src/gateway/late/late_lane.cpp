@@ -164,13 +164,36 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
   return passed;
 }
 
+// P11. A device's frame that repeats a time is lost, and is counted only if its values are
+// compared. After a takeover the frame that it repeats may have gone by the live lane, unseen here.
+bool LateLane::may_repeat_a_time(const Parcel& parcel) {
+  const Origin origin = parcel.arrival.origin;
+  const GatewayOptions& options = context_.setup.options;
+  if (!options.session_of || !options.standby || (!is_own(origin) && origin != Origin::overheard))
+    return false;
+  bool any = !group_.stream.standing_by() &&
+             context_.now.steady < parcel.arrival.latest + 2 * context_.grace();
+  parcel.records->for_each([&](const Offer& offer, Instant, std::uint32_t) {
+    const auto [greatest, is_first] = greatest_.try_emplace(offer.key.sensor, offer.key);
+    const bool fell = !is_first && offer.key.session == greatest->second.session &&
+                      offer.key.seq <= greatest->second.seq;
+    if (!fell) greatest->second = offer.key;
+    any = any || fell;
+  });
+  return any;
+}
+
 // The door's memory is as good as a look-up for a key that it knows to be new.
 std::size_t LateLane::sort(Parcel parcel) {
+  const bool compares = may_repeat_a_time(parcel);
+  if (compares) parcel.arrival.origin = Origin::own;
   if (group_.stream.standing_by() && !group_.claims.stopped()) {
     // What has waited this long is a backlog of its own, of which the writer may have had none.
     const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady;
-    parcel.arrival.origin =
-        std::max(parcel.arrival.origin, old ? Origin::lacking : Origin::overheard);
+    if (!compares) {
+      parcel.arrival.origin =
+          std::max(parcel.arrival.origin, old ? Origin::lacking : Origin::overheard);
+    }
     if (parcel.count > 0) doubtful_.push_back(std::move(parcel));
     return 0;
   }

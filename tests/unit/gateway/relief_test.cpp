@@ -87,5 +87,28 @@ TEST_F(Deafness, IfEachLacksSomeTheOneThatHearsMoreKeepsTheGroup) {
   EXPECT_FALSE(standby_writes);
 }
 
+// A device steps back by five reports, which the writer does not get to hear.
+TEST(RepeatedTimes, AreCountedAsLostByAStandby) {
+  for (const bool killed : {false, true}) {
+    Rig rig({.lateness = 50ms});
+    const SensorId sensor = rig.add_sensor(0, {.rate = 500});
+    const GatewayOptions paired{
+        .slot = "north", .standby = true, .session_of = [](auto&&...) { return 1U; }};
+    Station& writer = rig.add_gateway({sensor}, paired);
+    Station& standby = rig.add_gateway({sensor}, paired);
+    const Instant start = rig.now();
+    for (int seq = 1; seq <= 100; ++seq, rig.run_for(2ms)) {
+      if (killed && seq == 98) writer.kill();
+      for (Station* each : {&writer, &standby})
+        each->send({sensor, std::uint64_t(seq), start + (seq - 1) * 2ms});
+    }
+    for (int seq = 96; seq <= 100; ++seq, rig.run_for(2ms))
+      standby.send({sensor, std::uint64_t(seq), start + (seq - 1) * 2ms, 1.0});
+    rig.run_for(2s);
+    EXPECT_EQ(standby.core().status().lost, 5U) << killed;
+    EXPECT_EQ(standby.core().status().pending, 0U);
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
