@@ -41,9 +41,14 @@ Spans without(const Spans& spans, const Spans& others) {
 const Key* Base::greatest_expired(const Key& key) const {
   const std::vector<Key>& all = expired_counts.greatest;
   const auto place = std::ranges::lower_bound(all, Key{key.sensor, key.session});
-  const bool listed = expired_counts.horizon == horizon && place != all.end() &&
+  const bool listed = expired_counts.horizon == expired_through() && place != all.end() &&
                       place->sensor == key.sensor && is_of_one_count(*place, key);
   return listed ? &*place : nullptr;
+}
+
+Instant Base::expired_through() const {
+  const bool goes_on = !kept.empty() && kept.back().to == end_of_time;
+  return goes_on ? std::min(kept.back().from, horizon) : horizon;
 }
 
 bool Base::keeps(Instant from, Instant to) const {

@@ -49,8 +49,9 @@ struct LateFiles {
 
 // For sensors with several counts: the greatest key of each that was saved by `horizon`.
 struct ExpiredCounts {
-  Instant horizon = beginning_of_time;  // They say nothing of a base that has another.
-  std::vector<Key> greatest;            // Sorted.
+  Instant horizon =
+      beginning_of_time;      // They say nothing of a base with another `expired_through`.
+  std::vector<Key> greatest;  // Sorted.
 };
 
 // These keys, and all between them.
@@ -103,6 +104,9 @@ struct Base {
 
   Instant at() const { return checkpoint.at; }
   bool keeps(Instant from, Instant to) const;
+
+  // No later record has been deleted. It is the horizon, or the start of a hold that reaches that.
+  Instant expired_through() const;
 
   // Any other file has been deleted, or soon will be.
   bool keeps(const FileRef& file) const;

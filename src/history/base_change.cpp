@@ -163,9 +163,10 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
   change.base.checkpoint = change.checkpoint.entry();
   change.base.horizon = std::min(inputs.step.horizon, change.checkpoint.at);
   change.base.kept = kept_after(tree.base(), inputs.holds, change.base.horizon);
-  change.base.expired_counts = counts_after(
-      {tree, *inputs.lapses.sensor_tails, change.base.horizon, change.checkpoint, inputs.expiring},
-      reader);
+  change.base.expired_counts =
+      counts_after({tree, *inputs.lapses.sensor_tails, change.base.expired_through(),
+                    change.checkpoint, inputs.expiring},
+                   reader);
   if (!inputs.has_revisions) return change;
   tree.forget_damage();
   const Result<> changed = change_late_log(inputs, change);

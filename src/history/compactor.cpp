@@ -146,7 +146,7 @@ void Compactor::build(const BaseStep& step) {
                       holdings_.frontier != end_of_time};
   inputs.sources.after.reset();
   if (step.to > base.at()) inputs.rejections = holdings_.index.with_rejections(step.to);
-  if (step.horizon > base.horizon && !holdings_.sensor_tails->others.empty())
+  if (!holdings_.sensor_tails->others.empty())
     inputs.expiring = holdings_.index.overlapping(beginning_of_time, step.to);
   Instant first_stamp = step.to;
   for (const BatchRef& batch : inputs.sources.batches)

@@ -25,8 +25,9 @@ class Search {
     }
     if (!sought_.empty()) take(TRY(picture_at(expiry_.horizon)));
     TRY(search_batches());
-    if (sought_.empty() || !TRY(search_blocks()) || base_.horizon == beginning_of_time) return {};
-    if (!sought_.empty()) take(TRY(picture_at(base_.horizon)));
+    if (sought_.empty() || !TRY(search_blocks()) || base_.expired_through() == beginning_of_time)
+      return {};
+    if (!sought_.empty()) take(TRY(picture_at(base_.expired_through())));
     for (const auto& [id, unused] : sought_) {
       if (const Key* before = base_.greatest_expired({id.first, id.second})) {
         found_.push_back(*before);
@@ -123,14 +124,14 @@ class Search {
   // False if some were left unread.
   Result<bool> search_blocks() {
     std::vector<FileRef> blocks = TRY(expiry_.tree.list([this](const FileRef& ref) {
-      return ref.to > base_.horizon && ref.from < expiry_.horizon;
+      return ref.to > base_.expired_through() && ref.from < expiry_.horizon;
     }));
     std::erase_if(blocks, [](const FileRef& ref) { return ref.level > 0; });
     std::size_t read = 0;
     for (const FileRef& ref : boost::adaptors::reverse(blocks)) {
       if (sought_.empty() || read++ == blocks_read_max) return false;
       TRY(expiry_.tree.open(ref, [this](TreeFile& file) -> Result<> {
-        TRY(Block(file).scan(base_.horizon, expiry_.horizon, sensors(),
+        TRY(Block(file).scan(base_.expired_through(), expiry_.horizon, sensors(),
                              [this](const Records& records) {
                                note(records);
                                return true;
@@ -152,7 +153,8 @@ class Search {
 }  // namespace
 
 ExpiredCounts counts_after(Expiry expiry, BatchReader& reader) {
-  if (expiry.horizon == expiry.tree.base().horizon) return expiry.tree.base().expired_counts;
+  if (expiry.horizon == expiry.tree.base().expired_through())
+    return expiry.tree.base().expired_counts;
   if (expiry.tails.others.empty()) return {};
   Search search(expiry, reader);
   std::ignore = search.run();

@@ -286,7 +286,7 @@ bool Holdings::advance_tails() {
   std::vector<BatchRef> batches = not_in_tails(step_bytes);
   if (batches.empty()) return false;
   if (at_hand(batches, step_bytes, [](const BatchRef&) { return true; })) {
-    CHECK(unshared(sensor_tails).add(batches, reader, base->horizon),
+    CHECK(unshared(sensor_tails).add(batches, reader, base->expired_through()),
           "a batch that was checked does not decode");
     return !not_in_tails(1).empty();
   }
@@ -294,7 +294,7 @@ bool Holdings::advance_tails() {
   jobs.run(
       Lane::query,
       [from = sensor_tails, batches = not_in_tails(16 * step_bytes),
-       horizon = base->horizon]() -> Result<SensorTails> {
+       horizon = base->expired_through()]() -> Result<SensorTails> {
         SensorTails next = *from;
         BatchReader reader;
         TRY(next.add(batches, reader, horizon));

@@ -26,7 +26,8 @@ class Passed {
     }
     const Key automatic{sensor, 0, automatic_seq_min};
     const Counts others = base.sensor_tails.tail(sensor).value_or(SensorTail()).counts;
-    if (const Count* count = others.find(automatic); count && count->first <= base.horizon)
+    if (const Count* count = others.find(automatic);
+        count && count->first <= base.expired_through())
       overtaking_through_ = count->greatest.seq;
   }
 
@@ -43,7 +44,7 @@ class Passed {
       return true;
     // A count that goes on past the horizon had got no further than its latest record there.
     return count != nullptr && key.seq <= count->greatest.seq &&
-           (of_latest ? count->last.instant : count->first) <= base_.horizon;
+           (of_latest ? count->last.instant : count->first) <= base_.expired_through();
   }
 
  private:
@@ -51,7 +52,7 @@ class Passed {
   bool is_forgotten(const Key& key) const {
     const bool latest_too = !is_automatic(*latest_) && all_.counts.find(*latest_) == nullptr;
     return !is_automatic(key) &&
-           all_.forgotten.began_by(key.session, base_.horizon,
+           all_.forgotten.began_by(key.session, base_.expired_through(),
                                    latest_too ? std::optional(latest_->session) : std::nullopt);
   }
 
@@ -236,7 +237,7 @@ class KeySearch {
   }
 
   Result<> describe_kept(Retained& retained) {
-    retained.horizon = sources_.tree.base().horizon;
+    retained.horizon = sources_.tree.base().expired_through();
     for (const Hold& span : boost::adaptors::reverse(sources_.tree.base().kept)) {
       if (span.to == end_of_time) {
         retained.after = span.from;
@@ -249,7 +250,7 @@ class KeySearch {
   }
 
   Result<std::vector<Key>> keys_at_horizon() {
-    const Instant horizon = sources_.tree.base().horizon;
+    const Instant horizon = sources_.tree.base().expired_through();
     if (left_ == 0 || after_ >= horizon || horizon == beginning_of_time) return {};
     return keys_at(horizon);
   }

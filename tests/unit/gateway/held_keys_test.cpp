@@ -61,6 +61,27 @@ TEST(UnderAHold, ARecordIsLoggedThoughItsSensorWasAwayForIt) {
   EXPECT_EQ(name_of(gateway.write(missed).verdict), "late");
 }
 
+// The parameter says whether its sensor has a second session.
+class UnderAHoldThatGoesOn : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Mixed, UnderAHoldThatGoesOn, testing::Bool());
+
+TEST_P(UnderAHoldThatGoesOn, AnOvertakenUntimedRecordIsLoggedButAnExpiredOneIsUnknown) {
+  const Instant start = Rig::Plan().start;
+  Rig rig({.retention = 300ms, .holds = {{start + 500ms, start + 1h}}});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  std::uint64_t skipped = 0;
+  rig.run_rounds(3000, [&](std::uint64_t seq) {
+    if (skipped == 0 && rig.now() > start + 510ms) return void(skipped = seq);
+    gateway.send({sensor, seq});
+    if (GetParam()) gateway.send({.sensor = sensor, .seq = seq, .session = 2});
+  });
+  gateway.kill();
+  Station& next = rig.add_gateway({sensor});
+  EXPECT_EQ(name_of(next.write({sensor, skipped}).verdict), "out_of_order");
+  EXPECT_EQ(name_of(next.write({sensor, skipped - 100}).verdict), "unknown");
+}
+
 TEST(ExpiredRejections, AreUnknownWhenTheirTimesComeAndShutOutNoOtherTime) {
   Rig rig({.retention = 300ms});
   const SensorId sensor = rig.add_sensor(0);
