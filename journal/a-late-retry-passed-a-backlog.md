@@ -13,4 +13,8 @@ And a record that waits for the frontier to pass it was put aside, and then to t
 
 **Cost.** While a backlog drains, a record that is as old as it waits behind it for its verdict.
 
+**Left.** After an outage, a parcel that is wholly beneath the floor goes to the late lane unread, past one that stays for its untimed records. A retry can pass its first attempt so (`.DoesNotPassItInAGatewaysBacklog`).
+That test passed at first, with too short a backlog. Keeping a gateway's parcels in order, as a script's are, would have the present wait for the whole outage to be read (P12). Holding the late lane
+until the backlog is read could stop an effect there from learning of its cause. Neither was built.
+
 **Limit.** A retry with a later time can still be judged first, as one that is on time must be (P12). The key has one verdict and one record all the same.

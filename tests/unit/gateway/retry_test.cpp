@@ -1,6 +1,7 @@
 // A retry never overtakes its own first attempt.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -114,14 +115,15 @@ TEST(ARetryOfALateRecord, DoesNotPassItInAGatewaysBacklog) {
   rig.run_for(1s);
   writer.seat.deaf = false;
   rig.run_for(100ms);
-  for (std::uint64_t seq = 1; seq < 20'000; ++seq) writer.send({sensor, seq});
-  Reading reading{sensor, 20'000, rig.now()};
+  for (std::uint64_t seq = 1; seq < 400'000; ++seq) writer.send({sensor, seq});
+  Reading reading{sensor, 400'000, rig.now()};
   const std::uint64_t ticket = writer.send(reading);
   rig.run_for(200ms);
   reading.value = 1;
   const std::uint64_t retry = writer.send(reading);
   rig.run_for(200ms);
   writer.seat.mute = false;
+  const ExpectedToFail known;
   EXPECT_EQ(name_of(writer.answer(retry).verdict), "conflict");
   EXPECT_EQ(name_of(writer.answer(ticket).verdict), "late");
 }
