@@ -276,13 +276,15 @@ class Amendment {
     };
     // The records that are read may show a greater correction than was allowed for.
     Result<> read;
+    Instant to = last;
     for (std::optional<Corrections> allowed; read && (!allowed || corrections.pass(*allowed));) {
       allowed = {corrections.least - margin, corrections.greatest + margin};
-      const Instant to = std::min(last + allowed->greatest, std::max(stable_, last + margin));
+      to = std::min(last + allowed->greatest, std::max(stable_, last + margin));
       read = reader_.range(first + allowed->least, to, options, each);
       if (!read && read.error().code == ErrorCode::expired)
         read = reader_.range(first, to, options, each);
     }
+    if (read) read = read_lifted(to, options, mark);
     if (differing > 0) {
       report_.notes.push_back(
           fmt::format("{}: {} rows have other values than the records of '{}' at their times, "
@@ -290,6 +292,28 @@ class Amendment {
                       recording.origin, differing, cursor.sensor->name));
     }
     return read;
+  }
+
+  // A record may have been lifted by any amount. But a sensor's are stamped in order, so one that
+  // was not, and that came once all those up to `from` were due, is the last to look at.
+  Result<> read_lifted(Instant from, const ReadOptions& options,
+                       const std::function<Result<>(const Records&)>& each) {
+    const Instant due = from + dataset().lateness + dataset().max_skew;
+    bool has_passed = false;
+    const auto take = [&](const Records& records) {
+      for (std::size_t row = 0; row < records.size(); ++row) {
+        has_passed |=
+            records.stamp[row] > due && (records.flags[row] & (flag::lifted | flag::late)) == 0;
+      }
+      return each(records);
+    };
+    for (Duration step = due - from + dataset().max_skew; !has_passed && from < stable_;
+         step *= 2) {
+      const Instant to = std::min(from + step, stable_);
+      const Result<> read = reader_.range(std::exchange(from, to), to, options, take);
+      if (!read) return read.error().code == ErrorCode::expired ? Result<>() : read;
+    }
+    return {};
   }
 
   // In order of time, as a gateway would have logged them, so that one file of the late log has a

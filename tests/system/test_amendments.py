@@ -8,6 +8,7 @@ from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import dead
 from pmu import RATE
+from python_package import freezeframe as ff
 from scripted_pmu import Counting, Scripted, data, magnitude
 from site_gateway import Gateway, final_records, late_log
 from usage import (MS, SECOND, import_text, nanos, now, picture, place, record, records_stored,
@@ -105,3 +106,20 @@ def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluste
         eventually(lambda: records_stored(trio) > RATE)
         table = f"time,VA.mag,VA.angle,frequency,rocof\n{nanos(now(-3))},-1,0,50,0\n"
         assert "Added 1 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
+
+
+def test_a_row_whose_record_was_lifted_far_is_not_added(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "10s")
+    with ff.connect(trio.file).writer() as writer:
+        for sensor in "relay", "breaker":
+            assert writer.append(sensor, {"v": 0}, time=time.time_ns()).status == "saved"
+        times = [time.time_ns() + n * 20 * MS for n in range(1, 6)]
+        time.sleep(1)
+        trip = writer.append("relay", {"v": 1})
+        reports = [writer.append("breaker", {"v": 1}, time=at, causes=[trip]) for at in times]
+    end = f"@{reports[-1].stamp.astype(int)}"
+    picture(trio, end)
+    import_text(trio, "breaker.csv", "time,v\n" + "".join(f"{at},1\n" for at in times), "--amend",
+                "live")
+    assert len(rows(trio, "range", f"@{times[0] - 1}", end, "--sensors", "breaker",
+                    "--with-late")) == len(times)
