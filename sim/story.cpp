@@ -253,6 +253,9 @@ class Stage {
       const auto state = what == "open" ? StreamWriter::State::open : StreamWriter::State::closed;
       return [&self = process(line), state] { return writer_in(self).stream().state() == state; };
     }
+    if (what == "refused") {
+      return [&self = process(line)] { return writer_in(self).stream().trouble().has_value(); };
+    }
     if (what == "acked") {
       Process& self = process(line);
       const std::uint64_t count = line.number(line.word());

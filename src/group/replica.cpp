@@ -151,8 +151,9 @@ bool Replica::refuse_if_ahead(Peer from, const Batch& batch, Now now) const {
         "status`");
   }
   if (clock_.shown(now).wall == beginning_of_time) return false;
-  const Instant clock = std::max(clock_.steadied(now).wall, peers_.latest_clock(now));
-  if (!intake_.is_too_far_ahead(batch, clock)) return false;
+  const Instant peers = peers_.latest_clock(now);
+  const Instant clock = std::max(clock_.steadied(now).wall, peers);
+  if (peers == beginning_of_time || !intake_.is_too_far_ahead(batch, clock)) return false;
   const std::chrono::duration<double> lead = std::max(batch.seal, batch.greatest) - clock;
   refuse(
       fmt::format("the writer's clock or the frontier is {:.1f} s ahead of the nodes' clocks; "
