@@ -14,4 +14,7 @@ The ceiling rises by the same Hellos, so it never caught up. [The fix for wrong 
 **Cost.** Hellos gain two fields, which are empty once there is a ceiling. A node that is ahead by less than its links' delay, and 2 s at most, is believed if the slowest client has its clock too.
 A replica of 0.4.0 echoes nothing, so a start among those is as before.
 
+**More of it.** An audit on starved cores still had scripts' records `future` for ten seconds after cold starts. The cause is inferred: a replica whose peers' Hellos were over 2 s old waited a second for a peer to begin, and then went by those Hellos.
+It now does so only if a round trip bounds the middle clock, and otherwise goes on waiting: `very-stale-hellos-set-no-ceiling`.
+
 **Considered.** Taking a replica's own clock whenever the witness agrees with it. One script on a wrong node's machine would then seal the future.

@@ -30,6 +30,7 @@ void GroupClock::on_hello(NodeId from, const Hello& hello) {
     reading.uptime.reset();
   }
   if (hello.uptime && is_an_uptime(*hello.uptime)) reading.uptime_just_heard = hello.uptime;
+  if (!hello.uptime) reading.uptime.reset();
   reading.offset_max.reset();
   for (const UptimeEcho& echo : hello.echoes) {
     if (echo.node == state_.self && echo.incarnation == state_.incarnation && hello.wall &&
@@ -159,13 +160,20 @@ void GroupClock::begin(Now now) {
     return;
   }
   // Hellos that were delayed would set the ceiling too low, so fresher ones are awaited. If it is
-  // this clock that is ahead, a peer begins.
+  // this clock that is ahead, a peer begins, or this replica once a round trip shows that peer's.
   if (!borne_out_) borne_out_ = {middle, now.steady};
   borne_out_->greatest = std::max(borne_out_->greatest, middle);
   if (awaits_more && !has_heard_its_writers()) return;
+  const auto is_surely_middle = [&](const auto& each) {
+    const Reading& reading = each.second;
+    return reading.offset == middle &&
+           (!reading.uptime ||
+            (reading.offset_max && *reading.offset_max <= middle + skew_allowed()));
+  };
   if (offset_of(now.wall, now) <= middle + timing::jump_min) {
     ceiling_ = middle;
-  } else if (now.steady >= borne_out_->since + timing::all_clocks_heard) {
+  } else if (now.steady >= borne_out_->since + timing::all_clocks_heard &&
+             std::ranges::any_of(readings_, is_surely_middle)) {
     ceiling_ = borne_out_->greatest;
   }
 }
