@@ -14,6 +14,7 @@ Two that are behind outvote it only once the third has answered, or after half a
 **Cost.** Such a script's records wait for the slow nodes, as a running script's do. One whose clock is ahead starts half a second later if a replica is down.
 A script is believed if it and one node share a time that two of the nodes once kept for long, such as a machine that has missed a leap second. Its records then wait too.
 
-**What no rule can do.** If the group took its time from the two slow nodes, at a cold start, or if the third is down, every clock that the script is shown is slow. That is what a script sees whose own clock is ahead.
+**What is left.** If the third is down, every clock that the script is shown is slow, which is what a script sees whose own clock is ahead (`WhoseThirdIsDownDoNotEither`, expected to fail).
+Telling it the ceiling could settle that, and was not tried. Nothing can if the group took its time from the two at a cold start.
 
 **Considered.** Having a slow node abstain while a peer's clock is at the ceiling. After a leap second that one node missed, the two right ones would abstain for good.

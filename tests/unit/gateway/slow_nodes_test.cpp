@@ -1,6 +1,7 @@
 // Two of a group's three clocks are behind, and the gateway's is right.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -84,6 +85,17 @@ TEST_F(SlowNodes, ThatAnswerBeforeTheThirdDoNotEither) {
   Station& script = rig.add_gateway({sensor}, {}, false);
   rig.run_for(200ms);
   rig.node(2).mute = false;
+  send_frames(script, 0ms);
+  expect_all_saved(script);
+}
+
+TEST_F(SlowNodes, WhoseThirdIsDownDoNotEither) {
+  const ExpectedToFail known_fault;
+  step_nodes(-500ms);
+  rig.node(2).paused = true;
+  rig.run_for(1s);
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  rig.run_for(100ms);
   send_frames(script, 0ms);
   expect_all_saved(script);
 }
