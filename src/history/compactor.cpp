@@ -47,7 +47,8 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   const Instant stable = std::max(holdings_.below_frontier(), base.at());
   const Instant expiry = std::min(std::max(limit, base.at()), retention_.expiry(stable));
   if (expiry < base.horizon + retention_.stride()) return {};
-  if (expiry <= base.at()) return BaseStep{base.at(), false, expiry};
+  // What is beneath the base goes first, since that needs no room, and makes some for the rest.
+  if (base.horizon < base.at()) return BaseStep{base.at(), false, std::min(expiry, base.at())};
 
   const Spans& holds = retention_.holds();
   const auto hold = std::ranges::upper_bound(holds, base.at(), {}, &Hold::to);
@@ -97,11 +98,14 @@ std::optional<Instant> Compactor::past_closed_streams() const {
   return above[closed_streams_max * 3 / 4] + 1ns;
 }
 
-bool Compactor::needs_saving_again() const {
+bool Compactor::keeps_too_much() const {
   const Base& base = *holdings_.base;
-  return kept_after(base, retention_.spans_to_keep(base), base.horizon) != base.kept ||
-         holdings_.could_release_log() || retention_.has_outrun(base) ||
-         holdings_.base_has_false_moves();
+  return kept_after(base, retention_.spans_to_keep(base), base.horizon) != base.kept;
+}
+
+bool Compactor::needs_saving_again() const {
+  return keeps_too_much() || holdings_.could_release_log() ||
+         retention_.has_outrun(*holdings_.base) || holdings_.base_has_false_moves();
 }
 
 bool Compactor::start_next(bool thorough) {
@@ -118,6 +122,8 @@ bool Compactor::start_next(bool thorough) {
   const bool must_wait = step && step->to > std::max(limit, base.at());
   revision_wanted_ = must_wait ? step->to : end_of_time;
   if (must_wait) step = thorough ? plan_expiry(limit) : std::nullopt;
+  // A block that has found no room must not keep a dropped hold from making some.
+  if (step && step->rewrite && !trouble_.empty() && configured_ && keeps_too_much()) step.reset();
   if (!step && thorough && configured_ && needs_saving_again())
     step = BaseStep{base.at(), false, base.horizon};
   if (!step) return true;

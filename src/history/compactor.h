@@ -51,6 +51,7 @@ class Compactor {
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
   void fit_shape();
   std::optional<Instant> past_closed_streams() const;
+  bool keeps_too_much() const;
   bool needs_saving_again() const;
   void build(const BaseStep& step);
   void commit(BaseChange change, bool adopted);

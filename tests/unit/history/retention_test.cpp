@@ -1,4 +1,6 @@
 // What may be deleted, and when (E1 to E4).
+#include <random>
+
 #include "unit/history/traffic.h"
 
 namespace freezeframe::storage {
@@ -14,13 +16,15 @@ Config keeping(std::optional<Duration> retention, std::vector<Hold> holds = {},
           .settings{.version = version, .retention = retention, .holds = std::move(holds)}};
 }
 
-// A record every 20 ms, as time passes.
-void live(Rig& rig, Duration time) {
-  static const Layout layout{field_of(ChannelType::boolean)};
-  const Bytes values{1};
+// A record every 20 ms, as time passes. Its values cannot be compressed.
+void live(Rig& rig, Duration time, std::size_t channels = 1) {
+  const Layout layout(channels, field_of(ChannelType::int64));
+  Bytes values(8 * channels);
   for (auto left = time / 20ms; left > 0; --left) {
     const Prefix last = rig->appended(stream);
     const Instant at = std::max({last.seal, rig->settled(), start}) + 20ms;
+    std::mt19937_64 dice(last.count);
+    for (std::uint8_t& byte : values) byte = static_cast<std::uint8_t>(dice());
     BatchContent content;
     content.saved.push_back({{SensorId{1}, 0, last.count + 1}, {at}, {}, 0, &layout, values});
     ASSERT_TRUE(rig->append(encode_batch(stream, last.count + 1, at, content)));
@@ -118,6 +122,52 @@ TEST(Retention, ADroppedHoldStaysWhileALongerRetentionCoversIt) {
   EXPECT_TRUE(has_event(rig));
   live(rig, 3s);
   EXPECT_FALSE(has_event(rig));
+}
+
+// Blocks lie beneath the base, and the log above it is held. Then the disk has no room for a block.
+struct NoRoomForABlock : testing::Test {
+  void fill(std::vector<Hold> older) {
+    rig.shape.block_bytes = 4 * ballast;
+    rig.shape.log_bytes = 8 * ballast;
+    rig.restart();
+    rig.configure(keeping(std::nullopt));
+    live(rig, 10s, 100);
+    recent = {rig->base() - 20ms, start + 10s};
+    older.push_back(recent);
+    rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + ballast);
+    keep(std::move(older), 2);
+  }
+
+  void keep(std::vector<Hold> holds, std::uint64_t version) {
+    const Config config = keeping(100ms, std::move(holds), version);
+    rig.configure(config);
+    rig->press(&config.settings);
+    rig.run(5s);
+  }
+
+  void expect_freed() {
+    EXPECT_FALSE(rig.failure);
+    EXPECT_FALSE(has_event(rig));
+    EXPECT_GT(*rig.disk.free_bytes(), 8 * ballast);
+    EXPECT_TRUE(rig.ask(DigestQuery{recent.from}));
+  }
+
+  static constexpr std::uint64_t capacity = std::uint64_t{1} << 40;
+  static constexpr std::size_t ballast = 16 << 10;
+  Rig rig;
+  Hold recent;
+};
+
+TEST_F(NoRoomForABlock, ARetentionFreesWhatIsBeneathTheBase) {
+  fill({});
+  expect_freed();
+}
+
+TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
+  fill({{start, start + 10s}});
+  ASSERT_TRUE(has_event(rig));
+  keep({recent}, 3);
+  expect_freed();
 }
 
 // One keeps the event, and the other heard of the hold too late.
