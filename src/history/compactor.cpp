@@ -73,7 +73,8 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   // An idle group's skips fill the log behind a few batches, which would never make a block.
   const bool clogged = holdings_.index.weight() > 0 &&
                        holdings_.log.stored_bytes() > 2 * budget + 8 * shape.segment_bytes;
-  const bool wanted = base.at() < wanted_by_peer_ && holdings_.index.weight() < shape.block_bytes;
+  const bool wanted = base.at() < peers_base_ ||
+                      (base.at() < wanted_by_peer_ && holdings_.index.weight() < shape.block_bytes);
   const bool due = holdings_.index.weight() > budget || finished || clogged || wanted;
   const std::optional<Instant> crowded = due ? std::nullopt : past_closed_streams();
   if (!due && !crowded) return {};

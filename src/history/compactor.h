@@ -24,6 +24,11 @@ class Compactor {
   // by itself, so this raises it to the present frontier.
   void raise_for_a_peer() { wanted_by_peer_ = holdings_.below_frontier(); }
 
+  // The same up to that peer's base, however much log there is. Whole blocks usually get there.
+  void raise_to(Instant base) {
+    if (base <= holdings_.below_frontier()) peers_base_ = std::max(peers_base_, base);
+  }
+
   // The peer's files are all here, and its base is not beneath ours. Call it only when idle.
   void adopt(Base offered);
 
@@ -71,6 +76,7 @@ class Compactor {
   Instant revision_wanted_ = end_of_time;
   std::uint64_t began_under_ = 0;
   Instant wanted_by_peer_ = beginning_of_time;
+  Instant peers_base_ = beginning_of_time;
   std::deque<Rewrite> rewrites_;  // As many as make an index.
   Duration stamps_ahead_max_{};   // Of the seal of their batch.
   bool busy_ = false;

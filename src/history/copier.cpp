@@ -80,6 +80,7 @@ void Copier::on_installed() {
                                      : std::min(2 * repair_pause_, timing::repair_pause_max);
     copy_.reset();
     lack_a_hold_.clear();
+    horizons_.clear();
   }
 }
 
@@ -154,6 +155,7 @@ void Copier::start_repair_step(Now now) {
   // A file that nobody has must not keep the others waiting.
   std::rotate(damaged_.begin(), damaged_.begin() + 1, damaged_.end());
   copy_base(peers_[whole_copies_++ % peers_.size()], false);
+  copy_->repairs = true;
   start_copy_step(now);
 }
 
@@ -176,6 +178,7 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   Result<Base> offer = parse();
   const Base& own = *holdings_.base;
   if (!offer || offer->at() < own.at() || would_lose_a_hold(*offer)) return stop_copy();
+  if (copy_->repairs && may_find_a_longer_history(*offer)) return stop_copy();
   if (copy_->needed) retention_.inherit(*offer);
   // Of what has expired here only a hold comes back, so the files of the rest are not needed.
   Spans wanted = own.kept;
@@ -202,6 +205,18 @@ bool Copier::would_lose_a_hold(const Base& offer) {
   if (!contains(lack_a_hold_, copy_->peer)) lack_a_hold_.push_back(copy_->peer);
   return !copy_->needed ||
          !std::ranges::all_of(peers_, [this](NodeId peer) { return contains(lack_a_hold_, peer); });
+}
+
+// Horizons stay apart once a retention has been lengthened. A repair can wait for the best peer.
+bool Copier::may_find_a_longer_history(const Base& offer) {
+  horizons_[copy_->peer] = offer.horizon;
+  const Instant wanted =
+      std::max(holdings_.base->horizon, retention_.youngest_expiry(holdings_.settled));
+  return offer.horizon > wanted && std::ranges::any_of(peers_, [&](NodeId peer) {
+           const auto known = horizons_.find(peer);
+           return !contains(lack_a_hold_, peer) &&
+                  (known == horizons_.end() || known->second < offer.horizon);
+         });
 }
 
 void Copier::find_lacking() {

@@ -37,6 +37,7 @@ class Copier {
   struct Copy {
     NodeId peer{};
     bool needed = false;
+    bool repairs = false;
     std::shared_ptr<Base> offer;
     Uptime offered;
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
@@ -54,6 +55,7 @@ class Copier {
   void finish_download(Now now);
   void take_offer(const Bytes& bytes, Now now);
   bool would_lose_a_hold(const Base& offer);
+  bool may_find_a_longer_history(const Base& offer);
   void find_lacking();
   void adopt();
   void save(const FileRef& file, Bytes bytes);
@@ -69,7 +71,8 @@ class Copier {
   Nodes peers_;
 
   std::optional<Copy> copy_;
-  Nodes lack_a_hold_;  // Peers whose bases were refused for that.
+  Nodes lack_a_hold_;                   // Peers whose bases were refused for that.
+  std::map<NodeId, Instant> horizons_;  // Of the bases that were offered for a repair.
   bool out_of_room_ = false;
   Uptime room_at_ = long_ago;
   std::deque<FileRef> damaged_;

@@ -25,7 +25,7 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   if (ask.file == current_base) {
     // The peer could not take this base, and pinning it would keep it from rising. The peer's own
     // stands while it asks again.
-    if (ask.base > holdings_.base->at()) return compactor_.raise_for_a_peer();
+    if (ask.base > holdings_.base->at()) return compactor_.raise_to(ask.base);
     // A base that is not pinned would have moved on by the end of the copy. The peer asks again.
     if (!pins_base(now) && now.steady < pinned_until_ + timing::pin_rest) return;
     if (!pins_base(now)) pinned_until_ = now.steady + timing::pin_time;

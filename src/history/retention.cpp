@@ -50,6 +50,11 @@ Instant Retention::expiry(Instant stable) const {
   return pressed_ || stable - aged >= *rules().span ? aged : stable - *rules().span;
 }
 
+Instant Retention::youngest_expiry(Instant stable) const {
+  return rules().span && stable > beginning_of_time + *rules().span ? stable - *rules().span
+                                                                    : beginning_of_time;
+}
+
 // The retention may have grown since the horizon passed a hold that is now dropped.
 Spans Retention::spans_to_keep(const Base& base) const {
   if (is_outdated()) return base.kept;

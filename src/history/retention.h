@@ -27,6 +27,9 @@ class Retention {
   // Everything before this has outlived the retention, with the frontier at `stable`.
   Instant expiry(Instant stable) const;
 
+  // Nothing from here on has outlived it, whatever a replica has counted, unless its disk is full.
+  Instant youngest_expiry(Instant stable) const;
+
   // The horizon moves in steps, so data outlives its retention by up to this.
   Duration stride() const;
 

@@ -170,6 +170,46 @@ TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
   expect_freed();
 }
 
+// The retention was lifted when each replica had deleted so much. Their blocks are cut apart, so
+// the last one must take a whole base when its files are lost.
+void repair_beside(Rig& rig, Duration first_deleted, Duration second_deleted) {
+  Rig first(NodeId{0});
+  Rig second(NodeId{1});
+  rig.shape.block_bytes *= 2;
+  rig.restart();
+  for (const auto& [each, deleted] :
+       {std::pair(&first, first_deleted), {&second, second_deleted}, {&rig, 0ns}}) {
+    each->configure(keeping(1s));
+    live(*each, 1s + deleted);
+    each->configure(keeping(std::nullopt, {}, 2));
+    live(*each, 9s - deleted);
+  }
+  const DigestQuery query{start + 2s};
+  ASSERT_TRUE(rig.ask(query));
+  for (const auto& [path, bytes] : rig.disk.files()) {
+    if (path.find("history/") != std::string::npos) ASSERT_TRUE(rig.disk.remove(path));
+  }
+  rig.restart();
+  rig->settle(start + 10s);
+  ASSERT_FALSE(rig.ask(query));
+  rig.run_with({&first, &second}, 1min);
+  EXPECT_EQ(rig->usage().trouble, "");
+  EXPECT_TRUE(rig.ask(query));
+}
+
+TEST(Retention, ARepairTakesTheBaseOfAPeerThatKeepsAsMuch) {
+  Rig rig(NodeId{2});
+  repair_beside(rig, 3s, 0s);
+  EXPECT_TRUE(has_event(rig));
+}
+
+TEST(Retention, ARepairTakesTheBaseThatLacksLeast) {
+  for (const bool first_is_better : {false, true}) {
+    Rig rig(NodeId{2});
+    repair_beside(rig, first_is_better ? 1s : 3s, first_is_better ? 3s : 1s);
+  }
+}
+
 // One keeps the event, and the other heard of the hold too late.
 struct LostHold : testing::Test {
   LostHold() {
