@@ -120,15 +120,20 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 
 One entry for each: how it showed, its cause, the fix, the test, and what failed on the way.
 
+- [`--amend` missed a lifted record](amend-missed-a-lifted-record.md)
+- [A backlog kept the sources unread, and a kill lost seconds](a-backlog-kept-the-sources-unread.md)
 - [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
 - [A backlog with causal chains never drained](a-backlog-with-chains-never-drained.md)
 - [A backup exited 0 with an old cut](backup-with-an-old-cut.md)
+- [A backup had effects without their causes](a-backup-had-effects-without-causes.md)
+- [A backup lacked a longer retention](a-backup-lacked-a-longer-retention.md)
 - [A backup that exited 0 could not be restored](a-backup-skipped-blocks.md)
 - [A backup took a replica's word for what its group has](backup-from-a-replica-that-lacks.md)
 - [A backup took the files of another life for its own](backup-of-another-life.md)
 - [A burst of late records held the seal](a-burst-of-late-records-held-the-seal.md)
 - [A busy gateway gave up its priority, and starved](a-busy-gateway-starves.md)
 - [A busy writer got no acks while it could not hear one member](a-busy-writer-never-heard-a-member.md)
+- [A capture amended a twin](a-capture-amended-a-twin.md)
 - [A capture missed a change before its first frame](a-capture-missed-a-change.md)
 - [A cause expired as it was saved, and each such cause stalled everything](a-cause-expired-in-a-backlog.md)
 - [A cause was queued behind its own effect](a-cause-behind-its-effect.md)
@@ -138,37 +143,52 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
 - [A collector's credential could delete a group](a-collectors-word.md)
 - [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
+- [A crowd of pictures took 4 GB](a-crowd-of-pictures-took-4-gb.md)
 - [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
 - [A dead script was taken for a live rival](a-dead-script-seemed-to-write.md)
 - [A dead script's successor sealed past its own records](a-dead-scripts-successor-sealed-past-its-records.md)
+- [A deaf gateway stopped sooner with a spool than without](a-deaf-gateway-with-a-spool-stopped.md)
 - [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
 - [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
 - [A directory that had lost changes undid a hold, or never found a group again](a-lost-change-was-overwritten.md)
 - [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
 - [A false gap after a move](a-false-gap-after-a-move.md)
+- [A false time near the limit still took the true frame's key](a-near-false-time-took-a-true-key.md)
 - [A file and a backlog filled the same gap](a-file-and-a-backlog-filled-one-gap.md)
+- [A file was added past a silent old node](a-file-was-added-past-a-silent-old-node.md)
+- [A file's row stayed beside a moved or corrected sensor's record](a-row-stayed-beside-a-corrected-record.md)
 - [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
 - [A frame from the future was saved after it had waited](a-future-frame-that-waited.md)
 - [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)
 - [A frame under a hold was `unknown`, and was lost](a-held-frame-was-unknown.md)
 - [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
 - [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
+- [A frontier waited for a worker that never ran](a-frontier-waited-for-a-starved-worker.md)
+- [A full spare was kept](a-full-spare-was-kept.md)
+- [A `future` record was counted in a gap](a-future-record-was-counted-in-a-gap.md)
 - [A gap held saved records (open)](a-gap-held-saved-records.md)
 - [A gateway and its spool outlived their dataset](a-gateway-outlived-its-dataset.md)
 - [A gateway that could not hear had on-time records rejected](a-deaf-gateway-was-cut-off.md)
 - [A gateway that started in an outage forgot its device's host and scales](a-start-in-an-outage-forgot-the-device.md)
 - [A gateway that was killed for 50 ms stayed out for as long as the directory](a-killed-gateway-needed-the-directory.md)
+- [A gateway told its own verdict on a key that another slot had logged](a-second-slots-entry-was-not-known.md)
+- [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
 - [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
+- [A group that restarted over slow links kept a slow time](slow-links-set-a-slow-ceiling.md)
 - [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
 - [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
+- [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later sensor](a-later-sensor.md)
+- [A leap second on any day](a-leap-second-on-any-day.md)
+- [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
 - [A move out of a group that its gateway could not hear held the new group](a-move-from-a-group-out-of-reach.md)
 - [A move that never happened](a-move-that-never-happened.md)
+- [A move's note remembered records that a restore left out](a-moves-note-outlived-a-restore.md)
 - [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node took up another authority's credential](a-foreign-credential.md)
@@ -180,6 +200,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
 - [A published bit was another word's](a-bit-in-another-word.md)
 - [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
+- [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
@@ -189,9 +210,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
+- [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
+- [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
 - [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
 - [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
 - [A restored cluster's lost directory was made again](lost-directory-made-again.md)
+- [A restored rename had another instant](a-restored-rename-had-another-instant.md)
 - [A retry overtook its first attempt](a-retry-overtook-its-first-attempt.md)
 - [A reused name was two sensors' at one instant](a-reused-name-was-two-sensors.md)
 - [A revision came from replicas that had forgotten its late records](a-revision-from-a-replica-that-had-forgotten.md)
@@ -201,19 +225,27 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A running script wrote a name's former sensor](a-script-kept-a-name.md)
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
 - [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
+- [A script that was far from its nodes could never write](a-far-script-could-never-write.md)
+- [A script that was run again in an outage exited 6](a-dead-script-was-blamed-for-an-outage.md)
 - [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
 - [A script's lines became late behind a registration](lines-behind-a-registration.md)
+- [A script's seal passed a record whose sensor it was taking on](a-new-sensors-record-was-late.md)
+- [A second `close` said that all was saved](a-second-close-said-all-was-saved.md)
 - [A second PMU took the first one's sensor away](a-second-pmu-renamed-the-first.md)
 - [A sensor forgot its count after another kind of key](order-across-sessions.md)
 - [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
 - [A shorter retention deleted history without asking](a-shorter-retention-did-not-ask.md)
+- [A shorter retention overlooked the late log](a-shorter-retention-overlooked-the-late-log.md)
+- [A slow machine cut a backup early](a-slow-machine-cut-a-backup-early.md)
 - [A slow restart made a whole backlog late](a-slow-restart-made-a-backlog-late.md)
 - [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
 - [A spool file vanished unreported](a-spool-file-vanished-unreported.md)
+- [A spool's file and its marker vanished together](a-marker-and-a-file-vanished-together.md)
 - [A spool's leftovers made new frames late](leftovers-made-new-frames-late.md)
 - [A stale catalogue denied a sensor (open)](a-stale-catalogue-denied-a-sensor.md)
 - [A stalled disk and reads](a-stalled-disk-and-reads.md)
 - [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
+- [A standby dropped frames that repeat a time, and did not count them](a-standby-dropped-a-repeated-time.md)
 - [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
 - [A standby that had just started took over too soon](a-restarted-standby-took-over-too-soon.md)
 - [A standby that had lost a device took over at a short stall](a-deaf-standby-took-over-at-a-stall.md)
@@ -223,6 +255,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
 - [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
 - [A tracked device's clock stepped back, and nothing noticed](a-devices-clock-stepped-back.md)
+- [A tracked device's step forward was only worked off](a-devices-clock-stepped-forward.md)
 - [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
 - [A wait and a silent group](a-wait-and-a-silent-group.md)
 - [A wiped node was well for its first moments](a-wiped-node-was-well-at-first.md)
@@ -242,13 +275,16 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
 - [An expired key was logged as `late`, since its count seemed to have begun later](a-counts-first-record-was-skipped.md)
 - [An expired key was saved again](an-expired-key-saved-again.md)
+- [An idle client lost a cluster that had moved](an-idle-client-lost-a-cluster-that-moved.md)
 - [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
 - [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)
 - [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
 - [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
+- [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
 - [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
+- [An untimed record under a hold was `unknown`, and lost](an-untimed-record-under-a-hold.md)
 - [`append_many` changed values and times](append-many-changed-values.md)
 - [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
 - [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
@@ -258,6 +294,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
 - [Events at the edge of retention](events-at-the-edge-of-retention.md)
 - [Events of a moved sensor](events-of-a-moved-sensor.md)
+- [Expired rejections of one session decided for another](a-rejection-shut-out-lower-sessions.md)
 - [`flush` returned before a verdict](flush-before-a-verdict.md)
 - [Following for days did not show the present](console-long-follow.md)
 - [Four small faults of access and bad input](small-open-doors.md)
@@ -274,6 +311,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
 - [Missing replicas looked healthy](missing-replicas-looked-healthy.md)
 - [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
+- [No backup beside a stalled group (open)](no-backup-beside-a-stalled-group.md)
+- [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
 - [One full node took the directory down](a-full-node-in-the-directory.md)
 - [One full replica made term after term fail](a-full-replica-failed-every-term.md)
 - [One full replica never applied a retention](full-replica-never-rejoined.md)
@@ -306,13 +345,18 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
 - [Three commands tripped over a change beside them](commands-that-tripped.md)
 - [Three failures that were the benchmark's own](three-failures-of-the-benchmark.md)
+- [Three of the simulator's checks had been loosened](three-checks-had-been-loosened.md)
 - [Three small misreports](three-small-misreports.md)
+- [Times of day had the wrong day](times-of-day-had-the-wrong-day.md)
 - [Two full disks kept out the retention that would free them](full-disks-wedged-the-terms.md)
+- [Two imports stored rows twice](two-imports-stored-rows-twice.md)
 - [Two replacements lost a confirmed hold](two-replacements-lost-a-hold.md)
 - [Two slow nodes made a gateway's first frames `future`](slow-nodes-made-frames-future.md)
+- [Two slow nodes outvoted a script that was starting](slow-nodes-outvoted-a-script.md)
 - [Under overload, memory and logs grew without bound](overload-starved-the-workers.md)
 - [Waiting for a missing cause took the cores that recovery needed](a-missing-cause-took-the-cores.md)
 - [What fuzzing spools, HTTP, backups and host lists found](what-the-last-fuzzers-found.md)
+- [`write` left its pipe unread](write-left-its-pipe-unread.md)
 - [`write` never gave up while lines kept coming](write-never-gave-up.md)
 - [Wrong clocks deleted history](wrong-clocks-deleted-history.md)
 - [Wrong clocks sealed the future](wrong-clocks-sealed-the-future.md)
