@@ -16,3 +16,6 @@ an on-time record of a running script causes it.
 **A mistake on the way.** At first the seal was held while the script waited to be denied a sensor, too. A rival counts as alive only while the frontier keeps up, so that could have lasted the whole patience.
 
 **Left.** [A group where the script has no stream](a-first-record-in-an-outage.md).
+
+**A fault in the fix.** A tester found that `append_many` held the seals for every call, so one on-time row made pictures wait four seconds for a backlog. It now holds them only
+if a sensor is new to the writer (`test_rows_of_sensors_that_are_taken_on_hold_no_seal`). That first call still holds them to its end.

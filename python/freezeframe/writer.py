@@ -158,6 +158,11 @@ class Writer:
                 raise Invalid(f"there are {len(times)} times for {len(ids)} records")
             self._native.append_many(ids, times, pack(values, dtype, len(ids)))
 
+        # P12. A backlog may take seconds, and no picture is to wait for that.
+        last = self._last_rows
+        is_repeat = last is not None and isinstance(names, list) and last[0] == names
+        if is_repeat or self._sensors.keys() >= set(names):
+            return resolve_and_append()
         self._native.holding_seals(nanos.ravel(), resolve_and_append)
 
     def flush(self) -> None:

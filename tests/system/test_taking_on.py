@@ -2,6 +2,7 @@
 
 import threading
 import time
+from typing import Any
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -90,3 +91,24 @@ def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(trio: C
             return False
 
     eventually(has_it)
+
+
+def test_rows_of_sensors_that_are_taken_on_hold_no_seal(
+        trio: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Or one on-time row would make pictures wait for a whole backlog."""
+    native, held = ff._native.Writer, []
+    holding_seals = native.holding_seals
+
+    def note(writer: Any, times: Any, append: Any) -> Any:
+        held.append(len(times))
+        return holding_seals(writer, times, append)
+
+    monkeypatch.setattr(native, "holding_seals", note)
+    trio("dataset", "set", "live", "--lateness", "1m")
+    with ff.connect(trio.file).writer() as writer:
+        assert writer.append("a", {"v": 0}).status == "saved"
+        held.clear()
+        writer.append_many("a", {"v": [1, 2]}, time=[time.time_ns()] * 2)
+        assert not held
+        writer.append_many("b", {"v": [1, 2]}, time=[time.time_ns()] * 2)
+        assert held == [2]
