@@ -383,7 +383,13 @@ void Admission::admit(std::span<const Request> requests, std::span<const SensorI
     sensors.push_back(all[index]);
   }
   if (free.empty()) return;
-  if (const Result<> adopted = gateway_.adopt(sensors); !adopted) return try_again(adopted.error());
+  std::vector<RoutePtr> routes(free.size());
+  std::ranges::transform(free, routes.begin(), &Request::route);
+  feed_.visit([&](Feed::State& state) { state.router.expect(std::move(routes)); });
+  if (const Result<> adopted = gateway_.adopt(sensors); !adopted) {
+    feed_.visit([](Feed::State& state) { state.router.expect({}); });
+    return try_again(adopted.error());
+  }
   const CatalogPtr catalog = admin_.cached();
   const Dataset& dataset = *catalog->find(settings_.dataset);
   feed_.visit([&](Feed::State& state) {
@@ -394,6 +400,7 @@ void Admission::admit(std::span<const Request> requests, std::span<const SensorI
       delays_.follow(sensor.id, {route, &route->delay});
       state.router.admit(*route, sensor.id, sensor.timing.rising);
     }
+    state.router.expect({});
   });
   for (std::size_t index = 0; index < free.size(); ++index) {
     if (!adopted_.insert(sensors[index]).second) continue;

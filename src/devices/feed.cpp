@@ -27,10 +27,11 @@ Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& sett
 
 Source::Progress Feed::poll(Instant now, Intake& intake) {
   const std::lock_guard lock(mutex_);
+  polled_from_ = std::min(polled_from_, now);
   if (!host_.clock.follow(now)) {
     host_.swept = offered_through_ = std::min(offered_through_, now);
     sweep_began_ = std::min(sweep_began_, now);
-    return {.backlog = true, .offered_through = offered_through_};
+    return {.backlog = true, .offered_through = offered_through()};
   }
   Router& router = state_.router;
   if (const std::optional<Now> first = std::exchange(first_clock_, std::nullopt)) {
@@ -43,7 +44,15 @@ Source::Progress Feed::poll(Instant now, Intake& intake) {
   router.flush();
   state_.offered_at = steady_now();
   if (router.drained()) offered_through_ = host_.swept = closed_ ? now : host_.swept;
-  return {now + timing::poll_period, !swept || !router.drained(), offered_through_};
+  return {now + timing::poll_period, !swept || !router.drained(), offered_through()};
+}
+
+// P10. Records that have waited for their sensor take many turns to offer, and may still be saved.
+Instant Feed::offered_through() const {
+  const Instant waiting_from = state_.router.waiting_from();
+  if (waiting_from == end_of_time) return offered_through_;
+  return std::min(waiting_from - 1ns,
+                  offered_through_ != beginning_of_time ? offered_through_ : polled_from_);
 }
 
 void Feed::listen() {

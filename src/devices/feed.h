@@ -49,6 +49,7 @@ class Feed : public Source {
  private:
   Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);
 
+  Instant offered_through() const;
   bool sweep(const Intake* intake);
   void plan();
 
@@ -58,6 +59,7 @@ class Feed : public Source {
   std::size_t next_readable_ = 0;  // Of a sweep that is under way.
   Instant sweep_began_;
   Instant offered_through_ = beginning_of_time;
+  Instant polled_from_ = end_of_time;
   Uptime tick_at_ = long_ago;
   Uptime plan_at_ = long_ago;
   std::optional<Now> first_clock_ = host_.clock.both();  // Until the gateway's has replaced it.

@@ -149,6 +149,15 @@ bool Router::drain() {
   return drained();
 }
 
+Instant Router::waiting_from() const {
+  Instant from = end_of_time;
+  for (const Route* route : draining_) from = std::min(from, route->front().arrival);
+  for (const RoutePtr& route : expected_) {
+    if (!route->queue.empty()) from = std::min(from, route->front().arrival);
+  }
+  return from;
+}
+
 std::uint8_t* Router::add(Route& route, Reading reading) {
   reading.arrival = retimed(reading.arrival);
   route.check_time(reading.time);

@@ -83,6 +83,9 @@ class Router {
   // Those that no device sends any more, and that have no queue.
   void remove_spent_routes();
 
+  // These are about to be admitted, and their sensors may be taken on already.
+  void expect(std::vector<RoutePtr> routes) { expected_ = std::move(routes); }
+
   void admit(Route& route, SensorId sensor, bool counted);
 
   // Its records wait until it is admitted or shut.
@@ -116,6 +119,9 @@ class Router {
   void flush();
 
   bool drained() const { return draining_.empty(); }
+
+  // When the first record came that waits on an admitted or expected route, or `end_of_time`.
+  Instant waiting_from() const;
   std::size_t queued_bytes() const { return queued_bytes_; }
 
  private:
@@ -124,6 +130,7 @@ class Router {
   void take_off(Route& route, std::size_t bytes);
 
   std::vector<RoutePtr> routes_;
+  std::vector<RoutePtr> expected_;
   std::vector<Route*> draining_;  // Those that are admitted, and have a queue.
   std::size_t queued_bytes_ = 0;
   std::size_t queued_bytes_max_;

@@ -480,8 +480,9 @@ Uptime Core::poll_sources() {
       bool behind = progress.backlog || progress.offered_through != beginning_of_time;
       if (behind && dynamic_cast<const Withheld*>(polled.source) != nullptr)
         behind = std::ranges::none_of(writers_, watches_a_rival);
-      polled.drained = std::clamp(behind ? progress.offered_through : context_.clock,
-                                  std::min(polled.drained, context_.clock), context_.clock);
+      // It may fall, as when a sensor is taken on whose records have waited for that.
+      if (progress.offered_through != beginning_of_time) polled.drained = progress.offered_through;
+      polled.drained = behind ? std::min(polled.drained, context_.clock) : context_.clock;
       pressed = pressed || (progress.backlog && context_.counts.offered > offered &&
                             polled.drained < context_.clock - replay_gives_way_for);
       const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);

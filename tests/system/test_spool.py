@@ -1,6 +1,7 @@
 """What a gateway heard is stored, or its loss is reported. It goes to no other sensor."""
 
 import time
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ from gateways import MakeDevice, listing, sensors
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
 from pmu import RATE
-from scripted_pmu import Counting, magnitude
+from scripted_pmu import Counting, Pmu, Scripted, config, data, magnitude
 from site_gateway import Gateway, final_records, late_log
 from usage import nanos, record, save, verdict, within
 
@@ -122,6 +123,25 @@ def test_a_file_that_is_removed_with_its_marker_is_reported(
     gateway = Gateway(trio, listing(counting))
     gateway.stop()
     assert not gateway.lost_spans()
+
+
+def test_no_seal_overtakes_the_frames_that_waited_after_a_restart(trio: Cluster) -> None:
+    """A busy machine may make it miss its grace, but then a frame is late for all its PMUs."""
+    trio("dataset", "set", "live", "--lateness", "2s")
+    pmus = [Pmu(f"P{number}", number + 1) for number in range(100)]
+    with Scripted(lambda number, _: data(number, *[(0, 1)] * len(pmus)),
+                  lambda: config(*pmus)) as device:
+        gateway = Gateway(trio, listing(device))
+        with dead(trio):
+            time.sleep(1)
+            assert gateway.stop()["kept"] > 0
+            gateway = Gateway(trio, listing(device), wait=False)
+            time.sleep(6)
+        gateway.wait_until_ready()
+        trio("at", "now", "--wait", "30s")
+        assert gateway.stop()["saved"] > 0
+
+    assert set(Counter(row["time"] for row in late_log(trio)).values()) <= {len(pmus)}
 
 
 def test_a_kill_before_the_cluster_is_reached_is_reported(

@@ -67,6 +67,18 @@ TEST_F(Routes, RecordsWaitForTheirSensorAndKeepTheirOrder) {
   EXPECT_EQ(router.queued_bytes(), 0U);
 }
 
+TEST_F(Routes, WaitingRecordsCountFromJustBeforeTheirSensorIsTakenOn) {
+  hear(router, *route, 0);
+  EXPECT_EQ(router.waiting_from(), end_of_time);
+  router.expect({route});
+  EXPECT_EQ(router.waiting_from(), start);
+  router.admit(*route, SensorId{7}, true);
+  router.expect({});
+  EXPECT_EQ(router.waiting_from(), start);
+  turn(router, taken, start + 1s);
+  EXPECT_EQ(router.waiting_from(), end_of_time);
+}
+
 TEST_F(Routes, WhatArrivesDuringAPauseWaitsForTheNextReadingOfTheClock) {
   router.admit(*route, SensorId{7}, true);
   turn(router, taken, start);
