@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import PROGRAM, ROOT
-from known_bugs import known_bug
 
 AUDIT = ROOT / "tests" / "audit"
 sys.path.insert(0, str(AUDIT))
@@ -32,10 +31,9 @@ def audit(folder: Path, *options: str) -> None:
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
 def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
-    audit(tmp_path, "--seed", seed, "--clocks-apart", "--without", *NO_RIGHT_CLOCK, TWO_CLOCKS[0])
+    audit(tmp_path, "--seed", seed, "--without", *NO_RIGHT_CLOCK, TWO_CLOCKS[0])
 
 
-@known_bug("wrong clocks that overlap, or meet a group's start, put it ahead or mislead a gateway")
 @pytest.mark.parametrize("seed", ["1", "6"])
 def test_every_promise_holds_when_faults_of_clocks_overlap(tmp_path: Path, seed: str) -> None:
     audit(tmp_path, "--seed", seed, "--without", NO_RIGHT_CLOCK[1])
