@@ -40,13 +40,21 @@ def hear(client: Client, rate: int, after: int, seconds: float,
         heard, began = b"", False
         while time.monotonic() < deadline and not stopping.is_set():
             with contextlib.suppress(TimeoutError):
-                if not (more := connection.recv(1 << 16)):
+                if not (more := _received(connection)):
                     assert not began, "`publish` hung up"
                     return
                 heard, began = heard + more, True
             while len(heard) >= 4 and len(heard) >= (size := int.from_bytes(heard[2:4], "big")):
                 yield _decoded(heard[:size])
                 heard = heard[size:]
+
+
+def _received(connection: socket.socket) -> bytes:
+    """A hang-up comes as a reset if the command had not been read."""
+    try:
+        return connection.recv(1 << 16)
+    except ConnectionResetError:
+        return b""
 
 
 def _decoded(frame: bytes) -> tuple[int, Array]:
