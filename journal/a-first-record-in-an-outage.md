@@ -13,7 +13,7 @@ sealed the whole outage within a millisecond, before the writer had asked again.
 **Cost.** After an outage or a term of over 20 ms, a group with no writer answers up to 40 ms later.
 
 **What remains.** The records are still `late`, and in the late log, if the group has another writer
-(`FirstRecordInAnOutage.IsNotPassedByAnotherWriter`). [A new sensor](a-new-sensors-record-was-late.md) was mended later.
+(`FirstRecordInAnOutage.IsNotPassedByAnotherWriter`), or if the sensor is new (`test_a_line_of_a_new_sensor_is_saved_through_an_outage`).
 So are those of an outage's first 350 ms if one replica stayed up, and all if the writer takes over 40 ms to connect again. None of these options was built:
 
 | Option | Why not |
@@ -23,5 +23,6 @@ So are those of an outage's first 350 ms if one replica stayed up, and all if th
 | The other writers stop sealing only while they hear a replica, and get no acks | It does nothing when all three are paused or down, and costs each stall the same 40 ms. |
 | A floor beneath what a lone replica has stored | A replica that did not report may have served that far (T4). |
 | A script opens a stream in every group, in case | Each short script would cost a term in every group, and each killed one would stall them all. |
+| A line that awaits its registration holds the seal | An outage of the directory alone would then stop all reads. And the sensor may be placed in a group where the script has no stream. |
 
 A writer that names its sensors, and takes them on before it needs them, has the promise whole.

@@ -1,4 +1,4 @@
-# A script's seal passed a record whose sensor it was taking on
+# A script's seal passed a record whose sensor it was taking on (open)
 
 **How it showed.** A running script gave an on-time record of a new sensor while the directory was out, and it was `late`. From Python so was the first record of a known sensor, if its group was out.
 
@@ -17,5 +17,7 @@ an on-time record of a running script causes it.
 
 **Left.** [A group where the script has no stream](a-first-record-in-an-outage.md).
 
-**A fault in the fix.** A tester found that `append_many` held the seals for every call, so one on-time row made pictures wait four seconds for a backlog. It now holds them only
-if a sensor is new to the writer (`test_rows_of_sensors_that_are_taken_on_hold_no_seal`). That first call still holds them to its end.
+**The fix was undone.** A tester found that `append_many` then held the seals for a whole backlog, and that the record was still late for a script that had been denied another
+sensor, or had given only untimed lines. On a quiet machine its own test, with only the directory paused, failed 30 times of 30; that was not traced. It also made every picture
+wait for an outage of the directory. Those are worse than a record in the late log, so the tests named above are gone, and
+`test_a_line_of_a_new_sensor_is_saved_through_an_outage` is expected to fail again.

@@ -1,9 +1,8 @@
 from collections.abc import Callable, Sequence
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy.typing as npt
 
-_T = TypeVar("_T")
 _Channel = tuple[str, str, int]
 _Schema = tuple[list[_Channel], list[str]]
 _Records = dict[str, Buffer]
@@ -113,7 +112,6 @@ class Writer:
         units: dict[str, str]
     ) -> Buffer: ...
     def adopt(self, sensors: npt.NDArray[Any]) -> None: ...
-    def holding_seals(self, times: npt.NDArray[Any], append: Callable[[], _T]) -> _T: ...
 
     def append(
         self, sensor: int, time: int | None, values: bytes, causes: list[str]

@@ -103,25 +103,14 @@ class Writer:
     ) -> Receipt:
         """A new sensor is registered from its first record. With no `time`, it is never late."""
         self._follow_catalog()
-        nanos = None if time is None else to_nanos(time, self._zone)
-        if sensor in self._current:
-            return self._append(sensor, values, nanos, causes)
-
-        def take_on_and_append() -> Receipt:
+        if sensor not in self._current:
             self._take_on([sensor], values)
-            return self._append(sensor, values, nanos, causes)
-
-        times = np.array([] if nanos is None else [nanos], np.int64)
-        return self._native.holding_seals(times, take_on_and_append)
-
-    def _append(
-        self, sensor: str, values: Mapping[str, Any], nanos: int | None, causes: Iterable[Cause]
-    ) -> Receipt:
         sensor_id, dtype = self._sensors[sensor]
         if isinstance(causes, str):
             raise TypeError("causes is a list of receipts, pictures or tokens")
         tokens = None if causes is _NO_CAUSES else [
             cause if isinstance(cause, str) else cause.token for cause in causes]
+        nanos = None if time is None else to_nanos(time, self._zone)
         receipt = self._native.append_plain(sensor_id, nanos, values, tokens)
         if receipt is None:  # Some value needs converting, or refusing.
             packed = pack(values, dtype, 1).tobytes()
@@ -140,30 +129,18 @@ class Writer:
         names = [sensors] if isinstance(sensors, str) else sensors
         if len(names) == 0:
             return
-        given: Any = time
-        is_one = np.ndim(given) == 0
-        nanos = np.empty(0, np.int64)
-        if time is not None:
-            nanos = (np.array([to_nanos(given, self._zone)], np.int64) if is_one
-                     else each_to_nanos(time, self._zone))
-
-        def resolve_and_append() -> None:
-            ids, dtype = self._resolve(names if isinstance(names, list) else list(names), values)
-            if isinstance(sensors, str):
-                columns: list[Any] = [time, *values.values()]
-                rows = np.prod(np.broadcast_shapes(*map(np.shape, columns)), dtype=int)
-                ids = np.full(rows, ids[0])
-            times = None if time is None else np.full(len(ids), nanos[0]) if is_one else nanos
-            if times is not None and times.shape != ids.shape:
+        ids, dtype = self._resolve(names if isinstance(names, list) else list(names), values)
+        if isinstance(sensors, str):
+            columns: list[Any] = [time, *values.values()]
+            ids = np.full(np.prod(np.broadcast_shapes(*map(np.shape, columns)), dtype=int), ids[0])
+        times: Any = time
+        if time is not None and np.ndim(times) == 0:
+            times = np.full(len(ids), to_nanos(times, self._zone))
+        elif time is not None:
+            times = each_to_nanos(time, self._zone)
+            if times.shape != ids.shape:
                 raise Invalid(f"there are {len(times)} times for {len(ids)} records")
-            self._native.append_many(ids, times, pack(values, dtype, len(ids)))
-
-        # P12. A backlog may take seconds, and no picture is to wait for that.
-        last = self._last_rows
-        is_repeat = last is not None and isinstance(names, list) and last[0] == names
-        if is_repeat or self._sensors.keys() >= set(names):
-            return resolve_and_append()
-        self._native.holding_seals(nanos.ravel(), resolve_and_append)
+        self._native.append_many(ids, times, pack(values, dtype, len(ids)))
 
     def flush(self) -> None:
         """Waits for every verdict. Raises Rejected if any since the last flush is a rejection."""

@@ -2,7 +2,6 @@
 #include <mutex>
 
 #include "binding.h"
-#include "client/seal_holds.h"
 #include "freezeframe/gateway.h"
 #include "plain_values.h"
 
@@ -29,7 +28,6 @@ class Writer {
     GatewayOptions options{.dataset = dataset};
     options.on_verdicts = [this](const Verdicts& verdicts) { note(verdicts); };
     gateway_ = without_gil([&] { return Gateway::open(cluster, std::move(options)); });
-    holds_.emplace(*gateway_, dataset);
   }
 
   std::shared_ptr<Dataset> dataset() const {
@@ -64,12 +62,6 @@ class Writer {
       TRY(gateway_->adopt(ids.span()));
       return gateway_->wait_until_ready();
     });
-  }
-
-  // Calls `append`, which takes on the sensors of records with these times, and appends those.
-  py::object holding_seals(const py::buffer& times, const py::function& append) {
-    const SealHolds::Hold hold = holds_->hold(Items<Instant>(times).span());
-    return append();
   }
 
   Receipt append(std::uint32_t sensor, std::optional<std::int64_t> time, const std::string& values,
@@ -196,8 +188,7 @@ class Writer {
   std::uint64_t first_awaited_ = 1;
   std::uint64_t rejected_ = 0;
   std::vector<std::string> reasons_;
-  std::unique_ptr<Gateway> gateway_;  // After the others, so that its threads stop first.
-  std::optional<SealHolds> holds_;
+  std::unique_ptr<Gateway> gateway_;  // Last, so that its threads stop first.
 };
 
 }  // namespace
@@ -213,7 +204,6 @@ void bind_writer(py::module_& module) {
       .def("fetch_catalog", &Writer::fetch_catalog)
       .def("declare", &Writer::declare)
       .def("adopt", &Writer::adopt)
-      .def("holding_seals", &Writer::holding_seals)
       .def("append", &Writer::append)
       .def("append_plain", &Writer::append_plain)
       .def("append_many", &Writer::append_many)

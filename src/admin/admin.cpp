@@ -194,11 +194,6 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   return ids;
 }
 
-void Admin::register_beside(const std::string& dataset, std::vector<GroupId> groups) {
-  const std::scoped_lock lock(registering_);
-  if (groups_used_[dataset].empty()) groups_used_[dataset] = std::move(groups);
-}
-
 Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   const CatalogPtr before = cached();
   const Nodes directory = replicas_of(before->groups.at(directory_group));

@@ -68,9 +68,6 @@ class Admin {
                                                  double dataset_rate = 0,
                                                  std::optional<std::uint32_t> known = {});
 
-  // The first sensors that it registers go to one of these groups, if that has room.
-  void register_beside(const std::string& dataset, std::vector<GroupId> groups);
-
   // Fails with `invalid` if the name is taken.
   Result<> create_dataset(const std::string& name, bool archive, const DatasetOptions& options = {},
                           std::size_t groups = 1);

@@ -141,8 +141,6 @@ class Gateway::Impl {
   const Dataset& dataset_in(const CatalogPtr& catalog) const { return *catalog->find(dataset_); }
 
   Result<std::vector<SensorId>> declare(const std::vector<SensorSpec>& sensors, double rate) {
-    // P10. Only where a script has a stream does the frontier wait for the registration.
-    if (is_script_) admin_->register_beside(dataset_, groups_in_use());
     std::vector<SensorId> ids = TRY(admin_->register_sensors(dataset_, sensors, rate));
     TRY(adopt(ids));
     return ids;
@@ -204,11 +202,6 @@ class Gateway::Impl {
               if (event.kind == Event::Kind::catalog_needed) return nudge(refresh_wanted_);
               log_gateway_event(event, dataset_in(catalog()));
             }};
-  }
-
-  std::vector<GroupId> groups_in_use() {
-    const std::lock_guard lock(load_.mutex);
-    return {load_.groups.begin(), load_.groups.end()};
   }
 
   Result<> hire_carriers(std::span<const SensorId> sensors) {

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/fail.h"
-#include "gateway/withheld.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -66,14 +65,6 @@ bool must_read_on(const std::map<GroupId, Writer*>& writers) {
   return wanted_for != end_of_time && std::ranges::all_of(writers, [&](const auto& each) {
            return wanted_for <= each.second->reads_on_for();
          });
-}
-
-bool watches_a_rival(const std::pair<const GroupId, GroupWriter>& entry) {
-  const Sensors& sensors = entry.second.sensors();
-  for (std::uint32_t index = 0; index < sensors.size(); ++index) {
-    if (sensors[index].rival && sensors[index].claim == SensorState::Claim::wanted) return true;
-  }
-  return false;
 }
 
 bool is_in_span(SensorTime time) {
@@ -477,9 +468,7 @@ Uptime Core::poll_sources() {
     } else {
       const std::uint64_t offered = context_.counts.offered;
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
-      bool behind = progress.backlog || progress.offered_through != beginning_of_time;
-      if (behind && dynamic_cast<const Withheld*>(polled.source) != nullptr)
-        behind = std::ranges::none_of(writers_, watches_a_rival);
+      const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
       // It may fall, as when a sensor is taken on whose records have waited for that.
       if (progress.offered_through != beginning_of_time) polled.drained = progress.offered_through;
       polled.drained = behind ? std::min(polled.drained, context_.clock) : context_.clock;

@@ -10,7 +10,6 @@
 
 #include "base/fail.h"
 #include "base/host.h"
-#include "client/seal_holds.h"
 #include "formats/recording.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -49,8 +48,7 @@ class LineWriter {
       : gateway_(gateway),
         dataset_(options.dataset),
         live_unprinted_max_(std::max(unprinted_max, options.buffer_bytes / bytes_per_answer)),
-        printer_(printer),
-        holds_(gateway, dataset_) {}
+        printer_(printer) {}
 
   Result<> read_all(int input);
 
@@ -65,7 +63,6 @@ class LineWriter {
   bool has_registered() const;
   Result<> end_registration();
   Result<> take_on_sensors();
-  void hold_seals_for(Line& line);
   std::vector<Line> take_ready_lines();
   Result<> append(const std::vector<Line>& lines);
   Result<Offer> offer_of(const Line& line, const Dataset& dataset);
@@ -75,7 +72,6 @@ class LineWriter {
   std::size_t live_unprinted_max_;
   bool is_live_ = false;
   AnswerPrinter& printer_;
-  SealHolds holds_;
   std::string chunk_ = std::string(read_size, '\0');
   std::string buffer_;
   bool overlong_ = false;  // The start of the line in `buffer_` has been thrown away.
@@ -222,7 +218,7 @@ Result<> LineWriter::take_on_sensors() {
       known.push_back(sensor->id);
       taken_on_.emplace(name, sensor->id);
     } else if (!registering_.valid()) {
-      of_new_sensors.push_back({line.ticket, line.record});
+      of_new_sensors.push_back(line);
     }
   }
   if (!known.empty()) TRY(gateway_.adopt(known));
@@ -233,19 +229,12 @@ Result<> LineWriter::take_on_sensors() {
   return {};
 }
 
-void LineWriter::hold_seals_for(Line& line) {
-  if (line.waits_since) return;
-  line.waits_since = steady_now();
-  if (line.record.time) line.hold = holds_.hold({&*line.record.time, 1});
-}
-
 // A line waits for no other sensor's registration, in which it could become late.
 std::vector<Line> LineWriter::take_ready_lines() {
   if (!registering_.valid()) return std::exchange(lines_, {});
   const auto end = std::stable_partition(lines_.begin(), lines_.end(), [&](const Line& line) {
     return taken_on_.contains(line.record.sensor);
   });
-  for (auto line = end; line != lines_.end(); ++line) hold_seals_for(*line);
   std::vector<Line> ready(std::make_move_iterator(lines_.begin()), std::make_move_iterator(end));
   lines_.erase(lines_.begin(), end);
   return ready;
@@ -284,7 +273,6 @@ Result<> LineWriter::append(const std::vector<Line>& lines) {
   for (const Line& line : lines) {
     if (const Result<Offer> offer = offer_of(line, dataset)) {
       offers.push_back(*offer);
-      if (line.waits_since) offers.back().waited = steady_now() - *line.waits_since;
     } else {
       printer_.refuse(line.ticket, offer.error().message);
     }

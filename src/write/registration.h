@@ -3,8 +3,7 @@
 
 #include <unordered_map>
 
-#include "base/host.h"
-#include "client/seal_holds.h"
+#include "freezeframe/gateway.h"
 #include "write/json_record.h"
 
 namespace freezeframe {
@@ -12,8 +11,6 @@ namespace freezeframe {
 struct Line {
   std::uint64_t ticket = 0;
   JsonRecord record;
-  std::optional<Uptime> waits_since;  // For a registration.
-  SealHolds::Hold hold;
 };
 
 struct Registration {

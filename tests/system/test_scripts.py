@@ -42,6 +42,7 @@ def test_a_line_that_comes_while_an_earlier_one_waits_is_saved(trio: Cluster) ->
     assert [script.answer()["status"] for _ in range(2)] == ["saved"] * 2
 
 
+@known_bug("a new sensor's on-time records are late if they wait out an outage of the directory")
 def test_a_line_of_a_new_sensor_is_saved_through_an_outage(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "500ms")
     script = Script(trio)

@@ -1,7 +1,6 @@
 // What a script holds, and for how long.
 #include <gtest/gtest.h>
 
-#include "gateway/withheld.h"
 #include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
@@ -66,28 +65,6 @@ TEST(FirstRecordInAnOutage, IsNotPassedByAnotherWriter) {
   const Verdict verdict = verdict_on_a_first_record_in_an_outage(rig);
   const ExpectedToFail known;
   EXPECT_EQ(verdict, Verdict::saved);
-}
-
-TEST(AWithheldRecord, HoldsTheFrontierButNotWhileItsSensorHasARival) {
-  struct : Withheld {
-    Progress poll(Instant /*now*/, Intake& /*intake*/) override {
-      return {.offered_through = came};
-    }
-    Instant came;
-  } withheld;
-  Rig rig({});
-  const SensorId own = rig.add_sensor(0);
-  const SensorId theirs = rig.add_sensor(0);
-  rig.add_gateway({theirs});
-  Station& script = rig.add_gateway({own}, {});
-  withheld.came = rig.now();
-  script.core().add_source(withheld);
-  rig.run_for(50ms);
-  EXPECT_LT(rig.frontier(), withheld.came);
-  ASSERT_TRUE(script.core().adopt({&theirs, 1}, script.seat.now()));
-  rig.run_for(300ms);
-  EXPECT_GT(rig.frontier(), rig.now() - 20ms);
-  EXPECT_TRUE(rig.run_until([&] { return script.core().denial({&theirs, 1}).has_value(); }, 1s));
 }
 
 TEST(IdleScript, IsWaitedForBesideRisingSensorsAndYetLetsGoOfItsOwn) {
