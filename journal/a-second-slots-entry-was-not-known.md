@@ -20,3 +20,7 @@ and drain backlogs more slowly. A node of an earlier release drops the mark from
 | Every gateway looks up every rejection | It slows every backlog, for a set-up that is mostly a mistake. |
 | Any other gateway's side stream counts as a rival's | Most groups have several gateways, each with its own sensors. |
 | The rival hands the record to the writer | It would then be saved, though its gateway was denied the sensor. |
+
+**A fault in the fix.** A tester found a deadlock that stopped every read. A script whose buffer was full of late records could not seal, and their verdicts waited for that seal.
+The first guess blamed another new source of the script's, but its inbox is enough. Past a quarter of its buffer a script now goes by what is logged so far
+(`LoggedByASecondSlot.AScriptWhoseBufferIsFullOfLateRecordsStillGetsTheirVerdicts`). There it may again tell its own verdict on a key that a rival logs at that moment.

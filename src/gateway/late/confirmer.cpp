@@ -25,8 +25,10 @@ struct Told {
 
 }  // namespace
 
-// One of a pair whose input has ended seals no more, so no revision might ever be final.
+// One of a pair whose input has ended seals no more, so no revision might ever be final. Nor does a
+// script that its late records have filled: it goes by what is logged so far.
 bool Confirmer::awaits_revision() const {
+  if (context_.is_script() && !context_.has_memory_to_spare) return false;
   return group_.untold.may_be_overtaken() &&
          (!context_.input_ended || !context_.setup.options.standby);
 }

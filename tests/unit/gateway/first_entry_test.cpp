@@ -140,6 +140,31 @@ TEST_F(LoggedByASecondSlot, AKeyIsAConflictThoughTheFirstHearsOfNoConfigUntilIts
   EXPECT_EQ(name_of(first.answer(ticket).verdict), "conflict");
 }
 
+TEST_F(LoggedByASecondSlot, AScriptWhoseBufferIsFullOfLateRecordsStillGetsTheirVerdicts) {
+  const SensorId own = rig.add_sensor(0);
+  Station& script = rig.add_gateway({own}, {.buffer_bytes = 1 << 20});
+  second->write({sensor, 1, rig.now(), 1.0});
+  script.write({own, 1, rig.now()});
+  struct Backlog : Source {
+    Progress poll(Instant /*now*/, Intake& intake) override {
+      for (; sent < 100'000 && !intake.full(); ++sent) {
+        const std::array<std::uint8_t, 8> value{};
+        intake.offer(
+            {{sensor, 2, sent + 1}, SensorTime(from.time_since_epoch() + sent * 1us), 0, value});
+      }
+      return {.backlog = sent < 100'000};
+    }
+    SensorId sensor{};
+    Instant from;
+    std::uint32_t sent = 0;
+  } backlog;
+  backlog.sensor = own;
+  backlog.from = rig.now() - 10s;
+  script.core().add_source(backlog);
+  EXPECT_TRUE(rig.run_until([&] { return script.core().status().rejected == 100'000; }, 20s));
+  script.core().remove_source(backlog);
+}
+
 TEST(LoggedByOneSlot, ALateRecordIsNotLookedUpBesideAnotherGateway) {
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
