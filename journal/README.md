@@ -176,6 +176,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
 - [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
 - [A group that restarted over slow links kept a slow time](slow-links-set-a-slow-ceiling.md)
+- [A hold kept a full disk full](a-hold-kept-a-full-disk-full.md)
 - [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
 - [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
@@ -207,6 +208,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
 - [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
+- [A repair took the shorter history](a-repair-took-the-shorter-history.md)
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
@@ -230,6 +232,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
 - [A script's lines became late behind a registration](lines-behind-a-registration.md)
 - [A script's seal passed a record whose sensor it was taking on](a-new-sensors-record-was-late.md)
+- [A seal overtook the frames that had waited for their sensors](a-seal-overtook-waiting-frames.md)
 - [A second `close` said that all was saved](a-second-close-said-all-was-saved.md)
 - [A second PMU took the first one's sensor away](a-second-pmu-renamed-the-first.md)
 - [A sensor forgot its count after another kind of key](order-across-sessions.md)
@@ -319,6 +322,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [One node on a folder of another life took over its group](folder-of-another-life.md)
 - [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
 - [One replica's queued Wedges stalled its group for seconds](queued-wedges-raised-the-timeout.md)
+- [One slow clock blamed a sound writer](one-slow-clock-blamed-a-writer.md)
 - [One URL and `serve`](one-url-and-serve.md)
 - [One wrong clock postponed a rename](wrong-clock-postponed-a-rename.md)
 - [Python and new sensors](python-and-new-sensors.md)
@@ -355,6 +359,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Two slow nodes outvoted a script that was starting](slow-nodes-outvoted-a-script.md)
 - [Under overload, memory and logs grew without bound](overload-starved-the-workers.md)
 - [Waiting for a missing cause took the cores that recovery needed](a-missing-cause-took-the-cores.md)
+- [What an overload still does](what-an-overload-still-does.md)
 - [What fuzzing spools, HTTP, backups and host lists found](what-the-last-fuzzers-found.md)
 - [`write` left its pipe unread](write-left-its-pipe-unread.md)
 - [`write` never gave up while lines kept coming](write-never-gave-up.md)
