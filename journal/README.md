@@ -337,6 +337,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
 - [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
 - [`stable` did not wait for a new group](stable-did-not-wait.md)
+- [`status` went by an old roster](status-went-by-an-old-roster.md)
 - [Tables were misread, with exit 0](tables-were-misread.md)
 - [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
 - [The console rounded large numbers](console-digits.md)

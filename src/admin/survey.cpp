@@ -3,6 +3,7 @@
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "directory/reconciler.h"
 #include "runtime/clock.h"
 #include "runtime/local_cluster.h"
 
@@ -40,6 +41,20 @@ void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
 
 std::string version_of(const ReplicaStatus& status) {
   return status.version.empty() ? "0.1.0" : status.version;
+}
+
+std::map<GroupId, Nodes> follow_replacements(Survey& survey) {
+  std::map<GroupId, Nodes> moved;
+  if (survey.has_writer) return moved;
+  const auto catalog = std::make_shared<Catalog>(*survey.catalog);
+  for (auto& [id, group] : catalog->groups) {
+    const ReplicaStatus* best = best_informed(survey.status[id]);
+    if (id == directory_group || best == nullptr) continue;
+    if (const std::optional<Group> changed = directory::with_roster_of(*best->config, group))
+      moved[id] = replicas_of(group = *changed);
+  }
+  survey.catalog = catalog;
+  return moved;
 }
 
 Result<Survey> take_survey(Admin& admin) {
@@ -81,6 +96,10 @@ Result<Survey> take_survey(Admin& admin) {
   }
   const Nodes replicas = replicas_of(*survey.catalog->find(directory_group));
   std::erase_if(answers, [&](const auto& each) { return !contains(replicas, each.first); });
+  if (const std::map<GroupId, Nodes> moved = follow_replacements(survey); !moved.empty()) {
+    ClusterStatus again = admin.ask_replicas(moved, AskStatus{}, timing::answer_wait);
+    for (const auto& [id, asked_again] : moved) survey.status[id] = std::move(again[id]);
+  }
   ask_again_where_one_was_silent(admin, survey);
   survey.taken_at = wall_now();
   return survey;

@@ -28,6 +28,10 @@ struct Survey {
 // Of the program that answered.
 std::string version_of(const ReplicaStatus& status);
 
+// A group can finish a replacement while the directory is down. Puts the rosters that the replicas
+// have committed into the catalogue, and gives those groups' replicas, which must be asked again.
+std::map<GroupId, Nodes> follow_replacements(Survey& survey);
+
 // Works while the directory is down. Fails only if no node at all answers.
 Result<Survey> take_survey(Admin& admin);
 

@@ -65,7 +65,18 @@ GroupMessage request_for(const Catalog& catalog, const Group& group, const Confi
   return AskStatus{};
 }
 
-// The group's entry with the roster of `config`, if that is news.
+bool is_finished(const Catalog& catalog, const Group& group) {
+  const Dataset* dataset = catalog.find(group.dataset);
+  return dataset != nullptr && dataset->state == Dataset::State::finished;
+}
+
+Edit in_state(Group group, Group::State state) {
+  group.state = state;
+  return PutGroup{std::move(group)};
+}
+
+}  // namespace
+
 std::optional<Group> with_roster_of(const Config& config, Group group) {
   if (config.term.counter <= group.roster_term || std::ranges::equal(config.roster, group.roster)) {
     return std::nullopt;
@@ -78,18 +89,6 @@ std::optional<Group> with_roster_of(const Config& config, Group group) {
   }
   return group;
 }
-
-bool is_finished(const Catalog& catalog, const Group& group) {
-  const Dataset* dataset = catalog.find(group.dataset);
-  return dataset != nullptr && dataset->state == Dataset::State::finished;
-}
-
-Edit in_state(Group group, Group::State state) {
-  group.state = state;
-  return PutGroup{std::move(group)};
-}
-
-}  // namespace
 
 void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& status, Now now) {
   if (status.role != ReplicaStatus::Role::failed) heard_at_[from] = now.steady;

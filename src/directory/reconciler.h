@@ -10,6 +10,9 @@
 
 namespace freezeframe::directory {
 
+// The group's entry with the roster of `config`, if that is news.
+std::optional<Group> with_roster_of(const Config& config, Group group);
+
 // It keeps nothing that it cannot learn again, so whatever one writer began, the next completes.
 class Reconciler {
  public:

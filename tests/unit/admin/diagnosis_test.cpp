@@ -61,6 +61,22 @@ TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("no answer from node 2")));
 }
 
+TEST_F(Diagnose, AGroupIsJudgedByItsOwnRosterWhileTheDirectoryIsDown) {
+  survey.has_writer = false;
+  Config& config = *replica(2).config;
+  config.roster = replica(2).view.members = {NodeId{0}, NodeId{2}, NodeId{3}};
+  ++config.term.counter;
+  replica(2).intact = true;
+  replica(0) = replica(1) = {.role = ReplicaStatus::Role::recovering};
+  const auto held_by = [&] { return holdup_of(survey, *survey.catalog->find(group)); };
+  ASSERT_EQ(held_by()->kind, Holdup::Kind::lost);
+
+  EXPECT_EQ(follow_replacements(survey), (std::map<GroupId, Nodes>{{group, config.roster}}));
+  survey.status[group].erase(NodeId{1});
+  replica(3) = replica(2);
+  EXPECT_FALSE(held_by());
+}
+
 TEST_F(Diagnose, NamesASensorWhoseGatewayIsAwayUntilItIsBack) {
   const auto set_absence = [&](Instant to) {
     for (auto& [node, each] : survey.status[group]) {
