@@ -8,6 +8,6 @@
 
 **Fix.** With no directory writer, a survey takes each group's roster from its best informed replica, and asks those nodes.
 
-**Test.** `Diagnose.AGroupIsJudgedByItsOwnRosterWhileTheDirectoryIsDown`. The audit's timing does not repeat, so the fix has not been seen to act on real processes.
+**Test.** `Diagnose.AGroupIsJudgedByItsOwnRosterWhileTheDirectoryIsDown`. On real processes, the promise check then made 0.4.0 say it, and this release not.
 
 **Cost.** One more round of questions in that case.

@@ -7,7 +7,7 @@ set(parsers runtime/cluster_file runtime/address runtime/whole_file text/time_te
             web/connection web/http web/query web/read_arguments devices/feed devices/device
             devices/link devices/route devices/measurement devices/missing_frames
             devices/waiting_files devices/held_files devices/held_entries devices/entry_file
-            devices/run_file devices/run_marker)
+            devices/run_file devices/run_marker runtime/scheduling)
 list(TRANSFORM parsers REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
 file(GLOB_RECURSE formats CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/formats/*.cpp)
 file(GLOB world CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/sim/world/*.cpp)
