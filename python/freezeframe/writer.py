@@ -144,12 +144,18 @@ class Writer:
 
     def flush(self) -> None:
         """Waits for every verdict. Raises Rejected if any since the last flush is a rejection."""
-        self._settle(finish=False)
+        self._native.flush(False)
 
     def close(self) -> None:
         """Flushes, and lets go of the sensors. If it raises Unavailable, it may be called again."""
-        if not self._closed and not self._own.inherited:
-            self._settle(finish=True)
+        if self._closed or self._own.inherited:
+            return
+        try:
+            self._native.flush(True)
+        except Rejected:
+            self._closed = True
+            raise
+        self._closed = True
 
     def __enter__(self) -> Writer:
         return self
@@ -163,12 +169,6 @@ class Writer:
         except Rejected:
             if error is None:
                 raise
-
-    def _settle(self, finish: bool) -> None:
-        count, reasons = self._native.flush(finish)
-        self._closed |= finish
-        if count:
-            raise Rejected("\n  ".join([f"{count} of the records were rejected:", *reasons]))
 
     def _declare(
         self, names: list[str], channels: list[Channel], rate: float = 0,

@@ -18,7 +18,9 @@ void bind_import(py::module_& module);
 void bind_reader(py::module_& module);
 void bind_writer(py::module_& module);
 
-// Raises the exception of freezeframe.errors that has this code.
+// The exception of freezeframe.errors that has this code.
+py::object exception_for(ErrorCode code);
+[[noreturn]] void raise(const py::object& exception, const std::string& message);
 [[noreturn]] void raise(const Error& error);
 
 template <class T>

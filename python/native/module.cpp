@@ -8,11 +8,16 @@
 
 namespace freezeframe::python {
 
-void raise(const Error& error) {
-  const py::object type = py::module_::import("freezeframe.errors").attr("type_of");
-  PyErr_SetString(type(name_of(error.code)).ptr(), error.message.c_str());
+py::object exception_for(ErrorCode code) {
+  return py::module_::import("freezeframe.errors").attr("type_of")(name_of(code));
+}
+
+void raise(const py::object& exception, const std::string& message) {
+  PyErr_SetString(exception.ptr(), message.c_str());
   throw py::error_already_set();
 }
+
+void raise(const Error& error) { raise(exception_for(error.code), error.message); }
 
 PYBIND11_MODULE(_native, module) {
   module.attr("version") = release_version();

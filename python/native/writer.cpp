@@ -125,17 +125,27 @@ class Writer {
     return std::tuple(outcome.status, outcome.stamp, outcome.why);
   }
 
-  // Gives how many records were rejected since the last call, and the reasons for the first few.
-  std::pair<std::uint64_t, std::vector<std::string>> flush(bool finish) {
+  // Raises Rejected for those since the last call. No Python code may run between taking the count
+  // and raising, for a signal's handler could raise there instead.
+  void flush(bool finish) {
     without_gil([&] { return finish ? gateway_->finish() : gateway_->flush(); });
-    check_signals();  // Or Python would raise as this returns, and the count would be lost.
-    const std::lock_guard lock(mutex_);
-    return {std::exchange(rejected_, 0), std::exchange(reasons_, {})};
+    check_signals();
+    const py::object rejected = exception_for(ErrorCode::rejected);
+    if (const std::string message = take_rejections(); !message.empty()) raise(rejected, message);
   }
 
  private:
   static constexpr std::size_t reasons_max = 10;
   static constexpr std::size_t offers_per_call = 1024;
+
+  std::string take_rejections() {
+    const std::lock_guard lock(mutex_);
+    if (rejected_ == 0) return "";
+    std::string message = std::to_string(std::exchange(rejected_, 0));
+    message += " of the records were rejected:";
+    for (const std::string& reason : std::exchange(reasons_, {})) message.append("\n  ") += reason;
+    return message;
+  }
 
   Offer offer_of(SensorId sensor, std::optional<std::int64_t> time, ByteSpan values) {
     return {gateway_->next_key(sensor), SensorTime(Duration(time.value_or(0))),

@@ -1,7 +1,9 @@
 """A Python call that fails or is interrupted can be made again, and nothing is skipped."""
 
 import contextlib
+import itertools
 import signal
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -57,6 +59,34 @@ def test_an_interrupted_flush_keeps_its_rejections(trio: Cluster) -> None:
     waking.join()
     with pytest.raises(ff.Rejected):
         writer.close()
+
+
+def test_a_close_keeps_its_rejections_wherever_it_is_interrupted(trio: Cluster) -> None:
+    """Python runs a signal's handler as a function begins, or as a native one returns."""
+    store = ff.connect(trio.file)
+    for point in itertools.count():
+        writer = store.writer()
+        assert writer.append(f"s{point}", {"v": 0}).status == "saved"
+        writer.append(f"s{point}", {"v": 1}, time=time.time_ns() - 20 * 10**9)
+        points = itertools.count()
+
+        def interrupt(_frame: object, event: str, _argument: object) -> None:
+            if event in ("call", "c_return") and next(points) == point:
+                raise Interrupted
+
+        interrupted = False
+        with pytest.raises(ff.Rejected, match="1 of the records"):
+            try:
+                sys.setprofile(interrupt)
+                writer.close()
+            except Interrupted:
+                interrupted = True
+                writer.close()
+            finally:
+                sys.setprofile(None)
+        if not interrupted:
+            break
+    assert point > 1
 
 
 def test_an_interrupted_subscription_skips_no_report(trio: Cluster) -> None:
