@@ -165,8 +165,7 @@ def _channel_values(name: str, column: _Column, rows: Array | slice) -> Array:
 def _is_absent(column: _Column, rows: Array | slice, own: bool) -> bool:
     """In a frame of several sensors, pandas fills the floats that one of them lacks with NaN."""
     if own and column.values.dtype in _STORED_FLOATS and not column.null.any():
-        return bool(stored_nan.is_filler(column.values[rows]).all()
-                    and not stored_nan.is_filler(column.values).all())
+        return bool(stored_nan.is_filler(column.values[rows]).all())
     return bool(column.null[rows].all())
 
 
@@ -175,7 +174,9 @@ def _known_headings(
     names: Mapping[str, str]
 ) -> list[str]:
     """The columns in which a sensor's NaN are its own, though a file has dropped their mark."""
-    units: dict[str, str] = next((each for each in namesakes if others <= each.keys()), {})
+    units = next((each for each in namesakes if others <= each.keys()), None)
+    if units is None:  # A column with nothing else must have been some sensor's.
+        return [h for h, column in blank.items() if stored_nan.is_filler(column.values).all()]
     wanted = units.keys() - others
     return list({names[heading]: heading for heading, column in blank.items()
                  if names[heading] in wanted and column.unit in ("", units[names[heading]])
@@ -219,7 +220,8 @@ def split_by_sensor(
         absent = {h: column for h, column in channels.items() if _is_absent(column, rows, own)}
         if blank := {h: column for h, column in absent.items() if not column.null[rows].any()}:
             others = {names[h] for h in channels if h not in absent}
-            for heading in _known_headings(namesakes(name), others, blank, names):
+            known = namesakes(str(columns["sensor"].values[rows][0])) or namesakes(name)
+            for heading in _known_headings(known, others, blank, names):
                 del absent[heading]
         present = [h for h in channels if h not in absent]
         values = {names[h]: _channel_values(h, channels[h], rows) for h in present}
@@ -231,6 +233,10 @@ def split_by_sensor(
         return SensorRecords(name, typed, units, times[rows], packed,
                              stamps[rows] if own else stamps, flags[rows] if own else flags)
 
-    if sensor not in columns or sensor == time:
-        return [records_of(sensor, slice(None))]
-    return [records_of(*group) for group in _rows_by_sensor(_whole(sensor, columns[sensor]))]
+    if sensor in columns and sensor != time:
+        return [records_of(*group) for group in _rows_by_sensor(_whole(sensor, columns[sensor]))]
+    # An answer's column of sensors is no channel, so nothing else would keep them apart.
+    groups = list(_rows_by_sensor(_whole("sensor", columns["sensor"]))) if own else []
+    if len(groups) > 1:
+        return [records_of(f"{sensor}/{name}", rows) for name, rows in groups]
+    return [records_of(sensor, slice(None))]

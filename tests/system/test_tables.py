@@ -46,6 +46,21 @@ def test_an_answer_imports_as_the_same_records(make_cluster: Any, tmp_path: Path
     assert described(target, "second") == first
 
 
+def test_a_name_does_not_merge_the_sensors_of_an_answer(cluster: Cluster, tmp_path: Path) -> None:
+    pytest.importorskip("pandas")
+    (tmp_path / "table.csv").write_text(TABLE)
+    cluster("import", tmp_path / "table.csv", "--dataset", "first")
+    cluster("import", tmp_path / "table.csv", "--dataset", "file", "--sensor", "x")
+    store = freezeframe.connect(cluster.file)
+    frame = store.range(*SPAN, dataset="first", wait="60s").to_pandas()
+    store.import_table(frame, dataset="both", sensor="x")
+    records, _ = both = described(cluster, "both")
+    assert [record["sensor"] for record in records] == ["x/a", "x/a", "x/b"]
+    assert both == described(cluster, "file")
+    store.import_table(frame[frame["sensor"] == "a"], dataset="one", sensor="x")
+    assert [record["sensor"] for record in described(cluster, "one")[0]] == ["x", "x"]
+
+
 def test_seconds_are_not_taken_for_nanoseconds(cluster: Cluster) -> None:
     pandas = pytest.importorskip("pandas")
     frame = pandas.DataFrame({"time": [1_617_438_615, 1_617_438_616], "v": [1.0, 2.0]})
