@@ -391,6 +391,24 @@ def test_a_past_window_tells_of_a_late_record_that_comes_into_it(
     assert 0 < console.columns_of("late") <= 3  # One mark.
 
 
+def test_an_answer_that_was_not_checked_for_late_records_says_so(
+        site: Site, console: Console) -> None:
+    load(site.cluster, ramp("a", range(0, 1000, 100)))
+    console.open(site.url, dataset="event", plot="a")
+    eventually(console.plots)
+    assert "late records" not in console.text("#plots .note")
+    console.driver.execute_script("""
+        const fetchReally = window.fetch;
+        window.fetch = async (...given) => {
+          const answer = await fetchReally(...given);
+          const changed = new Response(answer.body, answer);
+          changed.headers.set("Freezeframe-Sensors-With-Late-Records", "unknown");
+          return changed;
+        };""")
+    for part in ("plots", "picture"):
+        eventually(lambda: "not checked for late records" in console.text(f"#{part} .note"))
+
+
 def test_large_numbers_keep_their_digits(site: Site, console: Console) -> None:
     count, huge = 123_466_013, 2**53 + 1
     site.cluster.run("dataset", "create", "event", "--archive")

@@ -1,7 +1,7 @@
 // The window's events and gaps, for all the sensors that the search finds.
 
 import { searchFilter } from "./chooser.js";
-import { byId, counted, fill, html, LACKS_LATE, row, say, span, table } from "./page.js";
+import { byId, counted, fill, html, row, say, span, table } from "./page.js";
 import { flagWords, sensorLink } from "./picture.js";
 import { keepDigits, offerDownload, Panel, readRows } from "./server.js";
 import { describe, parseInstant, showInstant, toMs } from "./time.js";
@@ -42,7 +42,7 @@ class List {
         this.#rows = rows;
         this.#fill(scene);
         const among = view.search ? "among the sensors found" : "among all sensors";
-        const flaws = [rows.more && "there are more: zoom in, or download them", rows.lacksLate && !view.late && LACKS_LATE].filter(Boolean);
+        const flaws = [rows.more && "there are more: zoom in, or download them", !view.late && rows.lacksLate].filter(Boolean);
         say(this.panel.note, [`${counted(rows.length, noun)} ${among}`, ...flaws].join(" · "), flaws.length ? "warn" : "");
       },
       clear: () => {

@@ -4,7 +4,6 @@ export const byId = (id) => document.getElementById(id);
 export const themed = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim();
 export const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
-export const LACKS_LATE = "late records exist, and are not shown";
 
 export function html(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);

@@ -1,7 +1,7 @@
 // The picture at the chosen instant, of the plotted sensors and the page of the list.
 
 import { plotSensor, searchFilter } from "./chooser.js";
-import { byId, counted, html, LACKS_LATE, row, say, span, table } from "./page.js";
+import { byId, counted, html, row, say, span, table } from "./page.js";
 import { keepDigits, offerDownload, Panel, readObject, readRows } from "./server.js";
 import { describe, greatest, least, parseInstant, showInstant, toMs } from "./time.js";
 import { view } from "./view.js";
@@ -72,7 +72,7 @@ export class Picture {
         const stale = picture.records.filter(({ state }) => state !== "ok").length;
         const part = matching.pastThePage ? `${sensors.length} of ${counted(matching.count, "sensor")}: those plotted, and this page of the list`
           : counted(sensors.length, "sensor");
-        const flaws = [stale && `${stale} not reporting`, picture.lacksLate && !view.late && LACKS_LATE].filter(Boolean);
+        const flaws = [stale && `${stale} not reporting`, !view.late && picture.lacksLate].filter(Boolean);
         say(this.panel.note, [part, ...flaws].join(" · "), flaws.length ? "warn" : "");
       },
       clear: () => {

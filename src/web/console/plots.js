@@ -1,6 +1,6 @@
 // The stack of plots on one axis of time, and what the pointer does there.
 
-import { byId, counted, html, LACKS_LATE, row, say, span, swatch, themed } from "./page.js";
+import { byId, counted, html, row, say, span, swatch, themed } from "./page.js";
 import { Plot, showNumber, uPlot } from "./plot.js";
 import { offerDownload, Panel } from "./server.js";
 import { describe, floorTo, roundStep, SECOND, showInstant, toMs } from "./time.js";
@@ -127,7 +127,7 @@ export class Plots {
     const flaws = [
       silent.length && `no records of ${named(silent.map(({ name }) => name))}`,
       unshaded || (gaps.length && `${counted(gaps.length, "gap")} in ${named(gaps.map(({ sensor }) => sensor))}`),
-      lacksLate && LACKS_LATE,
+      lacksLate,
       sensors.some(({ samples }) => samples.some((sample) => sample.bad && inWindow(sample))) && "bad data left out",
     ].filter(Boolean);
     const detail = sensors.length === 0 ? "choose channels to plot"

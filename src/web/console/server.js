@@ -47,9 +47,12 @@ async function inTurn(read) {
   }
 }
 
-// Sets `lacksLate` on an answer that late records would add to.
-const withNotice = (answer, { headers }) =>
-  Object.assign(answer, { lacksLate: Number(headers.get("Freezeframe-Sensors-With-Late-Records")) > 0 });
+// Sets `lacksLate` to a warning, on an answer that late records would add to, or might.
+function withNotice(answer, { headers }) {
+  const sensors = headers.get("Freezeframe-Sensors-With-Late-Records");
+  if (sensors === "unknown") return Object.assign(answer, { lacksLate: "not checked for late records" });
+  return Object.assign(answer, { lacksLate: Number(sensors) > 0 && "late records exist, and are not shown" });
+}
 
 // For `revive`. Numbers keep the server's digits, since a 64-bit integer may not fit a Number.
 export const keepDigits = (_key, value, context) => (typeof value === "number" && context?.source) || value;

@@ -94,7 +94,7 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
   const rowsOf = async (page, some, more) => {
     const revive = page === "range" ? keepDigits : keepExtremes;
     const rows = some.length ? await readRows(page, { ...read, t0, t1, ...choiceOf(some), ...more }, signal, { revive }) : [];
-    lacksLate ||= rows.lacksLate && !late.with_late;
+    lacksLate ||= !late.with_late && rows.lacksLate;
     return groupBy(rows, "sensor");
   };
   if (sensors.length === 0) return { sensors, gaps: [] };
