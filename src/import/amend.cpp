@@ -9,6 +9,7 @@
 #include "client/moved_sensors.h"
 #include "freezeframe/reader.h"
 #include "import/captured_names.h"
+#include "import/rows_by_time.h"
 #include "import/side_writers.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -34,6 +35,16 @@ std::size_t bytes_of(const std::vector<Recording>& recordings) {
   return bytes;
 }
 
+// A record that was lifted in the store that a file came from may not have been in this one.
+Instant earliest_stamp(const Recording& recording) {
+  Instant earliest = recording.stamp_of(0);
+  for (std::size_t row = 0; row < recording.size(); ++row) {
+    if ((recording.flags_of(row) & (flag::lifted | flag::corrected)) == flag::lifted)
+      earliest = std::min(earliest, Instant(recording.times[row].time_since_epoch()));
+  }
+  return earliest;
+}
+
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.
 struct Corrections {
   Duration least{};
@@ -57,8 +68,8 @@ struct Cursor {
   std::vector<bool> stored;  // For each row, whether the dataset has it already.
   GroupId group{};
   bool wide = false;
+  RowsByTime by_time{*recording};
   std::size_t row = 0;
-  std::size_t shared_times = 0;  // Rows just before `row` that have its time.
 
   bool at_end() const { return row == recording->size(); }
   Instant stamp() const { return recording->stamp_of(row); }
@@ -66,7 +77,8 @@ struct Cursor {
   // A leap second repeats the times of the second before it.
   Key key() const {
     const bool leap = (recording->flags_of(row) & flag::leap_second) != 0;
-    const Duration apart = Duration(shared_times) + (leap ? same_report_within / 2 : 0ns);
+    const Duration apart =
+        Duration(by_time.sharing_before(row)) + (leap ? same_report_within / 2 : 0ns);
     return amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart,
                          wide);
   }
@@ -74,8 +86,6 @@ struct Cursor {
   void take_turn(BatchContent& content) {
     const std::size_t size = recording->row_size();
     for (std::size_t left = rows_per_turn; left > 0 && !at_end(); ++row) {
-      shared_times =
-          row > 0 && recording->times[row - 1] == recording->times[row] ? shared_times + 1 : 0;
       if (stored[row]) continue;
       content.rejected.push_back({key(),
                                   {stamp()},
@@ -123,9 +133,15 @@ class Amendment {
 
   // Only one row of a time can be logged, so the other would be lost.
   Result<> check_agrees_with_earlier(const Recording& recording) const {
+    const RowsByTime by_time(recording);
     for (auto [each, end] = kept_by_name_.equal_range(recording.sensor.name); each != end; ++each) {
       const Recording& earlier = kept_[each->second];
-      if (earlier.row_size() != recording.row_size() || !contradict(earlier, recording)) continue;
+      const auto agree = [&](const auto& rows) {
+        return std::ranges::equal(earlier.values_of(rows.first), recording.values_of(rows.second));
+      };
+      if (earlier.row_size() != recording.row_size() ||
+          std::ranges::all_of(by_time.shared_with(earlier), agree))
+        continue;
       return fail(ErrorCode::invalid,
                   "{} and {} have different rows for the same times of sensor '{}'. If they have "
                   "two sources, import each by itself with --sensor NAME",
@@ -230,11 +246,14 @@ class Amendment {
     return {};
   }
 
-  ReadOptions patient() const { return {.wait = Admin::default_patience + dataset().lateness}; }
+  ReadOptions patient() const {
+    return {.wait = Admin::default_patience + dataset().lateness + dataset().max_skew};
+  }
 
   // A sensor may have no record near its rows' times, since all are stamped far from them.
   Result<> note_present_corrections() {
     stable_ = TRY(reader_.stable(patient()));
+    saved_through_ = std::max(wall_now(), stable_) + dataset().max_skew;
     const Picture present = TRY(reader_.at(stable_, patient()));
     for (std::size_t row = 0; row < present.records->size(); ++row)
       corrections_[present.records->sensor[row]].add(*present.records, row);
@@ -248,11 +267,7 @@ class Amendment {
     std::uint64_t differing = 0;
     const auto mark = [&](const Records& records) -> Result<> {
       for (std::size_t row = 0; row < records.size(); ++row) {
-        auto time =
-            std::ranges::upper_bound(recording.times, records.time[row] - same_report_within);
-        for (; time != recording.times.end() && *time < records.time[row] + same_report_within;
-             ++time) {
-          const std::size_t own = time - recording.times.begin();
+        for (const std::size_t own : cursor.by_time.near(records.time[row], same_report_within)) {
           if (cursor.stored[own]) continue;
           cursor.stored[own] = true;
           ++report_.already_saved;
@@ -268,6 +283,7 @@ class Amendment {
     options.with_late = true;
     const Instant first = recording.stamp_of(0);
     const Instant last = recording.stamp_of(recording.size() - 1);
+    const Instant earliest = earliest_stamp(recording);
     const Duration margin = dataset().max_skew;
     Corrections& corrections = corrections_[cursor.sensor->id];
     const auto each = [&](const Records& records) {
@@ -280,7 +296,7 @@ class Amendment {
     for (std::optional<Corrections> allowed; read && (!allowed || corrections.pass(*allowed));) {
       allowed = {corrections.least - margin, corrections.greatest + margin};
       to = std::min(last + allowed->greatest, std::max(stable_, last + margin));
-      read = reader_.range(first + allowed->least, to, options, each);
+      read = reader_.range(earliest + allowed->least, to, options, each);
       if (!read && read.error().code == ErrorCode::expired)
         read = reader_.range(first, to, options, each);
     }
@@ -307,13 +323,22 @@ class Amendment {
       }
       return each(records);
     };
-    for (Duration step = due - from + dataset().max_skew; !has_passed && from < stable_;
+    for (Duration step = due - from + dataset().max_skew; !has_passed && from < saved_through_;
          step *= 2) {
-      const Instant to = std::min(from + step, stable_);
+      const Instant to = std::min(from + step, from < stable_ ? stable_ : saved_through_);
       const Result<> read = reader_.range(std::exchange(from, to), to, options, take);
       if (!read) return read.error().code == ErrorCode::expired ? Result<>() : read;
     }
     return {};
+  }
+
+  // Files may overlap. Two runs would leave the second's rows out, and so does one.
+  void mark_shared(const Cursor& earlier, Cursor& cursor) {
+    for (const auto& [theirs, own] : cursor.by_time.shared_with(*earlier.recording)) {
+      if (earlier.stored[theirs] || cursor.stored[own]) continue;
+      cursor.stored[own] = true;
+      ++report_.already_saved;
+    }
   }
 
   // In order of time, as a gateway would have logged them, so that one file of the late log has a
@@ -323,6 +348,7 @@ class Amendment {
     TRY(note_present_corrections());
     const std::map<SensorId, GroupId> moved = TRY(moved_sensors(reader_, stable_, patient()));
     std::vector<Cursor> cursors;
+    std::map<SensorId, std::vector<std::size_t>> cursors_of;
     for (Recording& recording : recordings) {
       const Sensor* sensor = dataset().find(recording.sensor.name);
       if (sensor == nullptr) return fail(ErrorCode::failed, "{} has changed", recording.origin);
@@ -334,6 +360,9 @@ class Amendment {
         return fail(ErrorCode::unavailable, "the catalogue lacks group {}", raw(group));
       TRY(mark_stored(cursors.emplace_back(
           Cursor{&recording, sensor, std::vector<bool>(recording.size()), group, wide_})));
+      for (const std::size_t earlier : cursors_of[sensor->id])
+        mark_shared(cursors[earlier], cursors.back());
+      cursors_of[sensor->id].push_back(cursors.size() - 1);
     }
     using Turn = std::pair<Instant, Cursor*>;
     std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
@@ -377,7 +406,8 @@ class Amendment {
   std::multimap<std::string, std::size_t> kept_by_name_;
   std::size_t sources_kept_ = 0;
   std::map<SensorId, Corrections> corrections_;
-  Instant stable_;  // When those were noted.
+  Instant stable_;         // When those were noted.
+  Instant saved_through_;  // No record that was saved by then has a later stamp.
   std::unique_ptr<SideWriters> writers_;
   std::uint64_t done_ = 0;  // Rows.
   ImportReport report_;

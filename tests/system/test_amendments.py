@@ -2,6 +2,7 @@
 
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
@@ -108,7 +109,8 @@ def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluste
         assert "Added 1 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
 
 
-def test_a_row_whose_record_was_lifted_far_is_not_added(trio: Cluster) -> None:
+@pytest.mark.parametrize("stable", [True, False])
+def test_a_row_whose_record_was_lifted_far_is_not_added(trio: Cluster, stable: bool) -> None:
     trio("dataset", "set", "live", "--lateness", "10s")
     with ff.connect(trio.file).writer() as writer:
         for sensor in "relay", "breaker":
@@ -118,8 +120,44 @@ def test_a_row_whose_record_was_lifted_far_is_not_added(trio: Cluster) -> None:
         trip = writer.append("relay", {"v": 1})
         reports = [writer.append("breaker", {"v": 1}, time=at, causes=[trip]) for at in times]
     end = f"@{reports[-1].stamp.astype(int)}"
-    picture(trio, end)
+    if stable:
+        picture(trio, end)
     import_text(trio, "breaker.csv", "time,v\n" + "".join(f"{at},1\n" for at in times), "--amend",
                 "live")
     assert len(rows(trio, "range", f"@{times[0] - 1}", end, "--sensors", "breaker",
                     "--with-late")) == len(times)
+
+
+def test_the_stores_own_rows_are_not_added_if_their_times_are_out_of_order(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "5s")
+    with ff.connect(trio.file).writer() as writer:
+        assert writer.append("breaker", {"v": 0}, time=time.time_ns()).status == "saved"
+        first = time.time_ns()
+        for ms in 0, 10, 50, 20, 30, 20, 40, 60:
+            writer.append("breaker", {"v": ms}, time=first + ms * MS)
+    span = (f"@{first - 1}", f"@{first + SECOND}")
+    table = trio("range", *span, "--format", "csv", "--wait", "60s").stdout
+    assert "lifted" in table
+    assert "Added 0 rows" in import_text(trio, "own.csv", table, "--amend", "live").stdout
+    assert "Added 8 rows" in import_text(trio, "own.csv", table, "--amend", "live", "--sensor",
+                                         "copy").stdout
+    assert len(rows(trio, "range", *span, "--sensors", "copy", "--with-late")) == 8
+
+
+@pytest.mark.parametrize("step, rounded_by", [(MS, 333), (100, 0)])
+def test_files_that_overlap_add_each_report_once(trio: Cluster, tmp_path: Path, step: int,
+                                                 rounded_by: int) -> None:
+    first = nanos(save(trio, "relay")) - SECOND
+
+    def table(name: str, numbers: range, early: int = 0, sign: int = 1) -> Path:
+        (tmp_path / name).write_text(
+            "time,v\n" + "".join(f"{first + n * step - early},{sign * n}\n" for n in numbers))
+        return tmp_path / name
+
+    one, options = table("a.csv", range(20)), ("--sensor", "relay", "--amend", "live")
+    other = table("b.csv", range(10, 30), rounded_by, sign=-1)
+    assert "different rows" in trio("import", one, other, *options, expect=1).stderr
+    added = trio("import", one, table("b.csv", range(10, 30), rounded_by), *options)
+    assert "Added 30 rows" in added.stdout
+    shown = rows(trio, "range", f"@{first - 1}", f"@{first + 30 * step}", "--with-late")
+    assert [row["values"]["v"] for row in shown] == list(range(30))

@@ -1,0 +1,72 @@
+#include "import/rows_by_time.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "wire/amendment_keys.h"
+
+namespace freezeframe {
+namespace {
+
+using formats::Recording;
+
+bool is_leap(const Recording& recording, std::size_t row) {
+  return (recording.flags_of(row) & flag::leap_second) != 0;
+}
+
+auto order_in(const Recording& recording) {
+  return [&](std::uint32_t row) {
+    return std::tuple(recording.times[row], is_leap(recording, row), row);
+  };
+}
+
+// Only of recordings whose stamps are their times can the first and last rows tell.
+bool ends_before(const Recording& one, const Recording& other) {
+  return one.stamps.empty() && other.stamps.empty() &&
+         one.stamp_of(one.size() - 1) + same_report_within <= other.stamp_of(0);
+}
+
+}  // namespace
+
+RowsByTime::RowsByTime(const Recording& recording)
+    : recording_(&recording), rows_(recording.size()), rounding_(same_report_within) {
+  std::iota(rows_.begin(), rows_.end(), 0);
+  if (!std::ranges::is_sorted(rows_, {}, order_in(recording)))
+    std::ranges::sort(rows_, {}, order_in(recording));
+  for (std::size_t nth = 1; nth < rows_.size(); ++nth) {
+    const Duration step = recording.times[rows_[nth]] - recording.times[rows_[nth - 1]];
+    if (step > Duration()) rounding_ = std::min(rounding_, (step + Duration(1)) / 2);
+  }
+}
+
+std::span<const std::uint32_t> RowsByTime::near(SensorTime time, Duration within) const {
+  const auto time_of = [this](std::uint32_t row) { return recording_->times[row]; };
+  return {std::ranges::upper_bound(rows_, time - within, {}, time_of),
+          std::ranges::lower_bound(rows_, time + within, {}, time_of)};
+}
+
+std::size_t RowsByTime::sharing_before(std::uint32_t row) const {
+  const auto order = order_in(*recording_);
+  auto first = order(row);
+  std::get<std::uint32_t>(first) = 0;
+  return std::ranges::lower_bound(rows_, order(row), {}, order) -
+         std::ranges::lower_bound(rows_, first, {}, order);
+}
+
+std::vector<std::pair<std::uint32_t, std::uint32_t>> RowsByTime::shared_with(
+    const Recording& other) const {
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> pairs;
+  if (ends_before(*recording_, other) || ends_before(other, *recording_)) return pairs;
+  std::vector<bool> paired(rows_.size());
+  for (std::uint32_t row = 0; row < other.size(); ++row) {
+    for (const std::uint32_t own : near(other.times[row], rounding_)) {
+      if (paired[own] || is_leap(*recording_, own) != is_leap(other, row)) continue;
+      paired[own] = true;
+      pairs.emplace_back(row, own);
+      break;
+    }
+  }
+  return pairs;
+}
+
+}  // namespace freezeframe

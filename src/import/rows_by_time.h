@@ -1,0 +1,34 @@
+// Finds a recording's rows by their sensor's own times. Its order is that of the stamps, which
+// differs where a record was lifted, and in a leap second.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "formats/recording.h"
+
+namespace freezeframe {
+
+class RowsByTime {
+ public:
+  // The recording must outlive it, and keep its order.
+  explicit RowsByTime(const formats::Recording& recording);
+
+  // Those that are less than `within` from the time, in order of time.
+  std::span<const std::uint32_t> near(SensorTime time, Duration within) const;
+
+  // How many earlier rows have this one's time, in the same second.
+  std::size_t sharing_before(std::uint32_t row) const;
+
+  // For the reports that both have, give or take how files round their times: the other's row, and
+  // then this one's.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> shared_with(
+      const formats::Recording& other) const;
+
+ private:
+  const formats::Recording* recording_;
+  std::vector<std::uint32_t> rows_;
+  Duration rounding_;  // Less than a step from row to row, however fast they come.
+};
+
+}  // namespace freezeframe
