@@ -169,16 +169,6 @@ std::vector<SensorRows> rows_by_sensor(const std::vector<CsvPiece>& pieces,
   return sensors;
 }
 
-// The zone on whose wall the times of day were read. From a start that is no midnight, they are
-// only how much time has passed.
-Zone wall_of(const CsvColumns& columns, const FileOptions& options) {
-  const Zone zone = options.zone.value_or(absl::UTCTimeZone());
-  const absl::Time start =
-      absl::FromUnixNanos(options.start.value_or(Instant()).time_since_epoch().count());
-  const bool is_midnight = absl::FromCivil(absl::ToCivilDay(start, zone), zone) == start;
-  return is_midnight ? columns.zone.value_or(zone) : absl::UTCTimeZone();
-}
-
 tl::unexpected<Error> fail_for_change_of_clocks() {
   return fail(ErrorCode::invalid,
               "its times have no dates, and reach both midnight and the hour in which the clocks "
@@ -186,11 +176,9 @@ tl::unexpected<Error> fail_for_change_of_clocks() {
 }
 
 // Gives whether any row is past midnight.
-Result<bool> move_to_their_days(std::span<SensorTime> times, std::span<const SensorRows> sensors,
+Result<bool> move_to_their_days(std::span<SensorTime> times, RowsOfSensors sensors,
                                 const Zone& wall) {
-  std::vector<std::span<const std::uint32_t>> rows;
-  for (const SensorRows& sensor : sensors) rows.emplace_back(sensor.rows);
-  const std::vector<int> days = TRY(count_midnights(times, rows));
+  const std::vector<int> days = TRY(count_midnights(times, sensors));
   for (std::size_t row = 0; row < times.size(); ++row) {
     if (days[row] == 0) continue;
     const Zone::CivilInfo read =
@@ -204,8 +192,8 @@ Result<bool> move_to_their_days(std::span<SensorTime> times, std::span<const Sen
 
 // With no `sensors`, all rows are of one.
 Result<> settle_times(std::string_view text, const std::vector<CsvPiece>& pieces,
-                      std::span<const SensorRows> sensors, const Zone& wall, Recording& all,
-                      std::vector<std::string>& notes) {
+                      std::span<const SensorRows> sensors, const std::optional<Zone>& wall,
+                      Recording& all, std::vector<std::string>& notes) {
   std::vector<RepeatedTime> repeated;
   bool dateless = false;
   std::size_t first = 0;
@@ -218,20 +206,23 @@ Result<> settle_times(std::string_view text, const std::vector<CsvPiece>& pieces
   SensorRows only{.rows = std::vector<std::uint32_t>(sensors.empty() ? all.size() : 0)};
   std::iota(only.rows.begin(), only.rows.end(), 0);
   if (sensors.empty()) sensors = {&only, 1};
-  for (const SensorRows& sensor : sensors) {
-    if (const RepeatedTime* doubt = settle_repeated_times(all.times, sensor.rows, repeated)) {
-      return fail(ErrorCode::invalid,
-                  "line {}: this local time occurs twice, as the clocks go back, and the order of "
-                  "the rows does not show which is meant: add the offset to that hour's times, or "
-                  "give it with --tz if it holds for the whole file",
-                  line_at(text, doubt->place));
-    }
+  std::vector<std::span<const std::uint32_t>> rows;
+  for (const SensorRows& sensor : sensors) rows.emplace_back(sensor.rows);
+  if (const RepeatedTime* doubt = settle_repeated_times(all.times, rows, repeated)) {
+    return fail(ErrorCode::invalid,
+                "line {}: this local time occurs twice, as the clocks go back, and the order of "
+                "the rows does not show which is meant: add the offset to that hour's times, or "
+                "give it with --tz if it holds for the whole file",
+                line_at(text, doubt->place));
   }
-  const bool passed_midnight = dateless && TRY(move_to_their_days(all.times, sensors, wall));
+  const bool passed_midnight =
+      dateless && TRY(move_to_their_days(all.times, rows, wall.value_or(absl::UTCTimeZone())));
   if (passed_midnight && !repeated.empty()) return fail_for_change_of_clocks();
   if (!repeated.empty())
     notes.push_back(
         fmt::format("rows in the hour that repeats, placed by their order: {}", repeated.size()));
+  if (dateless && !wall)
+    notes.emplace_back("its times count from --start, which is no midnight in their zone");
   if (passed_midnight)
     notes.emplace_back("its times of day pass midnight, and go on into the next day");
   return {};
@@ -339,7 +330,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   if (all.size() == 0) return fail(ErrorCode::invalid, "the file has a header but no rows");
   if (all.size() > UINT32_MAX) return fail(ErrorCode::invalid, "it has more than 4 billion rows");
   const auto sensors = rows_by_sensor(pieces, columns.sensor.size(), options.sensor);
-  TRY(settle_times(text, pieces, sensors, wall_of(columns, options), all, contents.notes));
+  TRY(settle_times(text, pieces, sensors, times->wall_of_start(), all, contents.notes));
   for (const auto& [sensor, rows] : sensors)
     contents.recordings.emplace_back(all.select(rows)).sensor.name = sensor;
   if (sensors.empty()) contents.recordings.push_back(std::move(all));

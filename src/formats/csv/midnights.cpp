@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/fail.h"
+#include "formats/csv/row_order.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -19,6 +20,9 @@ constexpr Duration half_a_day = 12h;
 // How much later than the others a sensor's rows may plausibly end.
 constexpr Duration overhang = 1h;
 
+// Rows may be this far out of order. Any further, and there may have been a quiet night between.
+constexpr Duration disorder_max = 1h;
+
 class Counter {
  public:
   Counter(std::span<const SensorTime> times, std::span<const Rows> sensors)
@@ -28,9 +32,13 @@ class Counter {
 
   std::optional<std::vector<int>> count() && {
     const auto is_long = [&](Rows rows) { return has_long_step(rows); };
-    if (std::ranges::is_sorted(times_) ||
-        (!is_long(all_) && std::ranges::none_of(sensors_, is_long)))
-      return std::move(days_);
+    const auto may_hide_night = [&](Rows rows) { return has_far_step_back(rows); };
+    if (std::ranges::is_sorted(times_)) return std::move(days_);
+    if (!is_long(all_) && std::ranges::none_of(sensors_, is_long)) {
+      const bool in_doubt = std::ranges::any_of(sensors_, may_hide_night) ||
+                            (are_interleaved(sensors_) && may_hide_night(all_));
+      return in_doubt ? std::nullopt : std::optional(std::move(days_));
+    }
     if (!find_direction()) return std::nullopt;
     const bool is_in_order = follow(all_);
     if (is_in_order && (!passes_midnight(all_) || extent_of(all_).length() <= half_a_day))
@@ -41,7 +49,7 @@ class Counter {
     const int last_day = std::ranges::max(by_file);
     bool each_is_in_order = true;
     for (const Rows rows : sensors_) {
-      each_is_in_order &= follow(rows) || !is_long(rows);
+      each_is_in_order &= follow(rows) || (!is_long(rows) && !may_hide_night(rows));
       const auto agrees = [&](std::uint32_t row) { return days_[row] == by_file[row]; };
       if (is_in_order && std::ranges::all_of(rows, agrees) &&
           std::max(days_[rows.front()], days_[rows.back()]) == last_day)
@@ -83,6 +91,16 @@ class Counter {
   bool has_long_step(Rows rows) const {
     for (std::size_t nth = 1; nth < rows.size(); ++nth) {
       if (std::chrono::abs(step_to(rows, nth)) > half_a_day) return true;
+    }
+    return false;
+  }
+
+  // Against the way that most go, or either way if they go both ways equally.
+  bool has_far_step_back(Rows rows) const {
+    const std::int64_t rises = count_rises(rows);
+    for (std::size_t nth = 1; nth < rows.size(); ++nth) {
+      const Duration step = step_to(rows, nth);
+      if ((rises >= 0 && -step > disorder_max) || (rises <= 0 && step > disorder_max)) return true;
     }
     return false;
   }

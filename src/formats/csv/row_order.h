@@ -15,11 +15,14 @@ struct RepeatedTime {
   const char* place = nullptr;
 };
 
-// `rows` are one sensor's indexes into `times`, in file order, which may be oldest or newest first.
+// Each sensor's indexes into `times`, in file order, which may be oldest or newest first.
+using RowsOfSensors = std::span<const std::span<const std::uint32_t>>;
 
-// `repeated` is by row. Gives the first that the order does not settle, or null.
-const RepeatedTime* settle_repeated_times(std::span<SensorTime> times,
-                                          std::span<const std::uint32_t> rows,
+// Then the order of all rows says something too. It does not if each sensor has one block.
+bool are_interleaved(RowsOfSensors sensors);
+
+// `repeated` is by row. Gives one that the order does not settle, or null.
+const RepeatedTime* settle_repeated_times(std::span<SensorTime> times, RowsOfSensors sensors,
                                           std::span<const RepeatedTime> repeated);
 
 }  // namespace freezeframe::formats

@@ -194,6 +194,35 @@ Result<> check_no_clock_is_missed(const CsvHeader& header, std::size_t time) {
   return {};
 }
 
+// Times of day alone would put every day's rows on one day.
+Result<> check_no_date_is_missed(const CsvHeader& header, std::size_t time) {
+  static const std::regex numbered(R"((199|20\d)\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01]))");
+  const auto is_numbered = [](std::string_view cell) {
+    return std::regex_match(cell.begin(), cell.end(), numbered);
+  };
+  if (!header.mostly(time, is_clock)) return {};
+  for (std::size_t other = 0; other < header.headings.size(); ++other) {
+    if (other == time || (!holds_only_dates(header, other) && !header.mostly(other, is_numbered)))
+      continue;
+    return fail(ErrorCode::invalid,
+                "{0} may be the date: give --time {1} --time {2}; or if it is not, --time {2}",
+                describe_column(header, other), other + 1, time + 1);
+  }
+  return {};
+}
+
+// "12:07" would be read as hours and minutes.
+Result<> check_has_hours(const CsvHeader& header, std::size_t time) {
+  static const std::regex minutes_first(R"((^|[^:a-z])(mm?|min):(ss?|sec))", std::regex::icase);
+  const Heading& heading = header.headings[time];
+  const auto has_one_colon = [](auto cell) { return std::ranges::count(cell, ':') == 1; };
+  if (!std::regex_search(heading.name + " " + heading.unit, minutes_first) ||
+      !header.mostly(time, has_one_colon))
+    return {};
+  return fail(ErrorCode::invalid, "{} has minutes and seconds: write its times as hh:mm:ss",
+              describe_column(header, time));
+}
+
 // Adds the column that holds the fraction of a time in whole seconds, if there is one.
 Result<> find_fraction(const CsvHeader& header, CsvColumns& columns) {
   const std::size_t time = columns.time.back();
@@ -349,6 +378,7 @@ Result<> choose_columns(const CsvHeader& header, const FileOptions& options, Csv
   if (options.time_unit) TRY(check_unit_agrees(header, columns.time[0], *options.time_unit));
   if (options.time_unit) TRY(check_counts_time(header, columns.time[0]));
   TRY(check_no_clock_is_missed(header, columns.time[0]));
+  TRY(check_no_date_is_missed(header, columns.time[0]));
   TRY(check_no_part_is_missed(header, columns));
   return find_fraction(header, columns);
 }
@@ -357,6 +387,7 @@ Result<> choose_columns(const CsvHeader& header, const FileOptions& options, Csv
 
 Result<> find_time(const CsvHeader& header, const FileOptions& options, CsvColumns& columns) {
   TRY(choose_columns(header, options, columns));
+  TRY(check_has_hours(header, columns.time.back()));
   if (boost::icontains(header.headings[columns.time[0]].name, "gps") && !options.time_unit &&
       header.mostly(columns.time[0], [](auto cell) { return parse_decimal(cell).has_value(); })) {
     return fail(ErrorCode::invalid,

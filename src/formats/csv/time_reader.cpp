@@ -41,6 +41,13 @@ std::optional<WrittenTime> scan_numbered_date(std::string_view cell, bool serial
   return WrittenTime{WrittenDate{parts, DateOrder::ymd}};
 }
 
+// Empty unless it is a midnight there.
+std::optional<absl::CivilDay> day_from(Instant instant, const Zone& zone) {
+  const absl::Time start = absl::FromUnixNanos(instant.time_since_epoch().count());
+  const absl::CivilDay date = absl::ToCivilDay(start, zone);
+  return absl::FromCivil(date, zone) == start ? std::optional(date) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<TimeUnit> unit_by_size(const Decimal& number) {
@@ -59,6 +66,10 @@ Result<TimeReader> TimeReader::plan(const CsvHeader& header, const CsvColumns& c
   reader.marks_ = columns.time_marks;
   reader.parted_by_commas_ = header.separator == ',';
   reader.headed_zone_ = columns.zone;
+  for (const Zone& zone : {reader.local_zone(), options.zone.value_or(absl::UTCTimeZone())}) {
+    if (options.start && !reader.day_of_start_)
+      reader.day_of_start_ = day_from(*options.start, zone);
+  }
   reader.time_base_ = options.time_base.value_or(columns.time_base);
   const RowReader body(header.body, header.separator);
   Cells row;
@@ -220,7 +231,7 @@ Result<Int128> TimeReader::read_fraction(const Cells& row, Int128 whole) const {
 // Of a minute that occurs twice, the first.
 Result<Int128> TimeReader::nanos_of_local(absl::CivilMinute minute) {
   if (minute == last_minute_) return last_minute_nanos_;
-  const Zone zone = headed_zone_.value_or(options_->zone.value_or(absl::UTCTimeZone()));
+  const Zone zone = local_zone();
   const Zone::TimeInfo found = zone.At(minute);
   if (found.kind == Zone::TimeInfo::SKIPPED) {
     return fail(ErrorCode::invalid,
@@ -313,11 +324,14 @@ Result<Int128> TimeReader::start_of_minute(const Cells& row, const WrittenTime& 
     if (!date) return fail(ErrorCode::invalid, "there is no such date as {}", quote(cell));
   } else if (options_->start && !written.offset) {
     needs_.start = true;
-    // From a midnight, they are times on the wall, and so follow any change of the clocks.
-    const Zone zone = options_->zone.value_or(absl::UTCTimeZone());
-    const absl::Time start = absl::FromUnixNanos(options_->start->time_since_epoch().count());
-    date = absl::ToCivilDay(start, zone);
-    if (absl::FromCivil(*date, zone) != start)
+    date = day_of_start_;
+    // Beside --tz, a midnight in UTC may be meant for the day, or for the instant.
+    if (!date && (headed_zone_ || day_from(*options_->start, absl::UTCTimeZone()))) {
+      return fail(ErrorCode::invalid,
+                  "{} seems to be a time of day in {}, but --start is no midnight there",
+                  quote(cell), local_zone().name());
+    }
+    if (!date)
       return options_->start->time_since_epoch().count() + written.minute_of_day * 60 * second;
   } else {
     return fail(ErrorCode::invalid, "the time {} has no date: give its midnight with --start",

@@ -37,7 +37,16 @@ class TimeReader {
 
   bool reads_numbers() const { return unit_.has_value(); }
 
+  // From a midnight, times of day are read on this zone's wall, and so follow any change of the
+  // clocks. From any other start they are how much time has passed.
+  std::optional<Zone> wall_of_start() const {
+    return day_of_start_ ? std::optional(local_zone()) : std::nullopt;
+  }
+
  private:
+  Zone local_zone() const {
+    return headed_zone_.value_or(options_->zone.value_or(absl::UTCTimeZone()));
+  }
   Result<> plan_numbers(const Cells& row, const Decimal& number);
   Result<> plan_dates(RowReader body);
   std::optional<WrittenTime> scan(const Cells& row) const;
@@ -55,6 +64,7 @@ class TimeReader {
   std::vector<char> marks_;
   bool parted_by_commas_ = false;
   std::optional<Zone> headed_zone_;
+  std::optional<absl::CivilDay> day_of_start_;
   std::uint32_t time_base_ = 1;
   std::optional<TimeUnit> unit_;    // Empty if the times are written out.
   std::optional<DateOrder> order_;  // Empty if the first dates showed their own.
