@@ -154,3 +154,15 @@ def test_a_glob_in_brackets_is_one_glob(trio: Cluster) -> None:
     listed = trio.json("sensors", "--json")["sensors"]
     assert {each["name"]: each.get("retired", False) for each in listed} == {
         "1": True, "2": True, "12": False, "[a,b]": False}
+
+
+def test_a_range_goes_by_the_names_and_tags_at_its_end(trio: Cluster) -> None:
+    first = save(trio, "relay")
+    save(trio, "relay")
+    trio.run("sensors", "relay", "--rename", "north")
+    trio.run("sensors", "north", "--add", "amps", "--tag", "bay=1")
+    last = save(trio, "north")
+    store = ff.connect(trio.file)
+    for choice in {"sensors": "north"}, {"sensors": "nor*"}, {"tags": {"bay": "1"}}:
+        options: dict[str, Any] = {"wait": LONG, **choice}
+        assert list(store.range(first, last, **options).load()["sensor"]) == ["north"] * 2
