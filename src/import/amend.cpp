@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "admin/admin.h"
+#include "admin/audit.h"
 #include "admin/releases.h"
 #include "base/fail.h"
 #include "client/moved_sensors.h"
@@ -106,6 +107,8 @@ class Amendment {
       : sources_(sources), options_(options), admin_(admin), reader_(reader), wide_(wide) {}
 
   Result<ImportReport> run() {
+    longest_delay_ = TRY(greatest_ever("lateness", dataset().lateness));
+    longest_delay_ += TRY(greatest_ever("max_skew", dataset().max_skew));
     TRY(survey());
     TRY(register_sensors());
     writers_ = TRY(SideWriters::open(admin_.cluster(), "import --amend", Admin::default_patience));
@@ -124,6 +127,13 @@ class Amendment {
 
  private:
   const Dataset& dataset() const { return *catalog_->find(options_.dataset); }
+
+  Result<Duration> greatest_ever(std::string_view setting, Duration greatest) {
+    for (const AuditEntry& change : TRY(list_changes(admin_, options_.dataset))) {
+      if (change.what == setting) greatest = std::max(greatest, TRY(parse_duration(change.before)));
+    }
+    return greatest;
+  }
 
   Result<formats::Contents> load(const ImportSource& source) {
     formats::Contents contents = TRY(load_checked(source));
@@ -233,8 +243,11 @@ class Amendment {
       report_.notes.push_back(fmt::format(
           "'{}' was no sensor of '{}', and now has only late records", name, options_.dataset));
     }
+    // After each revision that is final, whatever this machine's clock says.
+    const Instant stable = TRY(reader_.stable(patient()));
+    const Instant now = std::clamp(wall_now(), stable + 1ns, stable + longest_delay_);
     for (auto& [name, all] : facts_) {
-      for (RecordingFacts& facts : all) facts.amended_at = wall_now();
+      for (RecordingFacts& facts : all) facts.amended_at = now;
       if (!changed.contains(name)) changed[name] = {name, dataset().find(name)->schema->channels};
       changed[name].recordings = all;
     }
@@ -314,7 +327,7 @@ class Amendment {
   // was not, and that came once all those up to `from` were due, is the last to look at.
   Result<> read_lifted(Instant from, const ReadOptions& options,
                        const std::function<Result<>(const Records&)>& each) {
-    const Instant due = from + dataset().lateness + dataset().max_skew;
+    const Instant due = from + longest_delay_;
     bool has_passed = false;
     const auto take = [&](const Records& records) {
       for (std::size_t row = 0; row < records.size(); ++row) {
@@ -406,8 +419,9 @@ class Amendment {
   std::multimap<std::string, std::size_t> kept_by_name_;
   std::size_t sources_kept_ = 0;
   std::map<SensorId, Corrections> corrections_;
-  Instant stable_;         // When those were noted.
-  Instant saved_through_;  // No record that was saved by then has a later stamp.
+  Duration longest_delay_{};  // That a saved record may have had, under any settings so far.
+  Instant stable_;            // When those were noted.
+  Instant saved_through_;     // No record that was saved by then has a later stamp.
   std::unique_ptr<SideWriters> writers_;
   std::uint64_t done_ = 0;  // Rows.
   ImportReport report_;
@@ -419,6 +433,7 @@ Result<ImportReport> amend_dataset(const std::string& cluster_file,
                                    const std::vector<ImportSource>& sources,
                                    const ImportOptions& options) {
   const auto admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
+  admin->keep_entries();
   const CatalogPtr catalog = TRY(admin->catalog(Admin::default_patience));
   if (TRY(catalog->dataset(options.dataset))->archive) {
     return fail(ErrorCode::unsafe,

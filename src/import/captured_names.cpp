@@ -46,6 +46,16 @@ Match match(const SensorSpec& known, const SensorSpec& given) {
   return host_of(known).empty() || host_of(given).empty() ? Match::possible : Match::none;
 }
 
+bool has_prefix(const formats::Recording& recording) {
+  return recording.station.ends_with("/" + recording.sensor.installation.station);
+}
+
+// Whether a gateway writes it, from a PMU of that name.
+bool is_from_station(const Sensor& sensor, const SensorSpec& given) {
+  return sensor.installation.station == given.installation.station &&
+         !devices::origin_of(sensor.tags).empty();
+}
+
 }  // namespace
 
 std::optional<SensorSpec> CapturedNames::find(const std::string& name) const {
@@ -59,7 +69,23 @@ std::optional<SensorSpec> CapturedNames::find(const std::string& name) const {
   return spec;
 }
 
-// That of its own host; or else the first whose host is not known; or else a new one.
+// A gateway goes on in its sensor under any name.
+std::string CapturedNames::find_renamed(const formats::Recording& recording,
+                                        const std::set<std::string>& taken) const {
+  const SensorSpec& given = recording.sensor;
+  std::string name;
+  if (dataset_ == nullptr || has_prefix(recording)) return name;
+  Match best = Match::none;
+  for (const Sensor& sensor : dataset_->sensors) {
+    if (!is_from_station(sensor, given) || taken.contains(sensor.name)) continue;
+    const Match found = match(*find(sensor.name), given);
+    if (found > best) std::tie(best, name) = std::tie(found, sensor.name);
+  }
+  return name;
+}
+
+// That of its own host; or else the first whose host is not known; or else one that was renamed; or
+// else a new one.
 std::string CapturedNames::choose(const formats::Recording& recording,
                                   const std::set<std::string>& taken) const {
   const SensorSpec& given = recording.sensor;
@@ -67,6 +93,7 @@ std::string CapturedNames::choose(const formats::Recording& recording,
   for (std::size_t number = 1;; ++number) {
     std::string name = formats::c37::numbered_name(recording.station, number);
     const std::optional<SensorSpec> known = find(name);
+    if (!known && possible.empty()) possible = find_renamed(recording, taken);
     if (!known) return possible.empty() ? name : possible;
     const Match found = taken.contains(name) ? Match::none : match(*known, given);
     if (found == Match::same_host) return name;
@@ -81,11 +108,10 @@ Result<> CapturedNames::check_no_twin(const formats::Recording& recording, const
   if (chosen == nullptr) return {};
   const SensorSpec& given = recording.sensor;
   const Match best = match(*find(name), given);
-  const bool has_prefix = recording.station.ends_with("/" + given.installation.station);
   for (const Sensor& other : dataset_->sensors) {
-    if (has_prefix && !other.name.starts_with(recording.station)) continue;
-    if (other.id == chosen->id || other.installation.station != given.installation.station ||
-        devices::origin_of(other.tags).empty() || match(*find(other.name), given) < best)
+    if (has_prefix(recording) && !other.name.starts_with(recording.station)) continue;
+    if (other.id == chosen->id || !is_from_station(other, given) ||
+        match(*find(other.name), given) < best)
       continue;
     return fail(ErrorCode::invalid, "{}: its PMU '{}' could be the sensor '{}' or '{}': {}",
                 recording.origin, recording.station, name, other.name,
@@ -102,7 +128,10 @@ Result<> CapturedNames::assign(formats::Contents& contents) {
     SensorSpec& sensor = recording.sensor;
     const std::string name = choose(recording, taken);
     TRY(check_no_twin(recording, name, contents.recordings.size() == 1));
-    if (name != sensor.name) {
+    if (!name.starts_with(recording.station)) {
+      contents.notes.push_back(fmt::format("{}: the sensor of its PMU '{}' is now called '{}'",
+                                           recording.origin, recording.station, name));
+    } else if (name != sensor.name) {
       const std::string_view host = host_of(sensor);
       contents.notes.push_back(fmt::format(
           "{}: several sources or configurations are called '{}', and the one here{}{} is the "

@@ -20,6 +20,8 @@ class CapturedNames {
 
  private:
   std::optional<SensorSpec> find(const std::string& name) const;
+  std::string find_renamed(const formats::Recording& recording,
+                           const std::set<std::string>& taken) const;
   std::string choose(const formats::Recording& recording, const std::set<std::string>& taken) const;
   Result<> check_no_twin(const formats::Recording& recording, const std::string& name,
                          bool alone) const;

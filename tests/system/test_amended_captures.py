@@ -42,3 +42,11 @@ def test_a_capture_at_another_rate_is_not_of_the_same_sensor(
     slower += struct.pack(">H", binascii.crc_hqx(slower, 0xFFFF))
     cluster("import", capture(tmp_path, slower, Layout()), "--amend", "live")
     assert amended(cluster) == {"North~2"}
+
+
+def test_a_capture_follows_a_rename_as_the_gateway_does(
+        cluster: Cluster, make_device: MakeDevice, tmp_path: Path) -> None:
+    stop(start(cluster, listing(make_device())))
+    cluster("sensors", "North", "--rename", "feeder")
+    cluster("import", capture(tmp_path, Layout().config(), Layout()), "--amend", "live")
+    assert list(sensors(cluster)) == ["feeder"] and len(amended(cluster)) == 1

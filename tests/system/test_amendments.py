@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
+from clocks import Clock
 from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import dead
@@ -161,3 +162,36 @@ def test_files_that_overlap_add_each_report_once(trio: Cluster, tmp_path: Path, 
     assert "Added 30 rows" in added.stdout
     shown = rows(trio, "range", f"@{first - 1}", f"@{first + 30 * step}", "--with-late")
     assert [row["values"]["v"] for row in shown] == list(range(30))
+
+
+def test_a_row_is_not_added_for_a_record_that_a_longer_lateness_let_in(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "10s")
+    with ff.connect(trio.file).writer() as writer:
+        assert writer.append("relay", {"v": 0}, time=time.time_ns()).status == "saved"
+        delayed = time.time_ns()
+        for _ in range(20):
+            time.sleep(0.1)
+            writer.append("relay", {"v": 0}, time=time.time_ns())
+        last = writer.append("relay", {"v": 7}, time=delayed)
+    trio("dataset", "set", "live", "--lateness", "2ms")
+    picture(trio, f"@{last.stamp.astype(int)}")
+    table = f"time,v\n{delayed},7\n"
+    assert "Added 0 rows" in import_text(trio, "relay.csv", table, "--amend", "live").stdout
+
+
+def test_a_file_from_a_machine_with_a_slow_clock_changes_no_bundle(trio: Cluster,
+                                                                   tmp_path: Path) -> None:
+    place(trio, "relay", 0)
+    first = int(time.time()) - 600
+    write(trio, *(record("relay", n, time=f"@{first * SECOND + n * 10 * MS}") for n in range(5)))
+    trio("export", f"@{(first - 1) * SECOND}", f"@{(first + 1) * SECOND}", "--with-late",
+         "--bundle", tmp_path / "bundle", "--wait", "60s")
+    at = time.strftime("%d/%m/%Y,%H:%M:%S", time.gmtime(first))
+    (tmp_path / "relay.cfg").write_text(
+        f"st,dev,1999\n1,1A,0D\n1,v,,,,1,0,0,-999,999,1,1,P\n60\n1\n100,10\n{at}.000000\n"
+        f"{at}.030000\nASCII\n1\n")
+    (tmp_path / "relay.dat").write_text("".join(f"{n + 1},{n * 10000},{n}\n" for n in range(10)))
+    added = trio.run("import", tmp_path / "relay.cfg", "--sensor", "relay", "--amend", "live",
+                     env=Clock(tmp_path, -120).env)
+    assert "Added 5 rows" in added.stdout
+    trio("verify", "--bundle", tmp_path / "bundle")
