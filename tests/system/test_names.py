@@ -163,6 +163,6 @@ def test_a_range_goes_by_the_names_and_tags_at_its_end(trio: Cluster) -> None:
     trio.run("sensors", "north", "--add", "amps", "--tag", "bay=1")
     last = save(trio, "north")
     store = ff.connect(trio.file)
-    for choice in {"sensors": "north"}, {"sensors": "nor*"}, {"tags": {"bay": "1"}}:
-        options: dict[str, Any] = {"wait": LONG, **choice}
-        assert list(store.range(first, last, **options).load()["sensor"]) == ["north"] * 2
+    for sensors, tags in ("north", None), ("nor*", None), (None, {"bay": "1"}):
+        found = store.range(first, last, sensors=sensors, tags=tags, wait=LONG)
+        assert list(found.load()["sensor"]) == ["north"] * 2
