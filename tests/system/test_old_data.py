@@ -77,8 +77,8 @@ def written_by(*releases: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize("old", archives, indirect=True, ids=releases)
 
 
-WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0")
-WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0")
+WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0", "0.5.0")
+WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0", "0.5.0")
 
 
 @WITH_EXTRAS
@@ -149,7 +149,7 @@ def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
     eventually(lambda: digests(old, stamp) == before)
 
 
-@written_by("0.3.0", "0.4.0")
+@written_by("0.3.0", "0.4.0", "0.5.0")
 def test_its_bundle_verifies_against_the_store(old: Cluster) -> None:
     report = old.json("verify", "--bundle", old.dir / "bundle", "--json")
     assert report["store_checked"] and report["records"] > 1000
