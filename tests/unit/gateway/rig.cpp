@@ -153,17 +153,22 @@ void Rig::carry(Peer from, Peer to, const Message& message) {
   const auto* keys = std::get_if<KeyMessage>(&message.body);
   if (keys != nullptr) ++carried_.at(keys->index());
   if (keys != nullptr && loses && loses(*keys)) return;
-  Instant arrives = now_ + hop;
-  for (const Peer end : {from, to}) arrives += seat_of_.contains(end) ? seat_of_[end]->hop : 0ns;
-  in_flight_.push_back({from, to, message, arrives});
+  Duration takes = hop;
+  for (const Peer end : {from, to}) takes += seat_of_.contains(end) ? seat_of_[end]->hop : 0ns;
+  in_flight_.emplace(now_ + takes, Flight{from, to, message, flights_++});
+}
+
+std::vector<Rig::Flight> Rig::take_arrived() {
+  std::vector<Flight> arrived;
+  while (!in_flight_.empty() && in_flight_.begin()->first <= now_)
+    arrived.push_back(std::move(in_flight_.extract(in_flight_.begin()).mapped()));
+  if (!std::ranges::is_sorted(arrived, {}, &Flight::number))
+    std::ranges::sort(arrived, {}, &Flight::number);
+  return arrived;
 }
 
 void Rig::step() {
-  for (Flight& flight : std::exchange(in_flight_, {})) {
-    if (flight.arrives > now_) {
-      in_flight_.push_back(std::move(flight));
-      continue;
-    }
+  for (Flight& flight : take_arrived()) {
     const auto seat = seat_of_.find(flight.to);
     if (seat == seat_of_.end() || !seat->second->machine) continue;
     if (seat->second->deaf || seat->second->cut_off_from == flight.message.group) continue;

@@ -156,10 +156,11 @@ class Rig {
     Peer from{};
     Peer to{};
     Message message;
-    Instant arrives;
+    std::uint64_t number = 0;
   };
 
   Dataset& dataset() { return catalog_.datasets["live"]; }
+  std::vector<Flight> take_arrived();  // In the order in which they were sent.
   void step();
 
   Instant now_;
@@ -167,7 +168,8 @@ class Rig {
   std::deque<Station> stations_;
   std::deque<Seat> seats_;
   std::map<Peer, Seat*> seat_of_;
-  std::vector<Flight> in_flight_;
+  std::multimap<Instant, Flight> in_flight_;  // By when each arrives.
+  std::uint64_t flights_ = 0;
   std::uint64_t round_ = 0;
   std::array<std::size_t, std::variant_size_v<KeyMessage>> carried_{};
 };
