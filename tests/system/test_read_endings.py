@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import math
 import os
 import signal
 import socket
@@ -105,18 +106,32 @@ def test_a_picture_of_saved_records_can_be_read_however_large(trio: Cluster) -> 
     assert len(picture(trio, instant, "--with-late", "--sensors", "*[0-8]")) == 234
 
 
-def test_a_read_does_not_wait_long_for_a_directory_that_is_silent_too(cluster: Cluster) -> None:
+def has_stopped(pid: int) -> bool:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+
+
+@pytest.mark.parametrize("silent", [3, 6], ids=["one-group", "both-groups"])
+def test_a_read_does_not_wait_long_for_a_directory_that_is_silent_too(cluster: Cluster,
+                                                                      silent: int) -> None:
     save(cluster, "relay")
     store = ff.connect(cluster.file)
     store.at("now", wait="60s")
 
     def seconds_taken() -> float:
         began = time.monotonic()
-        with pytest.raises(ff.Unavailable):
+        try:
             store.at("now", wait="10ms")
-        return time.monotonic() - began
+        except ff.Unavailable:
+            return time.monotonic() - began
+        except ff.Unstable as refusal:
+            # A sound group that is 10 ms behind rightly says so first. That try shows nothing.
+            if silent == 3 and "group 1 " in str(refusal):
+                return math.inf
+            raise
+        pytest.fail("it was answered")
 
-    with paused(cluster, 0, 1, 2):
+    with paused(cluster, *range(silent)):
+        eventually(lambda: all(has_stopped(cluster.pid(node)) for node in range(silent)))
         # Waiting for the directory makes it at least 0.31 s. One is enough on a busy machine.
         assert within(30, lambda: seconds_taken() < 0.3)
 

@@ -45,15 +45,23 @@ class History:
         last = sensor.rows[-1].values if sensor.rows else fresh
         return {name: (fresh if self.draw.random() < 0.15 else last)[name] for name in fresh}
 
-    def write(self, sensor: Sensor, instant: int) -> None:
+    def write(self, sensor: Sensor, instant: int, bad: bool = False) -> None:
         values = self.values(sensor)
-        bad = self.draw.random() < (0.8 if sensor.rows and sensor.rows[-1].bad else 0.05)
+        bad |= self.draw.random() < (0.8 if sensor.rows and sensor.rows[-1].bad else 0.05)
         sent = {**values, "hz": "NaN"} if math.isnan(values["hz"]) else values
         answer = self.script.write({"sensor": sensor.names[-1][1], "time": f"@{instant}",
                                     "values": sent, "flags": ["bad_data"] * bad})
         assert answer["status"] in ("saved", "late"), answer
         late = answer["status"] == "late"
         sensor.rows.append(Row(instant if late else nanos(answer["stamp"]), values, bad, late))
+
+    def save_bad_data(self, sensor: Sensor) -> int:
+        """A phase has as many records as the machine has time for, so chance may give none."""
+        for _ in range(100):
+            self.write(sensor, time.time_ns(), bad=True)
+            if not sensor.rows[-1].late:
+                return sensor.rows[-1].stamp
+        pytest.fail("every record of the present is late")
 
     def past_of(self, sensor: Sensor) -> int | None:
         """An instant after its first saved record, and long since sealed."""
@@ -90,6 +98,8 @@ class History:
 
     def live(self, phases: int) -> None:
         for phase in range(phases):
+            if phase == phases // 2:
+                self.bad_at = self.save_bad_data(self.sensors[0])
             end = time.monotonic() + 1.2  # A writer hears of a move within a second.
             while time.monotonic() < end:
                 sensor = self.draw.choice(self.sensors)
@@ -186,7 +196,7 @@ def test_reads_give_what_the_model_does(make_cluster: MakeCluster, seed: int) ->
 
     # It starts amid bad data, so that a last good value has to be looked for, and may be gone.
     stamps = sorted(row.stamp for row in history.sensors[0].view(False) if row.bad)
-    hold = stamps[len(stamps) // 3] + 1, history.end - SECOND
+    hold = min(stamps[len(stamps) // 3], history.bad_at) + 1, history.end - SECOND
     cluster("hold", "add", f"@{hold[0]}", f"@{hold[1]}", "--why", "a fault")
     cluster("dataset", "set", "live", "--retention", "1s", "--yes")
     for group in range(GROUPS):
