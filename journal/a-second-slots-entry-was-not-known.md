@@ -10,7 +10,7 @@ keeps the second's record and the verdict is `conflict`.
 **Fix.** A gateway logs another slot's sensor only in a side stream that the config marks as a rival's (L5). A writer that sees one then looks its rejections up before it tells them, as a pair does.
 An ack may come before the config, so it does that too while it has rows of a term that it does not know.
 
-**Tests.** `LoggedByASecondSlot.*`, and `LoggedByOneSlot.*` for what it must not cost. The simulator's excuse is gone.
+**Tests.** `LoggedByASecondSlot.*`, and `LoggedByOneSlot.*` for what it must not cost. The story `trap-rival-comes-and-goes` has the group's part, and `model/rival.pml` the rule. The simulator's excuse is gone.
 
 **Cost.** A trailing field in `Open` and in a config's streams, and two terms when a gateway first logs such a sensor. From then until they restart, that group's writers tell rejections about `lateness` later,
 and drain backlogs more slowly. A node of an earlier release drops the mark from a config that it builds, and the fault may then show as before.

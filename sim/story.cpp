@@ -211,13 +211,15 @@ class Stage {
     const std::string name = line.word();
     const auto slot = static_cast<std::uint32_t>(line.number(line.option("slot").value_or("1")));
     const auto blob_size = static_cast<std::size_t>(line.number(line.option("blob").value_or("8")));
+    const std::optional<std::string> kind = line.option("kind");
     const BatchWriter::Habits habits{.slot = Slot{slot},
                                      .sensors = {SensorId{2 * slot}, SensorId{2 * slot + 1}},
                                      .grace = line.duration_option("grace").value_or(1h),
                                      .period = line.duration_option("every"),
                                      .standby = line.duration_option("standby"),
                                      .blob_size = blob_size,
-                                     .side = line.option("kind") == "side"};
+                                     .side = kind == "side" || kind == "rival",
+                                     .rival = kind == "rival"};
     cluster_
         .add_client(name,
                     [this, habits](Process& self) {
@@ -255,6 +257,12 @@ class Stage {
     }
     if (what == "refused") {
       return [&self = process(line)] { return writer_in(self).stream().trouble().has_value(); };
+    }
+    if (what == "sees-rival") {
+      return [&self = process(line)] {
+        const Config* config = writer_in(self).stream().config();
+        return config != nullptr && std::ranges::any_of(config->streams, &Stream::of_a_rival);
+      };
     }
     if (what == "acked") {
       Process& self = process(line);

@@ -18,11 +18,17 @@ BatchWriter::BatchWriter(World& world, Process& process, GroupChecker& checker, 
 }
 
 void BatchWriter::open() {
-  stream_.emplace(
-      process_, StreamWriter::Options{habits_.group, checker_.latest().roster, habits_.slot,
-                                      Nonce{world_.random().next()}, process_.name(), habits_.grace,
-                                      habits_.side ? std::vector<SensorId>() : habits_.sensors,
-                                      habits_.standby, habits_.side});
+  StreamWriter::Options options{habits_.group,
+                                checker_.latest().roster,
+                                habits_.slot,
+                                Nonce{world_.random().next()},
+                                process_.name(),
+                                habits_.grace,
+                                habits_.side ? std::vector<SensorId>() : habits_.sensors,
+                                habits_.standby,
+                                habits_.side};
+  options.of_a_rival = habits_.rival;
+  stream_.emplace(process_, std::move(options));
   finishing_ = false;
 }
 

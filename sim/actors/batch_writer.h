@@ -19,7 +19,8 @@ class BatchWriter final : public Machine {
     std::optional<Duration> standby;  // Takes the slot over after this much silence, not at once.
     std::uint64_t finish_odds = 0;    // For each batch, that it is the last of its stream.
     std::size_t blob_size = 8;
-    bool side = false;  // It logs late records, of any age, through a side stream.
+    bool side = false;   // It logs late records, of any age, through a side stream.
+    bool rival = false;  // That stream is a rival's (L5).
   };
 
   BatchWriter(World& world, Process& process, GroupChecker& checker, Habits habits);
