@@ -14,6 +14,7 @@ from browser import Console, chromium
 from harness import Cluster, eventually
 from python_package import freezeframe as ff
 from served import MARKUP, PORT, Site, write_some
+from usage import SECOND, shifted
 
 START = np.datetime64("2020-01-01T00:00:00", "ns")
 MS = np.timedelta64(1, "ms")
@@ -270,6 +271,21 @@ def test_a_window_that_reaches_past_the_retention_shows_what_is_left(
     site.cluster.run("dataset", "set", "live", "--retention", "3s", "--yes")
     eventually(lambda: site.cluster.run("at", old, expect=None).returncode == 4)
     console.open(site.url, follow=600, plot="pmu-00000")
+    eventually(lambda: any(plot["lines"][0] for plot in console.plots().values()))
+
+
+def test_expiry_that_overtakes_every_read_leaves_something_to_show(
+        site: Site, console: Console) -> None:
+    old = write_some(site.cluster)
+    site.cluster.spawn("simulate", "--seconds", 600, "--json")
+    site.cluster.run("dataset", "set", "live", "--retention", "8s", "--yes")  # It steps by 1 s.
+    eventually(lambda: site.cluster.run("at", shifted(old, SECOND), expect=None).returncode == 4)
+    console.open(site.url, tab="cluster", follow=600, plot="pmu-00000")
+    console.driver.execute_script("""
+        const prompt = fetch;
+        fetch = (url, options) => new Promise((go) => setTimeout(go, url.includes("t0=") * 1200))
+            .then(() => prompt(url, options));""")
+    console.click("[data-sets=tab] [value=records]")
     eventually(lambda: any(plot["lines"][0] for plot in console.plots().values()))
 
 

@@ -16,6 +16,10 @@ import { chooseWindow, EARLIEST, Window } from "./window.js";
 // The catalogue and the late log may change at any time, and are read again this often.
 const SLOW_RENEWAL_MS = 5000;
 
+// Expiry moves in steps of up to a minute, and may take one while a read is on its way.
+const MARGIN_MAX = 70n * SECOND;
+const RETREATS_MAX = 3n;
+
 watchView(render);
 const health = new Health(render);
 const chooser = new Chooser(render);
@@ -26,15 +30,31 @@ const lists = new Lists();
 
 const expiring = new Set(); // The datasets of which a read has been refused as expired.
 
+// How often expiry has overtaken the reads of one window, and where they have started since.
+let edge = { window: null, retreats: 0n, start: null };
+
 const slowAge = () => Math.floor(Date.now() / SLOW_RENEWAL_MS);
+
+// The part that can be read. Unless some has expired, late records may lie before the first.
+// Each retreat leaves out half of the rest, up to what is about to expire.
+function readableFrom(from, to, { first, stable }) {
+  const window = `${view.dataset} ${view.follow ?? [from, to]}`;
+  if (window !== edge.window) edge = { window, retreats: 0n, start: null };
+  if (!expiring.has(view.dataset)) return from;
+  const oldest = (first ?? stable) - 1n;
+  const kept = stable - oldest;
+  const safe = oldest + least(kept - (kept >> edge.retreats), MARGIN_MAX);
+  const start = greatest(from, safe < to ? safe : oldest);
+  edge.start ??= start;
+  return start;
+}
 
 function sceneIn(bounds) {
   const { archive } = health;
   const length = view.follow && greatest(fromMs(1000 * view.follow), 1000n);
   const to = length ? floorTo(archive ? bounds.last ?? 0n : bounds.stable, least(roundStep(length, 10_000), SECOND)) : view.to;
   const from = length ? greatest(to - length, EARLIEST) : view.from;
-  // Only this part can be read. Unless some has expired, late records may lie before the first.
-  const t0 = expiring.has(view.dataset) ? greatest(from, (bounds.first ?? bounds.stable) - 1n) : from;
+  const t0 = readableFrom(from, to, bounds);
   const t1 = least(to, bounds.stable);
   const read = { dataset: view.dataset, current_names: true };
   const late = view.late ? { with_late: true, revision: view.revision } : {};
@@ -102,8 +122,11 @@ byId("pin").onclick = () => change({ revision: view.revision ? null : newestRevi
 byId("verdict").onclick = () => change({ tab: "cluster" });
 byId("dataset").onchange = ({ target }) => openDataset(target.value);
 
-addEventListener("expired", ({ detail: dataset }) => {
-  if (expiring.has(dataset)) return;
+addEventListener("expired", ({ detail: { page, dataset, t0 } }) => {
+  // Events are also refused for a value from before the window, and a picture for its own instant.
+  const isOvertaken = dataset === view.dataset && edge.start !== null && page !== "events" && t0 >= edge.start;
+  if (isOvertaken && edge.retreats < RETREATS_MAX) edge = { ...edge, retreats: edge.retreats + 1n, start: null };
+  else if (expiring.has(dataset)) return;
   expiring.add(dataset);
   render();
 });

@@ -28,7 +28,7 @@ async function open(page, parameters, signal) {
   if (revision > (newestRevisions.get(parameters.dataset) ?? "")) newestRevisions.set(parameters.dataset, revision);
   if (response.ok) return response;
   const { error, message } = await response.json();
-  if (error === "expired") dispatchEvent(new CustomEvent("expired", { detail: parameters.dataset }));
+  if (error === "expired") dispatchEvent(new CustomEvent("expired", { detail: { page, ...parameters } }));
   throw new Error(message);
 }
 

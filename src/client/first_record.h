@@ -1,0 +1,36 @@
+// Finds a dataset's earliest record that has not expired, while retention moves on.
+#pragma once
+
+#include <functional>
+
+#include "freezeframe/reader.h"
+
+namespace freezeframe::reads {
+
+class FirstRecordSearch {
+ public:
+  using Found = std::optional<Instant>;
+  using FirstIn = std::function<Result<Found>(Instant from, Instant to)>;
+  using Holds = std::function<std::vector<EventHold>()>;
+
+  FirstRecordSearch(FirstIn first_in, Holds holds, Instant stable)
+      : first_in_(std::move(first_in)), holds_(std::move(holds)), stable_(stable) {}
+
+  // `known` is an earlier answer.
+  Result<Found> run(Found known);
+
+ private:
+  // A probe that reads on costs a page, but what it finds is still of use if the horizon moves.
+  enum class Probes : std::uint8_t { read_nothing, read_on };
+
+  Result<Found> first_kept(Probes probes);
+  Result<Instant> find_horizon(const std::vector<EventHold>& holds, Probes probes);
+
+  FirstIn first_in_;
+  Holds holds_;
+  Instant stable_;
+  Instant gone_ = beginning_of_time;
+  std::optional<Found> past_horizon_;  // By the earliest probe that read on.
+};
+
+}  // namespace freezeframe::reads
