@@ -8,6 +8,7 @@ target_precompile_headers(sim PRIVATE <fmt/format.h> <functional> <map> <set> <v
 if(FREEZEFRAME_TESTS)
   add_dependencies(unit-tests sim)
   add_test(NAME sim-seeds COMMAND sim --seeds 1000)
+  add_test(NAME sim-seeds-unprompted COMMAND sim --unprompted --seeds 500)
   add_test(NAME sim-beyond-the-model COMMAND sim --beyond --seeds 300)
   file(GLOB stories CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/stories/*.story)
   foreach(story IN LISTS stories)

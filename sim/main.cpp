@@ -17,6 +17,7 @@ int run_command_line(int argc, char** argv) {
   std::optional<std::uint64_t> seed;
   std::string story;
   bool beyond = false;
+  bool unprompted = false;
   std::string only;
   int verbosity = 0;
   app.add_option("--seed", seed, "Replay one seed");
@@ -30,6 +31,8 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--only", only, "Strike only these, and demand that on-time records are saved")
       ->check(CLI::IsMember({"storage", "gateways", "both"}))
       ->excludes("--beyond");
+  app.add_flag("--unprompted", unprompted, "Demand that groups recover with no operator's help")
+      ->excludes("--beyond");
   app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
       ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
@@ -37,9 +40,10 @@ int run_command_line(int argc, char** argv) {
   const auto play = [&](World& world) {
     if (!story.empty()) return play_story(world, story);
     using enum Faults::Reach;
-    if (only == "both") return run(world, both);
-    if (!only.empty()) return run(world, only == "storage" ? storage_only : gateways_only);
-    run(world, beyond ? beyond_model : within_model);
+    const Operator kind = unprompted ? Operator::absent : Operator::prompt;
+    if (only == "both") return run(world, both, kind);
+    if (!only.empty()) return run(world, only == "storage" ? storage_only : gateways_only, kind);
+    run(world, beyond ? beyond_model : within_model, kind);
   };
   if (seed) {
     World world(*seed, static_cast<World::Verbosity>(std::min(verbosity, 2)));
@@ -48,9 +52,9 @@ int run_command_line(int argc, char** argv) {
                show(world.now()), world.fingerprint());
     return 0;
   }
-  campaign.replay =
-      fmt::format("sim{}{}{} --seed", beyond ? " --beyond" : "",
-                  only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
+  campaign.replay = fmt::format(
+      "sim{}{}{}{} --seed", beyond ? " --beyond" : "", unprompted ? " --unprompted" : "",
+      only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
   campaign.run = [&](std::uint64_t each) {
     World world(each, World::Verbosity::quiet);
     play(world);

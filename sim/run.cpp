@@ -101,8 +101,18 @@ class Run {
            });
   }
 
+  // C2: with no client, a group that has ever had the time outlasts its outage ten times over.
+  void demand_frontiers_unprompted() {
+    const Instant now = world_.now();
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      if (!is_live(checker) || checker.stable() < start_of_run) continue;
+      REQUIRE(world_.run_until([&, &checker = checker] { return checker.stable() >= now; },
+                               patience + 10 * (now - checker.stable())),
+              "stuck: waited in vain for a frontier with no operator\n{}", cluster_.survey());
+    }
+  }
+
   void recover() {
-    if (world_.random().one_in(2)) demand_frontiers_unprompted();
     bear_witness(world_.now());
     demand_the_operators_changes();
     demand_progress("after the faults");
@@ -152,17 +162,6 @@ class Run {
  private:
   static bool is_live(const GroupChecker& checker) {
     return checker.latest().settings.kind == DatasetKind::live;
-  }
-
-  // C2: with no client, a group that has ever had the time outlasts its outage ten times over.
-  void demand_frontiers_unprompted() {
-    const Instant now = world_.now();
-    for (const auto& [group, checker] : cluster_.checkers()) {
-      if (!is_live(checker) || checker.stable() < start_of_run) continue;
-      REQUIRE(world_.run_until([&, &checker = checker] { return checker.stable() >= now; },
-                               patience + 10 * (now - checker.stable())),
-              "stuck: waited in vain for a frontier with no operator\n{}", cluster_.survey());
-    }
   }
 
   // C2: a group takes no time that no client bears out, and the directory may yet make one.
@@ -233,7 +232,7 @@ class Run {
 
 }  // namespace
 
-void run(World& world, Faults::Reach reach) {
+void run(World& world, Faults::Reach reach, Operator kind) {
   using enum Faults::Reach;
   if (reach == within_model) {
     reach = world.random().pick({storage_only, gateways_only, both, reach, reach, reach});
@@ -250,6 +249,7 @@ void run(World& world, Faults::Reach reach) {
     run.demand_whole_replicas();
     return;
   }
+  if (kind == Operator::absent) run.demand_frontiers_unprompted();
   run.recover();
   if (world.random().one_in(2)) run.outlive_one_node();
   run.finish_archive();

@@ -5,7 +5,11 @@
 
 namespace freezeframe::sim {
 
+// As the faults end, one asks for `status` at once, and the other only when every frontier moves.
+// A run can show the deadline of only one of them.
+enum class Operator : std::uint8_t { prompt, absent };
+
 // Returns only if every check held.
-void run(World& world, Faults::Reach reach);
+void run(World& world, Faults::Reach reach, Operator kind);
 
 }  // namespace freezeframe::sim

@@ -74,7 +74,8 @@ bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
 bool Outages::may_have_what_its_partner_lacks(std::size_t gateway) const {
   const std::vector<Span>& spans = spans_.at(1 - gateway);
   const Instant started = spans.empty() ? start_of_run : spans.back().until;
-  return own_seal_ < started + site_.lateness + sources_start + margin;
+  return spans_.at(gateway).back().sealed <= started + reopening &&
+         own_seal_ < started + site_.lateness + sources_start + margin;
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {

@@ -81,14 +81,14 @@ def _restore(site: Client, restored: Client, record: Record, cuts: dict[str, int
     time.sleep(draw.choice([0.03, 0.1, 0.3, 1]))
     process.kill()
     site.note(f"a restore is killed: exit {process.wait()}")
-    if process.returncode != -signal.SIGKILL:
-        return process.returncode == 0
+    if process.returncode not in (0, -signal.SIGKILL):
+        return False
     answering = [name for name, cut in cuts.items()
                  if (restored.operate("sensors", "--dataset", name) or {}).get("sensors")
                  and _digest(restored, name, cut, "2s").returncode == 0]
     for name in answering:
         _compare_digests(site, restored, record, name, cuts[name])
-    return bool(answering or restored.operate(*command))
+    return bool(answering or (process.returncode and restored.operate(*command)))
 
 
 def _digest(client: Client, dataset: str, at: int,
