@@ -18,4 +18,4 @@ If the first frames after a glitch were lost or delayed, the correction stayed t
 For 2 s after a step, a frame that is delayed by over half of it is stamped by the old correction.
 
 **What is left.** Frames over `max_skew` ahead are still `future` (`AStepForwardIsTakenOutAtOnce`, expected to fail). A step and a glitch are the same until the glitch ends. Had such frames been saved, a clock that came back
-would give numbers beneath saved ones, and those sound frames would be `out_of_order`. A step of under a period gives the same frames at the same moments as a faster path, and is worked off.
+would give numbers beneath saved ones, and those sound frames would be `out_of_order`. Spare keys for them would not do: a restarted standby has seen no step, and would log the same frames under their usual keys. A step of under a period gives the same frames at the same moments as a faster path, and is worked off.

@@ -30,6 +30,10 @@ constexpr int excess_drain_ratio = 4;
 constexpr Duration rise_remembered = 1s;
 constexpr Duration glitch_max = 2s;
 
+// For this long, frames that are late by just such a step show that the clock has come back.
+constexpr Duration former_line_kept = 1min;
+constexpr std::size_t former_lines_max = 4;
+
 constexpr Duration fall_max = 50us;
 
 constexpr std::uint8_t beats_for_a_step = 8;
@@ -106,14 +110,15 @@ void ClockTracker::consider_fall(SensorTime time, std::uint32_t content, Instant
                                  const ClockLimits& limits) {
   const Duration delay = delay_of(time, arrival);
   const Duration usual = usual_delay(limits);
+  const Duration period{static_cast<std::int64_t>(period_ns_)};
   Fall& fall = past_->fall;
   if (!fallen_) {
-    const Duration period{static_cast<std::int64_t>(period_ns_)};
     fall = {last_time_, last_content_, false, last_time_ - time + 2 * period + usual, line_.slope};
   }
   fall.taken_again |= time == fall.from && content != fall.content;
-  fallen_ =
-      period_ns_ > 0 && !acquiring_ && delay > usual && (time < fall.from || fall.taken_again);
+  // A step that repeats a time is at least a period, and may have swollen the usual delay itself.
+  fallen_ = period_ns_ > 0 && !acquiring_ && delay > std::min(usual, period / 2) &&
+            (time < fall.from || fall.taken_again);
   if (!fallen_) return;
   const Duration arrived = arrival - fall.arrival;
   if (time <= last_time_ || std::chrono::abs(time - fall.time - arrived) > arrived / 4) {
@@ -126,12 +131,68 @@ void ClockTracker::consider_fall(SensorTime time, std::uint32_t content, Instant
   fallen_ = false;
   if (fall.least_delay > fall.step_max) return;
   RARE_PATH("gateway: a device's clock stepped back");
-  line_ = {time, correction_at(std::max(time, line_.anchor)) + fall.least_delay, fall.slope};
+  step_back({time, correction_at(std::max(time, line_.anchor)) + fall.least_delay, fall.slope},
+            fall.least_delay, arrival);
+}
+
+void ClockTracker::step_back(const ClockLine& line, Duration by, Instant arrival) {
+  line_ = line;
   excess_ = Duration::zero();
-  past_->jump = fall.least_delay;
+  past_->jump = by;
   past_->envelope.clear();
-  risen_ = false;
-  forget_windows(time, arrival);
+  risen_ = fallen_ = false;
+  forget_windows(line.anchor, arrival);
+}
+
+void ClockTracker::remember_line(SensorTime time, Instant arrival, Duration step,
+                                 const ClockLimits& limits) {
+  std::vector<Former>& formers = past_->formers;
+  const Duration correction = correction_at(time);
+  const Duration slack = std::min(usual_delay(limits) + measurable_min, step / 4);
+  std::erase_if(formers, [&](const Former& former) {
+    return std::chrono::abs(former.line.at(time) - correction) <= measurable_min;
+  });
+  if (formers.size() >= former_lines_max) formers.erase(formers.begin());
+  formers.push_back({{time, correction, line_.slope}, slack, arrival + former_line_kept});
+  may_return_ = true;
+}
+
+// A clock that comes back need repeat no time. It is far likelier than a path that gets slower by
+// the very step, and if it was the path after all, a line that is too high heals within a second.
+void ClockTracker::consider_return(SensorTime time, Instant arrival) {
+  std::vector<Former>& formers = past_->formers;
+  std::erase_if(formers, [&](const Former& former) { return arrival > former.kept_until; });
+  may_return_ = !formers.empty();
+  for (Former& former : formers) {
+    const Duration correction = former.line.at(time);
+    const Duration delay = arrival - Instant{time.time_since_epoch() + correction} - path_delay();
+    const Duration step = correction - line_.at(time);
+    const Duration slack = ClockLine{former.line.anchor, former.slack, drift_max}.at(time);
+    if (acquiring_ || step <= 2 * former.slack ||
+        std::chrono::abs(delay) > std::min(std::max(slack, former.slack), step / 4)) {
+      former.count = 0;
+      continue;
+    }
+    if (former.count++ == 0 || time <= last_time_) {
+      std::tie(former.time, former.arrival, former.least_delay, former.count) =
+          std::tuple(time, arrival, delay, 1U);
+    }
+    former.least_delay = std::min(former.least_delay, delay);
+    // A backlog passes through every delay, but arrives far faster than it was taken.
+    const Duration arrived = arrival - former.arrival;
+    if (former.count < window_records_min || arrived < spell_length_min ||
+        std::chrono::abs(time - former.time - arrived) > arrived / 4) {
+      continue;
+    }
+    RARE_PATH("gateway: a device's clock came back");
+    const ClockLine line{time, correction + former.least_delay, former.line.slope};
+    return step_back(line, line.offset - correction_at(time), arrival);
+  }
+}
+
+void ClockTracker::forget_steps() {
+  risen_ = may_return_ = false;
+  past_->formers.clear();
 }
 
 // No delay makes a frame early, so one that skips a report and is early shows a step. That may be a
@@ -144,16 +205,20 @@ Duration ClockTracker::consider_rise(SensorTime time, std::uint64_t seq, Instant
   if (acquiring_ || early > 2 * limits.correction_max) return 0ns;
   const Duration correction = correction_at(time);
   Rise& rise = past_->rise;
-  if (!risen_) {
-    if (seq <= last_seq_ + 1 || early <= std::max(period, device_step_min)) return 0ns;
+  if ((!risen_ || rise.is_lapsed) && seq > last_seq_ + 1 &&
+      early > std::max(period, device_step_min)) {
     RARE_PATH("gateway: a device's clock stepped forward");
     rise = {{time, correction - early, line_.slope}, arrival};
+    remember_line(time, arrival, early, limits);
+  } else if (!risen_) {
+    return 0ns;
   }
   rise.line.offset -= std::max(rise.line.at(time) - (correction - early), 0ns);
   const Duration step = correction - rise.line.at(time);
   risen_ = step > rhythm_slack && arrival < rise.shown_at + rise_remembered;
   if (!risen_) return 0ns;
-  if (early <= step / 2) {
+  rise.is_lapsed = early <= step / 2;
+  if (rise.is_lapsed) {
     if (!std::exchange(rise.has_lapsed, true) && excess_ <= rhythm_slack)
       forget_windows(time, arrival);
     return 0ns;
@@ -239,7 +304,7 @@ void ClockTracker::change_trust(SensorTime time, bool doubted) {
   line_ = {time};
   excess_ = past_->granted = Duration::zero();
   past_->inherited = false;
-  risen_ = false;
+  forget_steps();
   past_->envelope.clear();
   if (corrects_) past_->envelope.add({time, path_delay()});
   count_ = 0;
@@ -365,7 +430,7 @@ void ClockTracker::shift(Duration by) {
   }
   past_->envelope.clear();
   past_->last_lowest.reset();
-  risen_ = false;
+  forget_steps();
   past_->in_doubt = true;  // Which of the two it was is a guess, until a window is on time.
   last_arrival_ += by;
   window_end_ = beginning_of_time;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <vector>
 
 #include "freezeframe/catalog.h"
 #include "gateway/clock/clock_claim.h"
@@ -54,6 +55,8 @@ class ClockTracker {
       if (!in_rhythm(time, seq)) consider_step(time, seq, arrival, limits);
       if (time <= last_time_ || fallen_) [[unlikely]]
         consider_fall(time, content.value_or(0), arrival, limits);
+      if (may_return_) [[unlikely]]
+        consider_return(time, arrival);
       if (content && (seq != last_seq_ + 1 || risen_)) [[unlikely]]
         rest = -consider_rise(time, seq, arrival, limits);
       last_content_ = content.value_or(0);
@@ -114,7 +117,19 @@ class ClockTracker {
   struct Rise {
     ClockLine line;  // As it is since.
     Instant shown_at;
-    bool has_lapsed = false;  // Some frame has not shown it.
+    bool has_lapsed = false;  // Some frame has not shown it,
+    bool is_lapsed = false;   // and whether the last was such.
+  };
+
+  // The line as it was before such a step, and the frames in a row that have fitted it again.
+  struct Former {
+    ClockLine line;
+    Duration slack{};
+    Instant kept_until;
+    SensorTime time;  // Of the first of those.
+    Instant arrival;
+    Duration least_delay{};
+    std::uint32_t count = 0;
   };
 
   // What only the end of a window needs.
@@ -136,6 +151,7 @@ class ClockTracker {
     bool just_estimated = false;
     Fall fall;
     Rise rise;
+    std::vector<Former> formers;
   };
 
   static constexpr Duration rhythm_slack = std::chrono::microseconds(250);
@@ -167,6 +183,10 @@ class ClockTracker {
                      const ClockLimits& limits);
   Duration consider_rise(SensorTime time, std::uint64_t seq, Instant arrival,
                          const ClockLimits& limits);
+  void remember_line(SensorTime time, Instant arrival, Duration step, const ClockLimits& limits);
+  void consider_return(SensorTime time, Instant arrival);
+  void step_back(const ClockLine& line, Duration by, Instant arrival);
+  void forget_steps();
   void forget_windows(SensorTime time, Instant arrival);
   Duration delay_of(SensorTime time, Instant arrival) const;
   Duration usual_delay(const ClockLimits& limits) const;
@@ -193,6 +213,7 @@ class ClockTracker {
   bool acquiring_ = false;
   bool fallen_ = false;
   bool risen_ = false;
+  bool may_return_ = false;
   ClockClaim claim_;
   Duration bound_ = Duration::max();  // Of the correction that is applied.
   std::uint64_t last_seq_ = 0;

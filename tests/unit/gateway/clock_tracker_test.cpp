@@ -130,6 +130,14 @@ TEST_F(TrackedDevice, AStepBackIsTakenOutOnceItsTimesAreNew) {
   }
 }
 
+TEST_F(TrackedDevice, SoIsOneWheneverAWindowEnds) {
+  for (int round = 0; round < 30; ++round) {
+    offset -= 80ms;
+    report_for(70ms);
+    ASSERT_LT(report_for(2s + round * period), 500us) << round;
+  }
+}
+
 TEST_F(TrackedDevice, ASlowerPathIsNoStepThoughFramesChangePlacesOrComeAgain) {
   for (const std::uint64_t back : {0, 1, 3}) {
     now += 2 * period;
@@ -180,6 +188,43 @@ TEST_F(TrackedDevice, AGlitchMovesNoLaterFrame) {
       worst = std::max(worst, report_for(3s + round * period));
       ASSERT_LT(worst, 700us) << step.count() << " " << lasts.count() << " " << round;
     }
+  }
+}
+
+TEST_F(TrackedDevice, NorDoManyShortOnesInARow) {
+  for (const Duration apart : {40ms, 200ms, 700ms}) {
+    for (int round = 0; round < 60; ++round) {
+      const Duration step = round % 3 == 0 ? 80ms : 50ms;
+      offset += step;
+      Duration worst = report_for(round % 4 * 100ms + period);
+      offset -= step;
+      now += round % 2 * step;
+      worst = std::max(worst, report_for(apart));
+      ASSERT_LT(worst, 700us) << apart.count() << " " << round;
+    }
+  }
+}
+
+TEST_F(TrackedDevice, OneThatWasFollowedIsTakenBackAtTheThirdFrame) {
+  for (const Duration step : {30ms, 80ms, 150ms, 190ms}) {
+    for (int round = 0; round < 12; ++round) {
+      offset += step;
+      report_for(round % 3 == 0 ? 20s : round % 3 * 1500ms);
+      offset -= step;
+      now += round % 2 * step;
+      for (int frames = 0; frames < 2; ++frames) report_for(1ms);
+      ASSERT_LT(report_for(round % 4 * 1s + 200ms), 1ms) << step.count() << " " << round;
+    }
+  }
+}
+
+TEST_F(TrackedDevice, ABacklogAfterAStepForwardIsNoReturn) {
+  offset += 80ms;
+  report_for(5s);
+  for (int held = 1; held < 12; ++held) {
+    const Instant released = now += held * period;
+    for (int frame = 0; frame < held; ++frame) EXPECT_LT(hear(++seq, released), 700us) << held;
+    EXPECT_LT(report_for(500ms), 700us) << held;
   }
 }
 
