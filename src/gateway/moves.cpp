@@ -35,8 +35,18 @@ void Core::plan_move(SensorId sensor) {
 }
 
 void Core::advance_moves() {
+  // A file may have filled an outage's gap, and its rows give way only to records in their group.
+  std::set<const Writer*> logging_a_backlog;
+  for (const auto& [group, writer] : writers_) {
+    if (!context_.is_script() && writer.stream().is_open() && writer.has_late() &&
+        writer.oldest_pending() < writer.stream().asked_at()) {
+      logging_a_backlog.insert(&writer);
+    }
+  }
   for (auto move = moves_.begin(); move != moves_.end();) {
-    move = advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
+    const bool waits = move->second.to.writer == nullptr &&
+                       logging_a_backlog.contains(places_[raw(move->first)].writer);
+    move = !waits && advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
   }
   for (auto& [group, writer] : writers_) {
     writer.sealer().unpin();

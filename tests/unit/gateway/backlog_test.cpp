@@ -309,5 +309,24 @@ TEST_F(Outage, ABurstOfLateRecordsAndDuplicatesDelaysNoOther) {
   EXPECT_EQ(gateway->count(Verdict::late), 20'000U);
 }
 
+// A file's rows may have filled the gap, and give way only to records in their own group.
+TEST(ABacklog, IsLoggedInTheGroupThatItsSensorWasIn) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "north", .grace = 50ms});
+  // As if it were long, it is not logged at once.
+  rig.loses = [](const KeyMessage& message) { return std::holds_alternative<Frontier>(message); };
+  rig.run_rounds(600, [&](std::uint64_t seq) {
+    gateway.seat.deaf = gateway.seat.mute = seq >= 50 && seq < 250;
+    if (seq == 200) rig.move_sensor(sensor, 1);
+    if (seq == 450) rig.loses = {};
+    gateway.send({sensor, seq, rig.now()});
+  });
+  rig.run_for(200ms);
+  for (std::uint64_t seq = 110; seq < 190; ++seq)
+    ASSERT_EQ(rig.verdict_in_group({sensor, 1, seq}, 0), Verdict::late) << seq;
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 600}, 1), Verdict::saved);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
