@@ -16,6 +16,6 @@ Both of a pair see the same entry, so neither can store a frame twice. For about
 
 **Cost.** A look-up for each such frame, which holds the seal for a round trip. A gateway of 0.4.0 does not know spare keys, and still counts the frame as lost.
 
-**What is left.** A true frame with the very values of the false one cannot be told from a repeat of it.
+A true frame with the very values of the false one was [still lost](a-true-frame-passed-for-its-future-twin.md).
 
 **Considered.** Having each gateway remember which numbers it had called `future`. If only the standby had heard the false frame, the true one would be stored under two keys.

@@ -54,7 +54,7 @@ Instant Backlog::timed_drained() const {
 
 void Backlog::mark_overheard() {
   take_if([](Parcel& parcel) {
-    parcel.arrival.origin = std::max(parcel.arrival.origin, Origin::overheard);
+    parcel.arrival.stand_by();
     return false;
   });
 }

@@ -40,7 +40,7 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
   const bool is_new = group_.is_new(index, offer, base);
   if (is_new && !late) return false;
   if (is_new ? reject_at_once(index, offer, base, arrival)
-             : is_owed_a_verdict(arrival.origin) && repeat_at_once(index, offer, base)) {
+             : is_owed_a_verdict(arrival.origin) && repeat_at_once(index, offer, base, arrival)) {
     group_.drafts.open().include(arrival);
     return true;
   }
@@ -95,12 +95,13 @@ bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base,
   return true;
 }
 
-bool Door::repeat_at_once(std::uint32_t index, const Offer& offer, Instant base) {
+bool Door::repeat_at_once(std::uint32_t index, const Offer& offer, Instant base,
+                          const Arrival& arrival) {
   repeated_at_ = context_.now.steady;
   const Hot& hot = group_.sensors.hot(index);
   const auto first = has_room() ? group_.drafts.find(hot.latest, offer.key) : std::nullopt;
   // Only what the group has may send a frame to a spare key, since a draft may yet be lost.
-  if (!first || spare_key(context_, offer, base, *first)) return false;
+  if (!first || spare_key(context_, offer, base, arrival, *first)) return false;
   group_.drafts.open().repeat(offer, *first, hot.layout);
   return true;
 }

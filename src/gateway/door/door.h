@@ -35,7 +35,8 @@ class Door {
   bool may_follow_a_first_attempt(Instant base, const Arrival& arrival) const;
   bool reject_at_once(std::uint32_t index, const Offer& offer, Instant base,
                       const Arrival& arrival);
-  bool repeat_at_once(std::uint32_t index, const Offer& offer, Instant base);
+  bool repeat_at_once(std::uint32_t index, const Offer& offer, Instant base,
+                      const Arrival& arrival);
 
   Context& context_;
   GroupState& group_;

@@ -9,7 +9,7 @@ namespace freezeframe::gateway {
 
 // Nothing if `first`, which has the frame's key, stands for it or makes it a `conflict`.
 std::optional<Key> spare_key(const Context& context, const Offer& frame, Instant base,
-                             const Judged& first);
+                             const Arrival& arrival, const Judged& first);
 
 // No device times its frames to the nanosecond, so this is no other frame's number.
 inline bool has_last_spare_key(const Offer& frame) {

@@ -164,36 +164,12 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
   return passed;
 }
 
-// P11. A device's frame that repeats a time is lost, and is counted only if its values are
-// compared. After a takeover the frame that it repeats may have gone by the live lane, unseen here.
-bool LateLane::may_repeat_a_time(const Parcel& parcel) {
-  const Origin origin = parcel.arrival.origin;
-  const GatewayOptions& options = context_.setup.options;
-  if (!options.session_of || !options.standby || (!is_own(origin) && origin != Origin::overheard))
-    return false;
-  bool any = !group_.stream.standing_by() &&
-             context_.now.steady < parcel.arrival.latest + 2 * context_.grace();
-  parcel.records->for_each([&](const Offer& offer, Instant, std::uint32_t) {
-    const auto [greatest, is_first] = greatest_.try_emplace(offer.key.sensor, offer.key);
-    const bool fell = !is_first && offer.key.session == greatest->second.session &&
-                      offer.key.seq <= greatest->second.seq;
-    if (!fell) greatest->second = offer.key;
-    any = any || fell;
-  });
-  return any;
-}
-
 // The door's memory is as good as a look-up for a key that it knows to be new.
 std::size_t LateLane::sort(Parcel parcel) {
-  const bool compares = may_repeat_a_time(parcel);
-  if (compares) parcel.arrival.origin = Origin::own;
   if (group_.stream.standing_by() && !group_.claims.stopped()) {
     // What has waited this long is a backlog of its own, of which the writer may have had none.
     const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady;
-    if (!compares) {
-      parcel.arrival.origin =
-          std::max(parcel.arrival.origin, old ? Origin::lacking : Origin::overheard);
-    }
+    parcel.arrival.stand_by(old ? Origin::lacking : Origin::overheard);
     if (parcel.count > 0) doubtful_.push_back(std::move(parcel));
     return 0;
   }
@@ -240,7 +216,8 @@ std::size_t LateLane::resolve(Parcel parcel) {
       arrival.origin = Origin::own;  // So the next look-up asks what its verdict is.
       return doubtful_.add(item.offer, item.base, layout, arrival);
     }
-    if (const std::optional<Key> spare = lookup_.spare_key_of(item.offer, item.base)) {
+    if (const std::optional<Key> spare =
+            lookup_.spare_key_of(item.offer, item.base, item.arrival)) {
       item.offer.key = *spare;
       return group_.late.add(item.offer, item.base, layout, item.arrival);
     }
@@ -396,8 +373,10 @@ void LateLane::start_lookup() {
   if (origin == Origin::overheard && !runs.empty()) {
     scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
   }
+  // P11. A device may give one time to two frames, and each of a pair may hear only one of them.
+  const bool compares = context_.setup.options.session_of && !is_owed_a_verdict(origin);
   if (!runs.empty() && group_.stream.writer()->config()->has_side_streams() &&
-      (origin == Origin::overheard || !any_moved) && !may_share_keys(asked_)) {
+      (origin == Origin::overheard || !any_moved) && !compares) {
     lookup_.ask(std::move(runs), scope);
   } else {
     asked_ = parcels_within(verdicts_bytes_max);
@@ -412,17 +391,6 @@ void LateLane::start_lookup() {
   placed_.clear();
   const Duration rest = is_own(origin) ? small_lookup_every : standby_lookup_every;
   ask_at_ = others.empty() ? context_.now.steady + rest : long_ago;
-}
-
-// If so, that a key has a verdict does not show that its frame has.
-bool LateLane::may_share_keys(std::size_t parcels) const {
-  const FalseTimes& times = group_.sensors.false_times();
-  bool any = false;
-  for (std::size_t nth = 0; nth < parcels && !times.empty(); ++nth) {
-    doubtful_.parcels()[nth].records->for_each(
-        [&](const Offer& offer, Instant, std::uint32_t) { any |= times.covers(offer.time); });
-  }
-  return any;
 }
 
 KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved) {
@@ -449,6 +417,7 @@ KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& 
 
 void LateLane::spool(Uptime arrived_by) {
   if (context_.spool->closing()) confirmer_.give_back();
+  group_.untold.spool(group_.id, arrived_by);
   doubtful_.spool(arrived_by, false);
   deferred_.spool(arrived_by);
   group_.late.spool(arrived_by);

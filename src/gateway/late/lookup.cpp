@@ -205,9 +205,10 @@ std::optional<Judged> Lookup::first_of(const Key& key) const {
   return Judged{table[found.row], found.verdict};
 }
 
-std::optional<Key> Lookup::spare_key_of(const Offer& offer, Instant base) const {
+std::optional<Key> Lookup::spare_key_of(const Offer& offer, Instant base,
+                                        const Arrival& arrival) const {
   const std::optional<Judged> first = first_of(offer.key);
-  return first ? spare_key(context_, offer, base, *first) : std::nullopt;
+  return first ? spare_key(context_, offer, base, arrival, *first) : std::nullopt;
 }
 
 bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
@@ -215,7 +216,9 @@ bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
   const Origin origin = arrival.origin;
   CHECK(answered(), "a look-up is used before its answer");
   const std::optional<Judged> first = first_of(offer.key);
-  if (first && is_owed_a_verdict(origin)) {
+  // P11. A device's frame is lost if its key stands for another, and that has to be counted.
+  if (first && (is_owed_a_verdict(origin) ||
+                (context_.setup.options.session_of && !is_retry_of(offer, first->record)))) {
     repeats_.include(arrival);
     if (origin == Origin::unacked && is_retry_of(offer, first->record)) {
       repeats_.restore(offer, *first, layout);

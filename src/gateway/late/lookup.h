@@ -46,7 +46,7 @@ class Lookup {
   std::optional<Judged> first_of(const Key& key) const;
 
   // The key that a device's frame goes on to, if its own stands for another. Likewise.
-  std::optional<Key> spare_key_of(const Offer& offer, Instant base) const;
+  std::optional<Key> spare_key_of(const Offer& offer, Instant base, const Arrival& arrival) const;
 
   // False if the key has no verdict. Otherwise the offer is answered, by the next `report`.
   bool settle(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival);

@@ -1,5 +1,7 @@
 #include "gateway/late/untold.h"
 
+#include "gateway/spool/spool.h"
+
 namespace freezeframe::gateway {
 namespace {
 
@@ -56,6 +58,17 @@ Untold::Part Untold::pop_front() {
   bytes_ -= part.parcel.records->bytes();
   count_ -= part.parcel.count;
   return part;
+}
+
+void Untold::spool(GroupId group, Uptime arrived_by) {
+  Spool& spool = *context_.spool;
+  for (Part& part : parts_) {
+    Parcel& parcel = part.parcel;
+    if (spool.lacks(parcel.arrival, arrived_by) && !spool.puts_off() &&
+        spool.write(group, parcel, *parcel.records)) {
+      parcel.arrival.unspooled = never;
+    }
+  }
 }
 
 Uptime Untold::oldest() const {

@@ -40,6 +40,9 @@ class Untold {
   const std::deque<Part>& parts() const { return parts_; }
   Part pop_front();
 
+  // After a kill, the next run can then tell of them.
+  void spool(GroupId group, Uptime arrived_by);
+
   bool empty() const { return parts_.empty(); }
   bool full() const { return bytes_ >= bytes_max; }
   std::size_t bytes() const { return bytes_; }

@@ -48,7 +48,8 @@ void Doubts::on_message(GroupId from, const KeyMessage& message) {
     const std::uint32_t layout = group_.sensors.hot(line.index).layout;
     group_.waiting.erase_if(line, [&](Held& held) {
       if (held.search != Search::under_way) return false;
-      if (const std::optional<Key> spare = lookup_.spare_key_of(held.offer(), held.base)) {
+      if (const std::optional<Key> spare =
+              lookup_.spare_key_of(held.offer(), held.base, held.arrival)) {
         std::tie(held.key, held.search) = std::pair(*spare, Search::none);
         return false;
       }

@@ -48,6 +48,11 @@ struct Arrival {
 
   Uptime came_by() const { return latest - sooner_by; }
 
+  // The other of a pair may tell of them. But it cannot of what an earlier run had logged itself.
+  void stand_by(Origin as = Origin::overheard) {
+    if (origin != Origin::recovered) origin = std::max(origin, as);
+  }
+
   void include(const Arrival& other) {
     earliest = std::min(earliest, other.earliest);
     latest = std::max(latest, other.latest);

@@ -132,7 +132,7 @@ void Standby::on_frontier() {
   while (!backlog.empty() && context_.greatest_base_of(backlog.front()) <= watch_.frontier()) {
     Parcel parcel = backlog.pop_front();
     if (has_unwritten_record(parcel)) overlooked_at_ = context_.now.steady;
-    parcel.arrival.origin = std::max(parcel.arrival.origin, Origin::overheard);
+    parcel.arrival.stand_by();
     group_.late.push_back(std::move(parcel));
   }
 }

@@ -110,5 +110,63 @@ TEST(RepeatedTimes, AreCountedAsLostByAStandby) {
   }
 }
 
+// Each hears one of the two frames of those times, so neither sees a key fall.
+TEST(RepeatedTimes, AreCountedThoughEachOfAPairHearsOnlyOneFrameOfATime) {
+  for (const bool standby_hears_first : {false, true}) {
+    Rig rig({.lateness = 50ms});
+    const SensorId sensor = rig.add_sensor(0, {.rate = 500});
+    const GatewayOptions paired{
+        .slot = "north", .standby = true, .session_of = [](auto&&...) { return 1U; }};
+    Station& writer = rig.add_gateway({sensor}, paired);
+    Station& standby = rig.add_gateway({sensor}, paired);
+    const Instant start = rig.now();
+    const auto report = [&](int from, int to, double value, const std::vector<Station*>& to_each) {
+      for (int seq = from; seq <= to; ++seq, rig.run_for(2ms)) {
+        for (Station* each : to_each)
+          each->send({sensor, std::uint64_t(seq), start + (seq - 1) * 2ms, value});
+      }
+    };
+    report(1, 95, 0, {&writer, &standby});
+    report(96, 100, 0, {standby_hears_first ? &standby : &writer});
+    report(96, 100, 1, {standby_hears_first ? &writer : &standby});
+    report(101, 150, 1, {&writer, &standby});
+    rig.run_for(500ms);
+    EXPECT_EQ(rig.stored().size(), 150U);
+    EXPECT_EQ(writer.core().status().lost + standby.core().status().lost, 5U);
+    EXPECT_EQ(standby.core().status().pending, 0U);
+  }
+}
+
+// The writer logs them, and is killed before it can tell that no entry of the other's stands.
+TEST(LateRecordsOfAPair, GetTheirVerdictsFromASuccessorThatStandsBy) {
+  MemoryDisk disk;
+  Rig rig({.lateness = 50ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const GatewayOptions paired{.slot = "north", .standby = true};
+  rig.spool = &disk;
+  Station& writer = rig.add_gateway({sensor}, paired);
+  rig.spool = nullptr;
+  Station& other = rig.add_gateway({sensor}, paired);
+  rig.run_for(200ms);
+  rig.loses = [](const KeyMessage& message) {
+    return std::holds_alternative<FoundVerdicts>(message);
+  };
+  for (std::uint64_t seq = 1; seq <= 5; ++seq) {
+    for (Station* each : {&writer, &other}) each->send({sensor, seq, rig.now() - 150ms});
+  }
+  rig.run_for(300ms);
+  ASSERT_EQ(writer.answers.size() + other.answers.size(), 0U);
+  writer.kill();
+  rig.loses = {};
+  ASSERT_TRUE(rig.run_until([&] { return other.core().status().groups_writing == 1; }));
+  rig.spool = &disk;
+  Station& successor = rig.add_gateway({sensor}, paired);
+  rig.run_for(1s);
+  ASSERT_EQ(successor.core().status().groups_standing_by, 1U);
+  EXPECT_EQ(successor.recovered.size(), 5U);
+  for (const auto& [key, verdict] : successor.recovered) EXPECT_EQ(verdict, Verdict::late);
+  EXPECT_EQ(successor.core().status().pending, 0U);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -21,7 +21,8 @@ class NearFalseTime : public testing::Test {
     for (; frames > 0; --frames) {
       const Instant time = rig.now() + ahead;
       const auto number = static_cast<std::uint64_t>(time.time_since_epoch() / period);
-      sent.push_back({{sensor, number, time, static_cast<double>(sent.size()), {}, flags}, ahead});
+      const double value = values_vary ? static_cast<double>(sent.size()) : 0;
+      sent.push_back({{sensor, number, time, value, {}, flags}, ahead});
       for (Station* each : gateways) each->send(sent.back().first);
       rig.run_for(period);
     }
@@ -59,6 +60,7 @@ class NearFalseTime : public testing::Test {
   Rig rig{{.lateness = 200ms}};
   SensorId sensor = rig.add_sensor(0, {.rate = 100, .clock = ClockKind::tracked, .rising = true});
   std::uint32_t flags = 0;
+  bool values_vary = true;
   std::vector<Sent> sent;
 };
 
@@ -85,6 +87,37 @@ TEST_F(NearFalseTime, CostsNoneThatOnlyTheStandbyHears) {
   report(4, {pair[1]});
   report(100, pair);
   expect_all_kept(pair, 4);
+}
+
+TEST_F(NearFalseTime, CostsNoneThatHasItsVeryValues) {
+  values_vary = false;
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(4, pair, 150ms);
+  report(13, pair);
+  report(2, {pair[1]});
+  report(100, pair);
+  expect_all_kept(pair, 2);
+}
+
+TEST_F(NearFalseTime, NorWhileTheClockIsBeingMeasured) {
+  values_vary = false;
+  const std::vector lone{&add_gateway(false)};
+  report(2, lone, 150ms);
+  report(100, lone);
+  expect_all_kept(lone);
+}
+
+TEST_F(NearFalseTime, ThatComesTwiceIsLoggedOnce) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(1, pair, 150ms);
+  for (int copies = 0; copies < 3; ++copies, rig.run_for(period)) {
+    for (Station* each : pair) each->send(sent.back().first);
+  }
+  rig.run_for(20 * period);
+  report(50, pair);
+  expect_all_kept(pair);
 }
 
 TEST_F(NearFalseTime, IsLoggedThoughOnlyTheStandbyHearsIt) {

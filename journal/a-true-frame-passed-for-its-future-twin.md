@@ -1,0 +1,18 @@
+# A true frame passed for a repeat of its `future` twin
+
+**How it showed.** A tracked device with steady values was 150 ms ahead for a few frames, beside a pair or while it was being measured. The true frames of those times were in no picture, and in no total.
+
+**Who found it.** A reading of the code.
+
+**Cause.** A frame went on to [a spare key](a-near-false-time-took-a-true-key.md) only if its values differed from those of the entry that had its key.
+
+**Fix.** It also does if that entry is `future`, and the frame came when its time was due, by about the same correction. The other of a pair may not find the false frame `future`,
+but then that frame is either still early or corrected much further, so it keeps its one key.
+
+**Tests.** `NearFalseTime.CostsNoneThatHasItsVeryValues`, `NorWhileTheClockIsBeingMeasured`, and `ThatComesTwiceIsLoggedOnce` for the other side.
+
+**Cost.** A copy of the false frame that is held up until its time is due is taken for the true one, as it always was with a trusted clock.
+
+**Considered.** Remembering which times a device has given twice: a restart forgets that, and a standby may have heard only one.
+
+**Not changed.** If the twin was saved, with its step taken out, a frame with its time and values is a repeat of it. Two gateways' corrections may differ by as much as such a step, so each frame could be stored twice.
