@@ -18,4 +18,7 @@ tells how old the records were. That holds for the records that wait for a senso
 
 **Considered.** Doubting every marker with no list, and all files with no marker, would raise a false alarm at each upgrade, and miss a spool of one file.
 
-**What remains.** If the witness is removed as well, as with the whole folder, the gateway cannot be told from a new one.
+**What no fix can do.** If the witness is removed as well, as with the whole folder, nothing is reported (`test_a_spool_that_is_removed_whole_is_reported`, expected to fail).
+Take a run that starts, hears frames and stops, all while the cluster is out. It has changed nothing but its own disk. Once its files are gone, disk and cluster are byte for byte as if it had never run,
+so the next run must say the same in both cases. A witness in yet another folder only moves that line, and a span at every start with an empty spool would be a false alarm for each new gateway.
+For a sensor with a rate, `gaps` lists the span all the same.
