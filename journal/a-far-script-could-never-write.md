@@ -14,4 +14,4 @@
 
 **Considered.** Taking a repeated Open for a sign of life would let a writer that never hears of its stream hold the frontier for ever.
 
-**What remains.** Each attempt to reach the directory has a second, which `gateway` misses at a round trip of 400 ms.
+The waits for [a far directory](a-far-directory-was-never-reached.md) were too short as well.

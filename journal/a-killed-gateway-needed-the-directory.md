@@ -20,7 +20,7 @@ would have known had it only paused. An older copy would save no stream, and a n
 
 **Cost.** A file of the catalogue's size, written again within a second of each change, and as much memory. An earlier release ignores it.
 
-**What remains.** A gateway with no spool, or one that was dead for longer, still needs a replica of the directory to start.
+**What remains.** A gateway with no spool, or one that was dead for longer, still needs a replica of the directory to start, [unless `gateway` has records in its spool](a-stopped-gateway-needed-the-directory.md).
 
 **Not reproduced.** Effects were also reported to be rejected when a gateway was killed for 200 ms beside `add_group`. In 22 runs with
 76 such kills, on a busy machine and before any of these changes, none was. `bench` excuses a kill by its planned length, so a start

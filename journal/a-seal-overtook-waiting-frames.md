@@ -13,4 +13,4 @@ their queues were offered one by one over many turns, and the first seal passed 
 
 **Cost.** None: the seal already stood while such queues were offered, but at the wrong instant.
 
-**What remains.** Such a gateway can ask for its streams only once the directory is back, and must do so within its grace.
+Such a gateway [still needed the directory](a-stopped-gateway-needed-the-directory.md).

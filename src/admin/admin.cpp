@@ -71,6 +71,7 @@ Result<std::unique_ptr<Admin>> Admin::connect(const std::string& cluster_file, R
                                               std::string dataset) {
   std::unique_ptr<Admin> admin = TRY(connect(TRY(read_cluster_file(cluster_file)), {.role = role}));
   admin->link_->follow(std::move(dataset));
+  if (role == Role::writer) admin->link_->allow_for_distance();  // A read keeps to its bound.
   return admin;
 }
 

@@ -8,6 +8,10 @@
 namespace freezeframe {
 namespace {
 
+// To find the directory's writer, to ask it, and to fetch what has changed.
+constexpr int round_trips_allowed = 3;
+constexpr Duration allowance_max = 3s;
+
 std::vector<NodeId> ids_in(const ClusterFile& cluster) {
   std::vector<NodeId> ids;
   for (const NodeEntry& node : cluster.nodes) ids.push_back(node.id);
@@ -128,7 +132,9 @@ bool DirectoryLink::run(Machine& machine, const std::function<void(Now)>& start,
   std::future<bool> outcome = loop_->call([&] {
     const Now now = loop_->now();
     if (start) start(now);
-    errand_ = {&machine, std::move(done), now.steady + std::min(wait, never - now.steady)};
+    if (start && &machine == &client_) unanswered_ = {client_.id(), now.steady};
+    errand_ = {&machine, std::move(done),
+               now.steady + std::min(wait, never - allowance_max - now.steady), wait > 0ns};
     return errand_->outcome.get_future();
   });
   return outcome.get();
@@ -145,7 +151,21 @@ Result<> DirectoryLink::run_client(const std::function<void(Now)>& start, Durati
                                    cluster_.path.string(), describe_duration(wait))}));
 }
 
+// One that comes after its errand has ended counts too, or a far directory would never be timed.
+void DirectoryLink::time_answer(const Message& message, Now now) {
+  const auto* answer = std::get_if<DirectoryMessage>(&message.body);
+  if (answer == nullptr || !unanswered_ || answer->id != unanswered_->first) return;
+  const Duration took = now.steady - std::exchange(unanswered_, std::nullopt)->second;
+  round_trip_ = std::min(took, std::exchange(last_round_trip_, took).value_or(took));
+}
+
+Duration DirectoryLink::allowance() const {
+  if (!allows_for_distance_ || !errand_->waits) return 0ns;
+  return std::min(round_trips_allowed * round_trip_, allowance_max);
+}
+
 void DirectoryLink::on_message(Peer from, Message&& message, Now now) {
+  time_answer(message, now);
   if (errand_) errand_->machine->on_message(from, std::move(message), now);
 }
 
@@ -156,9 +176,10 @@ void DirectoryLink::on_disconnect(Peer peer, Now now) {
 Uptime DirectoryLink::on_turn(Now now) {
   if (!errand_) return never;
   const bool done = errand_->done();
-  if (!done && now.steady < errand_->deadline) {
+  const Uptime deadline = errand_->deadline + allowance();
+  if (!done && now.steady < deadline) {
     if (errand_->machine == &client_) client_.set_nodes(ids_in(loop_->reread_cluster()), now);
-    return std::min(errand_->machine->on_turn(now), errand_->deadline);
+    return std::min(errand_->machine->on_turn(now), deadline);
   }
   std::exchange(errand_, std::nullopt)->outcome.set_value(done);
   return never;

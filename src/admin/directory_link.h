@@ -38,6 +38,9 @@ class DirectoryLink final : private Machine {
   std::optional<AskChange::Followed> followed() const;  // Empty until it has been seen.
   Result<> check_not_dropped() const;
 
+  // From now on, each wait is longer by the round trips that it needs. Call it first.
+  void allow_for_distance() { allows_for_distance_ = true; }
+
   // As in a DirectoryClient.
   void keep_entries();
   std::vector<SharedBytes> entries();
@@ -57,12 +60,16 @@ class DirectoryLink final : private Machine {
     Machine* machine = nullptr;
     std::function<bool()> done;
     Uptime deadline;
+    bool waits = false;  // Then it has the allowance too.
     std::promise<bool> outcome;
   };
 
   bool run(Machine& machine, const std::function<void(Now)>& start, std::function<bool()> done,
            Duration wait);
   Result<> run_client(const std::function<void(Now)>& start, Duration wait);
+
+  void time_answer(const Message& message, Now now);
+  Duration allowance() const;
 
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override;
@@ -77,6 +84,10 @@ class DirectoryLink final : private Machine {
   directory::DirectoryClient
       client_;  // The loop's during an errand, and otherwise the holder's of `turn_`.
   std::optional<Errand> errand_;
+  bool allows_for_distance_ = false;
+  std::optional<std::pair<RequestId, Uptime>> unanswered_;  // The loop's, as are the next two.
+  std::optional<Duration> last_round_trip_;
+  Duration round_trip_{};  // The shorter of the last two.
   std::atomic<bool> stale_ = false;
   std::atomic<bool> request_was_sent_ = false;
   std::string followed_;

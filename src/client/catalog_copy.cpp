@@ -38,15 +38,17 @@ std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes) {
 CatalogCopy::CatalogCopy(const GatewayOptions& options, Admin& admin)
     : admin_(admin), fresh_for_(options.grace.value_or(0s) + timing::copy_fresh_for) {
   if (options.spool.empty() || options.slot.empty()) return;
-  path_ = spool_stem(options, admin.cluster().id) + ".catalogue";
+  stem_ = spool_stem(options, admin.cluster().id);
+  path_ = stem_ + ".catalogue";
   admin.keep_entries();
 }
 
 bool CatalogCopy::recall(bool directory_is_silent) {
   std::error_code error;
   const fs::file_time_type kept_at = fs::last_write_time(path_, error);
-  if (error || std::chrono::abs(fs::file_time_type::clock::now() - kept_at) > fresh_for_)
-    return false;
+  if (error) return false;
+  const bool is_fresh = std::chrono::abs(fs::file_time_type::clock::now() - kept_at) <= fresh_for_;
+  if (!is_fresh && !(directory_is_silent && spool_holds_records(stem_))) return false;
   const Result<std::string> bytes = read_whole_file(path_, SIZE_MAX);
   if (!bytes) return false;
   const auto entries = decode_catalog_copy(formats::as_bytes(*bytes));
@@ -66,6 +68,10 @@ void CatalogCopy::keep() {
   } else {
     remove();
   }
+}
+
+void CatalogCopy::remove_unless_needed() {
+  if (!path_.empty() && !spool_holds_records(stem_)) remove();
 }
 
 void CatalogCopy::remove() {

@@ -25,6 +25,9 @@ using gateway::Event;
 // Well within the time after which a script is idle.
 constexpr Duration wake_every = 250ms;
 
+// Of a second each, before the one that counts.
+constexpr int dialling_tries = 2;
+
 std::string owner_name(const GatewayOptions& options) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
@@ -258,7 +261,8 @@ class Gateway::Impl {
       }
       send_report(false);
     }
-    copy_.remove();
+    const bool failed = thread_.call([](Core& core, Now /*now*/) { return core.status().stopped; });
+    failed ? copy_.remove() : copy_.remove_unless_needed();
   }
 
   // A report that is lost is made up for by the next.
@@ -306,7 +310,12 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
   std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
   admin->set_patience(options.patience);
   gateway::CatalogCopy copy(options, *admin);
-  copy.recall(options.hooks != nullptr && options.hooks->directory_is_silent);
+  const bool recalled = copy.recall(options.hooks != nullptr && options.hooks->directory_is_silent);
+  // The first answer comes several round trips after a dial, and only then is the distance known.
+  if (!recalled && !options.slot.empty()) {
+    for (int tries = 0; tries < dialling_tries && admin->cached()->version == 0; ++tries)
+      std::ignore = admin->catalog();
+  }
   const CatalogPtr catalog = TRY(fetch_catalog_with(
       *admin, [&](const CatalogPtr& held) { return held->find(options.dataset) != nullptr; }));
   const Dataset* dataset = TRY(catalog->dataset(options.dataset));

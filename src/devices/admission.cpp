@@ -78,9 +78,11 @@ void Admission::step() {
 }
 
 void Admission::reconcile() {
-  const Result<CatalogPtr> catalog =
-      admin_.catalog(admin_.stale() ? 0s : directory::timing::brief_wait);
+  // The gateway keeps asking a silent directory, and so shows when that is worth a wait again.
+  const bool is_silent = admin_.stale() && admin_.cached()->version >= catalog_version_;
+  const Result<CatalogPtr> catalog = admin_.catalog(is_silent ? 0s : directory::timing::brief_wait);
   if (!catalog) return try_again(catalog.error());
+  catalog_version_ = std::min(catalog_version_, (*catalog)->version);  // The next step asks again.
   const Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
   if (!dataset) return try_again(dataset.error());
   std::vector<Request> requests = decide(**catalog, **dataset, survey(**dataset));

@@ -66,7 +66,13 @@ Result<> DeviceGateway::connect() {
       {.dataset = settings_.dataset, .slot = settings_.slot, .spool = settings_.spool}, *admin_);
   hooks_.directory_is_silent = copy.recall();
   // It gives up sooner than the gateway would, and so does a stop.
-  const CatalogPtr known = TRY(admin_->catalog(hooks_.directory_is_silent ? 0s : 1s));
+  Result<CatalogPtr> fetched = admin_->catalog(hooks_.directory_is_silent ? 0s : 1s);
+  // P10. A device is known by its tags, so it gets no other's sensor however old the copy is.
+  if (!fetched && fetched.error().code == ErrorCode::unavailable && copy.recall(true)) {
+    hooks_.directory_is_silent = true;
+    fetched = admin_->cached();
+  }
+  const CatalogPtr known = TRY(fetched);
   if (const Dataset* dataset = known->find(settings_.dataset))
     await_config3s(*feed_, SensorChooser(*dataset, settings_, former_->gateways()));
   hooks_.metrics = [this](Metrics& page) {

@@ -24,6 +24,9 @@ class DirectoryClient final : public Machine {
   void cancel();
   bool busy() const { return refreshing_ || request_.has_value(); }
 
+  // That the answers to its latest question bear.
+  RequestId id() const { return id_; }
+
   // The directory may have moved to nodes that were added.
   void set_nodes(std::vector<NodeId> nodes, Now now);
 

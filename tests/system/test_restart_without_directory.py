@@ -1,4 +1,4 @@
-"""A gateway that is killed while the directory is out starts from its copy of the catalogue."""
+"""A gateway that ends while the directory is out starts from its copy of the catalogue."""
 
 import os
 import time
@@ -7,7 +7,7 @@ from pathlib import Path
 from gateways import MakeDevice, listing, number_of, stored, wait_for_frames
 from harness import Cluster, eventually
 from nodes import paused
-from site_gateway import Gateway
+from site_gateway import Gateway, late_log
 
 
 def killed_gateways_copy(cluster: Cluster, text: str) -> Path:
@@ -41,6 +41,26 @@ def test_it_saves_frames_before_the_directory_is_back(cluster: Cluster,
     eventually(lambda: heard in map(number_of, stored(cluster, "North", dataset="grid")))
     gateway.stop()
     assert not copy.exists()
+
+
+def test_its_spool_is_saved_before_the_directory_is_back_after_a_stop_in_an_outage(
+        cluster: Cluster, make_device: MakeDevice) -> None:
+    device = make_device()
+    text = 'dataset = "grid"\n' + listing(device)
+    copy = killed_gateways_copy(cluster, text)
+    gateway = Gateway(cluster, text)
+    with paused(cluster, 0, 1, 2):
+        with paused(cluster, 3, 4, 5):
+            wait_for_frames(device)
+            heard = device.sent[-10]
+            assert gateway.stop()["kept"] > 0
+            os.utime(copy, (time.time() - 3600,) * 2)
+            gateway = Gateway(cluster, text, wait=False)
+            eventually(lambda: "sensor_admitted" in gateway.log())
+        eventually(lambda: not gateway.spool_files())
+    # A busy machine may make it miss its grace.
+    kept = stored(cluster, "North", dataset="grid") + late_log(cluster, "--dataset", "grid")
+    assert heard in map(number_of, kept)
 
 
 def test_an_old_or_damaged_copy_is_not_used(cluster: Cluster, make_device: MakeDevice) -> None:

@@ -1,0 +1,63 @@
+"""Puts a cluster's nodes far from a client."""
+
+import contextlib
+import queue
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from harness import Cluster
+
+PORTS_APART = 50
+
+
+def in_background(work: Callable[..., None], *args: object) -> None:
+    def run() -> None:
+        with contextlib.suppress(OSError):
+            work(*args)
+
+    threading.Thread(target=run, daemon=True).start()
+
+
+def carry(source: socket.socket, sink: socket.socket, delay_s: float) -> None:
+    held: queue.Queue[tuple[float, bytes]] = queue.Queue()
+
+    def deliver() -> None:
+        while (piece := held.get())[1]:
+            time.sleep(max(0, piece[0] - time.monotonic()))
+            sink.sendall(piece[1])
+        sink.shutdown(socket.SHUT_RDWR)
+
+    in_background(deliver)
+    try:
+        while data := source.recv(1 << 16):
+            held.put((time.monotonic() + delay_s, data))
+    finally:
+        held.put((0, b""))
+
+
+@contextlib.contextmanager
+def from_afar(cluster: Cluster, round_trip_s: float) -> Iterator[Path]:
+    """Gives a cluster file whose addresses lead to the nodes by such links."""
+
+    def serve(listener: socket.socket, node: int) -> None:
+        while True:
+            near = stack.enter_context(listener.accept()[0])
+            far = stack.enter_context(socket.create_connection(cluster.address(node)))
+            time.sleep(round_trip_s)  # For the handshake.
+            for one, other in (near, far), (far, near):
+                one.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                in_background(carry, one, other, round_trip_s / 2)
+
+    text = cluster.file.read_text()
+    with contextlib.ExitStack() as stack:
+        for node in cluster.nodes:
+            host, port = cluster.address(node)
+            listener = stack.enter_context(socket.create_server((host, port + PORTS_APART)))
+            in_background(serve, listener, node)
+            text = text.replace(f"{host}:{port}", f"{host}:{port + PORTS_APART}")
+        file = cluster.dir / "far.toml"
+        file.write_text(text)
+        yield file
