@@ -18,7 +18,7 @@ struct Gap {
 
 // For a caller that only wants to know, quickly, whether there are any.
 struct GapEffort {
-  bool counts_late = true;         // Otherwise the late log is not read.
+  bool counts_late = true;         // Otherwise `late_records` is only a lower bound.
   std::optional<Duration> budget;  // Once it has passed, the search fails as `overloaded`.
   // Goes by the rates and retirements of this catalogue, in place of the read's own.
   std::shared_ptr<const Dataset> rates_of;

@@ -28,6 +28,26 @@ constexpr Duration stale_after = std::chrono::milliseconds(500);
 constexpr Duration wake_wait = std::chrono::milliseconds(400);
 constexpr Duration wake_every = std::chrono::seconds(10);
 
+// Only late records make a gap of the time before a sensor's first record. This counts one for a
+// gap that has any, and unlike their list it does not wait for them to be final.
+Result<> confirm_first_gaps(Reader& reader, Instant from, Instant to, ReadOptions options,
+                            Uptime deadline, Gaps& found) {
+  std::map<SensorId, Gap*> firsts;
+  for (Gap& gap : found.gaps) {
+    if (!gap.final && found.dataset->find(gap.sensor)->timing.rate > 0) firsts[gap.sensor] = &gap;
+  }
+  if (firsts.empty()) return {};
+  options.sensors.emplace();
+  for (const auto& each : firsts) options.sensors->push_back(each.first);
+  for (const SensorId sensor : TRY(reader.late_sensors(from, to, options))) {
+    if (steady_now() > deadline) return fail(ErrorCode::overloaded, "finding them takes too long");
+    Gap& gap = *firsts.at(sensor);
+    options.sensors = {sensor};
+    gap.late_records = TRY(reader.late_sensors(gap.from, gap.to, options)).size();
+  }
+  return {};
+}
+
 }  // namespace
 
 class Reader::Impl : public DatasetReads {
@@ -197,6 +217,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
       return {};
     }));
   }
+  if (!effort.counts_late) TRY(confirm_first_gaps(*this, from, to, plain, deadline, found));
   conclude_gaps(*found.dataset, found.gaps);
   return found;
 }
