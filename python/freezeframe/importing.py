@@ -23,6 +23,7 @@ _OWN_COLUMNS = {"sensor", "stamp", "time", "flags"}
 _STORED_FLOATS = (np.float32, np.float64)
 _MOVED_STAMP = 0b1001011  # The flags corrected, lifted, leap_second and untimed.
 _RECENT_SECONDS = (788_918_400, 4_102_444_800)  # From 1995 to 2100.
+_HAS_DATE = re.compile(r"@|\d{4}-")  # A read also takes "now", or a time of day for today's.
 
 # For each of the cluster's sensors of that name, the likeliest first: its channels' units, by name.
 Namesakes = Callable[[str], list[dict[str, str]]]
@@ -123,6 +124,10 @@ def _check_nanoseconds(name: str, numbers: Array) -> None:
 def _times_of(name: str, column: _Column, zone: str) -> Array:
     values = _whole(name, column)
     if values.dtype.kind == "O":
+        for row, value in enumerate(values):
+            if isinstance(value, str) and not _HAS_DATE.match(value):
+                raise Invalid(f"row {row}: column {name!r} has {value!r}, which is not a date and "
+                              "time such as 2027-01-04T14:02:07.000350Z")
         return each_to_nanos(values, zone)
     if values.dtype.kind == "M" and not column.zoned:
         return wall_to_nanos(values, zone)

@@ -46,6 +46,22 @@ Instant earliest_stamp(const Recording& recording) {
   return earliest;
 }
 
+// Two files may order their columns differently, or need other types for them.
+bool agree_in(std::span<const std::pair<std::uint32_t, std::uint32_t>> pairs, const Recording& one,
+              const Recording& other) {
+  std::vector<std::uint32_t> rows;
+  std::vector<std::uint32_t> other_rows;
+  for (const auto& [row, other_row] : pairs) {
+    rows.push_back(row);
+    other_rows.push_back(other_row);
+  }
+  if (rows.empty()) return true;
+  Recording ones = one.select(rows);
+  Recording others = other.select(other_rows);
+  const auto channels = formats::common_channels(one.sensor.channels, other.sensor.channels);
+  return channels && fit(ones, *channels) && fit(others, *channels) && ones.values == others.values;
+}
+
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.
 struct Corrections {
   Duration least{};
@@ -146,12 +162,7 @@ class Amendment {
     const RowsByTime by_time(recording);
     for (auto [each, end] = kept_by_name_.equal_range(recording.sensor.name); each != end; ++each) {
       const Recording& earlier = kept_[each->second];
-      const auto agree = [&](const auto& rows) {
-        return std::ranges::equal(earlier.values_of(rows.first), recording.values_of(rows.second));
-      };
-      if (earlier.row_size() != recording.row_size() ||
-          std::ranges::all_of(by_time.shared_with(earlier), agree))
-        continue;
+      if (agree_in(by_time.shared_with(earlier), earlier, recording)) continue;
       return fail(ErrorCode::invalid,
                   "{} and {} have different rows for the same times of sensor '{}'. If they have "
                   "two sources, import each by itself with --sensor NAME",

@@ -15,6 +15,7 @@
 #include "import/pieces.h"
 #include "stream/opening.h"
 #include "text/time_text.h"
+#include "wire/amendment_keys.h"
 
 namespace freezeframe {
 namespace {
@@ -66,8 +67,8 @@ void note_strays(const Recording& sorted, std::vector<std::string>& notes) {
       sorted.size() - (last - first)));
 }
 
-bool overlap(const ImportedRows& one, const ImportedRows& other) {
-  return one.first <= other.last && other.first <= one.last;
+bool overlap(const ImportedRows& one, const ImportedRows& other, Duration within = {}) {
+  return one.first <= other.last + within && other.first <= one.last + within;
 }
 
 bool only_touch(const ImportedRows& one, const ImportedRows& other) {
@@ -210,7 +211,9 @@ class Import {
     std::size_t dropped = 0;
     for (const ImportedRows& other : imports_[sensor]) {
       const auto is_other = [&](const ImportPiece& piece) { return piece.rows.hash == other.hash; };
-      if (!overlap(other, pieces.back().rows) || std::ranges::any_of(pieces, is_other)) continue;
+      if (!overlap(other, pieces.back().rows, same_report_within) ||
+          std::ranges::any_of(pieces, is_other))
+        continue;
       if (const Recording* rows = at_hand(sensor, other))
         dropped += drop_rows_of(*rows, pieces.back().recording);
     }

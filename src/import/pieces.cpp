@@ -5,6 +5,8 @@
 #include <unordered_map>
 
 #include "base/bytes.h"
+#include "import/rows_by_time.h"
+#include "wire/amendment_keys.h"
 
 namespace freezeframe {
 namespace {
@@ -122,13 +124,17 @@ std::size_t drop_rows_of(const Recording& other, Recording& recording) {
   const auto [first, last] = std::ranges::minmax(recording.times);
   Rows near;
   for (std::uint32_t row = 0; row < other.size(); ++row) {
-    if (other.times[row] >= first && other.times[row] <= last) near.push_back(row);
+    if (other.times[row] > first - same_report_within &&
+        other.times[row] < last + same_report_within)
+      near.push_back(row);
   }
   // Two files may order their columns differently, or need other types for them.
   Recording theirs = other.select(near);
   Recording own = recording;
   const auto channels = formats::common_channels(own.sensor.channels, theirs.sensor.channels);
   if (!channels || !fit(theirs, *channels) || !fit(own, *channels)) return 0;
+  const RowsByTime by_time(own);
+  for (SensorTime& time : theirs.times) time = by_time.spelling_of(time);
   const std::size_t row_size = own.row_size();
   std::unordered_map<std::uint64_t, std::size_t> counts;
   for (std::size_t row = 0; row < theirs.size(); ++row)

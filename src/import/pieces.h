@@ -19,7 +19,8 @@ std::vector<ImportPiece> cut_into_pieces(formats::Recording recording,
 // Whether it has the first or the last of those rows.
 bool holds_an_end_of(const formats::Recording& recording, const ImportedRows& rows);
 
-// Takes out one row for each that `other` has too. Both are sorted. Gives how many.
+// Takes out one row for each that `other` has too, however it rounds the time. Both are sorted.
+// Gives how many.
 std::size_t drop_rows_of(const formats::Recording& other, formats::Recording& recording);
 
 }  // namespace freezeframe

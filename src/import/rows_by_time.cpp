@@ -45,6 +45,11 @@ std::span<const std::uint32_t> RowsByTime::near(SensorTime time, Duration within
           std::ranges::lower_bound(rows_, time + within, {}, time_of)};
 }
 
+SensorTime RowsByTime::spelling_of(SensorTime time) const {
+  const auto rows = near(time, rounding_);
+  return rows.empty() ? time : recording_->times[rows.front()];
+}
+
 std::size_t RowsByTime::sharing_before(std::uint32_t row) const {
   const auto order = order_in(*recording_);
   auto first = order(row);

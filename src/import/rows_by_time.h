@@ -17,6 +17,9 @@ class RowsByTime {
   // Those that are less than `within` from the time, in order of time.
   std::span<const std::uint32_t> near(SensorTime time, Duration within) const;
 
+  // Its own spelling of a time that another file may have rounded otherwise; or else that time.
+  SensorTime spelling_of(SensorTime time) const;
+
   // How many earlier rows have this one's time, in the same second.
   std::size_t sharing_before(std::uint32_t row) const;
 

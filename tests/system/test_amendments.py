@@ -195,3 +195,16 @@ def test_a_file_from_a_machine_with_a_slow_clock_changes_no_bundle(trio: Cluster
                      env=Clock(tmp_path, -120).env)
     assert "Added 5 rows" in added.stdout
     trio("verify", "--bundle", tmp_path / "bundle")
+
+
+@pytest.mark.parametrize("heading, same, other", [("v,w,why", "1,2,a", "2,1,a"),
+                                                  ("w,v,why", "2,1,a", "1,2,a")])
+def test_files_of_a_new_sensor_are_compared_by_their_values(
+        trio: Cluster, tmp_path: Path, heading: str, same: str, other: str) -> None:
+    at = time.time_ns() - SECOND
+    (one := tmp_path / "a.csv").write_text(f"time,v,w,why\n{at},1,2,a\n{at + MS},0,0,{'x' * 40}\n")
+    amend = "import", one, (two := tmp_path / "b.csv"), "--sensor", "new", "--amend", "live"
+    two.write_text(f"time,{heading}\n{at},{other}\n")
+    assert "different rows" in trio(*amend, expect=None).stderr
+    two.write_text(f"time,{heading}\n{at},{same}\n")
+    assert "Added 2 rows" in trio(*amend).stdout

@@ -14,6 +14,7 @@ import pytest
 from comtrade import Record
 from harness import Cluster
 from pmu import RATE, Layout, frame
+from usage import archived
 
 ALL_TIME = ("1990-01-01T00:00:00Z", "2090-01-01T00:00:00Z")
 FIRST = 1_617_438_615 * RATE  # 2021-04-03T08:30:15Z
@@ -256,3 +257,13 @@ def test_every_c37_format_reads_as_tshark_reads_it(cluster: Cluster, tmp_path: P
             assert phasor == pytest.approx(theirs, abs=0.002), station
         assert [values["frequency"], values["rocof"], values["heat"]] == [
             number("ctual frequency.*?: "), number("change of frequency: "), number('"heat *", ')]
+
+
+@pytest.mark.parametrize("shared, rounded_by", [(10, -333), (10, 333), (1, 333)])
+def test_rows_that_two_files_round_differently_are_stored_once(
+        trio: Cluster, tmp_path: Path, shared: int, rounded_by: int) -> None:
+    for name, numbers, off in ("a", range(20), 0), ("b", range(20 - shared, 30), rounded_by):
+        (tmp_path / f"{name}.csv").write_text("time,v\n" + "".join(
+            f"{1_617_438_615 * 10**9 + n * 10**6 + off},{n}\n" for n in numbers))
+    trio("import", tmp_path / "a.csv", tmp_path / "b.csv", "--dataset", "a", "--sensor", "one")
+    assert [row["values"]["v"] for row in archived(trio, "a")] == list(range(30))

@@ -6,8 +6,9 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import Cluster
+from harness import Cluster, eventually
 from python_package import freezeframe
+from usage import now, record, verdict
 
 SPAN = ("2021-04-03T08:30:00Z", "2021-04-03T08:31:00Z")
 
@@ -66,6 +67,22 @@ def test_seconds_are_not_taken_for_nanoseconds(cluster: Cluster) -> None:
     frame = pandas.DataFrame({"time": [1_617_438_615, 1_617_438_616], "v": [1.0, 2.0]})
     with pytest.raises(freezeframe.Invalid, match="unit='s'"):
         freezeframe.connect(cluster.file).import_table(frame, dataset="a")
+
+
+@pytest.mark.parametrize("time", ["08:00:00", "now-1s"])
+def test_a_time_with_no_date_is_not_taken_for_todays(trio: Cluster, time: str) -> None:
+    pandas = pytest.importorskip("pandas")
+    frame = pandas.DataFrame({"time": ["2021-04-03T08:30:15Z", time], "v": [1.0, 2.0]})
+    with pytest.raises(freezeframe.Invalid, match="row 1"):
+        freezeframe.connect(trio.file).import_table(frame, dataset="a")
+
+
+def test_a_gap_before_the_first_record_is_in_the_notice(trio: Cluster) -> None:
+    trio("sensors", "late", "silent", "--add", "v", "--rate", 50)
+    assert verdict(trio, record("late", time=now(-10))) == "late"
+    store, span = freezeframe.connect(trio.file), (now(-20), now(-5))
+    assert list(store.gaps(*span, wait="60s")["sensor"]) == ["late"]
+    assert eventually(lambda: store.range(*span, wait="60s").sensors_with_gaps, 5) == ["late"]
 
 
 def test_a_table_keeps_its_sources_apart_and_its_units(cluster: Cluster) -> None:

@@ -55,6 +55,8 @@ class Counter {
           std::max(days_[rows.front()], days_[rows.back()]) == last_day)
         return by_file;
     }
+    // The order of a log in which they take turns says otherwise.
+    if (is_in_order && are_interleaved(sensors_) && days_ != by_file) return std::nullopt;
     return each_is_in_order && sensors_agree() ? std::optional(std::move(days_)) : std::nullopt;
   }
 

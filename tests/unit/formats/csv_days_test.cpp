@@ -1,6 +1,8 @@
 // Times whose cells do not say on which day they are, or in which pass of the hour that repeats.
 #include <fmt/format.h>
 
+#include <random>
+
 #include "expectations.h"
 #include "formats/csv/csv.h"
 
@@ -79,6 +81,28 @@ TEST(CsvDays, AQuietNightIsNotFoldedOntoTheFirstDay) {
   }
   EXPECT_EQ(placed("time", {"07:00", "14:00", "13:50", "19:00"}, options),
             "10T07:00 10T14:00 10T13:50 10T19:00");
+}
+
+TEST(CsvDays, ASortedLogOfSensorsThatTakeTurnsIsReadRightlyOrRefused) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  int read = 0;
+  for (int log = 0; log < 3000; ++log) {
+    Lines rows;
+    std::array<Lines, 2> meant;
+    std::uint32_t minute = random() % (24 * 60);
+    for (std::size_t row = 0, count = 4 + random() % 7; row < count; ++row) {
+      const std::size_t sensor = row < 3 ? row % 2 : random() % 2;
+      const std::string clock = fmt::format("{:02}:{:02}", minute / 60 % 24, minute % 60);
+      rows.push_back(clock + (sensor == 0 ? ",a" : ",b"));
+      meant.at(sensor).push_back(fmt::format("{}T{}", 10 + minute / (24 * 60), clock));
+      minute += 1 + random() % (8 * 60);
+    }
+    const std::string found = placed("time,sensor", rows, from("2021-05-10T00:00Z"));
+    if (found.find("past midnight") != std::string::npos) continue;
+    ++read;
+    ASSERT_EQ(found, fmt::format("{} {}", fmt::join(meant[0], " "), fmt::join(meant[1], " ")));
+  }
+  EXPECT_GT(read, 1500);
 }
 
 TEST(CsvDays, ADateUnderAnyHeadingIsNotLeftOut) {
