@@ -14,3 +14,7 @@
 
 **Cost.** One replica reads each frame back and sends it to the standby, in its paced share of a core. At 60,000 frames a second, in one run on a busy machine, the nodes took 12% more of a core's time than before and the standby 16%.
 A pair of C++ gateways with keys of their own is not affected.
+
+**Two bugs of the fix,** found by measuring it and by reading it. A standby that had fallen behind searched all of the history for each megabyte, and caught up a third as fast as before.
+And it asked every group that a sensor had left, so it stood still while one was out (`AreSoughtWithoutTheGroupThatTheSensorHasLeft`). It now first seeks a frame in its own group, within `max_skew` of its time,
+and kept up with 480,000 frames a second.

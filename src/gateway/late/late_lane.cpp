@@ -168,7 +168,9 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
 std::size_t LateLane::sort(Parcel parcel) {
   if (group_.stream.standing_by() && !group_.claims.stopped()) {
     // What has waited this long is a backlog of its own, of which the writer may have had none.
-    const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady;
+    // A device's frames are fetched, a few at a time, so a short search must find most of them.
+    const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady &&
+                     !context_.setup.options.session_of;
     parcel.arrival.stand_by(old ? Origin::lacking : Origin::overheard);
     if (parcel.count > 0) doubtful_.push_back(std::move(parcel));
     return 0;
@@ -369,21 +371,31 @@ void LateLane::start_lookup() {
   Instant least_base = end_of_time;
   bool any_moved = false;
   asked_ = parcels_within(keys_bytes_max);
-  KeyRuns runs = is_own(origin) ? KeyRuns() : runs_in_first(asked_, least_base, any_moved);
+  // P11. A device may give one time to two frames, and each of a pair may hear only one of them.
+  const bool compares = context_.setup.options.session_of && !is_owed_a_verdict(origin);
+  KeyRuns runs =
+      is_own(origin) || compares ? KeyRuns() : runs_in_first(asked_, least_base, any_moved);
   if (origin == Origin::overheard && !runs.empty()) {
     scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
   }
-  // P11. A device may give one time to two frames, and each of a pair may hear only one of them.
-  const bool compares = context_.setup.options.session_of && !is_owed_a_verdict(origin);
   if (!runs.empty() && group_.stream.writer()->config()->has_side_streams() &&
-      (origin == Origin::overheard || !any_moved) && !compares) {
+      (origin == Origin::overheard || !any_moved)) {
     lookup_.ask(std::move(runs), scope);
   } else {
     asked_ = parcels_within(verdicts_bytes_max);
     std::vector<Key> keys;
+    Instant greatest_base = beginning_of_time;
     for (std::size_t nth = 0; nth < asked_; ++nth) {
       doubtful_.parcels()[nth].records->for_each(
-          [&](const Offer& offer, Instant, std::uint32_t) { keys.push_back(offer.key); });
+          [&](const Offer& offer, Instant base, std::uint32_t) {
+            keys.push_back(offer.key);
+            least_base = std::min(least_base, base);
+            greatest_base = std::max(greatest_base, base);
+          });
+    }
+    if (compares && origin == Origin::overheard && !keys.empty()) {
+      scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
+      scope.until = std::min(greatest_base + context_.dataset->max_skew, end_of_time);
     }
     lookup_.ask(std::move(keys), scope);
   }

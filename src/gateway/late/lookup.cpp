@@ -44,6 +44,8 @@ void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
   const AskVerdicts& here =
       start(AskVerdicts{.keys = std::move(keys), .paced = scope.paced, .revision = scope.revision},
             scope);
+  // The late lane's short search proves nothing by a miss, so it need wait for no other group.
+  if (scope.paced && (scope.since != beginning_of_time || scope.until != end_of_time)) return;
   for (const Key& key : here.keys) {
     const std::optional<std::uint32_t> index = group_.sensors.find(key.sensor);
     if (!index) continue;

@@ -137,6 +137,23 @@ TEST(RepeatedTimes, AreCountedThoughEachOfAPairHearsOnlyOneFrameOfATime) {
   }
 }
 
+TEST(RepeatedTimes, AreSoughtWithoutTheGroupThatTheSensorHasLeft) {
+  Rig rig({.groups = 2, .lateness = 20ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const GatewayOptions paired{
+      .slot = "north", .standby = true, .session_of = [](auto&&...) { return 1U; }};
+  Station& writer = rig.add_gateway({sensor}, paired);
+  Station& standby = rig.add_gateway({sensor}, paired);
+  rig.run_rounds(700, [&](std::uint64_t seq) {
+    if (seq == 100) rig.move_sensor(sensor, 1);
+    if (seq == 600) rig.pause_group(0, true);
+    for (Station* each : {&writer, &standby}) each->send({sensor, seq, rig.now()});
+  });
+  rig.run_for(200ms);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 700}, 1), Verdict::saved);
+  EXPECT_EQ(writer.core().status().pending + standby.core().status().pending, 0U);
+}
+
 // The writer logs them, and is killed before it can tell that no entry of the other's stands.
 TEST(LateRecordsOfAPair, GetTheirVerdictsFromASuccessorThatStandsBy) {
   MemoryDisk disk;
