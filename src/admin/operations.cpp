@@ -29,6 +29,18 @@ std::uint32_t free_group_id(Admin& admin) {
   return id;
 }
 
+// The node that was last to take its place, if it has none of its data and is getting none. The
+// directory does not count: it fits on a full disk.
+std::optional<NodeId> given_up_for(const Catalog& catalog, NodeId leaving) {
+  const auto successor = catalog.successors.find(leaving);
+  if (successor == catalog.successors.end()) return std::nullopt;
+  for (const auto& [id, group] : catalog.groups) {
+    if (id != directory_group && std::ranges::count(replicas_of(group), successor->second) != 0)
+      return std::nullopt;
+  }
+  return successor->second;
+}
+
 }  // namespace
 
 // The cluster file is where an operator adds nodes.
@@ -171,6 +183,9 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     return fail(ErrorCode::unsafe, "node {} cannot take its place: it is not another running node",
                 raw(*joining));
   }
+  if (const auto failed = given_up_for(*known, leaving);
+      failed && !joining && candidates.size() > 1)
+    candidates.erase(*failed);
   // Groups of live datasets come first, so theirs are the racks that decide.
   for (const auto& [id, replicas] : affected) {
     const CatalogPtr latest = cached();

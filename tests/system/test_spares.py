@@ -21,6 +21,17 @@ def test_a_spare_with_a_full_disk_is_given_up_for_another(make_cramped: MakeClus
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
 
 
+def test_replace_tries_another_spare_after_a_full_one(make_cramped: MakeCluster) -> None:
+    cluster = make_cramped({3: 200}, spares=2)
+    cluster("replace", "--after", "2s")
+    save(cluster, "relay")
+    fill(cluster.data_dir(3), leaving=10)
+    cluster("replace", 0, expect=5)
+    cluster("replace", "--after", "1m")
+    cluster("replace", 0)
+    eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
+
+
 @pytest.mark.parametrize("old_nodes", ["off", "empty"])
 def test_idle_readers_find_nodes_that_were_added_since(trio: Cluster, old_nodes: str) -> None:
     stamp = save(trio, "relay")
