@@ -140,7 +140,14 @@ class StoredHistory final : public History {
   Instant delivered_seal(StreamId stream) const override {
     return holdings_.index.delivered_seal(stream);
   }
-  Instant revision_wanted() const override { return compactor_.revision_wanted(); }
+  // E2. Once disks are full a side stream may never be heard again, and nothing above its seal
+  // could be freed. So it is kept near the frontier while there is still room.
+  Instant revision_wanted() const override {
+    const bool trails = room() != Room::plenty &&
+                        holdings_.index.weight_between(late_settled(), holdings_.frontier) >=
+                            holdings_.shape.segment_bytes / 4;
+    return trails ? holdings_.below_frontier() : compactor_.revision_wanted();
+  }
   void settle(Instant frontier, Instant late_frontier) override {
     late_frontier = std::min(frontier, late_frontier);
     if (frontier <= holdings_.frontier && late_frontier <= holdings_.late_frontier) return;

@@ -17,7 +17,7 @@ Config keeping(std::optional<Duration> retention, std::vector<Hold> holds = {},
 }
 
 // A record every 20 ms, as time passes. Its values cannot be compressed.
-void live(Rig& rig, Duration time, std::size_t channels = 1) {
+void live(Rig& rig, Duration time, std::size_t channels = 1, bool idle_side_stream = false) {
   const Layout layout(channels, field_of(ChannelType::int64));
   Bytes values(8 * channels);
   for (auto left = time / 20ms; left > 0; --left) {
@@ -29,7 +29,9 @@ void live(Rig& rig, Duration time, std::size_t channels = 1) {
     content.saved.push_back({{SensorId{1}, 0, last.count + 1}, {at}, {}, 0, &layout, values});
     ASSERT_TRUE(rig->append(encode_batch(stream, last.count + 1, at, content)));
     rig.run();
-    rig->settle(at);
+    const Instant wanted = rig->revision_wanted();
+    const Instant side_seal = wanted < end_of_time ? wanted + 1ns : start;
+    rig->settle(at, idle_side_stream ? side_seal : at);
     rig.run(20ms);
   }
 }
@@ -168,6 +170,21 @@ TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
   ASSERT_TRUE(has_event(rig));
   keep({recent}, 3);
   expect_freed();
+}
+
+// As when a member is ahead of what the others have room for: nothing more is delivered.
+TEST(Retention, AnIdleSideStreamKeepsNoExpiredLogOnAFullDisk) {
+  Rig rig;
+  rig.shape.reserve_bytes = 32 << 10;
+  rig.disk.set_capacity(72 << 10);
+  rig.restart();
+  const Config config = keeping(1s);
+  rig.configure(config);
+  while (rig->room() != Store::Room::none) live(rig, 20ms, 200, true);
+  rig->press(&config.settings);
+  rig.run(5s);
+  EXPECT_FALSE(rig.failure);
+  EXPECT_NE(rig->room(), Store::Room::none);
 }
 
 // The retention was lifted when each replica had deleted so much. Their blocks are cut apart, so
