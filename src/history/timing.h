@@ -9,6 +9,9 @@ namespace freezeframe::storage::timing {
 constexpr Duration tick = 20ms;
 constexpr Duration slow_tick = 1s;
 
+// A full disk takes a backlog only as fast as what expires is freed, and that is noticed.
+constexpr Duration full_tick = 100ms;
+
 // --- retention.cpp
 
 // With no more retention than this, data is not worth rewriting. The horizon also moves in steps of

@@ -263,7 +263,11 @@ class StoredHistory final : public History {
         holdings_.log.flush(lane_);
       }
     }
-    if (thorough ||
+    const bool awaits_room = is_full() && retention_.is_pressed() && retention_.is_brief();
+    const bool looks_for_room = awaits_room && now.steady >= next_full_tick_;
+    if (looks_for_room) next_full_tick_ = now.steady + timing::full_tick;
+    upkeep_is_due_ |= looks_for_room;
+    if (thorough || looks_for_room ||
         holdings_.log.written_bytes() > measured_at_ + holdings_.shape.reserve_bytes / 8) {
       measure_free_bytes();
     }
@@ -275,6 +279,7 @@ class StoredHistory final : public History {
     }
     // While batches come, one of their turns will do.
     if (upkeep_is_due_) return std::min(next_tick_ + timing::tick, next_slow_tick_);
+    if (awaits_room) return std::min(next_full_tick_, next_slow_tick_);
     return is_finished() ? never : next_slow_tick_;  // Its chores can wait for a turn to come.
   }
 
@@ -345,6 +350,7 @@ class StoredHistory final : public History {
   bool upkeep_is_due_ = false;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;
+  Uptime next_full_tick_ = long_ago;
   // The directory has none: the room that the others leave is for it, and for votes.
   const std::uint64_t reserve_bytes_;
   std::uint64_t free_bytes_;
