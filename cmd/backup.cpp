@@ -16,6 +16,14 @@ struct Options {
 };
 
 void warn_of_stall(const backup::Outcome::Dataset& dataset, Instant revision) {
+  if (dataset.saved_through) {
+    fmt::print(stderr,
+               "'{}' was stalled at {}, and its revisions at {}. The backup also has the records "
+               "that were saved past that, up to {}.\n",
+               printable(dataset.name), format_instant(dataset.at), format_instant(revision),
+               format_instant(*dataset.saved_through));
+    return;
+  }
   fmt::print(stderr,
              "'{}' was stalled, so the backup has its records only up to {}, and its revisions up "
              "to {}.\n",

@@ -1,11 +1,14 @@
-# No backup beside a stalled group (open)
+# No backup beside a stalled group (open if it has no majority)
 
 **How it showed.** One group's disks were full, and another saved 32 MB more. `backup` waited 35 s and exited 3. The last whole backup stood.
 
 **Who found it.** A tester.
 
-**Cause.** A dataset is cut at its least frontier, and a restore can cut only the log above a base. The working group's base had passed that instant.
+**Cause.** A dataset was cut at its least frontier, and a restore can cut only the log above a base. The working group's base had passed that instant.
 
-**Not fixed.** A restore would have to rebuild a base as of an earlier instant. Nothing is lost or answered wrongly, so no fix was tried.
+**Fix.** A backup now [goes past a stall](a-stalled-backup-lacked-saved-records.md), if two replicas of the stalled group can show what it has acked.
 
-**Test.** `test_a_dataset_is_backed_up_while_one_of_its_groups_is_stalled`, expected to fail.
+**Not fixed.** With two of them down, the third may lack an acked record whose effect another group has. So nothing past the frontier can be kept, and a restore would have to
+rebuild a base as of an earlier instant: its blocks, late log, sensors' last keys and streams. A mistake there would give wrong verdicts that no digest shows, so the command refuses instead.
+
+**Tests.** `test_a_group_that_has_gone_far_past_a_stalled_one_is_backed_up`. `test_a_dataset_is_backed_up_while_one_of_its_groups_is_stalled` is expected to fail.

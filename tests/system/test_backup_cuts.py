@@ -50,7 +50,7 @@ def test_an_open_archives_backup_has_the_cause_of_each_effect(
     assert links and links == list(range(len(links)))
 
 
-@known_bug("no backup can be taken once other groups have gone far past a stalled one")
+@known_bug("no backup can be taken once other groups have gone far past one with no majority")
 def test_a_dataset_is_backed_up_while_one_of_its_groups_is_stalled(
         make_cluster: MakeCluster, tmp_path: Path) -> None:
     cluster = make_cluster(groups=2)

@@ -176,10 +176,9 @@ class Backup {
     for (const Group* group : groups_of(catalog, dataset)) copiers.push_back(&copier_for(*group));
     const auto last = std::ranges::find(last_.datasets, dataset.name, &DatasetCut::name);
     const bool is_same = last != last_.datasets.end() && last_.find(dataset.groups.front());
-    const LiveCut cut =
-        TRY(backup::copy_live(dataset, copiers, is_same ? last->at : beginning_of_time));
-    cuts_[dataset.groups.front()] = {dataset.name, cut.at,
-                                     cut.stalled ? std::optional(cut.revised_to) : std::nullopt};
+    const DatasetCut none{dataset.name, beginning_of_time};
+    cuts_[dataset.groups.front()] =
+        TRY(backup::copy_live(dataset, copiers, is_same ? *last : none));
     return {};
   }
 
@@ -249,6 +248,7 @@ class Backup {
       const DatasetCut uncopied{name, beginning_of_time};
       manifest.datasets.push_back(
           cuts_.try_emplace(dataset.groups.front(), uncopied).first->second);
+      if (manifest.datasets.back().saved_through) manifest.version = Manifest::version_past_a_stall;
       for (const Group* group : groups_of(catalog, dataset)) {
         const auto copier = copiers_.find(group->id);
         manifest.groups.push_back(copier != copiers_.end() ? copier->second.copy()

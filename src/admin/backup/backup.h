@@ -17,6 +17,7 @@ struct Outcome {
     std::optional<std::uint64_t> records;          // Saved by then, as its digest counts them.
     std::optional<std::uint32_t> hold;             // That a restore has added.
     std::optional<Instant> stalled_with_revision;  // As in a DatasetCut.
+    std::optional<Instant> saved_through;          // Likewise.
   };
 
   std::vector<Dataset> datasets;

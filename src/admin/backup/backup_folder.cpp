@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "node/hosted_group.h"
 #include "runtime/data_folder.h"
@@ -24,6 +25,20 @@ bool has_other_files(const fs::path& path) {
   });
 }
 
+// A copy by hard links shares the mark, so each folder locks a byte of its own there. Earlier
+// releases know only the lock on the whole.
+bool take_lock(const Descriptor& mark, const fs::path& path, bool exclusive) {
+  struct stat file = {};
+  struct stat folder = {};
+  if (::fstat(mark.get(), &file) != 0 || ::stat(path.c_str(), &folder) != 0) return false;
+  if (file.st_nlink == 1 && ::flock(mark.get(), (exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0)
+    return false;
+  const struct flock byte = {.l_type = static_cast<short>(exclusive ? F_WRLCK : F_RDLCK),
+                             .l_start = static_cast<off_t>(folder.st_ino % INT32_MAX),
+                             .l_len = 1};
+  return ::fcntl(mark.get(), F_OFD_SETLK, &byte) == 0;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<BackupFolder>> BackupFolder::open(const fs::path& path, Use use) {
@@ -38,7 +53,7 @@ Result<std::unique_ptr<BackupFolder>> BackupFolder::open(const fs::path& path, U
   const int mode = use == Use::write ? O_RDWR | O_CREAT : O_RDONLY;
   Descriptor lock(::open(mark.c_str(), mode | O_CLOEXEC, 0644));
   if (!lock) return fail_errno("open", mark.native());
-  if (::flock(lock.get(), (use == Use::write ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0) {
+  if (!take_lock(lock, path, use == Use::write)) {
     return fail(ErrorCode::unsafe, "{} is in use by another backup or restore", path.native());
   }
   std::unique_ptr<Disk> disk = use == Use::write ? TRY(open_disk(path)) : read_only_disk(path);
@@ -53,9 +68,9 @@ Result<std::optional<Manifest>> BackupFolder::manifest() const {
     return fail(code == ErrorCode::damaged ? ErrorCode::mismatch : code, "in {}, {}",
                 path_.native(), loaded.error().message);
   }
-  if (loaded->version != Manifest().version) {
-    return fail(ErrorCode::invalid, "{} has format {}, and this program reads format {}",
-                path_.native(), loaded->version, Manifest().version);
+  if (loaded->version == 0 || loaded->version > Manifest::version_past_a_stall) {
+    return fail(ErrorCode::invalid, "{} has format {}, and this program reads up to format {}",
+                path_.native(), loaded->version, Manifest::version_past_a_stall);
   }
   return std::move(*loaded);
 }

@@ -52,7 +52,7 @@ Outcome outcome_of(const Manifest& manifest, const Catalog& catalog) {
   Outcome outcome;
   for (const Piece& piece : manifest.entries) outcome.bytes += piece.size;
   for (const GroupCopy& group : manifest.groups) outcome.bytes += group.bytes;
-  for (const auto& [name, at, stalled_with_revision] : manifest.datasets) {
+  for (const auto& [name, at, stalled_with_revision, saved_through] : manifest.datasets) {
     std::optional<std::uint64_t> records = 0;
     for (const GroupId id : catalog.find(name)->groups) {
       const GroupCopy* group = manifest.find(id);
@@ -60,7 +60,7 @@ Outcome outcome_of(const Manifest& manifest, const Catalog& catalog) {
                     ? std::optional(*records + group->digest->records)
                     : std::nullopt;
     }
-    outcome.datasets.push_back({name, at, records, {}, stalled_with_revision});
+    outcome.datasets.push_back({name, at, records, {}, stalled_with_revision, saved_through});
   }
   return outcome;
 }

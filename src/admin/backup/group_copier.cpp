@@ -80,6 +80,21 @@ Result<> GroupCopier::catch_up_to(Instant revision) {
   return catch_up(false);
 }
 
+Result<> GroupCopier::catch_up_with_acks() {
+  const auto progress = [this](const auto& each) {
+    std::uint64_t delivered = 0;
+    for (const auto& stream : each.second.streams) delivered += stream.delivered;
+    return std::tuple(each.second.frontier, delivered, each.first == copy_.source);
+  };
+  const GroupStatus replicas = survey();
+  const auto best = std::ranges::max_element(replicas, {}, progress);
+  has_all_acked_ = false;
+  added_from_ = end_of_time;
+  if (replicas.size() <= roster_.size() / 2 || best->second.frontier < copy_.whole_to) return {};
+  copy_.source = best->first;
+  return catch_up(false);
+}
+
 Result<> GroupCopier::catch_up(bool new_base) {
   const auto position = std::ranges::find(roster_, copy_.source) - roster_.begin();
   Uptime deadline = steady_now() + timing::replica_patience;
@@ -136,6 +151,7 @@ Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
     return lacks_records(copy_.id);
   }
   copy_.source = node;
+  has_all_acked_ = yardstick_.has_all_acked(status);
   return copy_log(node, status);
 }
 
@@ -172,6 +188,7 @@ Result<> GroupCopier::copy_base(NodeId node) {
   complete_.merge(seen);
   copy_.base = TRY(folder_.put(copy_.id, *encoded));
   copy_.base_at = base.at();
+  added_from_ = beginning_of_time;
   base_ = std::move(base);
 
   // What is left of each stream must follow on from this base, which may be another replica's.
@@ -244,12 +261,22 @@ Result<> GroupCopier::fetch(NodeId node, StreamId stream, std::uint64_t goal) {
       if (batch.number > goal) break;
       if (!checksum_matches(batch) || batch.number != first + batches.size()) return moved_on(node);
       bytes += batch.body.size() + sizeof batch;
+      added_from_ = std::min(added_from_, batch.least);
       batches.push_back(std::move(batch));
     }
   }
   copy_.log.push_back(
       {stream, first, batches.back().prefix(), TRY(folder_.put(copy_.id, serialize(batches)))});
   return {};
+}
+
+Result<Instant> GroupCopier::last_stamp() const {
+  Instant last = copy_.base_at;
+  for (const LogPiece& piece : copy_.log) {
+    const auto batches = TRY(folder_.load<std::vector<Batch>>(copy_.id, piece.file));
+    for (const Batch& batch : batches) last = std::max(last, batch.greatest);
+  }
+  return last;
 }
 
 // It is only a check, so a backup goes without one that has expired already.

@@ -28,6 +28,16 @@ class GroupCopier {
   // The same, after asking for that revision if only a side stream keeps the copy from having it.
   Result<> catch_up_to(Instant revision);
 
+  // For a stalled group: a survey, and then the same from the replica that has delivered most.
+  Result<> catch_up_with_acks();
+
+  // Whether that has shown the copy to have all that was acked before it; and the least stamp that
+  // it may have added.
+  bool has_all_acked() const { return has_all_acked_; }
+  Instant added_from() const { return added_from_; }
+
+  Result<Instant> last_stamp() const;  // No saved record of the copy has a later one.
+
   Result<> take_digest(Instant at);
 
   // Fails with `unsafe` unless the group still has all that the last backup had at its instant.
@@ -59,6 +69,8 @@ class GroupCopier {
   GroupCopy copy_;
   Yardstick yardstick_{{}, roster_.size()};
   Instant revised_to_ = beginning_of_time;
+  bool has_all_acked_ = false;
+  Instant added_from_ = end_of_time;
   std::optional<storage::Base> base_;  // Once all its files are here.
   std::set<FileName> complete_;  // With all that is beneath them, so that a later pass is short.
 };

@@ -21,9 +21,9 @@ Result<> for_each(const Copiers& copiers, const std::function<Result<>(GroupCopi
   return in_parallel(copiers.size(), threads_max, [&](std::size_t i) { return work(*copiers[i]); });
 }
 
-// Gives the present, by the middle of the replicas' clocks, since any may be wrong. This machine
-// may be one of theirs, so it only breaks a tie. And whatever they all say, what is stable has
-// passed.
+// Gives the present, by the middle of the replicas' clocks, since any may be wrong. A tie goes to
+// the later, as the group's ceiling keeps a fast one down. And whatever they all say, what is
+// stable has passed.
 Instant choose_sources(const Copiers& copiers, Duration slack) {
   std::mutex mutex;
   std::vector<Instant> clocks;
@@ -33,12 +33,12 @@ Instant choose_sources(const Copiers& copiers, Duration slack) {
     const std::scoped_lock lock(mutex);
     Instant& frontier = frontiers.emplace_back(beginning_of_time);
     for (const auto& [node, status] : replicas) {
-      clocks.push_back(status.clock);
+      if (!status.awaits_time) clocks.push_back(status.clock);
       frontier = std::max(frontier, status.frontier);
     }
     return {};
   });
-  if (clocks.size() % 2 == 0) clocks.push_back(wall_now());
+  if (clocks.empty()) clocks.push_back(wall_now());
   std::ranges::sort(clocks);
   return std::max(clocks[clocks.size() / 2], std::ranges::min(frontiers));
 }
@@ -98,24 +98,64 @@ Result<Instant> take_as_it_is(const Dataset& dataset, const Copiers& copiers) {
               describe_group(last.id), format_instant(last.whole_to), dataset.name);
 }
 
+Result<Instant> last_stamp(const Copiers& copiers) {
+  Instant last = beginning_of_time;
+  for (const GroupCopier* copier : copiers) last = std::max(last, TRY(copier->last_stamp()));
+  return last;
+}
+
+// Gives a stamp up to which the copies have what was saved, though the frontier is short of it; or
+// none, if a stalled group cannot show what it has acked. P5: the causes of all that one pass has
+// copied were acked before the next began, so a pass that adds nothing is the last.
+Result<std::optional<Instant>> copy_past_stall(const Copiers& copiers, Instant start,
+                                               Instant last) {
+  const Instant wanted = std::max(start, highest_base(copiers));
+  Copiers stalled;
+  Copiers moving;
+  for (GroupCopier* each : copiers) (revised_to(each) < wanted ? stalled : moving).push_back(each);
+  std::optional<Instant> through;
+  if (!moving.empty()) through = least(moving, whole_to);
+  for (Uptime deadline = never; steady_now() < deadline;
+       deadline = std::min(deadline, steady_now() + timing::frontier_patience)) {
+    std::this_thread::sleep_for(timing::agreement_pause);
+    TRY(for_each(stalled, [](GroupCopier& copier) { return copier.catch_up_with_acks(); }));
+    if (!std::ranges::all_of(stalled, &GroupCopier::has_all_acked)) continue;
+    if (!through) through = std::max(TRY(last_stamp(stalled)), last);
+    if (highest_base(copiers) > *through) break;
+    const auto has_grown = [&](const GroupCopier* each) { return each->added_from() <= *through; };
+    if (std::ranges::none_of(stalled, has_grown)) return through;
+  }
+  return std::nullopt;
+}
+
+Result<DatasetCut> cut_stalled(const Dataset& dataset, const Copiers& copiers, Instant start,
+                               Instant last) {
+  const std::optional<Instant> through = TRY(copy_past_stall(copiers, start, last));
+  const Instant at = through ? least(copiers, whole_to) : TRY(take_as_it_is(dataset, copiers));
+  return DatasetCut{dataset.name, at, std::min(at, least(copiers, revised_to)),
+                    through > at ? through : std::nullopt};
+}
+
 }  // namespace
 
-Result<LiveCut> copy_live(const Dataset& dataset, const Copiers& copiers, Instant last) {
-  const Instant start = std::max(choose_sources(copiers, timing::source_slack), last);
+Result<DatasetCut> copy_live(const Dataset& dataset, const Copiers& copiers,
+                             const DatasetCut& last) {
+  const Instant start = std::max(choose_sources(copiers, timing::source_slack), last.reach());
   TRY(for_each(copiers, [](GroupCopier& copier) { return copier.catch_up(true); }));
   const bool whole = TRY(follow(copiers, start, timing::frontier_patience + dataset.lateness));
-  const Instant at = whole ? least(copiers, revised_to) : TRY(take_as_it_is(dataset, copiers));
-  if (at < last) {
+  const DatasetCut cut = whole ? DatasetCut{dataset.name, least(copiers, revised_to)}
+                               : TRY(cut_stalled(dataset, copiers, start, last.reach()));
+  if (cut.at < last.at || cut.reach() < last.reach()) {
     return fail(ErrorCode::unsafe,
                 "'{}' is stable only up to {}, and the backup there reaches {}; see `freezeframe "
                 "status`, or give another folder",
-                dataset.name, format_instant(at), format_instant(last));
+                dataset.name, format_instant(cut.at), format_instant(last.reach()));
   }
   TRY(for_each(copiers, [&](GroupCopier& copier) -> Result<> {
-    TRY(copier.check_keeps_last(last));
-    return copier.take_digest(at);
+    TRY(copier.check_keeps_last(last.at));
+    return copier.take_digest(cut.at);
   }));
-  return LiveCut{at, !whole, std::min(at, least(copiers, revised_to))};
+  return cut;
 }
 
 }  // namespace freezeframe::backup

@@ -5,15 +5,9 @@
 
 namespace freezeframe::backup {
 
-struct LiveCut {
-  Instant at;
-  bool stalled = false;  // The frontier or the late log stood still, short of the backup's start.
-  Instant revised_to;    // Revisions up to here are whole. It is `at`, unless that was stalled.
-};
-
-// The instant is past the start of this call, unless the dataset is stalled. It is never before
-// `last`, the instant of the backup that this one is to replace.
-Result<LiveCut> copy_live(const Dataset& dataset, const std::vector<GroupCopier*>& copiers,
-                          Instant last);
+// The instant is past the start of this call, unless the dataset is stalled. The cut is never short
+// of `last`, that of the backup which this one is to replace.
+Result<DatasetCut> copy_live(const Dataset& dataset, const std::vector<GroupCopier*>& copiers,
+                             const DatasetCut& last);
 
 }  // namespace freezeframe::backup

@@ -34,14 +34,21 @@ struct GroupCopy {
 
 struct DatasetCut {
   std::string name;
-  // A restore leaves out later records, which some groups have and others lack. It is the end of
-  // time for an archive.
+  // Answers up to here were final. It is the end of time for an archive.
   Instant at;
   // Set if the dataset was stalled short of the backup's start: the last revision that is whole.
   std::optional<Instant> stalled_with_revision;
+  // Set if it also has the records that were saved past a stalled frontier, up to this stamp.
+  std::optional<Instant> saved_through;
+
+  // A restore leaves out later records, which some groups have and others lack.
+  Instant reach() const { return saved_through.value_or(at); }
 };
 
 struct Manifest {
+  // Only one with a `saved_through` has it, since an earlier release would restore that wrongly.
+  static constexpr std::uint16_t version_past_a_stall = 2;
+
   std::uint16_t version = 1;
   std::string cluster;
   Instant taken_at;

@@ -22,12 +22,19 @@ using directory::Entry;
 constexpr std::size_t threads_max = 48;
 constexpr std::size_t chunk_bytes = 1 << 20;
 
-// From the cut on, every sensor that had a gateway is without one.
+// From the cut on, or from where its stream had stalled, every sensor that had a gateway is without
+// one.
 std::vector<Absence> absences_in(const Config& config, Instant cut) {
   std::vector<Absence> absences;
   std::set<SensorId> cut_off;
-  for (const Stream& stream : config.streams)
-    cut_off.insert(stream.claims.begin(), stream.claims.end());
+  for (const Stream& stream : config.streams) {
+    const Instant sealed = std::max(config.bound, stream.cut.seal);
+    if (sealed >= cut) {
+      cut_off.insert(stream.claims.begin(), stream.claims.end());
+    } else if (!stream.claims.empty()) {
+      absences.push_back({stream.claims, sealed});
+    }
+  }
   for (const Absence& absence : config.absences) {
     if (absence.to > cut) cut_off.insert(absence.sensors.begin(), absence.sensors.end());
     if (absence.from < cut)
@@ -115,13 +122,13 @@ class Restore {
     return *backup_.catalog.find(backup_.catalog.find(old)->dataset);
   }
 
-  Instant instant_of(const std::string& dataset) const {
-    return std::ranges::find(backup_.manifest.datasets, dataset, &DatasetCut::name)->at;
+  const DatasetCut& cut_of(const std::string& dataset) const {
+    return *std::ranges::find(backup_.manifest.datasets, dataset, &DatasetCut::name);
   }
 
   Result<> make_cuts() {
     for (const auto& [name, dataset] : backup_.catalog.datasets) {
-      Cut& cut = cuts_[name] = {instant_of(name), dataset.sensors.size()};
+      Cut& cut = cuts_[name] = {cut_of(name).reach(), dataset.sensors.size()};
       for (const Sensor& sensor : dataset.sensors) {
         if (!dataset.archive && !sensor.former_groups.empty()) cut.moved[sensor.id];
       }
@@ -176,10 +183,11 @@ class Restore {
     Entry entry;
     for (Outcome::Dataset& restored : outcome.datasets) {
       DatasetHead head = *catalog_.find(restored.name);
-      if (!head.retention || restored.at == beginning_of_time) continue;
+      const Instant reach = cut_of(restored.name).reach();
+      if (!head.retention || reach == beginning_of_time) continue;
       restored.hold = ++head.holds_made;
       const Instant from = TRY(least_horizon(restored.name, restored.at));
-      head.holds.push_back({*restored.hold, from, restored.at, "restored from a backup"});
+      head.holds.push_back({*restored.hold, from, reach, "restored from a backup"});
       ++head.settings_version;
       entry.edits.emplace_back(directory::PutDataset{std::move(head)});
     }
@@ -207,7 +215,7 @@ class Restore {
     const Dataset& dataset = *catalog_.find(dataset_of(group.id).name);
     Config config =
         first_config(rosters_.at(group.id), directory::settings_for(dataset, renumber_(group.id)),
-                     dataset.archive ? group.config.bound : instant_of(dataset.name));
+                     dataset.archive ? group.config.bound : cut_of(dataset.name).reach());
     config.streams = group.config.streams;
     config.streams_opened = group.config.streams_opened;
     config.forgotten = group.config.forgotten;
@@ -235,7 +243,7 @@ class Restore {
     if (!group.digest) return {};
     const std::string& name = dataset_of(group.id).name;
     for (const NodeId node : create.config.roster) {
-      const DigestSum digest = TRY(calls_.digest(node, id, instant_of(name)));
+      const DigestSum digest = TRY(calls_.digest(node, id, cut_of(name).at));
       if (digest == *group.digest) continue;
       return fail(
           ErrorCode::mismatch,

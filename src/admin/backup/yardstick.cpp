@@ -48,15 +48,22 @@ Yardstick::Yardstick(const GroupStatus& status, std::size_t roster_size)
   }
 }
 
+bool Yardstick::has_all_acked(const ReplicaStatus& source) const {
+  const auto lacks = [&](const ReplicaStatus::Progress& progress) {
+    const auto acked = acked_.find(progress.stream);
+    const Stream* stream = source.config->find(progress.stream);
+    return acked != acked_.end() && progress.delivered < acked->second &&
+           (stream == nullptr || stream->slot != clock_slot);
+  };
+  return of_majority_ && source.config->term >= term_ &&
+         std::ranges::none_of(source.streams, lacks);
+}
+
 Result<> Yardstick::check_archive(const ReplicaStatus& source) const {
   const Config& config = *source.config;
   if (config.settings.kind != DatasetKind::archive || config.finished()) return {};
   if (!of_majority_) return fail(ErrorCode::unavailable, "most of its replicas do not answer");
-  const auto lacks = [&](const ReplicaStatus::Progress& progress) {
-    const auto acked = acked_.find(progress.stream);
-    return acked != acked_.end() && progress.delivered < acked->second;
-  };
-  if (config.term >= term_ && std::ranges::none_of(source.streams, lacks)) return {};
+  if (has_all_acked(source)) return {};
   return fail(ErrorCode::unavailable, "a replica is behind the others");
 }
 

@@ -12,8 +12,10 @@ class Yardstick {
   // `status` has the replicas that are verified.
   Yardstick(const GroupStatus& status, std::size_t roster_size);
 
-  // An open archive has no instant to go by. `unavailable` unless that replica can give every batch
-  // that had been acked.
+  // Whether that replica is shown to have every batch that had been acked.
+  bool has_all_acked(const ReplicaStatus& source) const;
+
+  // An open archive has no instant to go by, so it is `unavailable` otherwise.
   Result<> check_archive(const ReplicaStatus& source) const;
 
   // `unavailable` if it lacks a held span that some replica may have.
