@@ -10,6 +10,6 @@
 
 **Not taken.** Smaller blocks on a full disk. They could use up the ballast before a segment of the log is freed, and then the catalogue could not change. So expired log behind a held part still waits for room for one block.
 
-**Tests.** `NoRoomForABlock.*`.
+**Tests.** `NoRoomForABlock.*`. `ExpiredLogBehindAHeldPartIsFreed` is expected to fail.
 
 **Cost.** One more save of the base when the horizon overtakes it.

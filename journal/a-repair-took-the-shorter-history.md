@@ -10,7 +10,7 @@
 
 **What the test then showed.** The better peer never offered its base, which was beneath the asker's. A quiet peer raised its base only with less than a block of log, so with more than that, and less than the log's limit, a repair waited until writes came. A peer now rewrites its log up to the asker's base, by whole blocks where it can.
 
-**Not taken.** Refusing every shorter base. The damage would stay for good, to keep a span that most replicas had rightly deleted. So a span that only the damaged replica still has goes.
+**Not taken.** Refusing every shorter base. The damage would stay for good, to keep a span that most replicas had rightly deleted. A block is now [written again](a-repair-gave-up-what-no-peer-had.md) instead.
 
 **Tests.** `Retention.ARepairTakesTheBaseOfAPeerThatKeepsAsMuch`, and `Retention.ARepairTakesTheBaseThatLacksLeast`, which needs both fixes.
 

@@ -37,6 +37,19 @@ std::size_t BlockWriter::slice_size() const {
                   shape_.slice_records_per_sensor * checkpoint_.latest.rows().size());
 }
 
+// If the picture's records are large, a slice's own must still take about as much room.
+std::size_t BlockWriter::saved_slice_size() const {
+  const std::size_t carried = checkpoint_.latest.rows().values.size();
+  const std::size_t matching = carried > page_values_max ? carried / small_record_bytes : 0;
+  return std::max(slice_size(), std::min(matching, overlap_records_max));
+}
+
+void BlockWriter::add_all(Instant to, Records sorted) {
+  add_slices(std::move(sorted), saved_slice_size());
+  if (slices_.empty()) add_slice();
+  checkpoint_.at = to;
+}
+
 Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches,
                                 BatchReader& reader, const Tell& tell) {
   CHECK(to >= checkpoint_.at && slices_.empty(), "a block is one span, from its checkpoint on");
@@ -44,10 +57,8 @@ Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches
   for (bool more = true; more;) {
     const std::size_t overlap =
         std::min(records_straddling(batches, start_of(query)), overlap_records_max);
-    // If the picture's records are large, a slice's own must still take about as much room.
     const std::size_t carried = checkpoint_.latest.rows().values.size();
-    const std::size_t matching = carried > page_values_max ? carried / small_record_bytes : 0;
-    const std::size_t size = std::max(slice_size(), std::min(matching, overlap_records_max));
+    const std::size_t size = saved_slice_size();
     // A page is at most one slice, which is mostly overhead if it has few records of each sensor.
     const std::size_t values_max =
         overlap > size ? overlap_values_max

@@ -17,6 +17,7 @@ class BlockWriter {
   using Tell = std::function<void(const Records&)>;
   Result<> add_saved(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader,
                      const Tell& tell);
+  void add_all(Instant to, Records sorted);  // The same, for records in the order of a range.
   Result<> add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader);
 
   Result<FileRef> save(const Folder& folder);
@@ -34,6 +35,7 @@ class BlockWriter {
   };
 
   std::size_t slice_size() const;
+  std::size_t saved_slice_size() const;
   void add_slices(Records sorted, std::size_t size_min);
   void add_slice();  // Of `rows_`.
   void put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own);

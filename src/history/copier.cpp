@@ -1,6 +1,7 @@
 #include "history/copier.h"
 
 #include "base/check.h"
+#include "history/mending.h"
 #include "history/timing.h"
 
 namespace freezeframe::storage {
@@ -52,6 +53,11 @@ std::set<FileName> not_in(Tree& tree, const std::deque<FileRef>& files) {
   return absent;
 }
 
+Result<> check_room(const Folder& folder, std::uint64_t bytes) {
+  if (TRY(folder.disk->free_bytes()) >= bytes) return {};
+  return fail({ErrorCode::no_space, {}});
+}
+
 }  // namespace
 
 Copier::Copier(Holdings& holdings, Retention& retention, Compactor& compactor,
@@ -81,6 +87,7 @@ void Copier::on_installed() {
     copy_.reset();
     lack_a_hold_.clear();
     horizons_.clear();
+    failed_mendings_ = 0;
   }
 }
 
@@ -128,7 +135,7 @@ void Copier::start_copy_step(Now now) {
   // The compactor's sweep would remove the new files, which no base lists yet.
   if (compactor_.busy() || copy_->adopting) return;
   if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
-                        now.steady > copy_->offered + timing::offer_life)) {
+                        now.steady - timing::offer_life > copy_->offered)) {
     download(copy_->peer, current_base, base_size_max, copy_->pause);
   } else if (!copy_->lacking.empty()) {
     copy_->offer_outdated = true;
@@ -149,11 +156,14 @@ void Copier::start_repair_step(Now now) {
     return download(peers_[peers_asked_++], damaged_.front().name, damaged_.front().size,
                     timing::chunk_pause);
   }
-  RARE_PATH("no peer has a damaged file, so a whole base is copied");
   peers_asked_ = 0;
-  next_repair_ = now.steady + repair_pause_;
+  next_repair_ = now.steady + timing::repair_pause;
   // A file that nobody has must not keep the others waiting.
   std::rotate(damaged_.begin(), damaged_.begin() + 1, damaged_.end());
+  // A peer may only have been too busy to send the file, so the asking never slows down.
+  if (now.steady < next_copy_) return;
+  RARE_PATH("no peer has a damaged file, so its base is asked for");
+  next_copy_ = now.steady + repair_pause_;
   copy_base(peers_[whole_copies_++ % peers_.size()], false);
   copy_->repairs = true;
   start_copy_step(now);
@@ -177,6 +187,7 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   };
   Result<Base> offer = parse();
   const Base& own = *holdings_.base;
+  if (offer && copy_->repairs && take_part(*offer)) return;
   if (!offer || offer->at() < own.at() || would_lose_a_hold(*offer)) return stop_copy();
   if (copy_->repairs && may_find_a_longer_history(*offer)) return stop_copy();
   if (copy_->needed) retention_.inherit(*offer);
@@ -195,6 +206,19 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;
+}
+
+// With too many damaged files, not all are known.
+bool Copier::take_part(const Base& offer) {
+  copy_->mends.clear();
+  if (failed_mendings_ >= peers_.size() || damaged_.size() == damaged_max) return false;
+  std::vector<FileRef> files(damaged_.begin(), damaged_.end());
+  std::optional<Base> part = part_that_mends(offer, *holdings_.base, files);
+  if (!part) return false;
+  copy_->mends = std::move(files);
+  copy_->offer = std::make_shared<Base>(std::move(*part));
+  copy_->offered = never;
+  return true;
 }
 
 // E4. If every peer lacks the span, no hold of it was ever confirmed, and catching up comes first.
@@ -232,7 +256,42 @@ void Copier::find_lacking() {
       [this](std::vector<FileRef> lacking) {
         job_ = false;
         copy_->lacking = std::move(lacking);
-        if (copy_->lacking.empty()) adopt();
+        if (!copy_->lacking.empty()) return;
+        copy_->mends.empty() ? adopt() : mend_files();
+      });
+}
+
+void Copier::mend_files() {
+  using Mended = std::pair<Result<Base>, std::vector<FileRef>>;
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [own = holdings_.tree(), peers = Tree(holdings_.tree_folder, copy_->offer),
+       files = copy_->mends, shape = holdings_.shape]() {
+        std::vector<FileRef> damaged = files;
+        add_damaged_siblings(own, damaged);
+        const auto run = [&]() -> Result<Base> {
+          if (damaged.size() > files.size()) return fail({ErrorCode::damaged, {}});
+          TRY(check_room(own.folder(), shape.reserve_bytes / 2 + files.front().size));
+          return mend(own, peers, files, shape);
+        };
+        return Mended(run(), damaged);
+      },
+      [this](Mended mended) {
+        job_ = false;
+        for (const FileRef& file : mended.second) repair(file);
+        if (mended.first) {
+          RARE_PATH("damaged files are written again from a peer's records");
+          for (const FileRef& file : copy_->mends) copy_->outdated.insert(file.name);
+          copy_->adopting = true;
+          return compactor_.adopt(std::move(*mended.first));
+        }
+        const Error& error = mended.first.error();
+        if (error.code == ErrorCode::no_space) return on_file(fail(error));
+        if (error.code != ErrorCode::damaged && error.code != ErrorCode::unavailable)
+          return holdings_.on_failed(error);
+        if (mended.second.size() == copy_->mends.size()) ++failed_mendings_;
+        stop_copy();
       });
 }
 
@@ -255,14 +314,16 @@ void Copier::adopt() {
 }
 
 void Copier::save(const FileRef& file, Bytes bytes) {
+  // A whole base may be as large as all that is here, and must not cost the group a sound member.
+  const bool can_wait = copy_ && copy_->repairs && copy_->mends.empty();
+  const std::uint64_t reserve = holdings_.shape.reserve_bytes;
+  const std::uint64_t floor = can_wait ? 2 * reserve : reserve / 2;
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [folder = holdings_.tree_folder, file, bytes = std::move(bytes),
-       reserve = holdings_.shape.reserve_bytes]() -> Result<> {
+      [folder = holdings_.tree_folder, file, bytes = std::move(bytes), floor]() -> Result<> {
         if (!TreeFile::check(file, bytes)) return fail({ErrorCode::not_found, {}});
-        if (TRY(folder.disk->free_bytes()) < reserve / 2 + file.size)
-          return fail({ErrorCode::no_space, {}});
+        TRY(check_room(folder, floor + file.size));
         return TreeFile::save_copy(folder, file, bytes);
       },
       [this, task = task_](const Result<>& saved) {
@@ -283,6 +344,7 @@ void Copier::on_file(const Result<>& saved) {
     peers_asked_ = 0;
     repair_pause_ = timing::repair_pause;
   } else if (saved) {
+    if (copy_->repairs) copy_->added.push_back(copy_->lacking.back());
     copy_->lacking.pop_back();
     copy_->setbacks = 0;
   } else if (saved.error().code == ErrorCode::no_space) {
@@ -295,11 +357,24 @@ void Copier::on_file(const Result<>& saved) {
   }
 }
 
-// With the peer's ages, the compactor can now drop what that peer has dropped.
+// With the peer's ages, the compactor can now drop what that peer has dropped. A repair has no such
+// hope, so it gives the room back.
 void Copier::wait_for_room(Now now) {
   RARE_PATH("a copy waits for room");
-  room_at_ = now.steady + timing::room_pause;
-  stop_copy();
+  if (!copy_ || !copy_->repairs) {
+    room_at_ = now.steady + timing::room_pause;
+    return stop_copy();
+  }
+  repair_pause_ = std::min(2 * repair_pause_, timing::repair_pause_max);
+  next_copy_ = now.steady + repair_pause_;
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [folder = holdings_.tree_folder, added = copy_->added] { return remove_all(folder, added); },
+      [this](const Result<>&) {
+        job_ = false;
+        stop_copy();
+      });
 }
 
 void Copier::stop_copy() {

@@ -26,7 +26,8 @@ class Copier {
   void on_installed();
 
   // Asks each peer in turn for the same file. Replicas nearly always write the same ones; if no
-  // peer has it, a peer's whole base takes the place of ours.
+  // peer has it, it is written again from a peer's records. Failing that, a peer's whole base takes
+  // the place of ours.
   void repair(const FileRef& file);
   std::string trouble() const;
 
@@ -38,10 +39,12 @@ class Copier {
     NodeId peer{};
     bool needed = false;
     bool repairs = false;
+    std::vector<FileRef> mends;  // If there are any, the offer is only the part that they need.
     std::shared_ptr<Base> offer;
     Uptime offered;
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
     std::vector<FileRef> lacking;
+    std::vector<FileRef> added;                    // For a repair.
     std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
     Duration pause = timing::chunk_pause;
     unsigned setbacks = 0;
@@ -57,7 +60,9 @@ class Copier {
   bool would_lose_a_hold(const Base& offer);
   bool may_find_a_longer_history(const Base& offer);
   void find_lacking();
+  bool take_part(const Base& offer);
   void adopt();
+  void mend_files();
   void save(const FileRef& file, Bytes bytes);
   void on_file(const Result<>& saved);
   void wait_for_room(Now now);
@@ -78,8 +83,10 @@ class Copier {
   std::deque<FileRef> damaged_;
   std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
   std::size_t whole_copies_ = 0;
+  std::size_t failed_mendings_ = 0;
   Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;
+  Uptime next_copy_ = long_ago;  // For a repair.
 
   std::optional<Download> download_;
   std::uint64_t serial_ = 0;

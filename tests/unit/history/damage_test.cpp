@@ -130,17 +130,64 @@ TEST_F(Damage, ThatNobodyReadsIsFoundByTheScrubber) {
   traffic.check_all(rig);
 }
 
-TEST_F(Damage, InAFileThatNoPeerHasIsRepairedByTakingAPeersBase) {
+TEST_F(Damage, InAnIndexThatNoPeerHasIsRepairedByTakingAPeersBase) {
   peer.shape.slice_records = 50;
   peer.restart();
   fill(100);
   Files only_here = tree_of(rig);
   for (const auto& [path, bytes] : tree_of(peer)) only_here.erase(path);
+  const std::map<std::string, FileRef> refs = refs_by_path();
+  std::erase_if(only_here, [&](const auto& file) { return refs.at(file.first).level == 0; });
   ASSERT_FALSE(only_here.empty());
-  flip(only_here.begin()->first, 0);
+  flip(only_here.begin()->first, only_here.begin()->second.size() - 1);
   rig.run_with({&peer}, 10s);
   EXPECT_EQ(tree_of(rig), tree_of(peer));
   traffic.check_all(rig);
+}
+
+TEST_F(Damage, ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk) {
+  peer.shape.slice_records = 50;
+  peer.restart();
+  fill(300);
+  const std::uint64_t room = 3 * rig.shape.reserve_bytes;
+  constexpr std::uint64_t capacity = std::uint64_t{1} << 40;
+  for (const auto& [path, ref] : refs_by_path()) {
+    if (ref.level > 0) ASSERT_TRUE(rig.disk.remove(path));
+  }
+  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + room);
+  for (int step = 0; step < 20; ++step) {
+    rig.run_with({&peer}, 500ms);
+    ASSERT_NE(rig->room(), Store::Room::none);
+  }
+  rig.run(5s);
+  EXPECT_NE(rig->usage().trouble, "");
+  EXPECT_EQ(*rig.disk.free_bytes(), room);
+}
+
+TEST_F(Damage, InFilesThatNoPeerHasIsMendedFromItsRecords) {
+  traffic.config.revisions_from = beginning_of_time;
+  peer.shape.block_bytes = peer.shape.block_bytes_max = 5 << 10;
+  peer.restart();
+  fill(100);
+  const Files files = tree_of(rig);
+  for (const auto& [path, ref] : refs_by_path()) flip(path, 0);
+  rig.run_with({&peer}, 20s);
+  EXPECT_EQ(rig->usage().trouble, "");
+  EXPECT_EQ(tree_of(rig).size(), files.size());
+  for (const auto& [path, ref] : refs_by_path()) EXPECT_TRUE(TreeFile::check(tree_folder(), ref));
+  traffic.check_all(rig);
+}
+
+TEST_F(Damage, IsRepairedSoonAfterABusyPeerSendsTheFile) {
+  fill(100);
+  const Files files = tree_of(rig);
+  const std::string path = files.begin()->first;
+  flip(path, 0);
+  ASSERT_TRUE(peer.disk.remove(path));
+  rig.run_with({&peer}, 20s);
+  peer.disk.put(path, files.at(path));
+  rig.run_with({&peer}, 3s);
+  EXPECT_EQ(rig->usage().trouble, "");
 }
 
 TEST_F(Damage, ThatAPeersBaseSharesStaysNamed) {

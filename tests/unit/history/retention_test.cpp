@@ -1,6 +1,10 @@
 // What may be deleted, and when (E1 to E4).
 #include <random>
 
+#include "base/codec.h"
+#include "history/tree.h"
+#include "log/twin_file.h"
+#include "support/expected_to_fail.h"
 #include "unit/history/traffic.h"
 
 namespace freezeframe::storage {
@@ -172,6 +176,19 @@ TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
   expect_freed();
 }
 
+TEST_F(NoRoomForABlock, ExpiredLogBehindAHeldPartIsFreed) {
+  const ExpectedToFail open;
+  rig.shape.block_bytes = 4 * ballast;
+  rig.shape.log_bytes = 100 * ballast;
+  rig.restart();
+  rig.configure(keeping(std::nullopt));
+  live(rig, 10s, 100);
+  recent = {start + 20ms, start + 2s};
+  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + ballast);
+  keep({recent}, 2);
+  EXPECT_GT(*rig.disk.free_bytes(), 8 * ballast);
+}
+
 // As when a member is ahead of what the others have room for: nothing more is delivered.
 TEST(Retention, AnIdleSideStreamKeepsNoExpiredLogOnAFullDisk) {
   Rig rig;
@@ -189,7 +206,8 @@ TEST(Retention, AnIdleSideStreamKeepsNoExpiredLogOnAFullDisk) {
 
 // The retention was lifted when each replica had deleted so much. Their blocks are cut apart, so
 // the last one must take a whole base when its files are lost.
-void repair_beside(Rig& rig, Duration first_deleted, Duration second_deleted) {
+void repair_beside(Rig& rig, Duration first_deleted, Duration second_deleted,
+                   const std::function<bool(const FileRef&)>& is_lost = {}) {
   Rig first(NodeId{0});
   Rig second(NodeId{1});
   rig.shape.block_bytes *= 2;
@@ -201,10 +219,14 @@ void repair_beside(Rig& rig, Duration first_deleted, Duration second_deleted) {
     each->configure(keeping(std::nullopt, {}, 2));
     live(*each, 9s - deleted);
   }
-  const DigestQuery query{start + 2s};
+  const DigestQuery query{start + (is_lost ? 6s : 2s)};
   ASSERT_TRUE(rig.ask(query));
-  for (const auto& [path, bytes] : rig.disk.files()) {
-    if (path.find("history/") != std::string::npos) ASSERT_TRUE(rig.disk.remove(path));
+  const Bytes base = TwinFile({&rig.disk, "group"}, base_name).recover().value();
+  Tree tree({&rig.disk, "group/history"}, std::make_shared<Base>(codec::Reader(base).next<Base>()));
+  const std::vector<FileRef> files = tree.list([](const FileRef&) { return true; }).value();
+  for (const FileRef& file : files) {
+    if (!is_lost || is_lost(file))
+      ASSERT_TRUE(rig.disk.remove(tree.folder().path_of(file_name(file.name))));
   }
   rig.restart();
   rig->settle(start + 10s);
@@ -225,6 +247,21 @@ TEST(Retention, ARepairTakesTheBaseThatLacksLeast) {
     Rig rig(NodeId{2});
     repair_beside(rig, first_is_better ? 1s : 3s, first_is_better ? 3s : 1s);
   }
+}
+
+void expect_a_repair_to_keep_the_event(int lost_level) {
+  Rig rig(NodeId{2});
+  repair_beside(rig, 2s, 2s, [&](const FileRef& file) {
+    return file.level == lost_level && file.from <= start + 6s && start + 6s <= file.to;
+  });
+  EXPECT_TRUE(has_event(rig));
+}
+
+TEST(Retention, ARepairKeepsWhatNoPeerHas) { expect_a_repair_to_keep_the_event(0); }
+
+TEST(Retention, ARepairOfAnIndexKeepsWhatNoPeerHas) {
+  const ExpectedToFail open;
+  expect_a_repair_to_keep_the_event(1);
 }
 
 // One keeps the event, and the other heard of the hold too late.

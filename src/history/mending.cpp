@@ -1,0 +1,126 @@
+#include "history/mending.h"
+
+#include "history/block_writer.h"
+#include "history/index.h"
+#include "history/page.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// From the first instant of the file that is kept, to the last.
+Hold kept_of(const FileRef& file, const Base& base) {
+  const Spans spans = common(base.kept, {{file.from, file.to}});
+  return {spans.front().from, spans.back().to};
+}
+
+Result<FileRef> write_block(Tree& source, Hold span, const HistoryShape& shape) {
+  Checkpoint checkpoint{span.from};
+  TRY(source.with_block_at(span.from, [&](Block& block) -> Result<> {
+    checkpoint.digest = TRY(block.digest(span.from));
+    checkpoint.latest = Latest(TRY(block.picture(span.from, {})));
+    return {};
+  }));
+  Records records;
+  const auto take = [&](const Records& some) -> Result<bool> {
+    records.append(some, 0, some.size());
+    return true;
+  };
+  TRY(source.walk([&](const FileRef& ref) { return ref.from < span.to && span.from < ref.to; },
+                  [&](const FileRef& ref, Block& block) {
+                    return block.scan(std::max(ref.from, span.from), std::min(ref.to, span.to), {},
+                                      take);
+                  }));
+  Records sorted;
+  sorted.append(records, range_order(records));
+  records = {};
+  BlockWriter writer(shape, checkpoint);
+  writer.add_all(span.to, std::move(sorted));
+  TRY(source.with_block_at(span.to, [&](Block& block) -> Result<> {
+    if (TRY(block.digest(span.to)) == checkpoint.digest) return {};
+    return fail(ErrorCode::damaged, "its digest is not that of the records before it");
+  }));
+  return writer.save(source.folder());
+}
+
+// Whether it is one of them, or an index above one.
+bool has_any(const FileRef& ref, std::span<const FileRef> files) {
+  return std::ranges::any_of(files, [&](const FileRef& each) {
+    return each.name == ref.name ||
+           (each.level < ref.level && ref.from <= each.from && each.to <= ref.to);
+  });
+}
+
+void check_children(const Tree& tree, const FileRef& ref, std::vector<FileRef>& damaged) {
+  if (ref.level == 0 || !has_any(ref, damaged)) return;
+  const Result<TreeFile> index = TreeFile::open(tree.folder(), ref);
+  if (!index) return;
+  for (const FileRef& child : index->contents().children) {
+    if (!tree.base().keeps(child)) continue;
+    if (!has_any(child, damaged) && !TreeFile::check(tree.folder(), child))
+      damaged.push_back(child);
+    check_children(tree, child, damaged);
+  }
+}
+
+struct Mending {
+  // Leaves out the children that have expired, since their files are gone.
+  Result<> mend_all(std::vector<FileRef>& files) {
+    std::erase_if(files, [this](const FileRef& ref) { return !own.base().keeps(ref); });
+    for (FileRef& ref : files) {
+      if (!has_any(ref, damaged)) continue;
+      const FileRef mended =
+          TRY(ref.level == 0 ? write_block(peers, kept_of(ref, own.base()), shape) : index(ref));
+      bytes = bytes + mended.size - std::min(bytes, ref.size);
+      ref = mended;
+    }
+    return {};
+  }
+
+  Result<FileRef> index(const FileRef& ref) {
+    std::vector<FileRef> children;
+    TRY(own.open(ref, [&](TreeFile& file) -> Result<> {
+      children = file.contents().children;
+      return {};
+    }));
+    TRY(mend_all(children));
+    if (children.empty()) return fail(ErrorCode::damaged, "an index has no child that is kept");
+    return write_index(own, children, shape.slice_records);
+  }
+
+  Tree& own;
+  Tree& peers;
+  std::span<const FileRef> damaged;
+  const HistoryShape& shape;
+  std::uint64_t bytes;
+};
+
+}  // namespace
+
+std::optional<Base> part_that_mends(Base peers, const Base& own, std::span<const FileRef> damaged) {
+  Spans needed;
+  for (const FileRef& file : damaged) {
+    // Rejected records lie in no span of time, so a peer's blocks may have others.
+    if (file.from >= file.to || file.rejected != TimeSpan()) return {};
+    if (file.level > 0 || !own.keeps(file)) continue;
+    const Hold span = needed.emplace_back(kept_of(file, own));
+    if (span.to > peers.at() || !peers.keeps(span.from, span.to)) return {};
+  }
+  peers.kept = merged(std::move(needed));
+  peers.late = {};
+  return peers;
+}
+
+void add_damaged_siblings(const Tree& own, std::vector<FileRef>& damaged) {
+  for (const FileRef& root : own.base().roots) check_children(own, root, damaged);
+}
+
+Result<Base> mend(Tree own, Tree peers, std::span<const FileRef> damaged,
+                  const HistoryShape& shape) {
+  Base base = own.base();
+  Mending mending{own, peers, damaged, shape, base.tree_bytes};
+  TRY(mending.mend_all(base.roots));
+  base.tree_bytes = mending.bytes;
+  return base;
+}
+
+}  // namespace freezeframe::storage
