@@ -11,17 +11,6 @@ namespace {
 // least three times in its grace, and so still has its turn when they are reached again.
 Duration touch_lasts(Duration grace) { return grace / 5; }
 
-// P10. Closing the stream of a gateway that is catching up would make its whole backlog late. Its
-// restart is slow just then, with a long spool on a full machine, and reads are far behind anyway.
-// So it gets as much longer as its seal trails by more than a read waits, within a limit.
-constexpr Duration backlog_min = 1s;
-constexpr Duration reprieve_max = 5s;
-
-Duration reprieve_for(const Stream& stream, Duration seal_age) {
-  if (stream.side || stream.owner.starts_with(script_owner)) return {};
-  return std::clamp<Duration>(seal_age - backlog_min, 0ns, reprieve_max);
-}
-
 }  // namespace
 
 void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_for, Instant clock) {
@@ -41,6 +30,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
     // its turns before, or the very term that is to close its stream would keep it open.
     return is_out && !(reachable && entry.second.spell.in_touch > stream->grace * 2 / 3);
   });
+  reprieves_.forget_closed();
   for (const Stream& stream : state_.current->streams) {
     if (stream.closed) continue;
     const auto [batches, seal] = state_.store.appended(stream.id);
@@ -50,12 +40,11 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
     const std::uint64_t shown = most_shown(stream.id);
     const Instant due = clock - state_.current->settings.lateness;
     const Duration seal_age = due - std::max({seal, stream.floor, due - 1h});
+    reprieves_.count(stream, {batches, seal}, seal_age);
     if (batches != entry.batches) {
-      const bool has_sealed = seal > beginning_of_time + 1ns;  // A first batch may seal only that.
       const bool fetched = entry.spell.length > 0ns;  // It says nothing of the writer's hearing.
       entry = {.batches = batches,
                .shown = shown,
-               .reprieve = entry.heard_at && has_sealed ? reprieve_for(stream, seal_age) : 0ns,
                .deaf_for = fetched ? std::nullopt : entry.deaf_for,
                .question_age = entry.question_age};
     } else if (shown > std::max(entry.shown, batches)) {
@@ -101,6 +90,7 @@ void Silence::on_batch(StreamId stream, Sign sign) {
   const Duration silent_for = std::exchange(entry.spell, {}).in_touch;
   if (sign == Sign::alive) {
     entry.heard_at = state_.running;
+    reprieves_.on_batch(stream);
     entry.deaf_for.reset();
     entry.question_age = {};
   } else if (!entry.deaf_for) {
@@ -118,6 +108,7 @@ void Silence::on_question(StreamId stream, Duration age) {
 }
 
 void Silence::tell(Hello& hello) const {
+  reprieves_.tell(hello);
   for (const auto& [stream, entry] : streams_) {
     if (!entry.heard_at || state_.running > *entry.heard_at + 2 * timing::heartbeat) continue;
     hello.heard.push_back(stream);
@@ -126,6 +117,7 @@ void Silence::tell(Hello& hello) const {
 }
 
 void Silence::on_hello(const Hello& hello) {
+  reprieves_.on_hello(hello);
   for (std::size_t nth = 0; nth < hello.heard.size(); ++nth) {
     const auto found = streams_.find(hello.heard[nth]);
     if (found == streams_.end() || found->second.stuck_by_own_fault) continue;
@@ -143,10 +135,11 @@ Duration Silence::of(StreamId stream) const {
   const Duration in_the_way = std::max(entry.seal_age, entry.question_age);
   const Duration silence =
       std::max(entry.spell.in_touch, std::min(entry.deaf_for.value_or(0ns), in_the_way));
-  const Stream* open = entry.reprieve > 0ns ? state_.current->find(stream) : nullptr;
+  const Duration reprieve = reprieves_.of(stream);
+  const Stream* open = reprieve > 0ns ? state_.current->find(stream) : nullptr;
   if (open == nullptr) return silence;
   // The count rests short of the grace, but past the wait of a sound standby.
-  return std::max(std::min(silence, open->grace * 7 / 8), silence - entry.reprieve);
+  return std::max(std::min(silence, open->grace * 7 / 8), silence - reprieve);
 }
 
 Duration Silence::unheard_for(StreamId stream) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "group/reprieves.h"
 #include "group/state.h"
 #include "group/timing.h"
 #include "wire/group_messages.h"
@@ -18,7 +19,7 @@ class Silence {
     unfit,  // To be stored. Its writer is not heard again until its stream moves.
   };
 
-  explicit Silence(const ReplicaState& state) : state_(state) {}
+  explicit Silence(const ReplicaState& state) : state_(state), reprieves_(state) {}
 
   // Call on each turn. `reachable` says whether a majority of the group is up, and
   // `out_of_touch_for` how long ago all of it, or any client, was last heard; `alone_for`, any
@@ -58,7 +59,6 @@ class Silence {
     Duration undelivered_for{};
     bool stuck_by_own_fault = false;
     std::optional<Duration> heard_at;  // In running time.
-    Duration reprieve{};  // Beyond its grace, for the backlog that it was last heard to have.
 
     // A deaf writer is silent for as long as it has also held the frontier, or an effect.
     std::optional<Duration> deaf_for;
@@ -69,6 +69,7 @@ class Silence {
   std::uint64_t most_shown(StreamId stream) const;
 
   const ReplicaState& state_;
+  Reprieves reprieves_;
   std::map<StreamId, Entry> streams_;
   Duration counted_to_{};
   Duration worked_at_{};

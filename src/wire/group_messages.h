@@ -99,6 +99,13 @@ struct UptimeEcho {
   Duration uptime{};
 };
 
+// How much longer than its grace a stream may be silent after that batch, for its backlog.
+struct Reprieve {
+  StreamId stream{};
+  std::uint64_t batches = 0;
+  Duration length{};
+};
+
 struct Hello {
   Incarnation incarnation{};
   Term committed;  // The latest term that the sender knows to be committed.
@@ -121,6 +128,7 @@ struct Hello {
   bool knows_wide_rows = false;    // See `gives_way_widely`.
   std::optional<Duration> uptime;  // As `wall` was read, and so are the echoes.
   std::vector<UptimeEcho> echoes;
+  std::vector<Reprieve> reprieves;
 };
 
 // Also a replica's ack to a writer.

@@ -65,11 +65,19 @@ class CatchingUp : public testing::Test {
 
   // A pause stands for a restart that is slow for the length of its spool, or for want of cores.
   void expect_all_saved_after(int rounds_behind, int rounds_paused) {
-    run(60);
-    gateways[0]->per_poll = 0;
-    run(rounds_behind);
+    fall_behind(rounds_behind);
     gateways[0]->seat.paused = true;
     run(rounds_paused);
+    expect_all_saved_on_its_return();
+  }
+
+  void fall_behind(int rounds) {
+    run(60);
+    gateways[0]->per_poll = 0;
+    run(rounds);
+  }
+
+  void expect_all_saved_on_its_return() {
     gateways[0]->seat.paused = false;
     gateways[0]->per_poll = SIZE_MAX;
     ASSERT_TRUE(
@@ -128,6 +136,48 @@ TEST_F(CatchingUp, AGatewayThatFallsSilentFarBehindHasLongerThanItsGrace) {
 
 TEST_F(CatchingUp, SoDoesOneThatIsOnlyFurtherBehindThanAReadWaits) {
   expect_all_saved_after(1500, 800);
+}
+
+TEST_F(CatchingUp, AnOutageOfItsGroupTakesNoneOfThatTimeAway) {
+  fall_behind(3000);
+  gateways[0]->seat.paused = true;
+  run(50);
+  for (const bool cut_off : {true, false}) {
+    for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).deaf = cut_off;
+    run(cut_off ? 500 : 1200);
+  }
+  expect_all_saved_on_its_return();
+}
+
+TEST_F(CatchingUp, NorDoesAReplicaThatMissedItsLastBatches) {
+  fall_behind(3000);
+  rig.node(0).deaf = true;
+  run(200);
+  gateways[0]->seat.paused = true;
+  run(10);
+  rig.node(0).deaf = false;
+  run(1200);
+  expect_all_saved_on_its_return();
+}
+
+// Each batch that it reads from its queue seems seconds old.
+TEST_F(CatchingUp, AReplicaThatWasPausedGivesAGatewayThatKeptUpNoLonger) {
+  run(60);
+  rig.node(0).paused = true;
+  run(100);
+  rig.node(1).deaf = true;
+  run(30);
+  gateways[0]->kill();
+  rig.run_for(2500ms);
+  rig.node(0).paused = rig.node(1).deaf = false;
+  rig.run_for(800ms);
+  EXPECT_LT(rig.now() - rig.frontier(0), 200ms);
+}
+
+// On a full machine a restart takes so long, though the gateway had nearly kept up.
+TEST_F(CatchingUp, AGatewayThatIsSlowToRestartHasNoRecordLate) {
+  const ExpectedToFail known_issue;
+  expect_all_saved_after(300, 800);
 }
 
 TEST_F(CatchingUp, AGatewayThatDiesFarBehindHoldsTheFrontierForFiveSecondsMore) {
