@@ -11,4 +11,6 @@ The file's rows were in the old one, so `--with-late` showed both.
 
 **Cost.** After an outage, `rebalance` waits for that backlog.
 
-**What is left.** Another writer may make the move while the backlog is away, such as the other of a pair. The rows and their rivals are then in two groups, and that entry says why neither can be brought to the other.
+**A bug of the fix.** A tester set `correction_max` to ten minutes. A tracked clock's backlog waits twice that long, and so did every move. With one of over a second, moves do not wait (`ThatWaitsOutALargeCorrectionHoldsNoMoveUp`).
+
+**What is left.** That case. And another writer may make the move while the backlog is away, such as the other of a pair. The rows and their rivals are then in two groups, and that entry says why neither can be brought to the other.

@@ -8,6 +8,7 @@
 // any successor's floor, and the successor guards that floor until it has heard of such moves.
 #include "base/check.h"
 #include "gateway/gateway_core.h"
+#include "wire/amendment_keys.h"
 
 namespace freezeframe::gateway {
 
@@ -36,9 +37,12 @@ void Core::plan_move(SensorId sensor) {
 
 void Core::advance_moves() {
   // A file may have filled an outage's gap, and its rows give way only to records in their group.
+  // But a tracked clock's records are logged only after twice `correction_max`, which may be hours.
+  const bool waits_for_backlogs =
+      !context_.is_script() && context_.limits.correction_max <= same_report_corrected_within;
   std::set<const Writer*> logging_a_backlog;
   for (const auto& [group, writer] : writers_) {
-    if (!context_.is_script() && writer.stream().is_open() && writer.has_late() &&
+    if (waits_for_backlogs && writer.stream().is_open() && writer.has_late() &&
         writer.oldest_pending() < writer.stream().asked_at()) {
       logging_a_backlog.insert(&writer);
     }

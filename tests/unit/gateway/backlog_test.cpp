@@ -328,5 +328,19 @@ TEST(ABacklog, IsLoggedInTheGroupThatItsSensorWasIn) {
   EXPECT_EQ(rig.verdict_in_group({sensor, 1, 600}, 1), Verdict::saved);
 }
 
+TEST(ABacklog, ThatWaitsOutALargeCorrectionHoldsNoMoveUp) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .clock = ClockKind::tracked});
+  Station& gateway =
+      rig.add_gateway({sensor}, {.slot = "north", .grace = 50ms, .correction_max = 10min});
+  rig.run_rounds(600, [&](std::uint64_t seq) {
+    gateway.seat.deaf = gateway.seat.mute = seq >= 50 && seq < 250;
+    if (seq == 450) rig.move_sensor(sensor, 1);
+    gateway.send({sensor, seq, rig.now()});
+  });
+  rig.run_for(200ms);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 600}, 1), Verdict::saved);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
