@@ -21,6 +21,9 @@ constexpr Duration partner_silence_max = 200ms;
 // A gateway that has stored nothing of a sensor for this long, and two periods, does not hear it.
 constexpr Duration compared_span = 1s;
 
+// Of their instants becoming stable, a gateway that may not write a sensor has logged its frames.
+constexpr Duration logged_within = 10s;
+
 // --- device_gateway.cpp
 
 constexpr Duration measuring_time = 1s;
