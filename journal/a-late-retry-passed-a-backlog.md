@@ -13,8 +13,11 @@ And a record that waits for the frontier to pass it was put aside, and then to t
 
 **Cost.** While a backlog drains, a record that is as old as it waits behind it for its verdict.
 
-**Left.** After an outage, a parcel that is wholly beneath the floor goes to the late lane unread, past one that stays for its untimed records. A retry can pass its first attempt so (`.DoesNotPassItInAGatewaysBacklog`).
+**A third way.** After an outage, a parcel that was wholly beneath the floor went to the late lane unread, past one that stayed for its untimed records. A retry could pass its first attempt so (`.DoesNotPassItInAGatewaysBacklog`).
 That test passed at first, with too short a backlog. Keeping a gateway's parcels in order, as a script's are, would have the present wait for the whole outage to be read (P12). Holding the late lane
 until the backlog is read could stop an effect there from learning of its cause. Neither was built.
+
+The first objection was wrong: keeping a parcel's place does not mean reading it. Parcels now keep their order, and each that is beneath the floor goes to the late lane, unread, as it comes to the front.
+The present waits for the same parcels as before. The cost is that the others count against the buffer, and wait for their verdicts, until those ahead of them are judged.
 
 **Limit.** A retry with a later time can still be judged first, as one that is on time must be (P12). The key has one verdict and one record all the same.

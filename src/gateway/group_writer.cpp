@@ -169,6 +169,7 @@ bool GroupWriter::replay() {
     context_.drained = drained;
     done += parcel.count + 1;
     context_.give_back(std::move(parcel.records));
+    pass_beneath_floor();
     if (group_.backlog.empty()) group_.drafts.open().hurry();
   }
   return false;
@@ -382,13 +383,15 @@ void GroupWriter::on_loaded() {
   standby_.end();
   // A gateway that takes over can save these, but not after later ones.
   group_.backlog.push_front(late_.take_if(&Parcel::has_untimed));
-  pass_beneath_seal();
+  floor_ = group_.drafts.seal();
+  pass_beneath_floor();
   group_.backlog.date_leftovers();
 }
 
 // The floor decides: what is above it is on time, and the rest drains behind the present.
-void GroupWriter::pass_beneath_seal() {
-  for (Parcel& parcel : group_.backlog.take_beneath(group_.drafts.seal())) {
+void GroupWriter::pass_beneath_floor() {
+  if (!loaded_) return;
+  for (Parcel& parcel : group_.backlog.take_beneath(floor_)) {
     RARE_PATH("gateway: a backlog is beneath the floor");
     group_.late.push_back(std::move(parcel));
   }

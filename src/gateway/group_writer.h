@@ -157,7 +157,7 @@ class GroupWriter final : public Writer {
   void start_or_end_streams();
   void on_opened(const StreamWriter& writer) override;
   void on_loaded();
-  void pass_beneath_seal();
+  void pass_beneath_floor();
   void take_back_retries();
   void on_closed() override;
   void on_config() override { standby_.on_sensors_changed(); }
@@ -173,6 +173,7 @@ class GroupWriter final : public Writer {
 
   std::vector<NotedMove> noted_moves_;
   std::vector<Departure> departures_;
+  Instant floor_ = beginning_of_time;  // The seal, when the sensors were last loaded.
   Instant acked_seal_ = beginning_of_time;
   Uptime kept_open_until_ = long_ago;
   bool awaits_a_sensor_ = false;

@@ -80,14 +80,11 @@ void Backlog::date_leftovers() {
   push_front(std::move(all));
 }
 
-// A script's keep their order, since one may be a retry of a record that stays.
 std::vector<Parcel> Backlog::take_beneath(Instant floor) {
-  bool any_stays = false;
-  return take_if([&](const Parcel& parcel) {
-    const bool beneath = !parcel.has_untimed && context_.greatest_base_of(parcel) <= floor;
-    any_stays = any_stays || !beneath;
-    return context_.is_script() ? !any_stays : beneath;
-  });
+  std::vector<Parcel> taken;
+  while (!empty() && !front().has_untimed && context_.greatest_base_of(front()) <= floor)
+    taken.push_back(pop_front());
+  return taken;
 }
 
 std::vector<Parcel> Backlog::take_sensors(std::set<SensorId> sensors) {

@@ -40,7 +40,8 @@ class Backlog : public ParcelQueue {
   // lines.
   void date_leftovers();
 
-  // The parcels of which no record can be saved any more.
+  // The first parcels, if no record of them can be saved any more. None passes one that stays,
+  // since it may have a retry of a record there.
   std::vector<Parcel> take_beneath(Instant floor);
 
   // Their records, in order. What is only in the spool is shared unread, so that the group which

@@ -1,7 +1,6 @@
 // A retry never overtakes its own first attempt.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -123,7 +122,6 @@ TEST(ARetryOfALateRecord, DoesNotPassItInAGatewaysBacklog) {
   const std::uint64_t retry = writer.send(reading);
   rig.run_for(200ms);
   writer.seat.mute = false;
-  const ExpectedToFail known;
   EXPECT_EQ(name_of(writer.answer(retry).verdict), "conflict");
   EXPECT_EQ(name_of(writer.answer(ticket).verdict), "late");
 }
