@@ -23,4 +23,4 @@ and drain backlogs more slowly. A node of an earlier release drops the mark from
 
 **A fault in the fix.** A tester found a deadlock that stopped every read. A script whose buffer was full of late records could not seal, and their verdicts waited for that seal.
 The first guess blamed another new source of the script's, but its inbox is enough. Past a quarter of its buffer a script now goes by what is logged so far
-(`LoggedByASecondSlot.AScriptWhoseBufferIsFullOfLateRecordsStillGetsTheirVerdicts`). There it may again tell its own verdict on a key that a rival logs at that moment.
+(`LoggedByASecondSlot.AScriptWhoseBufferIsFullOfLateRecordsStillGetsTheirVerdicts`). There it could again [tell its own verdict](a-full-script-told-its-own-verdict.md).

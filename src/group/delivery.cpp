@@ -136,6 +136,14 @@ void Delivery::raise_frontier() {
   state_.store.settle(frontier_, late_frontier_);
 }
 
+// Rows of a later term may have shown a batch to be delivered, and that term may have more streams.
+Instant Delivery::sides_sealed() const {
+  const Epoch* latest = state_.rows.latest_epoch();
+  if (!state_.current || (latest != nullptr && latest->term > state_.current->term))
+    return beginning_of_time;
+  return side_sealed_in(*state_.current);
+}
+
 // By batches that are delivered and held here.
 Instant Delivery::side_sealed_in(const Config& config) const {
   Instant least = end_of_time;

@@ -29,6 +29,7 @@ class Delivery {
 
   Instant frontier() const { return frontier_; }
   Instant late_frontier() const { return late_frontier_; }
+  Instant sides_sealed() const;
   std::uint64_t delivered(StreamId stream) const;
 
   // Whether this replica holds batches that it does not yet know to be delivered.

@@ -368,7 +368,8 @@ void Replica::hurry(Instant at) {
 
 void Replica::await_revision(Instant revision) {
   if (revision < late_frontier()) return;
-  revision_awaited_ = std::min(revision_awaited_, revision);
+  // One that lacks only the frontier must not hide a later one from the side streams.
+  if (revision >= sides_sealed()) revision_awaited_ = std::min(revision_awaited_, revision);
   hurry(revision + 1ns);
 }
 

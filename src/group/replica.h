@@ -76,6 +76,7 @@ class Replica final : public Standing {
   const Config* current() const override { return state_.current ? &*state_.current : nullptr; }
   Instant frontier() const override { return delivery_.frontier(); }
   Instant late_frontier() const override { return delivery_.late_frontier(); }
+  Instant sides_sealed() const override { return delivery_.sides_sealed(); }
   void await_revision(Instant revision) override;
   std::uint64_t delivered(StreamId stream) const override { return delivery_.delivered(stream); }
   Instant delivered_seal(StreamId stream) const override {

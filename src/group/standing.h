@@ -22,7 +22,10 @@ class Standing {
   // The same for the late log: every revision before this is final (L3).
   virtual Instant late_frontier() const = 0;
 
-  // Someone waits here for that to pass `revision`. Call it again on each turn.
+  // The part of that which is up to the open side streams. It falls when one opens.
+  virtual Instant sides_sealed() const = 0;
+
+  // Someone waits here for either to pass `revision`. Call it again on each turn.
   virtual void await_revision(Instant revision) = 0;
 
   // How many of the stream's batches are both delivered and held.

@@ -132,12 +132,16 @@ bool KeyService::can_answer(const AskVerdicts& ask) {
     const bool forgotten = raw(batch.stream) <= config.streams_opened && !config.find(batch.stream);
     return forgotten || context_.replica.delivered(batch.stream) >= batch.number;
   };
+  if (ask.sides_past != beginning_of_time && context_.replica.sides_sealed() <= ask.sides_past) {
+    context_.replica.await_revision(ask.sides_past);
+    return false;
+  }
   if (ask.or_delivered && context_.replica.verified() &&
       std::ranges::all_of(*ask.or_delivered, is_delivered)) {
     return true;
   }
   if (!has_reached(ask)) return false;
-  if (ask.revision == beginning_of_time || context_.replica.late_frontier() > ask.revision)
+  if (ask.revision <= ask.sides_past || context_.replica.late_frontier() > ask.revision)
     return true;
   context_.replica.await_revision(ask.revision);
   return false;

@@ -54,6 +54,8 @@ struct AskVerdicts {
   StreamId side_stream{};  // The asker's other stream, which is waited for as the first is.
   std::uint64_t side_count = 0;
   std::optional<std::vector<BatchId>> or_delivered;  // These will do in place of all that.
+  // In any case it waits until every open side stream has sealed past this. No frontier need move.
+  Instant sides_past = beginning_of_time;
 };
 
 struct FoundVerdicts {

@@ -25,8 +25,14 @@ struct Told {
 
 }  // namespace
 
-// One of a pair whose input has ended seals no more, so no revision might ever be final. Nor does a
-// script that its late records have filled: it goes by what is logged so far.
+// L5. Only a side stream can log a sensor that a script holds, and one that opens later looks the
+// key up first. So it waits for no frontier, but on a node of an earlier release.
+bool Confirmer::awaits_only_sides() const {
+  return context_.is_script() && group_.untold.may_be_overtaken();
+}
+
+// One of a pair whose input has ended seals no more, so no revision might ever be final. Nor may a
+// script that its late records have filled.
 bool Confirmer::awaits_revision() const {
   if (context_.is_script() && !context_.has_memory_to_spare) return false;
   return group_.untold.may_be_overtaken() &&
@@ -44,6 +50,7 @@ void Confirmer::start_lookup() {
         [&](const Offer& offer, Instant, std::uint32_t) { keys.push_back(offer.key); });
     bytes += records.bytes();
     if (awaits_revision()) scope.revision = std::max(scope.revision, parts[asked_].revision);
+    if (awaits_only_sides()) scope.sides_past = std::max(scope.sides_past, parts[asked_].revision);
   }
   lookup_.ask(std::move(keys), scope);
   ask_at_ = asked_ < parts.size() ? long_ago : context_.now.steady + small_lookup_every;

@@ -21,6 +21,7 @@ class Confirmer {
   void give_back();
 
  private:
+  bool awaits_only_sides() const;
   bool awaits_revision() const;
   void start_lookup();
 

@@ -41,9 +41,11 @@ void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
   RARE_PATH("gateway: a key is looked up");
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-  const AskVerdicts& here =
-      start(AskVerdicts{.keys = std::move(keys), .paced = scope.paced, .revision = scope.revision},
-            scope);
+  const AskVerdicts& here = start(AskVerdicts{.keys = std::move(keys),
+                                              .paced = scope.paced,
+                                              .revision = scope.revision,
+                                              .sides_past = scope.sides_past},
+                                  scope);
   // The late lane's short search proves nothing by a miss, so it need wait for no other group.
   if (scope.paced && (scope.since != beginning_of_time || scope.until != end_of_time)) return;
   for (const Key& key : here.keys) {
@@ -56,7 +58,8 @@ void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
                               .until = scope.until,
                               .paced = scope.paced,
                               .revision = scope.revision,
-                              .or_delivered = std::vector<BatchId>()};
+                              .or_delivered = std::vector<BatchId>(),
+                              .sides_past = scope.sides_past};
       auto& ask =
           std::get<AskVerdicts>(round_->unanswered.try_emplace(stay.group, blank).first->second);
       // Either shows that all the sensor's batches there are delivered. But the frontier may be

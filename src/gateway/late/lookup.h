@@ -13,9 +13,10 @@ class Lookup {
   struct Scope {
     Instant since = beginning_of_time;  // None of the keys was stamped or rejected outside these.
     Instant until = end_of_time;
-    Instant frontier = beginning_of_time;  // It covers every batch up to a delivered seal here.
-    bool paced = false;                    // No seal waits for it.
-    Instant revision = beginning_of_time;  // And every entry that was logged by this.
+    Instant frontier = beginning_of_time;    // It covers every batch up to a delivered seal here.
+    bool paced = false;                      // No seal waits for it.
+    Instant revision = beginning_of_time;    // And every entry that was logged by this.
+    Instant sides_past = beginning_of_time;  // Or only every side stream's.
   };
 
   explicit Lookup(GroupState& group)

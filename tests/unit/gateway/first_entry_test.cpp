@@ -161,8 +161,53 @@ TEST_F(LoggedByASecondSlot, AScriptWhoseBufferIsFullOfLateRecordsStillGetsTheirV
   backlog.sensor = own;
   backlog.from = rig.now() - 10s;
   script.core().add_source(backlog);
+  rig.run_for(1ms);
+  first.send({sensor, 2, rig.now() - 1s});  // It awaits a revision that the script's seal holds.
   EXPECT_TRUE(rig.run_until([&] { return script.core().status().rejected == 100'000; }, 20s));
   script.core().remove_source(backlog);
+}
+
+// The second slot's entry is the earlier, but is held up on its way.
+TEST(BeingLoggedByASecondSlot, AKeyIsAConflictToAScriptWhoseBufferIsFull) {
+  MemoryDisk spool;
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {.buffer_bytes = 64});
+  rig.spool = &spool;
+  Station& second = rig.add_gateway({sensor}, {.slot = "south"}, false);
+  for (std::uint64_t seq = 1; seq <= 5; ++seq, rig.run_for(100ms)) script.write({sensor, seq});
+  ASSERT_EQ(name_of(second.write({sensor, 6, rig.now() - 1s}).verdict), "late");
+  second.seat.hears = [&](const Message& message) {
+    if (std::get_if<FoundVerdicts>(std::get_if<KeyMessage>(&message.body))) second.seat.mute = true;
+  };
+  const Instant time = rig.now() - 1s;
+  const std::uint64_t earlier = second.send({sensor, 7, time, 1.0});
+  ASSERT_TRUE(rig.run_until([&] { return second.seat.mute; }));
+  rig.run_for(50ms);
+  const std::uint64_t later = script.send({sensor, 7, time, 2.0});
+  rig.run_for(50ms);
+  second.seat.hears = {};
+  second.seat.mute = false;
+  EXPECT_EQ(name_of(second.answer(earlier).verdict), "late");
+  EXPECT_EQ(name_of(script.answer(later).verdict), "conflict");
+}
+
+TEST(BesideASecondSlot, AScriptsLateRecordHasItsVerdictWhateverTheLateness) {
+  MemoryDisk spool;
+  Rig rig({.lateness = 15s});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId own = rig.add_sensor(0);
+  rig.add_gateway({sensor});
+  rig.spool = &spool;
+  Station& second = rig.add_gateway({sensor}, {.slot = "south"}, false);
+  rig.spool = nullptr;
+  rig.run_for(1s);
+  second.send({sensor, 1, rig.now() - 1min});
+  ASSERT_TRUE(rig.run_until([&] { return rig.verdict_in_group({sensor, 1, 1}).has_value(); }));
+  Station& script = rig.add_gateway({own}, {});
+  ASSERT_EQ(name_of(script.write({own, 1, rig.now()}).verdict), "saved");
+  const std::uint64_t ticket = script.send({own, 2, rig.now() - 1min});
+  EXPECT_TRUE(rig.run_until([&] { return script.answers.contains(ticket); }, 100ms));
 }
 
 TEST(LoggedByOneSlot, ALateRecordIsNotLookedUpBesideAnotherGateway) {

@@ -65,6 +65,7 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
   void move_to(const Epoch& /*wanted*/) override {}
   Instant late_frontier() const override { return frontier(); }
+  Instant sides_sealed() const override { return end_of_time; }
   void await_revision(Instant /*revision*/) override {}
   void hurry(Instant /*at*/) override {}
   void expect(Instant /*at*/) override {}

@@ -46,6 +46,7 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
   void move_to(const Epoch& /*wanted*/) override {}
   Instant late_frontier() const override { return frontier(); }
+  Instant sides_sealed() const override { return end_of_time; }
   void await_revision(Instant /*revision*/) override {}
   void hurry(Instant at) override { hurried = at; }
   void expect(Instant at) override { expected = at; }
