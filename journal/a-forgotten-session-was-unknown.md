@@ -13,7 +13,8 @@ came in turn, so that the picture at the horizon shows how far they had got. Oth
 **Tests.** `SessionsUnderARetention.OneThatIsForgotten*`, `.Hundreds*`, `.OneGoesOn*`.
 
 **Cost.** A trailing field in `base`, of up to 930 bytes for a sensor with over 17 sessions. If over 48 sessions overlap within the retention, the one range that the horizon is in counts as expired whole,
-which is at most about a sixteenth of the retention early. No bounded memory could be exact there. Sessions that were forgotten under an earlier release count as expired, as before.
+which is at most about a sixteenth of the retention early. No bounded memory could be exact there: any subset of those sessions may have had a record that is deleted, and what is kept does not show which
+(`SessionsUnderARetention.HundredsThatOverlapExpireEachInItsTurn` is expected to fail). Sessions that were forgotten under an earlier release count as expired, as before.
 
 | Considered | Why not |
 |---|---|

@@ -1,6 +1,7 @@
 #include "query/key_search.h"
 
 #include <boost/range/adaptor/reversed.hpp>
+#include <map>
 
 #include "history/index.h"
 #include "history/late_log.h"
@@ -11,6 +12,46 @@ namespace {
 
 // Each costs a picture.
 constexpr std::size_t holds_described_max = 32;
+
+// A key's neighbours are sought this far on either side.
+constexpr std::uint64_t neighbours_within = 1024;
+
+// The runs with the keys around them, which are fewer if the runs are many.
+KeyRuns with_neighbours(const KeyRuns& runs) {
+  const std::uint64_t margin =
+      std::clamp<std::uint64_t>(keys_asked_max / 2 / runs.size(), 1, neighbours_within);
+  KeyRuns wide;
+  for (const KeyRun& run : runs) {
+    Key first = run.first;
+    first.seq -= std::min(first.seq, margin);
+    const std::uint64_t last = run.last().seq + std::min(margin, UINT64_MAX - run.last().seq);
+    if (wide.empty() || first > wide.back().last()) wide.push_back({first});
+    wide.back().count = last - wide.back().first.seq + 1;
+  }
+  return wide;
+}
+
+// Stamps follow `seq`. So if a key was saved, and its count passed it within a hold, it is kept.
+class PassedInHold {
+ public:
+  // The key was saved in the hold, or is its sensor's latest at either end of that.
+  void add(const Key& key) {
+    if (is_automatic(key)) return;
+    auto& [least, greatest] =
+        counts_.try_emplace({key.sensor, key.session}, key.seq, key.seq).first->second;
+    least = std::min(least, key.seq);
+    greatest = std::max(greatest, key.seq);
+  }
+
+  bool has(const Key& key, bool count_began_in_it) const {
+    const auto count = counts_.find({key.sensor, key.session});
+    return count != counts_.end() && key.seq < count->second.second &&
+           (count_began_in_it || key.seq > count->second.first);
+  }
+
+ private:
+  std::map<std::pair<SensorId, std::uint32_t>, std::pair<std::uint64_t, std::uint64_t>> counts_;
+};
 
 // Which of a sensor's keys may have had a verdict that has expired. None that has is left out.
 class Passed {
@@ -102,6 +143,7 @@ class KeySearch {
       }
     }
     if (!runs.expired.empty()) TRY(describe_kept(runs.retained));
+    if (!runs.retained.held.empty()) TRY(list_unjudged(runs));
     for (const SensorId sensor : sensors_left())
       std::ranges::copy(base.early_lapses_of(sensor), std::back_inserter(runs.retained.early));
     return runs;
@@ -247,6 +289,50 @@ class KeySearch {
       }
     }
     return {};
+  }
+
+  // They stay among the expired, or a gateway would not heed this group's holds for another's.
+  Result<> list_unjudged(FoundRuns& runs) {
+    KeyRuns left = runs.expired;
+    for (const Retained::Held& held : runs.retained.held) TRY(clear_by(held, left));
+    runs.retained.unjudged =
+        keys_where(runs.expired, [&](const Key& key) { return !contains(left, key); });
+    return {};
+  }
+
+  // Leaves out the keys that the hold shows never to have had a verdict.
+  Result<> clear_by(const Retained::Held& held, KeyRuns& expired) {
+    const Hold& span = held.span;
+    if (span.from >= span.to || span.from < after_ || span.to > span_.greatest) return {};
+    const Base& base = sources_.tree.base();
+    const auto is_in_doubt = [&](const Key& key) {
+      return !is_automatic(key) && !base.has_lapsed(key) && !contains(base.lapsed_runs, key);
+    };
+    const KeyRuns in_doubt = keys_where(expired, is_in_doubt);
+    if (in_doubt.empty()) return {};
+    PassedInHold passed;
+    for (const Key& key : held.latest) passed.add(key);
+    if (span.from != beginning_of_time) {
+      for (const Key& key : TRY(keys_at(span.from))) passed.add(key);
+    }
+    const KeySought around{with_neighbours(in_doubt), span.from + 1ns, span.to, paced_};
+    for (const KeyRun& run : TRY(KeySearch(sources_, reader_, around, nullptr).saved_in_files())) {
+      passed.add(run.first);
+      passed.add(run.last());
+    }
+    SensorTails::Others all{SensorId{UINT32_MAX}};
+    expired = keys_where(expired, [&](const Key& key) {
+      if (all.sensor != key.sensor) all = base.sensor_tails.all_of(key.sensor);
+      const Count* count = all.counts.find(key);
+      return !is_in_doubt(key) || !passed.has(key, count != nullptr && count->first > span.from);
+    });
+    return {};
+  }
+
+  Result<KeyRuns> saved_in_files() {
+    TRY(search_files(sources_.tree.base().roots));
+    std::size_t place = 0;
+    return keys_where(keys_.runs(), [&](const Key&) -> bool { return found_[place++]; });
   }
 
   Result<std::vector<Key>> keys_at_horizon() {

@@ -58,6 +58,7 @@ struct Retained {
   KeyRuns lapsed;                 // But these are known to have been rejected.
   Instant horizon = end_of_time;  // Keys are taken for expired by the records up to this.
   std::vector<EarlyLapse> early;  // A retry of one of these would not be found.
+  KeyRuns unjudged;  // Of those that are called expired, a hold shows that these had no verdict.
 };
 
 // A key that is in neither has no verdict in the group.
@@ -73,6 +74,17 @@ void append_key(KeyRuns& runs, const Key& key);
 KeyRuns runs_of(std::span<const Key> sorted);
 
 bool contains(const KeyRuns& runs, const Key& key);
+
+template <class Keep>
+KeyRuns keys_where(const KeyRuns& runs, Keep keep) {
+  KeyRuns kept;
+  for (const KeyRun& run : runs) {
+    for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
+      if (keep(key)) append_key(kept, key);
+    }
+  }
+  return kept;
+}
 
 // Whether they are in order, with no overlap, and have at most `keys_asked_max` keys.
 bool is_well_formed(const KeyRuns& runs);

@@ -97,7 +97,12 @@ void Lookup::on_message(GroupId from, const KeyMessage& message) {
   const auto* found = std::get_if<FoundVerdicts>(&message);
   const auto* known = std::get_if<KnownKeys>(&message);
   if (known != nullptr && known->request == round_->request) {
-    std::tie(round_->known, round_->expired) = std::tie(known->known, known->expired);
+    const auto may_be_judged = [&](const Key& key) {
+      return !contains(known->retained.unjudged, key);
+    };
+    round_->known = known->known;
+    round_->expired = known->retained.unjudged.empty() ? known->expired
+                                                       : keys_where(known->expired, may_be_judged);
     round_->retained = {known->retained};
   } else if (found == nullptr || found->request != round_->request || !take(from, *found)) {
     return;
@@ -126,7 +131,9 @@ bool Lookup::take(GroupId from, const FoundVerdicts& found) {
   }
   round.saved.append(saved, 0, saved.size());
   round.rejected.append(rejected, 0, rejected.size());
-  round.expired_keys.insert(round.expired_keys.end(), found.expired.begin(), found.expired.end());
+  for (const Key& key : found.expired) {
+    if (!contains(found.retained.unjudged, key)) round.expired_keys.push_back(key);
+  }
   std::ranges::sort(round.expired_keys);
   round.expired_keys.erase(std::unique(round.expired_keys.begin(), round.expired_keys.end()),
                            round.expired_keys.end());

@@ -2,6 +2,7 @@
 // expired although its time is kept.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -64,6 +65,38 @@ TEST(UnderAHold, ARecordIsLoggedThoughItsSensorWasAwayForIt) {
 // The parameter says whether its sensor has a second session.
 class UnderAHoldThatGoesOn : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Mixed, UnderAHoldThatGoesOn, testing::Bool());
+class UnderAHoldThatHasEnded : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Mixed, UnderAHoldThatHasEnded, testing::Bool());
+
+TEST_P(UnderAHoldThatHasEnded, AnOvertakenUntimedRecordIsLoggedButAnExpiredOneIsUnknown) {
+  const Hold hold{Rig::Plan().start + 500ms, Rig::Plan().start + 800ms};
+  Rig rig({.retention = 300ms, .holds = {hold}});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  std::vector<std::uint64_t> skipped;
+  rig.run_rounds(3000, [&](std::uint64_t seq) {
+    const bool held = rig.now() > hold.from + 5ms && rig.now() < hold.to - 5ms;
+    if (held && seq % 20 < 2) return skipped.push_back(seq);
+    gateway.send({sensor, seq});
+    if (GetParam()) gateway.send({.sensor = sensor, .seq = seq, .session = 2});
+  });
+  gateway.kill();
+  Station& next = rig.add_gateway({sensor});
+  ASSERT_GT(skipped.size(), 20U);
+  for (const std::uint64_t seq : skipped)
+    EXPECT_EQ(name_of(next.write({sensor, seq}).verdict), "out_of_order") << seq;
+  std::map<std::uint64_t, std::uint64_t> retries;
+  for (std::uint64_t seq = 1; seq < skipped.back() + 100; ++seq) {
+    if (!std::ranges::binary_search(skipped, seq)) retries[seq] = next.send({sensor, seq});
+  }
+  std::size_t unknown = 0;
+  for (const auto& [seq, ticket] : retries) {
+    const Verdict verdict = next.answer(ticket).verdict;
+    EXPECT_TRUE(verdict == Verdict::saved || verdict == Verdict::unknown) << seq;
+    unknown += verdict == Verdict::unknown && seq > skipped.back() ? 1 : 0;
+  }
+  EXPECT_GT(unknown, 0U);
+}
 
 TEST_P(UnderAHoldThatGoesOn, AnOvertakenUntimedRecordIsLoggedButAnExpiredOneIsUnknown) {
   const Instant start = Rig::Plan().start;
@@ -129,16 +162,21 @@ class SessionsUnderARetention : public testing::Test {
   }
 
   // A session every 5 ms, for longer than the retention.
-  void expect_each_session_to_expire_in_turn(bool interleaved, std::uint32_t in_doubt) {
+  std::uint32_t first_kept_of_hundreds(bool interleaved) {
     for (std::uint32_t session = 2; session < 400; ++session) {
-      ASSERT_EQ(write(session, 2), "saved");
+      EXPECT_EQ(write(session, 2), "saved");
       pass(5);
       if (interleaved && session > 2) {
-        ASSERT_EQ(write(session - 1, 3), "saved");
+        EXPECT_EQ(write(session - 1, 3), "saved");
       }
     }
     std::uint32_t first_kept = 2;
     while (first_kept < 400 && !rig.verdict_in_group({sensor, first_kept, 2})) ++first_kept;
+    return first_kept;
+  }
+
+  void expect_each_session_to_expire_in_turn(bool interleaved, std::uint32_t in_doubt) {
+    const std::uint32_t first_kept = first_kept_of_hundreds(interleaved);
     ASSERT_GT(first_kept, 100U);
     ASSERT_LT(first_kept, 350U);
     EXPECT_EQ(write(first_kept + in_doubt, 1), "out_of_order");
@@ -166,6 +204,13 @@ TEST_F(SessionsUnderARetention, HundredsExpireEachInItsTurn) {
 
 TEST_F(SessionsUnderARetention, HundredsThatOverlapExpireNearlySo) {
   expect_each_session_to_expire_in_turn(true, 16);
+}
+
+TEST_F(SessionsUnderARetention, HundredsThatOverlapExpireEachInItsTurn) {
+  const std::uint32_t first_kept = first_kept_of_hundreds(true);
+  const ExpectedToFail known;
+  for (std::uint32_t session = first_kept + 1; session < first_kept + 16; ++session)
+    EXPECT_EQ(write(session, 1), "out_of_order");
 }
 
 TEST_F(SessionsUnderARetention, OneGoesOnBetweenForgottenOnesThatHaveExpired) {
