@@ -4,6 +4,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/event_ring.h"
+#include "runtime/lock_watch.h"
 #include "runtime/monitoring_pages.h"
 #include "runtime/scheduling.h"
 #include "runtime/socket.h"
@@ -56,6 +57,7 @@ class EventLoop::State final : public Network {
 
   void run(Machine& machine) {
     LivePriority priority(hooks.cpu, must_be_heard);
+    if (must_be_heard && priority.held()) lock_watch_.emplace();
     if (interposer) interposer->machine = &machine;
     machine_ = interposer ? interposer.get() : &machine;
     Uptime due = long_ago;
@@ -71,6 +73,7 @@ class EventLoop::State final : public Network {
       if (priority.held() && !must_be_heard)
         std::this_thread::sleep_for(workers.rest_due(now_.steady));
     }
+    lock_watch_.reset();
     workers.stop();
     errands.stop();
   }
@@ -101,7 +104,9 @@ class EventLoop::State final : public Network {
 
   // Returns when the wait ended.
   Uptime wait_and_dispatch(Uptime until) {
+    if (lock_watch_) lock_watch_->end_turn();
     poller->wait(mailbox.fall_asleep() ? until : long_ago);
+    if (lock_watch_) lock_watch_->begin_turn();
     mailbox.wake_up();
     read_clock();
     const Uptime woke = now_.steady;
@@ -146,6 +151,7 @@ class EventLoop::State final : public Network {
     }
   }
 
+  std::optional<LockWatch> lock_watch_;
   Machine* machine_ = nullptr;
   Now now_ = now();
 };

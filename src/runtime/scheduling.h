@@ -124,6 +124,10 @@ class PriorityLoan {
   Duration ran_{};  // By then.
 };
 
+// Lends the live priority to an ordinary thread of this process, and returns once it is taken back.
+// Only one has it at a time, so that busy ones cannot keep the lender from every core.
+void lend_priority_for_a_moment(pid_t thread);
+
 // For a worker thread, at its start.
 void schedule_as_lane(Lane lane, bool is_live);
 

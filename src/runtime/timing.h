@@ -80,6 +80,14 @@ constexpr Duration review_loan_every = 10ms;
 // About as long as a long turn of a live thread.
 constexpr Duration borrower_runs_for = 1ms;
 
+// Locks are held for microseconds, and one that is ready to run gets a core within a few turns.
+constexpr Duration brief_loan = 2ms;
+
+// --- lock_watch.cpp
+
+// It takes two looks to find a turn held up, and a few must fit in a gateway's grace.
+constexpr Duration look_for_locks_every = 40ms;
+
 // --- worker_threads.cpp
 
 // A loop that is held up for much more than a batch period answers its peers and readers late.

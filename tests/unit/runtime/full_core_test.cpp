@@ -1,5 +1,6 @@
 // Live threads that fill a core between them.
 #include <atomic>
+#include <mutex>
 
 #include "runtime/scheduling.h"
 #include "test_cluster.h"
@@ -84,6 +85,56 @@ TEST(FullCore, AStarvedWorkerThatAFrontierMayWaitForBorrowsThePriority) {
   EXPECT_TRUE(eventually(has_priority));
   may_end = true;
   EXPECT_TRUE(eventually([&] { return !has_priority(); }));
+}
+
+// A gateway's loop, and an ordinary thread that wants a core and has a lock.
+class HeldLock : public testing::Test, public Machine {
+ protected:
+  void SetUp() override {
+    if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
+    loop->start(*this);
+    holder = std::jthread([this](const std::stop_token& stop) {
+      std::unique_lock lock(mutex);
+      holder_id = gettid();
+      while (!stop.stop_requested() && !has_priority(0)) continue;
+      borrowed = true;
+      lock.unlock();
+      while (!stop.stop_requested()) std::this_thread::sleep_for(1ms);
+    });
+    ASSERT_TRUE(eventually([&] { return holder_id != 0; }));
+  }
+
+  void TearDown() override {
+    holder = {};
+    loop->stop();
+  }
+
+  static bool has_priority(pid_t thread) {
+    return (sched_getscheduler(thread) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
+  }
+
+  void on_message(Peer /*from*/, Message&& /*message*/, Now /*now*/) override {}
+  void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
+  Uptime on_turn(Now /*now*/) override { return never; }
+
+  TestCluster cluster;
+  std::unique_ptr<EventLoop> loop =
+      EventLoop::create(cluster.file, {.role = Role::writer, .must_be_heard = true}).value();
+  std::mutex mutex;
+  std::atomic<pid_t> holder_id = 0;
+  std::atomic<bool> borrowed = false;
+  std::jthread holder;
+};
+
+TEST_F(HeldLock, ItsHolderBorrowsThePriorityOfAGatewayThatWaitsForIt) {
+  loop->post([this] { const std::lock_guard lock(mutex); });
+  EXPECT_TRUE(eventually([&] { return borrowed.load(); }));
+  EXPECT_TRUE(eventually([&] { return !has_priority(holder_id); }));
+}
+
+TEST_F(HeldLock, AnIdleGatewayLendsNothing) {
+  std::this_thread::sleep_for(200ms);
+  EXPECT_FALSE(borrowed);
 }
 
 }  // namespace
