@@ -24,7 +24,7 @@ the record as a standby may. The checker excuses only the last 200 ms, so drawn 
 
 | Tried or considered | Why not |
 |---|---|
-| Reading a backlog 2 or 4 MB past its effects, and not 256 kB | In simulated time it gained up to 0.3 s more a second. On real cores it gained less than before: a record that waits in a line costs more. |
+| Reading a backlog 2 or 4 MB past its effects, and not 256 kB | In simulated time it gained up to 0.4 s more a second. On real cores it gained less than before: a record that waits in a line costs more. |
 | A batch with a cause does not wait for the last one's ack | It gained 0.05 s a second in simulated time, for up to 85% more batches, and nothing that showed on real cores. |
 | Rejecting effects to catch up | It turns a stall into records that are missing from pictures, though their causes are saved. |
 | Asking for the oldest read-back first | As many expired. |
