@@ -9,8 +9,9 @@ And a successor that stands by took its spool's records for overheard ones, whic
 
 **Wrong guess.** That the second was all. With only that mended, the test's successor had nothing to tell of.
 
-**Fix.** Such records are spooled like any that have waited 100 ms, and a standby owes a verdict on all that its spool held.
+**Fix.** Such records are spooled like any that have waited 100 ms, and a standby gives the verdicts of what its spool held.
 
 **Test.** `LateRecordsOfAPair.GetTheirVerdictsFromASuccessorThatStandsBy`.
 
 **Cost.** With a `lateness` of over 100 ms, a pair writes its late records to its spool. After a restart a standby looks its spool's records up twice, and tells of those that the other has saved too, as repeats.
+A verdict comes with its whole record, which [can flood a link](each-of-a-pair-heard-one-frame-of-a-time.md). So it does that only for a group's last 65,536, and `gateway`, which counts no repeat, not at all.

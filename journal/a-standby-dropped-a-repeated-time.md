@@ -12,4 +12,4 @@
 
 **Cost.** A standby reads each overheard key once more, and asks for whole records in those cases. Each of a pair counts a frame that both have lost.
 
-That missed [a standby that heard only one of the two](each-of-a-pair-heard-one-frame-of-a-time.md), and it now compares every frame.
+**What remains.** [A standby that hears only one of the two](each-of-a-pair-heard-one-frame-of-a-time.md) cannot know to compare.

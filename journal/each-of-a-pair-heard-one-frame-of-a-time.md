@@ -4,17 +4,14 @@
 
 **Who found it.** A reading of the code, as what [the first fix](a-standby-dropped-a-repeated-time.md) left.
 
-**Cause.** A standby compared values only where it had seen a key fall. Otherwise it asked only whether the key had a verdict.
+**Cause.** A standby compares values only where it has seen a key fall. Otherwise it asks only whether the key has a verdict.
 
 **Wrong guess.** That a gap in its keys, or a jump in the delay, would show it when to compare. A standby that misses one frame and hears its repeat sees neither.
 
-**Fix.** The standby of a device compares every frame with the entry that has its key, and counts one that differs. The rules for when to compare are gone.
+**A fix that was undone.** The standby compared every frame with the entry that had its key. That counted the five, for an eighth more of the nodes' time. But a standby that was behind caught up a third as fast,
+and waited for groups that a sensor had left. With both mended, a second tester put it on a link of 20 Mbit/s. The answers were fifteen times the size, each was asked for again before it had come,
+and the link stayed full for good: when the writer died, none of the next 30,000 frames was final. A frame that is lost in any case, and only not counted, is the lesser harm.
 
-**Test.** `RepeatedTimes.AreCountedThoughEachOfAPairHearsOnlyOneFrameOfATime`.
+**Still open.** `RepeatedTimes.AreCountedThoughEachOfAPairHearsOnlyOneFrameOfATime` is expected to fail. `Standby.OfADeviceAsksOnlyForKeysThoughItHasBeenCutOff` guards the link.
 
-**Cost.** One replica reads each frame back and sends it to the standby, in its paced share of a core. At 60,000 frames a second, in one run on a busy machine, the nodes took 12% more of a core's time than before and the standby 16%.
-A pair of C++ gateways with keys of their own is not affected.
-
-**Two bugs of the fix,** found by measuring it and by reading it. A standby that had fallen behind searched all of the history for each megabyte, and caught up a third as fast as before.
-And it asked every group that a sensor had left, so it stood still while one was out (`AreSoughtWithoutTheGroupThatTheSensorHasLeft`). It now first seeks a frame in its own group, within `max_skew` of its time,
-and kept up with 480,000 frames a second.
+**Not tried.** A checksum of the records in the answer about keys would show when to compare, in eight bytes. It changes the wire format, and there was no time left to test that beside older nodes.

@@ -47,16 +47,20 @@ void Core::advance_moves() {
       logging_a_backlog.insert(&writer);
     }
   }
+  const auto waits = [&](SensorId sensor, const Move& move) {
+    return move.to.writer == nullptr && logging_a_backlog.contains(places_[raw(sensor)].writer);
+  };
   for (auto move = moves_.begin(); move != moves_.end();) {
-    const bool waits = move->second.to.writer == nullptr &&
-                       logging_a_backlog.contains(places_[raw(move->first)].writer);
-    move = !waits && advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
+    move = !waits(move->first, move->second) && advance(move->first, move->second)
+               ? moves_.erase(move)
+               : std::next(move);
   }
   for (auto& [group, writer] : writers_) {
     writer.sealer().unpin();
     writer.set_awaits_a_sensor(false);
   }
   for (const auto& [sensor, move] : moves_) {
+    if (waits(sensor, move)) continue;  // A stream with no sensor would make its group lag.
     const auto listed = writers_.find(context_.dataset->find(sensor)->group);
     const Place from = places_[raw(sensor)];
     // A standby's stream there would keep the other from making the move.

@@ -28,6 +28,10 @@ constexpr Duration miss_age_max = 1s;
 // A standby asks about a sensor's keys as one run, across gaps of up to this many.
 constexpr std::uint64_t run_gap_max = 16;
 
+// A verdict comes with its whole record. So a standby asks for those of its spool's records only
+// once it has this few left, or a long spool would fill its link.
+constexpr std::uint64_t standby_verdicts_max = 1 << 16;
+
 constexpr std::uint32_t own_base = flag::corrected | flag::unlocked | flag::untimed;
 
 KeyRuns joined(KeyRuns runs) {
@@ -164,14 +168,40 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
   return passed;
 }
 
+// P11. A device's frame that repeats a time is lost, and is counted only if its values are
+// compared. After a takeover the frame that it repeats may have gone by the live lane, unseen here.
+bool LateLane::may_repeat_a_time(const Parcel& parcel) {
+  const Origin origin = parcel.arrival.origin;
+  const GatewayOptions& options = context_.setup.options;
+  if (!options.session_of || !options.standby || (!is_own(origin) && origin != Origin::overheard))
+    return false;
+  bool any = !group_.stream.standing_by() &&
+             context_.now.steady < parcel.arrival.latest + 2 * context_.grace();
+  parcel.records->for_each([&](const Offer& offer, Instant, std::uint32_t) {
+    const auto [greatest, is_first] = greatest_.try_emplace(offer.key.sensor, offer.key);
+    const bool fell = !is_first && offer.key.session == greatest->second.session &&
+                      offer.key.seq <= greatest->second.seq;
+    if (!fell) greatest->second = offer.key;
+    any = any || fell;
+  });
+  return any;
+}
+
 // The door's memory is as good as a look-up for a key that it knows to be new.
 std::size_t LateLane::sort(Parcel parcel) {
+  // `gateway` has no use for a verdict that is a repeat.
+  if (parcel.arrival.origin == Origin::recovered && group_.stream.standing_by() &&
+      !group_.claims.stopped() &&
+      (context_.setup.options.session_of ||
+       group_.late.count() + group_.backlog.count() > standby_verdicts_max)) {
+    parcel.arrival.origin = Origin::overheard;
+  }
+  const bool compares = may_repeat_a_time(parcel);
+  if (compares) parcel.arrival.origin = Origin::own;
   if (group_.stream.standing_by() && !group_.claims.stopped()) {
     // What has waited this long is a backlog of its own, of which the writer may have had none.
-    // A device's frames are fetched, a few at a time, so a short search must find most of them.
-    const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady &&
-                     !context_.setup.options.session_of;
-    parcel.arrival.stand_by(old ? Origin::lacking : Origin::overheard);
+    const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady;
+    if (!compares) parcel.arrival.stand_by(old ? Origin::lacking : Origin::overheard);
     if (parcel.count > 0) doubtful_.push_back(std::move(parcel));
     return 0;
   }
@@ -371,31 +401,19 @@ void LateLane::start_lookup() {
   Instant least_base = end_of_time;
   bool any_moved = false;
   asked_ = parcels_within(keys_bytes_max);
-  // P11. A device may give one time to two frames, and each of a pair may hear only one of them.
-  const bool compares = context_.setup.options.session_of && !is_owed_a_verdict(origin);
-  KeyRuns runs =
-      is_own(origin) || compares ? KeyRuns() : runs_in_first(asked_, least_base, any_moved);
+  KeyRuns runs = is_own(origin) ? KeyRuns() : runs_in_first(asked_, least_base, any_moved);
   if (origin == Origin::overheard && !runs.empty()) {
     scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
   }
   if (!runs.empty() && group_.stream.writer()->config()->has_side_streams() &&
-      (origin == Origin::overheard || !any_moved)) {
+      (origin == Origin::overheard || !any_moved) && !may_share_keys(asked_)) {
     lookup_.ask(std::move(runs), scope);
   } else {
     asked_ = parcels_within(verdicts_bytes_max);
     std::vector<Key> keys;
-    Instant greatest_base = beginning_of_time;
     for (std::size_t nth = 0; nth < asked_; ++nth) {
       doubtful_.parcels()[nth].records->for_each(
-          [&](const Offer& offer, Instant base, std::uint32_t) {
-            keys.push_back(offer.key);
-            least_base = std::min(least_base, base);
-            greatest_base = std::max(greatest_base, base);
-          });
-    }
-    if (compares && origin == Origin::overheard && !keys.empty()) {
-      scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
-      scope.until = std::min(greatest_base + context_.dataset->max_skew, end_of_time);
+          [&](const Offer& offer, Instant, std::uint32_t) { keys.push_back(offer.key); });
     }
     lookup_.ask(std::move(keys), scope);
   }
@@ -403,6 +421,17 @@ void LateLane::start_lookup() {
   placed_.clear();
   const Duration rest = is_own(origin) ? small_lookup_every : standby_lookup_every;
   ask_at_ = others.empty() ? context_.now.steady + rest : long_ago;
+}
+
+// If so, that a key has a verdict does not show that its frame has.
+bool LateLane::may_share_keys(std::size_t parcels) const {
+  const FalseTimes& times = group_.sensors.false_times();
+  bool any = false;
+  for (std::size_t nth = 0; nth < parcels && !times.empty(); ++nth) {
+    doubtful_.parcels()[nth].records->for_each(
+        [&](const Offer& offer, Instant, std::uint32_t) { any |= times.covers(offer.time); });
+  }
+  return any;
 }
 
 KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved) {

@@ -46,8 +46,6 @@ void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
                                               .revision = scope.revision,
                                               .sides_past = scope.sides_past},
                                   scope);
-  // The late lane's short search proves nothing by a miss, so it need wait for no other group.
-  if (scope.paced && (scope.since != beginning_of_time || scope.until != end_of_time)) return;
   for (const Key& key : here.keys) {
     const std::optional<std::uint32_t> index = group_.sensors.find(key.sensor);
     if (!index) continue;
