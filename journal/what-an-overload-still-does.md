@@ -10,8 +10,7 @@ That test's sensors each wait for two links in every 400 ms, and a link is at le
 If the gateway was under 1 s behind, or takes over 5 s more, its on-time records are `late`. They are in the late log. `CatchingUp.AGatewayThatIsSlowToRestartHasNoRecordLate` shows that, and is expected to fail.
 On nine slow cores, with [the longer grace mended](a-backlog-lost-its-longer-grace.md), two runs of `long-run.toml --groups 15` rejected 0 and 8,678 on-time records, where 0.5.0 rejected 0.9 and 4.5 million. Reads stalled for 38 to 49 s in all four.
 
-**An effect that waits when its gateway's outage begins is late, and so is its line.** It cannot be sent before its cause is acked, and the frontier cannot wait past the grace. The checker allows 34 ms for an ack, so a slow sync
-just before the cut fails `returning-gateway-with-chains`: the same 19 records more than once, since they end the longest chain. So does a gateway that is killed while its chains are a second behind.
+**An effect that waits when its gateway's outage begins is late, and so is its line.** That [can fail a system test](a-slow-cause-before-a-cut.md), and it also strikes a gateway that is killed while its chains are a second behind.
 
 **No regression was found in 0.5.0.** Drawn scenarios 421016 and 421038 had seemed to stall more often than on 0.4.0. In turn on the same cores, 0.4.0 failed 9 of 10 runs and 0.5.0 failed 9 of 10; the host took up to half of the cores' time, which could hide a small difference.
 A dead gateway with chains made on-time records late in 3 of 5 runs of 0.4.0.
