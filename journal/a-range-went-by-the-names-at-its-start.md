@@ -10,4 +10,6 @@
 
 **Test.** `test_a_range_goes_by_the_names_and_tags_at_its_end`.
 
+**A bug of the fix.** A second tester found that `channels=` then raised `NotFound` for a span that ends before its sensors were registered. That read now names no channel (`test_a_range_of_a_channel_is_empty_before_its_sensor_was_registered`).
+
 **Cost.** None.

@@ -188,8 +188,9 @@ class Range(Answer):
         self._schemas = self._catalog.schemas_among(selected)
         self._options = options.with_sensors(self._catalog.select(*present)) if present else options
         # An empty span shows now, not at the first conversion, whether the start has expired.
-        # The names may have been others then.
-        source.reader.range(span[0], span[0], options.with_sensors(selected), 1, lambda _: None)
+        # The names may have been others then, and no sensor may have had those channels yet.
+        probe = options.with_sensors(selected).without_channels()
+        source.reader.range(span[0], span[0], probe, 1, lambda _: None)
 
     @functools.cached_property
     def sensors_with_gaps(self) -> list[str] | None:

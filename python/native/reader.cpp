@@ -231,6 +231,11 @@ void bind_reader(py::module_& module) {
                                return options.revision ? std::optional(nanos(*options.revision))
                                                        : std::nullopt;
                              })
+      .def("without_channels",
+           [](ReadOptions options) {
+             options.channels.clear();
+             return options;
+           })
       .def("with_sensors", [](ReadOptions options, const py::buffer& sensors) {
         const Items<SensorId> ids(sensors);
         options.sensors.emplace(ids.span().begin(), ids.span().end());

@@ -166,3 +166,11 @@ def test_a_range_goes_by_the_names_and_tags_at_its_end(trio: Cluster) -> None:
     for sensors, tags in ("north", None), ("nor*", None), (None, {"bay": "1"}):
         found = store.range(first, last, sensors=sensors, tags=tags, wait=LONG)
         assert list(found.load()["sensor"]) == ["north"] * 2
+
+
+def test_a_range_of_a_channel_is_empty_before_its_sensor_was_registered(trio: Cluster) -> None:
+    save(trio, "relay")
+    store = ff.connect(trio.file)
+    assert len(store.range("now-2h", "now-1h", channels="amps", wait=LONG).load()) == 0
+    with pytest.raises(ff.NotFound):
+        store.range("now-1h", "now", channels="volts", wait=LONG)
