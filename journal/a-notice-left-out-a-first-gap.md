@@ -9,6 +9,8 @@
 **Fix.** For sensors with no record yet at the span's start, it asks which have late records there.
 A first try read the list of rejections, as `gaps` does. That waits for them to be final, which would have held an answer for `lateness`.
 
+A second asked once for each sensor, and a tester saw it give up at 3,000. Sensors are now asked together.
+
 **Test.** `test_a_gap_before_the_first_record_is_in_the_notice`.
 
-**Cost.** One more request if the span begins before a sensor's first record, and one for each such sensor that has late records, within the notice's budget.
+**Cost.** One more request if the span begins before a sensor's first record, and a few more if such sensors have late records, within the notice's budget.

@@ -6,8 +6,10 @@
 
 **Cause.** A file's trigger shows in exports from the revision at which it was added, and that was read from the importer's clock.
 
-**Fix.** That time is kept after the frontier, and so after every revision that is final, and no further past it than the longest `lateness` and `max_skew`.
+**Fix.** That time is kept after the frontier of the sensor's groups, and so after every revision of it that is final.
 
-**Test.** `test_a_file_from_a_machine_with_a_slow_clock_changes_no_bundle`.
+**A bug of the fix.** It first went by the least frontier of all groups, and was also kept from being far past that. A second tester held another group back, and a right clock then changed a bundle.
 
-**Cost.** One more read.
+**Test.** `test_a_file_changes_no_earlier_bundle`.
+
+**Cost.** One more read for each sensor whose file has a trigger.

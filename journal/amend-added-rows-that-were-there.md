@@ -22,4 +22,6 @@ Two files' rows are one report if they are within 1 µs, or within half a step i
 **The same tester then found two of its kind.** Files of a new sensor were compared as bytes, so with columns in another order, or of another width, two different rows of one time both counted as added, and one was lost.
 They are now fitted to common channels first (`test_files_of_a_new_sensor_are_compared_by_their_values`). And an archive stored the shared samples of case 3 twice (`test_rows_that_two_files_round_differently_are_stored_once`).
 
+**A bug of the fix.** The step was that of one file only, so a single row just past a file of 10 MHz was taken for its last (a second tester; `test_a_row_just_past_a_fast_file_is_another_report`).
+
 **Not covered.** Files are held 4 GB at a time. One that overlaps a file of an earlier such lot is compared with it only through the store.

@@ -39,11 +39,22 @@ Result<> confirm_first_gaps(Reader& reader, Instant from, Instant to, ReadOption
   if (firsts.empty()) return {};
   options.sensors.emplace();
   for (const auto& each : firsts) options.sensors->push_back(each.first);
-  for (const SensorId sensor : TRY(reader.late_sensors(from, to, options))) {
+  std::vector<Gap*> open;
+  for (const SensorId sensor : TRY(reader.late_sensors(from, to, options)))
+    open.push_back(firsts.at(sensor));
+  // Sensors often begin together, so the shortest gap's span is asked of all the gaps that hold it.
+  while (!open.empty()) {
     if (steady_now() > deadline) return fail(ErrorCode::overloaded, "finding them takes too long");
-    Gap& gap = *firsts.at(sensor);
-    options.sensors = {sensor};
-    gap.late_records = TRY(reader.late_sensors(gap.from, gap.to, options)).size();
+    const Gap shortest = *std::ranges::min(open, {}, &Gap::to);
+    options.sensors->clear();
+    for (const Gap* gap : open) {
+      if (gap->from <= shortest.from) options.sensors->push_back(gap->sensor);
+    }
+    for (const SensorId sensor : TRY(reader.late_sensors(shortest.from, shortest.to, options)))
+      firsts.at(sensor)->late_records = 1;
+    std::erase_if(open, [&](const Gap* gap) {
+      return gap->late_records > 0 || (gap->from == shortest.from && gap->to == shortest.to);
+    });
   }
   return {};
 }

@@ -245,6 +245,16 @@ class Amendment {
     }
   }
 
+  // The present, however slow this machine's clock is. Only that sensor's groups count: a read of
+  // it alone does not wait for the others.
+  Result<Instant> after_final_revisions(const Sensor* sensor) {
+    if (sensor == nullptr) return wall_now();
+    ReadOptions options = patient();
+    options.sensors = {sensor->id};
+    const Instant stable = TRY(reader_.stable(options));
+    return std::max(wall_now(), stable + 1ns);
+  }
+
   // New ones get no rate, since nothing is expected of them from now on.
   Result<> register_sensors() {
     std::map<std::string, SensorSpec> changed = new_sensors_;
@@ -254,10 +264,8 @@ class Amendment {
       report_.notes.push_back(fmt::format(
           "'{}' was no sensor of '{}', and now has only late records", name, options_.dataset));
     }
-    // After each revision that is final, whatever this machine's clock says.
-    const Instant stable = TRY(reader_.stable(patient()));
-    const Instant now = std::clamp(wall_now(), stable + 1ns, stable + longest_delay_);
     for (auto& [name, all] : facts_) {
+      const Instant now = TRY(after_final_revisions(dataset().find(name)));
       for (RecordingFacts& facts : all) facts.amended_at = now;
       if (!changed.contains(name)) changed[name] = {name, dataset().find(name)->schema->channels};
       changed[name].recordings = all;

@@ -128,7 +128,7 @@ Result<> CapturedNames::assign(formats::Contents& contents) {
     SensorSpec& sensor = recording.sensor;
     const std::string name = choose(recording, taken);
     TRY(check_no_twin(recording, name, contents.recordings.size() == 1));
-    if (!name.starts_with(recording.station)) {
+    if (name != recording.station && !name.starts_with(recording.station + '~')) {
       contents.notes.push_back(fmt::format("{}: the sensor of its PMU '{}' is now called '{}'",
                                            recording.origin, recording.station, name));
     } else if (name != sensor.name) {

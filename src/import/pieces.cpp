@@ -134,7 +134,11 @@ std::size_t drop_rows_of(const Recording& other, Recording& recording) {
   const auto channels = formats::common_channels(own.sensor.channels, theirs.sensor.channels);
   if (!channels || !fit(theirs, *channels) || !fit(own, *channels)) return 0;
   const RowsByTime by_time(own);
-  for (SensorTime& time : theirs.times) time = by_time.spelling_of(time);
+  const Duration rounding = by_time.rounding_beside(other);
+  for (SensorTime& time : theirs.times) {
+    if (const auto same = by_time.near(time, rounding); !same.empty())
+      time = own.times[same.front()];
+  }
   const std::size_t row_size = own.row_size();
   std::unordered_map<std::uint64_t, std::size_t> counts;
   for (std::size_t row = 0; row < theirs.size(); ++row)

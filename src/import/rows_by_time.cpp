@@ -26,17 +26,22 @@ bool ends_before(const Recording& one, const Recording& other) {
          one.stamp_of(one.size() - 1) + same_report_within <= other.stamp_of(0);
 }
 
+Duration rounding_of(const Recording& recording) {
+  Duration rounding = same_report_within;
+  for (std::size_t row = 1; row < recording.size(); ++row) {
+    const Duration step = std::chrono::abs(recording.times[row] - recording.times[row - 1]);
+    if (step > Duration()) rounding = std::min(rounding, (step + Duration(1)) / 2);
+  }
+  return rounding;
+}
+
 }  // namespace
 
 RowsByTime::RowsByTime(const Recording& recording)
-    : recording_(&recording), rows_(recording.size()), rounding_(same_report_within) {
+    : recording_(&recording), rows_(recording.size()), rounding_(rounding_of(recording)) {
   std::iota(rows_.begin(), rows_.end(), 0);
   if (!std::ranges::is_sorted(rows_, {}, order_in(recording)))
     std::ranges::sort(rows_, {}, order_in(recording));
-  for (std::size_t nth = 1; nth < rows_.size(); ++nth) {
-    const Duration step = recording.times[rows_[nth]] - recording.times[rows_[nth - 1]];
-    if (step > Duration()) rounding_ = std::min(rounding_, (step + Duration(1)) / 2);
-  }
 }
 
 std::span<const std::uint32_t> RowsByTime::near(SensorTime time, Duration within) const {
@@ -45,9 +50,8 @@ std::span<const std::uint32_t> RowsByTime::near(SensorTime time, Duration within
           std::ranges::lower_bound(rows_, time + within, {}, time_of)};
 }
 
-SensorTime RowsByTime::spelling_of(SensorTime time) const {
-  const auto rows = near(time, rounding_);
-  return rows.empty() ? time : recording_->times[rows.front()];
+Duration RowsByTime::rounding_beside(const Recording& other) const {
+  return std::min(rounding_, rounding_of(other));
 }
 
 std::size_t RowsByTime::sharing_before(std::uint32_t row) const {
@@ -62,9 +66,10 @@ std::vector<std::pair<std::uint32_t, std::uint32_t>> RowsByTime::shared_with(
     const Recording& other) const {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> pairs;
   if (ends_before(*recording_, other) || ends_before(other, *recording_)) return pairs;
+  const Duration rounding = rounding_beside(other);
   std::vector<bool> paired(rows_.size());
   for (std::uint32_t row = 0; row < other.size(); ++row) {
-    for (const std::uint32_t own : near(other.times[row], rounding_)) {
+    for (const std::uint32_t own : near(other.times[row], rounding)) {
       if (paired[own] || is_leap(*recording_, own) != is_leap(other, row)) continue;
       paired[own] = true;
       pairs.emplace_back(row, own);

@@ -17,8 +17,9 @@ class RowsByTime {
   // Those that are less than `within` from the time, in order of time.
   std::span<const std::uint32_t> near(SensorTime time, Duration within) const;
 
-  // Its own spelling of a time that another file may have rounded otherwise; or else that time.
-  SensorTime spelling_of(SensorTime time) const;
+  // How far apart its time and the other's may be for one report: less than a step from row to row
+  // in either, however fast they come.
+  Duration rounding_beside(const formats::Recording& other) const;
 
   // How many earlier rows have this one's time, in the same second.
   std::size_t sharing_before(std::uint32_t row) const;
@@ -31,7 +32,7 @@ class RowsByTime {
  private:
   const formats::Recording* recording_;
   std::vector<std::uint32_t> rows_;
-  Duration rounding_;  // Less than a step from row to row, however fast they come.
+  Duration rounding_;
 };
 
 }  // namespace freezeframe

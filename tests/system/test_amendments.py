@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -13,8 +14,8 @@ from pmu import RATE
 from python_package import freezeframe as ff
 from scripted_pmu import Counting, Scripted, data, magnitude
 from site_gateway import Gateway, final_records, late_log
-from usage import (MS, SECOND, import_text, nanos, now, picture, place, record, records_stored,
-                   rows, save, write)
+from usage import (MS, SECOND, group_of, import_text, nanos, now, picture, place, record,
+                   records_stored, rows, save, write)
 
 
 def move(cluster: Cluster) -> None:
@@ -179,22 +180,35 @@ def test_a_row_is_not_added_for_a_record_that_a_longer_lateness_let_in(trio: Clu
     assert "Added 0 rows" in import_text(trio, "relay.csv", table, "--amend", "live").stdout
 
 
-def test_a_file_from_a_machine_with_a_slow_clock_changes_no_bundle(trio: Cluster,
-                                                                   tmp_path: Path) -> None:
-    place(trio, "relay", 0)
+@pytest.fixture
+def device() -> Iterator[Counting]:
+    with Counting() as counting:
+        yield counting
+
+
+@pytest.mark.parametrize("clock_error", [-120, 0])
+@pytest.mark.parametrize("other_group", ["level", "behind"])
+def test_a_file_changes_no_earlier_bundle(cluster: Cluster, tmp_path: Path, clock_error: int,
+                                          other_group: str, device: Counting) -> None:
+    behind_s = 5 if other_group == "behind" else 0
+    device.ahead = -behind_s * RATE
+    Gateway(cluster, f'devices = ["{device.address}"]', env=Clock(tmp_path, -behind_s).env)
+    eventually(lambda: records_stored(cluster) > RATE)
+    place(cluster, "relay", 1 - group_of(cluster, "North"))
     first = int(time.time()) - 600
-    write(trio, *(record("relay", n, time=f"@{first * SECOND + n * 10 * MS}") for n in range(5)))
-    trio("export", f"@{(first - 1) * SECOND}", f"@{(first + 1) * SECOND}", "--with-late",
-         "--bundle", tmp_path / "bundle", "--wait", "60s")
+    write(cluster, *(record("relay", n, time=f"@{first * SECOND + n * 10 * MS}")
+                     for n in range(5)))
+    cluster("export", f"@{(first - 1) * SECOND}", f"@{(first + 1) * SECOND}", "--with-late",
+            "--bundle", tmp_path / "bundle", "--sensors", "relay", "--wait", "60s")
     at = time.strftime("%d/%m/%Y,%H:%M:%S", time.gmtime(first))
     (tmp_path / "relay.cfg").write_text(
         f"st,dev,1999\n1,1A,0D\n1,v,,,,1,0,0,-999,999,1,1,P\n60\n1\n100,10\n{at}.000000\n"
         f"{at}.030000\nASCII\n1\n")
     (tmp_path / "relay.dat").write_text("".join(f"{n + 1},{n * 10000},{n}\n" for n in range(10)))
-    added = trio.run("import", tmp_path / "relay.cfg", "--sensor", "relay", "--amend", "live",
-                     env=Clock(tmp_path, -120).env)
+    added = cluster.run("import", tmp_path / "relay.cfg", "--sensor", "relay", "--amend", "live",
+                        env=Clock(tmp_path, clock_error).env)
     assert "Added 5 rows" in added.stdout
-    trio("verify", "--bundle", tmp_path / "bundle")
+    cluster("verify", "--bundle", tmp_path / "bundle", "--wait", "60s")
 
 
 @pytest.mark.parametrize("heading, same, other", [("v,w,why", "1,2,a", "2,1,a"),
@@ -208,3 +222,13 @@ def test_files_of_a_new_sensor_are_compared_by_their_values(
     assert "different rows" in trio(*amend, expect=None).stderr
     two.write_text(f"time,{heading}\n{at},{same}\n")
     assert "Added 2 rows" in trio(*amend).stdout
+
+
+def test_a_row_just_past_a_fast_file_is_another_report(trio: Cluster, tmp_path: Path) -> None:
+    at = time.time_ns() - SECOND
+    (tmp_path / "a.csv").write_text("time,v\n" + "".join(f"{at + n * 100},1\n" for n in range(10)))
+    (tmp_path / "b.csv").write_text(f"time,v\n{at + 1000},1\n")
+    files = "import", tmp_path / "a.csv", tmp_path / "b.csv", "--sensor", "fast"
+    assert "Added 11 rows" in trio(*files, "--amend", "live").stdout
+    trio(*files, "--dataset", "event")
+    assert len(rows(trio, "range", f"@{at - 1}", "now", "--dataset", "event")) == 11

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from harness import Cluster, eventually
 from python_package import freezeframe
-from usage import now, record, verdict
+from usage import now, record, write
 
 SPAN = ("2021-04-03T08:30:00Z", "2021-04-03T08:31:00Z")
 
@@ -78,11 +78,13 @@ def test_a_time_with_no_date_is_not_taken_for_todays(trio: Cluster, time: str) -
 
 
 def test_a_gap_before_the_first_record_is_in_the_notice(trio: Cluster) -> None:
-    trio("sensors", "late", "silent", "--add", "v", "--rate", 50)
-    assert verdict(trio, record("late", time=now(-10))) == "late"
-    store, span = freezeframe.connect(trio.file), (now(-20), now(-5))
-    assert list(store.gaps(*span, wait="60s")["sensor"]) == ["late"]
-    assert eventually(lambda: store.range(*span, wait="60s").sensors_with_gaps, 5) == ["late"]
+    late = [f"late-{n:04}" for n in range(3000)]
+    trio("sensors", *late, "silent", "--add", "v", "--rate", 50)
+    answers = write(trio, *(record(sensor, time=now(-10)) for sensor in late))
+    assert {answer["status"] for answer in answers} == {"late"}
+    store, span = freezeframe.connect(trio.file), (now(-600), now(-5))
+    assert sorted(store.gaps(*span, wait="60s")["sensor"]) == late
+    assert eventually(lambda: store.range(*span, wait="60s").sensors_with_gaps) == late
 
 
 def test_a_table_keeps_its_sources_apart_and_its_units(cluster: Cluster) -> None:
