@@ -16,7 +16,7 @@ Where a whole base is still needed, its copy stops at 128 MB free, and deletes w
 
 **Not taken.** Refusing a shorter base: a block would stay at two copies for good, to keep a span that most replicas had rightly deleted. Joining two bases: their late logs and expired keys would have to be merged.
 
-**Not fixed.** A whole base is still taken for a file of the late log, an index whose list of children is gone, a block with rejected records, or one that no peer keeps. What only this replica had then goes. It had outlived the retention of its day.
+**Not fixed.** A peer's base is still taken for a file of the late log, an index whose list of children is gone, a block with rejected records, or one that no peer keeps. What only this replica had then goes. It had outlived the retention of its day.
 
 **Tests.** `Retention.ARepairKeepsWhatNoPeerHas`, `Damage.InFilesThatNoPeerHasIsMendedFromItsRecords`, `Damage.ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk`. `Retention.ARepairOfAnIndexKeepsWhatNoPeerHas` is expected to fail.
 

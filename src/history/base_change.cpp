@@ -15,24 +15,6 @@ namespace {
 constexpr std::ptrdiff_t lapsed_runs_max = 8;
 constexpr std::ptrdiff_t wild_runs_max = 64;
 
-// Puts an index over each full set of roots of one level. A damaged child only postpones that.
-Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) {
-  const std::size_t fanout = shape.fanout;
-  std::vector<FileRef>& roots = change.base.roots;
-  for (std::size_t first = 0; first + fanout <= roots.size(); ++first) {
-    const std::span<const FileRef> children = std::span(roots).subspan(first, fanout);
-    if (children.front().level != children.back().level) continue;
-    const Result<FileRef> index = write_index(tree, children, shape.slice_records);
-    change.damaged = tree.damaged();
-    if (!index) return change.damaged ? Result<>() : fail(index.error());
-    change.base.tree_bytes += index->size;
-    roots[first] = *index;
-    roots.erase(roots.begin() + first + 1, roots.begin() + first + fanout);
-    return index_roots(tree, shape, change);
-  }
-  return {};
-}
-
 // So that the first read of events or gaps is as quick as the next. An archive may never be read.
 void note_bounds(const ChangeInputs& inputs, const std::vector<FileRef>& roots, FileName block,
                  Bounds of_block) {
@@ -127,6 +109,23 @@ void Lapses::sum_up(SensorId sensor, Instant reach, Base& base) const {
   } else if (end - least > wild_runs_max) {
     runs.erase(least);
   }
+}
+
+Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) {
+  const std::size_t fanout = shape.fanout;
+  std::vector<FileRef>& roots = change.base.roots;
+  for (std::size_t first = 0; first + fanout <= roots.size(); ++first) {
+    const std::span<const FileRef> children = std::span(roots).subspan(first, fanout);
+    if (children.front().level != children.back().level) continue;
+    const Result<FileRef> index = write_index(tree, children, shape.slice_records);
+    change.damaged = tree.damaged();
+    if (!index) return change.damaged ? Result<>() : fail(index.error());
+    change.base.tree_bytes += index->size;
+    roots[first] = *index;
+    roots.erase(roots.begin() + first + 1, roots.begin() + first + fanout);
+    return index_roots(tree, shape, change);
+  }
+  return {};
 }
 
 Spans kept_after(const Base& base, Spans holds, Instant horizon) {

@@ -44,6 +44,9 @@ struct BaseChange {
   bool postponed = false;        // Nothing can be done until the damaged file is repaired.
 };
 
+// Puts an index over each full set of roots of one level. A damaged child only postpones that.
+Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change);
+
 // Nothing that has expired comes back, whatever holds are added.
 Spans kept_after(const Base& base, Spans holds, Instant horizon);
 

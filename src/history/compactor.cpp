@@ -80,6 +80,7 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   if (!due && !crowded) return {};
   std::optional<Instant> cut = holdings_.index.cut(base.at(), shape.block_bytes, true);
   if (crowded) cut = std::min(cut.value_or(end_of_time), *crowded);
+  if (cut > limit && base.at() < peers_base_) cut = peers_base_;
   if (cut && *cut > limit) return {};
   return BaseStep{cut.value_or(limit), true, base.horizon};
 }

@@ -206,6 +206,16 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;
+  choose_part();
+}
+
+void Copier::choose_part() {
+  std::optional<Base> part;
+  // The files beneath this base stay, so it repairs only the late log.
+  const bool serves = !copy_->repairs || std::ranges::all_of(damaged_, &FileRef::is_late);
+  if (copy_->joins && serves && failed_mendings_ < peers_.size())
+    part = part_above(*copy_->offer, *holdings_.base);
+  copy_->part = part ? std::make_shared<Base>(std::move(*part)) : nullptr;
 }
 
 // With too many damaged files, not all are known.
@@ -218,6 +228,7 @@ bool Copier::take_part(const Base& offer) {
   copy_->mends = std::move(files);
   copy_->offer = std::make_shared<Base>(std::move(*part));
   copy_->offered = never;
+  copy_->part.reset();
   return true;
 }
 
@@ -247,7 +258,8 @@ void Copier::find_lacking() {
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [tree = Tree(holdings_.tree_folder, copy_->offer), complete = copy_->complete]() mutable {
+      [tree = Tree(holdings_.tree_folder, copy_->part ? copy_->part : copy_->offer),
+       complete = copy_->complete]() mutable {
         std::vector<FileRef> lacking;
         list_lacking(tree, tree.base().roots, *complete, lacking);
         list_lacking(tree, tree.base().late.refs(), *complete, lacking);
@@ -255,10 +267,42 @@ void Copier::find_lacking() {
       },
       [this](std::vector<FileRef> lacking) {
         job_ = false;
+        const auto is_here = [this](const FileRef& ref) {
+          return !ref.is_late() && ref.to <= holdings_.base->at();
+        };
+        if (copy_->mends.empty() && std::ranges::any_of(lacking, is_here) &&
+            !std::exchange(copy_->joins, true)) {
+          choose_part();
+          if (copy_->part) return;
+        }
         copy_->lacking = std::move(lacking);
         if (!copy_->lacking.empty()) return;
+        if (copy_->part) return join_part();
         copy_->mends.empty() ? adopt() : mend_files();
       });
+}
+
+void Copier::join_part() {
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [own = holdings_.base, peers = copy_->offer, part = Tree(holdings_.tree_folder, copy_->part),
+       shape = holdings_.shape] { return join(*own, *peers, part, shape); },
+      [this](Result<Base> joined) {
+        job_ = false;
+        if (!joined) return on_mending_failed(joined.error(), true);
+        RARE_PATH("a peer's blocks are joined to this replica's");
+        copy_->offer = std::make_shared<Base>(std::move(*joined));
+        adopt();
+      });
+}
+
+void Copier::on_mending_failed(const Error& error, bool counts) {
+  if (error.code == ErrorCode::no_space) return on_file(fail(error));
+  if (error.code != ErrorCode::damaged && error.code != ErrorCode::unavailable)
+    return holdings_.on_failed(error);
+  if (counts) ++failed_mendings_;
+  stop_copy();
 }
 
 void Copier::mend_files() {
@@ -286,12 +330,7 @@ void Copier::mend_files() {
           copy_->adopting = true;
           return compactor_.adopt(std::move(*mended.first));
         }
-        const Error& error = mended.first.error();
-        if (error.code == ErrorCode::no_space) return on_file(fail(error));
-        if (error.code != ErrorCode::damaged && error.code != ErrorCode::unavailable)
-          return holdings_.on_failed(error);
-        if (mended.second.size() == copy_->mends.size()) ++failed_mendings_;
-        stop_copy();
+        on_mending_failed(mended.first.error(), mended.second.size() == copy_->mends.size());
       });
 }
 
@@ -315,7 +354,8 @@ void Copier::adopt() {
 
 void Copier::save(const FileRef& file, Bytes bytes) {
   // A whole base may be as large as all that is here, and must not cost the group a sound member.
-  const bool can_wait = copy_ && copy_->repairs && copy_->mends.empty();
+  const bool can_wait =
+      copy_ && copy_->repairs && copy_->mends.empty() && copy_->joins && !copy_->part;
   const std::uint64_t reserve = holdings_.shape.reserve_bytes;
   const std::uint64_t floor = can_wait ? 2 * reserve : reserve / 2;
   job_ = true;

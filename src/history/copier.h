@@ -41,6 +41,9 @@ class Copier {
     bool repairs = false;
     std::vector<FileRef> mends;  // If there are any, the offer is only the part that they need.
     std::shared_ptr<Base> offer;
+    // Set once the peer is seen to have other files for what is here. Then only `part` is copied.
+    bool joins = false;
+    std::shared_ptr<Base> part;
     Uptime offered;
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
     std::vector<FileRef> lacking;
@@ -61,8 +64,11 @@ class Copier {
   bool may_find_a_longer_history(const Base& offer);
   void find_lacking();
   bool take_part(const Base& offer);
+  void choose_part();
+  void join_part();
   void adopt();
   void mend_files();
+  void on_mending_failed(const Error& error, bool counts);
   void save(const FileRef& file, Bytes bytes);
   void on_file(const Result<>& saved);
   void wait_for_room(Now now);
@@ -83,7 +89,7 @@ class Copier {
   std::deque<FileRef> damaged_;
   std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
   std::size_t whole_copies_ = 0;
-  std::size_t failed_mendings_ = 0;
+  std::size_t failed_mendings_ = 0;  // Or joins.
   Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;
   Uptime next_copy_ = long_ago;  // For a repair.

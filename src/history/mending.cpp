@@ -1,5 +1,6 @@
 #include "history/mending.h"
 
+#include "history/base_change.h"
 #include "history/block_writer.h"
 #include "history/index.h"
 #include "history/page.h"
@@ -11,6 +12,13 @@ namespace {
 Hold kept_of(const FileRef& file, const Base& base) {
   const Spans spans = common(base.kept, {{file.from, file.to}});
   return {spans.front().from, spans.back().to};
+}
+
+Result<> check_digest(Tree& tree, Instant at, const DigestSum& expected) {
+  return tree.with_block_at(at, [&](Block& block) -> Result<> {
+    if (TRY(block.digest(at)) == expected) return {};
+    return fail(ErrorCode::damaged, "its digest is not that of the records before it");
+  });
 }
 
 Result<FileRef> write_block(Tree& source, Hold span, const HistoryShape& shape) {
@@ -35,10 +43,7 @@ Result<FileRef> write_block(Tree& source, Hold span, const HistoryShape& shape) 
   records = {};
   BlockWriter writer(shape, checkpoint);
   writer.add_all(span.to, std::move(sorted));
-  TRY(source.with_block_at(span.to, [&](Block& block) -> Result<> {
-    if (TRY(block.digest(span.to)) == checkpoint.digest) return {};
-    return fail(ErrorCode::damaged, "its digest is not that of the records before it");
-  }));
+  TRY(check_digest(source, span.to, checkpoint.digest));
   return writer.save(source.folder());
 }
 
@@ -121,6 +126,40 @@ Result<Base> mend(Tree own, Tree peers, std::span<const FileRef> damaged,
   TRY(mending.mend_all(base.roots));
   base.tree_bytes = mending.bytes;
   return base;
+}
+
+std::optional<Base> part_above(Base peers, const Base& own) {
+  // Otherwise the late log is partly in the blocks.
+  if (own.late.through < own.at() || peers.late.through < peers.at()) return {};
+  const Spans beneath = common(peers.kept, {{beginning_of_time, own.at()}});
+  if (!without(beneath, own.kept).empty()) return {};
+  peers.kept = without(peers.kept, beneath);
+  return peers;
+}
+
+Result<Base> join(const Base& own, Base peers, Tree part, const HistoryShape& shape) {
+  if (peers.at() == own.at()) {
+    if (peers.checkpoint.digest != own.checkpoint.digest)
+      return fail(ErrorCode::damaged, "the digests of the bases differ");
+  } else if (part.base().keeps(own.at(), own.at() + 1ns)) {
+    TRY(check_digest(part, own.at(), own.checkpoint.digest));
+  }
+  const HistoryShape fitted =
+      shape.fitted_to(TRY(Checkpoint::from(peers.checkpoint)).latest.rows());
+  BaseChange joined{std::move(peers)};
+  std::vector<FileRef>& roots = joined.base.roots = own.roots;
+  std::erase_if(roots, [&](const FileRef& ref) { return !joined.base.keeps(ref); });
+  const std::vector<FileRef> files = TRY(part.list([](const FileRef&) { return true; }));
+  for (const FileRef& ref : files) {
+    if (ref.level > 0) continue;
+    roots.push_back(ref.from < own.at() ? TRY(write_block(part, kept_of(ref, part.base()), shape))
+                                        : ref);
+    // The peer's count of bytes stands, since the records are the same.
+    const std::uint64_t bytes = joined.base.tree_bytes;
+    if (!joined.damaged) TRY(index_roots(part, fitted, joined));
+    joined.base.tree_bytes = bytes;
+  }
+  return std::move(joined.base);
 }
 
 }  // namespace freezeframe::storage

@@ -1,5 +1,5 @@
-// Writing damaged blocks again, from the records of a peer that has cut its own blocks elsewhere.
-// Unlike a copy of that peer's base, it keeps whatever only this replica has.
+// Taking a part of the history from a peer that has cut its blocks elsewhere, so that nothing which
+// is here is copied again: to write damaged blocks anew, or to go on from this replica's base.
 #pragma once
 
 #include "history/shape.h"
@@ -19,5 +19,12 @@ void add_damaged_siblings(const Tree& own, std::vector<FileRef>& damaged);
 // The files of `peers` must be here.
 Result<Base> mend(Tree own, Tree peers, std::span<const FileRef> damaged,
                   const HistoryShape& shape);
+
+// The peer's base, cut down to what lies above `own`; or none, unless `own` has all the rest.
+std::optional<Base> part_above(Base peers, const Base& own);
+
+// Blocks. Gives the peer's base with the files of `own`, and then the blocks of that `part`, which
+// must be here.
+Result<Base> join(const Base& own, Base peers, Tree part, const HistoryShape& shape);
 
 }  // namespace freezeframe::storage

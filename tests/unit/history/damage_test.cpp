@@ -164,6 +164,43 @@ TEST_F(Damage, ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk) {
   EXPECT_EQ(*rig.disk.free_bytes(), room);
 }
 
+// The peer's files are cut elsewhere, and there is no room for them all.
+struct OtherCuts : Damage {
+  OtherCuts() {
+    traffic.config.revisions_from = beginning_of_time;
+    peer.shape.block_bytes = peer.shape.block_bytes_max = 5 << 10;
+    peer.shape.late_file_weight = 100;
+    peer.restart();
+    fill(300);
+    std::uint64_t half = 0;
+    for (const auto& [path, ref] : refs_by_path()) half += ref.size / 2;
+    rig.disk.set_capacity((std::uint64_t{1} << 40) - *rig.disk.free_bytes() + half);
+  }
+};
+
+TEST_F(OtherCuts, ARepairOfTheLateLogCopiesNoOldBlock) {
+  const std::map<std::string, FileRef> refs = refs_by_path();
+  for (const auto& [path, bytes] : tree_of(rig)) {
+    if (!refs.contains(path)) flip(path, 0);
+  }
+  ASSERT_FALSE(rig.ask(LateQuery{{beginning_of_time, end_of_time}}));
+  rig.run_with({&peer}, 10s);
+  EXPECT_EQ(rig->usage().trouble, "");
+  traffic.check_all(rig);
+}
+
+TEST_F(OtherCuts, AReplicaThatWasAwayCopiesOnlyWhatItMissed) {
+  traffic.grow(50);
+  traffic.feed(peer);
+  rig->copy_base(peer.node);
+  rig.run_with({&peer}, 5s);
+  ASSERT_EQ(rig->base(), peer->base());
+  traffic.feed(rig);
+  rig.restart();
+  traffic.feed(rig);
+  traffic.check_all(rig);
+}
+
 TEST_F(Damage, InFilesThatNoPeerHasIsMendedFromItsRecords) {
   traffic.config.revisions_from = beginning_of_time;
   peer.shape.block_bytes = peer.shape.block_bytes_max = 5 << 10;
