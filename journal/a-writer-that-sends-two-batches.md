@@ -34,4 +34,13 @@ So it costs less than we had guessed. It was not kept, because it is not yet sou
 - The checksum is not made to withstand a sender who seeks a collision.
 - A replica of an earlier release makes no choice, so it would need a rule like L1.
 
+**A second attempt, on paper,** looked for a simple rule to close the first hole. None was both sound and harmless to honest writers.
+
+| Rule | Why not |
+|---|---|
+| Sync each choice before telling it | Two syncs in a row for every batch, and a replaced or wiped replica has still forgotten its choices. |
+| A new incarnation chooses nothing for streams that were open before it | With one node dead and another restarted, or replaced, no batch of those streams gets a second choice. They stall. |
+| Then close those streams in the term that names it | It is sound. But every restart of a node ends every writer's stream in its groups. Unacked records are judged again and effects lose their causes' streams, so a storage fault could reject on-time records (P10). |
+| Store a batch only once all three have chosen it, or a term has dropped the third | One paused replica would stall ingest until a term, where a view now takes a round trip. |
+
 A writer's credential can already write false values and hold back the frontier. We kept the 10 ms, and say in `docs/security.md` what a writer is trusted with.
