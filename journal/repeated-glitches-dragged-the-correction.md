@@ -8,10 +8,13 @@
 and not even that while the glitches had swollen the usual delay. Otherwise the return passed for a slower path, which heals at 500 ppm.
 
 **Fix.** Each glitch starts afresh. The line from before a step is kept for a minute, and returns when three evenly paced frames fit it.
-Unlike [the fix that was undone](a-devices-clock-stepped-forward.md), this never lowers the correction, so a mistake heals within a second of the path's recovery.
+Unlike [the fix that was undone](a-devices-clock-stepped-forward.md), it follows no step sooner than before.
 
 **Tests.** `TrackedDevice.NorDoManyShortOnesInARow`, `OneThatWasFollowedIsTakenBackAtTheThirdFrame`, and `ABacklogAfterAStepForwardIsNoReturn` for the other side.
 
-**Cost.** If a path gets slower by the very size of a step of the last minute, frames are stamped that much late while it lasts.
+**A bug of the fix.** A second tester delayed five frames by the size of a real step: 28 punctual ones were then `future`, each time. And congestion that only passed through that size got seconds of wrong stamps.
+The first frame that is early again now undoes a return. After that, or if the delay came by degrees, a return takes a second's frames (`ADelayThatPassedForAReturn*`, `CongestionThatPassesThroughTheStepIsNoReturn`).
+
+**Cost.** If a path gets slower by about a step of the last minute, suddenly or for over a second, frames are stamped that much late while it lasts.
 
 **What no rule can do.** The first two frames after such a return look like two that were delayed, and are stamped by the correction that had followed.

@@ -34,6 +34,9 @@ constexpr Duration glitch_max = 2s;
 constexpr Duration former_line_kept = 1min;
 constexpr std::size_t former_lines_max = 4;
 
+// If they came to be so by degrees, or have been so before and recovered, it takes this many.
+constexpr Duration doubtful_return_after = 1s;
+
 constexpr Duration fall_max = 50us;
 
 constexpr std::uint8_t beats_for_a_step = 8;
@@ -131,11 +134,11 @@ void ClockTracker::consider_fall(SensorTime time, std::uint32_t content, Instant
   fallen_ = false;
   if (fall.least_delay > fall.step_max) return;
   RARE_PATH("gateway: a device's clock stepped back");
-  step_back({time, correction_at(std::max(time, line_.anchor)) + fall.least_delay, fall.slope},
-            fall.least_delay, arrival);
+  step_to({time, correction_at(std::max(time, line_.anchor)) + fall.least_delay, fall.slope},
+          fall.least_delay, arrival);
 }
 
-void ClockTracker::step_back(const ClockLine& line, Duration by, Instant arrival) {
+void ClockTracker::step_to(const ClockLine& line, Duration by, Instant arrival) {
   line_ = line;
   excess_ = Duration::zero();
   past_->jump = by;
@@ -158,36 +161,69 @@ void ClockTracker::remember_line(SensorTime time, Instant arrival, Duration step
 }
 
 // A clock that comes back need repeat no time. It is far likelier than a path that gets slower by
-// the very step, and if it was the path after all, a line that is too high heals within a second.
+// the very step, and if it was the path after all, its recovery shows that at once.
 void ClockTracker::consider_return(SensorTime time, Instant arrival) {
   std::vector<Former>& formers = past_->formers;
   std::erase_if(formers, [&](const Former& former) { return arrival > former.kept_until; });
   may_return_ = !formers.empty();
+  if (acquiring_) return;
   for (Former& former : formers) {
-    const Duration correction = former.line.at(time);
-    const Duration delay = arrival - Instant{time.time_since_epoch() + correction} - path_delay();
-    const Duration step = correction - line_.at(time);
-    const Duration slack = ClockLine{former.line.anchor, former.slack, drift_max}.at(time);
-    if (acquiring_ || step <= 2 * former.slack ||
-        std::chrono::abs(delay) > std::min(std::max(slack, former.slack), step / 4)) {
-      former.count = 0;
+    ClockLine line;
+    if (disproves(former, time, arrival)) {
+      line = {time, former.left->at(time), former.left->slope};
+      former.left.reset();
+      former.has_misled = true;
+    } else if (has_returned_to(former, time, arrival)) {
+      RARE_PATH("gateway: a device's clock came back");
+      line = {time, former.line.at(time) + former.least_delay, former.line.slope};
+      former.left = line_;
+    } else {
       continue;
     }
-    if (former.count++ == 0 || time <= last_time_) {
-      std::tie(former.time, former.arrival, former.least_delay, former.count) =
-          std::tuple(time, arrival, delay, 1U);
-    }
-    former.least_delay = std::min(former.least_delay, delay);
-    // A backlog passes through every delay, but arrives far faster than it was taken.
-    const Duration arrived = arrival - former.arrival;
-    if (former.count < window_records_min || arrived < spell_length_min ||
-        std::chrono::abs(time - former.time - arrived) > arrived / 4) {
-      continue;
-    }
-    RARE_PATH("gateway: a device's clock came back");
-    const ClockLine line{time, correction + former.least_delay, former.line.slope};
-    return step_back(line, line.offset - correction_at(time), arrival);
+    former.count = former.between = former.fitted = 0;
+    return step_to(line, line.offset - correction_at(time), arrival);
   }
+}
+
+// No delay makes a frame early, and another step forward would have skipped a report.
+bool ClockTracker::disproves(const Former& former, SensorTime time, Instant arrival) const {
+  if (!former.left || risen_) return false;
+  const Duration period{static_cast<std::int64_t>(period_ns_)};
+  const Duration step = line_.at(time) - former.left->at(time);
+  const Duration early = -delay_of(time, arrival);
+  return time > last_time_ && time - last_time_ < period + period / 2 &&
+         early > std::max(step / 2, device_step_min) && early <= step + former.slack;
+}
+
+bool ClockTracker::has_returned_to(Former& former, SensorTime time, Instant arrival) const {
+  const Duration correction = former.line.at(time);
+  const Duration delay = arrival - Instant{time.time_since_epoch() + correction} - path_delay();
+  const Duration step = correction - line_.at(time);
+  const Duration drifted = ClockLine{former.line.anchor, former.slack, drift_max}.at(time);
+  const Duration slack = std::min(std::max(drifted, former.slack), step / 4);
+  if (step <= 2 * former.slack || delay < -step / 2) {
+    former.count = former.between = former.fitted = 0;
+    return false;
+  }
+  if (std::chrono::abs(delay) > slack) {
+    former.between += delay < 0ns ? 1 : 0;
+    former.count = 0;
+    return false;
+  }
+  if (former.count++ == 0 || time <= last_time_) {
+    std::tie(former.time, former.arrival, former.least_delay, former.count) =
+        std::tuple(time, arrival, delay, 1U);
+  }
+  former.least_delay = std::min(former.least_delay, delay);
+  if (++former.fitted >= window_records_min &&
+      Duration{static_cast<std::int64_t>(former.fitted * period_ns_)} >= doubtful_return_after) {
+    return true;
+  }
+  // Congestion comes by degrees. A backlog arrives far faster than it was taken.
+  const Duration arrived = arrival - former.arrival;
+  return !former.has_misled && former.between < window_records_min &&
+         former.count >= window_records_min && arrived >= spell_length_min &&
+         std::chrono::abs(time - former.time - arrived) <= arrived / 4;
 }
 
 void ClockTracker::forget_steps() {

@@ -130,6 +130,10 @@ class ClockTracker {
     Instant arrival;
     Duration least_delay{};
     std::uint32_t count = 0;
+    std::uint32_t between = 0;      // Since a frame was on time: those that fitted neither line,
+    std::uint32_t fitted = 0;       // and all that fitted this one.
+    std::optional<ClockLine> left;  // For this one, in what may have been only a delay.
+    bool has_misled = false;
   };
 
   // What only the end of a window needs.
@@ -185,7 +189,9 @@ class ClockTracker {
                          const ClockLimits& limits);
   void remember_line(SensorTime time, Instant arrival, Duration step, const ClockLimits& limits);
   void consider_return(SensorTime time, Instant arrival);
-  void step_back(const ClockLine& line, Duration by, Instant arrival);
+  bool has_returned_to(Former& former, SensorTime time, Instant arrival) const;
+  bool disproves(const Former& former, SensorTime time, Instant arrival) const;
+  void step_to(const ClockLine& line, Duration by, Instant arrival);
   void forget_steps();
   void forget_windows(SensorTime time, Instant arrival);
   Duration delay_of(SensorTime time, Instant arrival) const;

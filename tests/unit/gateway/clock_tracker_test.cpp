@@ -218,6 +218,33 @@ TEST_F(TrackedDevice, OneThatWasFollowedIsTakenBackAtTheThirdFrame) {
   }
 }
 
+TEST_F(TrackedDevice, CongestionThatPassesThroughTheStepIsNoReturn) {
+  offset += 60ms;
+  report_for(20s);
+  for (int frame = 0; frame <= 200; ++frame) {
+    delay = 1500us * (100 - std::abs(frame - 100));
+    ASSERT_LT(report_for(1ms), 3ms) << frame;
+  }
+}
+
+TEST_F(TrackedDevice, ADelayThatPassedForAReturnMovesNoPunctualFrameAndDoesSoOnlyOnce) {
+  offset += 160ms;
+  report_for(6s);
+  for (int round = 0; round < 3; ++round) {
+    delay = 160ms;
+    const Duration delayed = report_for(5 * period);
+    EXPECT_TRUE(round == 0 || delayed < 1ms) << round;
+    delay = 0ms;
+    const Instant released = now + 160ms;
+    for (; now + period < released; now += period) hear(++seq, released);
+    EXPECT_LT(report_for(2s), 1ms) << round;
+  }
+  offset -= 160ms;
+  now += 160ms;
+  report_for(1100ms);
+  EXPECT_LT(report_for(2s), 1ms);
+}
+
 TEST_F(TrackedDevice, ABacklogAfterAStepForwardIsNoReturn) {
   offset += 80ms;
   report_for(5s);
