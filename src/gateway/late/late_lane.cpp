@@ -22,6 +22,10 @@ constexpr Duration retry_after = 100ms;
 // A record that only its sensor's writer can judge is kept this long while that is a rival.
 constexpr Duration rival_outwaited = 1min;
 
+// Bounds the wait for a writer whose clock seems to be ahead, since it may be this one that is
+// slow.
+constexpr Duration writer_ahead_max = 10min;
+
 // By then a standby that keeps up has logged a record that the frontier has passed.
 constexpr Duration miss_age_max = 1s;
 
@@ -340,7 +344,13 @@ bool LateLane::log(const Item& item, Instant frontier) {
   // Another gateway may give the record another base time, and must find that one late too.
   const bool shared = (item.offer.flags & own_base) == 0 &&
                       group_.sensors.clock(item.index).timing().clock != ClockKind::tracked;
-  const Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
+  Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
+  // The writer's clock may be far ahead, and its corrections with it. Then the replicas take its
+  // batches only as their time comes, which keeps the frontier about `max_skew` ahead of them.
+  if (!shared && !group_.sensors.is_ready(item.index) &&
+      frontier > context_.clock + context_.dataset->max_skew / 2) {
+    margin += writer_ahead_max;
+  }
   if (item.base + margin > frontier) return false;
   if (!shared && base_by_a_right_clock(item, frontier) + margin > frontier) return false;
   if (is_another_slots(item) && !group_.side.make_a_rivals(lookup_.asked_at())) return false;

@@ -183,6 +183,30 @@ TEST(BothOfAPair, AStandbyWhoseClockWentBackLogsNothingThatIsYetToBeSaved) {
   EXPECT_EQ(standby.count(Verdict::late), 0U);
 }
 
+// The nodes go back with the standby, and take the writer's batches only as their time comes.
+TEST(BothOfAPair, AStandbyLogsNothingThatAWriterWhoseClockIsAheadHasSent) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .clock = ClockKind::tracked});
+  const GatewayOptions pair{.slot = "north", .grace = 4s, .standby = true, .takeover_after = 2s};
+  Station& writer = rig.add_gateway({sensor}, pair);
+  Station& standby = rig.add_gateway({sensor}, pair);
+  const auto send = [&](std::uint64_t seq) {
+    for (Station* each : {&writer, &standby}) each->send({sensor, seq, rig.now()});
+  };
+  rig.run_rounds(500, send);
+  for (Seat* seat : {&standby.seat, &rig.node(0), &rig.node(1), &rig.node(2)})
+    seat->clock_error = -500ms;
+  writer.seat.hears = [](Message& message) {
+    auto* update = std::get_if<RowUpdate>(std::get_if<GroupMessage>(&message.body));
+    if (update != nullptr) update->row.clock = beginning_of_time;
+  };
+  rig.run_rounds(1500, send);
+  ASSERT_GT(writer.core().clock(), standby.core().clock() + 400ms);
+  rig.run_for(1s);
+  EXPECT_EQ(writer.count(Verdict::saved), 2000U);
+  EXPECT_EQ(standby.count(Verdict::late), 0U);
+}
+
 // ---- Sessions ----
 
 class Sessions : public testing::TestWithParam<bool> {
