@@ -53,6 +53,13 @@ Causes::Outcome Causes::outcome_of(std::span<const Token> causes, GroupState& gr
     if (context_.is_foreign(token)) return {State::failed};
     effect.lateness = group.stream.lateness();
     const auto neighbour = token.key ? group.sensors.find(token.key->sensor) : std::nullopt;
+    // This very gateway may have the cause. Until it holds that sensor, the replicas know of no
+    // writer, and an early inquiry would give the cause up.
+    if (!effect.first_in_line && neighbour && group.sensors[*neighbour].is_here() &&
+        !group.sensors.is_ready(*neighbour)) {
+      all.state = State::waiting;
+      continue;
+    }
     const std::optional<Judged> near =
         neighbour && !group.sensors.is_new(*neighbour, *token.key)
             ? group.drafts.find(group.sensors.hot(*neighbour).latest, *token.key)

@@ -117,6 +117,28 @@ TEST(DeadScript, IsNoRivalInAnArchiveAsALiveOneIs) {
             Verdict::saved);
 }
 
+// For a while after its stream has closed, the successor's claim is lost.
+TEST(DeadScript, LeavesNoEffectRejectedWhoseCauseItsSuccessorHas) {
+  Rig rig({});
+  const SensorId relay = rig.add_sensor(0);
+  const SensorId breaker = rig.add_sensor(0);
+  rig.add_gateway({relay, breaker}, {}).kill();
+  Station& second = rig.add_gateway({relay, breaker}, {}, false);
+  ASSERT_TRUE(rig.run_until([&] { return second.core().status().streams_opened == 1; }));
+  for (const std::uint32_t node : {0, 1, 2}) {
+    rig.node(node).hears = [](Message& message) {
+      if (std::get_if<Open>(std::get_if<GroupMessage>(&message.body)))
+        message.body = KeyMessage{AskFrontier{}};
+    };
+  }
+  const Reading cause{relay, 1};
+  const std::uint64_t ticket = second.send({breaker, 1, {}, 0, {rig.token(cause)}});
+  second.send(cause);
+  rig.run_for(1s);
+  for (const std::uint32_t node : {0, 1, 2}) rig.node(node).hears = {};
+  EXPECT_EQ(name_of(second.answer(ticket).verdict), "saved");
+}
+
 // Its batches have been queueing at the replicas, and come out slowly.
 TEST(DeadScript, IsNoRivalWhileItsOldBatchesArrive) {
   Rig rig({});
