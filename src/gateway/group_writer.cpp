@@ -479,6 +479,9 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
     inherit_move(group_.sensors, index, *tail);
     sensor.claim = Claim::wanted;
     departures_.push_back({index, *tail->move});
+    // P10. Its notes may lead back here, where its records must still find room above the seal.
+    if (stream().is_open() && std::ranges::count(context_.groups_of(sensor.id), group_.id) > 1)
+      sealer_.guard_seal();
   } else if (sensor.claim == Claim::loading) {
     Writer::load(index, tail);
     if (group_.waiting.line_of(index) == nullptr) {

@@ -57,9 +57,14 @@ bool any_released(const Sensors& sensors) {
 
 }  // namespace
 
-void Sealer::on_opened() {
-  guard_ = seal();
+void Sealer::guard_seal() {
+  guard_ = guard_.value_or(seal());
   guard_ends_at_ = context_.now.steady + context_.grace();
+}
+
+void Sealer::on_opened() {
+  guard_.reset();
+  guard_seal();
   pacer_.on_opened();
   // The last stream may have ended before its notes.
   for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {

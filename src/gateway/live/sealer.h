@@ -37,6 +37,7 @@ class Sealer {
   // grace at most, unless the catalogue shows such a move.
   std::optional<Instant> guard() const { return guard_; }
   bool guard_is_old() const { return context_.now.steady >= guard_ends_at_; }
+  void guard_seal();
   void lift_guard() { guard_.reset(); }
 
   // Falls silent now and then, for long enough that the other of the pair takes over if it can.

@@ -166,6 +166,28 @@ TEST(DeadScript, IsNoRivalWhileItsOldBatchesArrive) {
   EXPECT_EQ(second.answer(ticket).verdict, Verdict::saved);
 }
 
+// The catalogue is a move ahead, so it does not say that the sensor ends up where it began.
+TEST(NewScript, KeepsItsStreamForASensorThatItFollowsAwayAndBackAfterAnOutage) {
+  Rig rig({.groups = 2});
+  const SensorId relay = rig.add_sensor(0);
+  Station& former = rig.add_gateway({relay});
+  for (const std::uint32_t group : {1, 0}) {
+    rig.move_sensor(relay, group);
+    rig.run_for(50ms);
+  }
+  former.core().finish();
+  ASSERT_TRUE(rig.run_until([&] { return former.core().finished(); }));
+  former.kill();
+  rig.move_sensor(relay, 1);
+  rig.loses = [](const KeyMessage& each) { return std::holds_alternative<Tails>(each); };
+  Station& script = rig.add_gateway({relay}, {}, false);
+  ASSERT_TRUE(rig.run_until([&] { return script.core().status().streams_opened == 1; }));
+  const std::uint64_t ticket = script.send({relay, 1, rig.now()});
+  rig.run_for(300ms);
+  rig.loses = {};
+  EXPECT_EQ(name_of(script.answer(ticket).verdict), "saved");
+}
+
 TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {
   Rig rig({.groups = 2, .lateness = 1s});
   const SensorId relay = rig.add_sensor(0);
