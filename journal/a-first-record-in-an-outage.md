@@ -26,3 +26,5 @@ So are those of an outage's first 350 ms if one replica stayed up, and all if th
 | A line that awaits its registration holds the seal | An outage of the directory alone would then stop all reads. And the sensor may be placed in a group where the script has no stream. |
 
 A writer that names its sensors, and takes them on before it needs them, has the promise whole.
+
+A tester's record of on-time records that were `late` on starved cores proved to be this fault. One script had started in an outage. The other had been paused past its grace, and woke as one began, so it had no stream either.

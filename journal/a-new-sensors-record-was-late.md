@@ -21,3 +21,7 @@ an on-time record of a running script causes it.
 sensor, or had given only untimed lines. On a quiet machine its own test, with only the directory paused, failed 30 times of 30; that was not traced. It also made every picture
 wait for an outage of the directory. Those are worse than a record in the late log, so the tests named above are gone, and
 `test_a_line_of_a_new_sensor_is_saved_through_an_outage` is expected to fail again.
+
+**A second look.** That test did not pause the directory alone. Its sensor was to move out of the group on the directory's nodes, and a script takes a `lateness` to carry that out. On a quiet machine
+the pause came first, so the script's own group was out, in the middle of a move. We saw that in simulated time, but did not build the old fix again, so how it made the record late is not known.
+We made no second attempt. Any hold that outlasts an outage of the directory stops every picture for as long, and one that does not leaves the record late.
