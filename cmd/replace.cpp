@@ -45,10 +45,13 @@ Result<> await_copy(Admin& admin, GroupId id, NodeId leaving) {
     const Group& group = catalog->groups.at(id);
     if (std::ranges::count(group.roster, leaving) == 0) return {};
     if (!group.replacement || group.replacement->leaving != leaving) {
-      return fail(
-          ErrorCode::unavailable,
-          "{} still has node {}, because another of its nodes died, or the new one's disk is full",
-          describe_group(id), raw(leaving));
+      const auto tried = catalog->successors.find(leaving);
+      return fail(ErrorCode::unavailable,
+                  "{} still has node {}, because another of its nodes died, or the disk of {} is "
+                  "full; --with chooses a spare",
+                  describe_group(id), raw(leaving),
+                  tried != catalog->successors.end() ? fmt::format("node {}", raw(tried->second))
+                                                     : "the new one");
     }
     if (checks % checks_per_message == 0) tell_progress(admin, group);
     std::this_thread::sleep_for(check_every);

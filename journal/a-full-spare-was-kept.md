@@ -11,6 +11,6 @@
 **Test.** `test_a_spare_with_a_full_disk_is_given_up_for_another`.
 
 **By hand it was still kept.** Another tester ran `replace NODE` three times, and got the same full spare. It now passes over one that was given up, if another runs (`test_replace_tries_another_spare_after_a_full_one`).
-The directory's replica may stay on the full spare. It fits there, and `replace` moves it as any other.
+With two full spares it alternates between them, so the error names the spare, and `--with`. The directory's replica may stay on the full spare. It fits there, and `replace` moves it as any other.
 
 **Cost.** None. The first try still takes its 30 s, as a spare says nothing of its disk until it has a replica.

@@ -26,7 +26,7 @@ def test_replace_tries_another_spare_after_a_full_one(make_cramped: MakeCluster)
     cluster("replace", "--after", "2s")
     save(cluster, "relay")
     fill(cluster.data_dir(3), leaving=10)
-    cluster("replace", 0, expect=5)
+    assert "disk of node 3" in cluster("replace", 0, expect=5).stderr
     cluster("replace", "--after", "1m")
     cluster("replace", 0)
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
