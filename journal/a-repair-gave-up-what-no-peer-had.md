@@ -13,6 +13,7 @@ Once two bases have differed, no later block is cut alike. So that copy was of t
 Where a whole base is still needed, its copy stops at 128 MB free, and deletes what it has brought.
 
 **What failed.** The first version learned of damaged siblings one at a time, as an index failed to be written, and was too slow for a tree that was damaged all over. It now checks them first.
+A tester then found that a block with two holds still took a whole base, as the peer lacks the gap between them. It now becomes one block for each (`Retention.ARepairOfABlockWithTwoHoldsKeepsWhatNoPeerHas`).
 
 **Not taken.** Refusing a shorter base: a block would stay at two copies for good, to keep a span that most replicas had rightly deleted. Joining two bases: their late logs and expired keys would have to be merged.
 

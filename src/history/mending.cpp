@@ -8,10 +8,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// From the first instant of the file that is kept, to the last.
-Hold kept_of(const FileRef& file, const Base& base) {
-  const Spans spans = common(base.kept, {{file.from, file.to}});
-  return {spans.front().from, spans.back().to};
+Spans kept_of(const FileRef& file, const Base& base) {
+  return common(base.kept, {{file.from, file.to}});
 }
 
 Result<> check_digest(Tree& tree, Instant at, const DigestSum& expected) {
@@ -47,6 +45,12 @@ Result<FileRef> write_block(Tree& source, Hold span, const HistoryShape& shape) 
   return writer.save(source.folder());
 }
 
+Result<> write_blocks(Tree& source, const Spans& spans, const HistoryShape& shape,
+                      std::vector<FileRef>& files) {
+  for (const Hold span : spans) files.push_back(TRY(write_block(source, span, shape)));
+  return {};
+}
+
 // Whether it is one of them, or an index above one.
 bool has_any(const FileRef& ref, std::span<const FileRef> files) {
   return std::ranges::any_of(files, [&](const FileRef& each) {
@@ -70,13 +74,18 @@ void check_children(const Tree& tree, const FileRef& ref, std::vector<FileRef>& 
 struct Mending {
   // Leaves out the children that have expired, since their files are gone.
   Result<> mend_all(std::vector<FileRef>& files) {
-    std::erase_if(files, [this](const FileRef& ref) { return !own.base().keeps(ref); });
-    for (FileRef& ref : files) {
-      if (!has_any(ref, damaged)) continue;
-      const FileRef mended =
-          TRY(ref.level == 0 ? write_block(peers, kept_of(ref, own.base()), shape) : index(ref));
-      bytes = bytes + mended.size - std::min(bytes, ref.size);
-      ref = mended;
+    for (const FileRef& ref : std::exchange(files, {})) {
+      if (!own.base().keeps(ref)) continue;
+      const std::size_t first = files.size();
+      if (!has_any(ref, damaged)) {
+        files.push_back(ref);
+      } else if (ref.level > 0) {
+        files.push_back(TRY(index(ref)));
+      } else {
+        TRY(write_blocks(peers, kept_of(ref, own.base()), shape, files));
+      }
+      for (const FileRef& each : std::span(files).subspan(first)) bytes += each.size;
+      bytes -= std::min(bytes, ref.size);
     }
     return {};
   }
@@ -106,9 +115,11 @@ std::optional<Base> part_that_mends(Base peers, const Base& own, std::span<const
   for (const FileRef& file : damaged) {
     // Rejected records lie in no span of time, so a peer's blocks may have others.
     if (file.from >= file.to || file.rejected != TimeSpan()) return {};
-    if (file.level > 0 || !own.keeps(file)) continue;
-    const Hold span = needed.emplace_back(kept_of(file, own));
-    if (span.to > peers.at() || !peers.keeps(span.from, span.to)) return {};
+    if (file.level > 0) continue;
+    for (const Hold span : kept_of(file, own)) {
+      if (span.to > peers.at() || !peers.keeps(span.from, span.to)) return {};
+      needed.push_back(span);
+    }
   }
   peers.kept = merged(std::move(needed));
   peers.late = {};
@@ -152,8 +163,11 @@ Result<Base> join(const Base& own, Base peers, Tree part, const HistoryShape& sh
   const std::vector<FileRef> files = TRY(part.list([](const FileRef&) { return true; }));
   for (const FileRef& ref : files) {
     if (ref.level > 0) continue;
-    roots.push_back(ref.from < own.at() ? TRY(write_block(part, kept_of(ref, part.base()), shape))
-                                        : ref);
+    if (ref.from < own.at()) {
+      TRY(write_blocks(part, kept_of(ref, part.base()), shape, roots));
+    } else {
+      roots.push_back(ref);
+    }
     // The peer's count of bytes stands, since the records are the same.
     const std::uint64_t bytes = joined.base.tree_bytes;
     if (!joined.damaged) TRY(index_roots(part, fitted, joined));

@@ -204,6 +204,16 @@ TEST(Retention, AnIdleSideStreamKeepsNoExpiredLogOnAFullDisk) {
   EXPECT_NE(rig->room(), Store::Room::none);
 }
 
+std::vector<FileRef> files_of(Rig& rig) {
+  const Bytes base = TwinFile({&rig.disk, "group"}, base_name).recover().value();
+  Tree tree({&rig.disk, "group/history"}, std::make_shared<Base>(codec::Reader(base).next<Base>()));
+  return tree.list([](const FileRef&) { return true; }).value();
+}
+
+void remove(Rig& rig, const FileRef& file) {
+  ASSERT_TRUE(rig.disk.remove("group/history/" + file_name(file.name)));
+}
+
 // The retention was lifted when each replica had deleted so much. Their blocks are cut apart, so
 // the last one must take a whole base when its files are lost.
 void repair_beside(Rig& rig, Duration first_deleted, Duration second_deleted,
@@ -221,12 +231,8 @@ void repair_beside(Rig& rig, Duration first_deleted, Duration second_deleted,
   }
   const DigestQuery query{start + (is_lost ? 6s : 2s)};
   ASSERT_TRUE(rig.ask(query));
-  const Bytes base = TwinFile({&rig.disk, "group"}, base_name).recover().value();
-  Tree tree({&rig.disk, "group/history"}, std::make_shared<Base>(codec::Reader(base).next<Base>()));
-  const std::vector<FileRef> files = tree.list([](const FileRef&) { return true; }).value();
-  for (const FileRef& file : files) {
-    if (!is_lost || is_lost(file))
-      ASSERT_TRUE(rig.disk.remove(tree.folder().path_of(file_name(file.name))));
+  for (const FileRef& file : files_of(rig)) {
+    if (!is_lost || is_lost(file)) remove(rig, file);
   }
   rig.restart();
   rig->settle(start + 10s);
@@ -262,6 +268,34 @@ TEST(Retention, ARepairKeepsWhatNoPeerHas) { expect_a_repair_to_keep_the_event(0
 TEST(Retention, ARepairOfAnIndexKeepsWhatNoPeerHas) {
   const ExpectedToFail open;
   expect_a_repair_to_keep_the_event(1);
+}
+
+TEST(Retention, ARepairOfABlockWithTwoHoldsKeepsWhatNoPeerHas) {
+  const Hold first{start + 3000ms, start + 3020ms};
+  const Hold second{start + 3060ms, start + 3080ms};
+  Rig peer(NodeId{0});
+  Rig rig(NodeId{1});
+  rig.shape.block_bytes *= 2;
+  rig.restart();
+  for (Rig* each : {&peer, &rig}) {
+    each->configure(keeping(std::nullopt));
+    live(*each, 8s);
+    std::vector<Hold> holds{first, second};
+    if (each == &rig) holds.push_back(event);
+    each->configure(keeping(1s, holds, 2));
+    live(*each, 100ms);
+  }
+  for (const FileRef& file : files_of(rig)) {
+    if (file.level == 0 && file.from <= first.from && second.to <= file.to) remove(rig, file);
+  }
+  ASSERT_FALSE(rig.ask(DigestQuery{first.to}));
+  rig.run_with({&peer}, 10s);
+  EXPECT_TRUE(has_event(rig));
+  for (const Instant at : {first.from, first.to, second.from, second.to}) {
+    const Result<QueryAnswer> answer = rig.ask(DigestQuery{at});
+    ASSERT_TRUE(answer);
+    EXPECT_EQ(serialize(*answer), serialize(peer.ask(DigestQuery{at}).value()));
+  }
 }
 
 // One keeps the event, and the other heard of the hold too late.
