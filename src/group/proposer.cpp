@@ -207,8 +207,11 @@ Circumstances Proposer::circumstances(Now now) const {
   if (state_.committed && std::ranges::all_of(state_.committed->next_roster, [&](NodeId node) {
         const Config& config = *state_.committed;
         const Row* row = state_.rows.latest_row(node);
-        return row != nullptr && row->epoch.term == config.term &&
-               (contains(config.roster, node) || !peers_.may_lack_a_hold(node, config, now));  // E5
+        if (row == nullptr || row->epoch.term != config.term) return false;
+        if (contains(config.roster, node)) return true;
+        // In a quiet group even a full disk catches up. The directory then tries another spare.
+        return (config.joint || !peers_.is_full(node)) &&
+               !peers_.may_lack_a_hold(node, config, now);  // E5
       })) {
     known.accepted_by_next_roster = state_.committed->term;
   }

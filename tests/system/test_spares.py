@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from disks import fill
+from disks import MB, fill
 from harness import Cluster, eventually
 from nodes import start_nodes, status
 from python_package import freezeframe as ff
@@ -17,6 +17,15 @@ def test_a_spare_with_a_full_disk_is_given_up_for_another(make_cramped: MakeClus
     cluster("replace", "--after", "2s")
     save(cluster, "relay")
     fill(cluster.data_dir(3), leaving=10)
+    cluster.kill(0)
+    eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
+
+
+def test_a_quiet_group_takes_no_spare_that_is_full(make_cramped: MakeCluster) -> None:
+    cluster = make_cramped({3: 200}, spares=2)
+    cluster("replace", "--after", "2s")
+    save(cluster, "relay")
+    fill(cluster.data_dir(3), leaving=50 * MB)  # It can fetch, but takes no records.
     cluster.kill(0)
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
 
