@@ -120,8 +120,10 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 
 One entry for each: how it showed, its cause, the fix, the test, and what failed on the way.
 
+- [`--amend` added rows that were there](amend-added-rows-that-were-there.md)
 - [`--amend` missed a lifted record](amend-missed-a-lifted-record.md)
 - [A backlog kept the sources unread, and a kill lost seconds](a-backlog-kept-the-sources-unread.md)
+- [A backlog lost its longer grace](a-backlog-lost-its-longer-grace.md)
 - [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
 - [A backlog with causal chains never drained](a-backlog-with-chains-never-drained.md)
 - [A backup exited 0 with an old cut](backup-with-an-old-cut.md)
@@ -135,6 +137,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A busy writer got no acks while it could not hear one member](a-busy-writer-never-heard-a-member.md)
 - [A capture amended a twin](a-capture-amended-a-twin.md)
 - [A capture missed a change before its first frame](a-capture-missed-a-change.md)
+- [A capture missed a renamed sensor](a-capture-missed-a-renamed-sensor.md)
 - [A cause expired as it was saved, and each such cause stalled everything](a-cause-expired-in-a-backlog.md)
 - [A cause was queued behind its own effect](a-cause-behind-its-effect.md)
 - [A cause was saved after its effect had been rejected](a-cause-saved-after-its-effect-was-rejected.md)
@@ -143,6 +146,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
 - [A collector's credential could delete a group](a-collectors-word.md)
 - [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
+- [A copy of a backup shared its lock](a-copy-of-a-backup-shared-its-lock.md)
 - [A crowd of pictures took 4 GB](a-crowd-of-pictures-took-4-gb.md)
 - [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
@@ -155,6 +159,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
 - [A false gap after a move](a-false-gap-after-a-move.md)
 - [A false time near the limit still took the true frame's key](a-near-false-time-took-a-true-key.md)
+- [A far directory was never reached, and a silent one never asked again](a-far-directory-was-never-reached.md)
 - [A file and a backlog filled the same gap](a-file-and-a-backlog-filled-one-gap.md)
 - [A file was added past a silent old node](a-file-was-added-past-a-silent-old-node.md)
 - [A file's row stayed beside a moved or corrected sensor's record](a-row-stayed-beside-a-corrected-record.md)
@@ -165,6 +170,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
 - [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
 - [A frontier waited for a worker that never ran](a-frontier-waited-for-a-starved-worker.md)
+- [A full script told its own verdict on a key that another slot was logging](a-full-script-told-its-own-verdict.md)
 - [A full spare was kept](a-full-spare-was-kept.md)
 - [A `future` record was counted in a gap](a-future-record-was-counted-in-a-gap.md)
 - [A gap held saved records (open)](a-gap-held-saved-records.md)
@@ -172,7 +178,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A gateway that could not hear had on-time records rejected](a-deaf-gateway-was-cut-off.md)
 - [A gateway that started in an outage forgot its device's host and scales](a-start-in-an-outage-forgot-the-device.md)
 - [A gateway that was killed for 50 ms stayed out for as long as the directory](a-killed-gateway-needed-the-directory.md)
+- [A gateway that was stopped in an outage needed the directory](a-stopped-gateway-needed-the-directory.md)
 - [A gateway told its own verdict on a key that another slot had logged](a-second-slots-entry-was-not-known.md)
+- [A gateway waited for a starved thread's lock](a-gateway-waited-for-a-starved-threads-lock.md)
 - [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
 - [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
 - [A group that restarted over slow links kept a slow time](slow-links-set-a-slow-ceiling.md)
@@ -188,11 +196,14 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
 - [A move out of a group that its gateway could not hear held the new group](a-move-from-a-group-out-of-reach.md)
+- [A move overtook a backlog whose gap a file had filled](a-move-overtook-a-backlog.md)
 - [A move that never happened](a-move-that-never-happened.md)
 - [A move's note remembered records that a restore left out](a-moves-note-outlived-a-restore.md)
+- [A name merged the sensors of a table](a-name-merged-a-tables-sensors.md)
 - [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node took up another authority's credential](a-foreign-credential.md)
+- [A notice left out a gap before the first record](a-notice-left-out-a-first-gap.md)
 - [A pair had less grace than a lone gateway](each-of-a-pair-has-a-grace.md)
 - [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
@@ -201,6 +212,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
 - [A published bit was another word's](a-bit-in-another-word.md)
 - [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
+- [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
 - [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
@@ -208,10 +220,13 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
 - [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
+- [A repair gave up what no peer had (open for some files)](a-repair-gave-up-what-no-peer-had.md)
+- [A repair slowed itself down](a-repair-slowed-itself-down.md)
 - [A repair took the shorter history](a-repair-took-the-shorter-history.md)
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
+- [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
 - [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
 - [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
@@ -225,27 +240,34 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A revoked node went on getting live data](a-revoked-peer-that-listens.md)
 - [A round trip lost spaces, and a channel of NaN](a-round-trip-lost-spaces-and-nan.md)
 - [A running script wrote a name's former sensor](a-script-kept-a-name.md)
+- [A script gave up a cause that it held itself](a-script-gave-up-a-cause-that-it-held.md)
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
 - [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
 - [A script that was far from its nodes could never write](a-far-script-could-never-write.md)
+- [A script that was full of late records held every picture](a-full-script-held-every-picture.md)
 - [A script that was run again in an outage exited 6](a-dead-script-was-blamed-for-an-outage.md)
 - [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
 - [A script's lines became late behind a registration](lines-behind-a-registration.md)
+- [A script's on-time records were late after it followed a sensor away and back](a-sensor-was-followed-back-too-late.md)
 - [A script's seal passed a record whose sensor it was taking on](a-new-sensors-record-was-late.md)
 - [A seal overtook the frames that had waited for their sensors](a-seal-overtook-waiting-frames.md)
 - [A second `close` said that all was saved](a-second-close-said-all-was-saved.md)
 - [A second PMU took the first one's sensor away](a-second-pmu-renamed-the-first.md)
 - [A sensor forgot its count after another kind of key](order-across-sessions.md)
 - [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
+- [A short absence copied all the history](a-short-absence-copied-all-history.md)
 - [A shorter retention deleted history without asking](a-shorter-retention-did-not-ask.md)
 - [A shorter retention overlooked the late log](a-shorter-retention-overlooked-the-late-log.md)
+- [A slow cause just before a gateway is cut off](a-slow-cause-before-a-cut.md)
 - [A slow machine cut a backup early](a-slow-machine-cut-a-backup-early.md)
 - [A slow restart made a whole backlog late](a-slow-restart-made-a-backlog-late.md)
+- [A sorted log was stored an hour or a day off](a-sorted-log-was-an-hour-or-a-day-off.md)
 - [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
 - [A spool file vanished unreported](a-spool-file-vanished-unreported.md)
 - [A spool's file and its marker vanished together](a-marker-and-a-file-vanished-together.md)
 - [A spool's leftovers made new frames late](leftovers-made-new-frames-late.md)
 - [A stale catalogue denied a sensor (open)](a-stale-catalogue-denied-a-sensor.md)
+- [A stalled backup lacked saved records](a-stalled-backup-lacked-saved-records.md)
 - [A stalled disk and reads](a-stalled-disk-and-reads.md)
 - [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
 - [A standby dropped frames that repeat a time, and did not count them](a-standby-dropped-a-repeated-time.md)
@@ -253,12 +275,14 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A standby that had just started took over too soon](a-restarted-standby-took-over-too-soon.md)
 - [A standby that had lost a device took over at a short stall](a-deaf-standby-took-over-at-a-stall.md)
 - [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
+- [A step back hid in the delay that it had swollen](a-step-back-hid-in-its-own-spread.md)
 - [A step in the console passed over records](console-step.md)
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
 - [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
 - [A tracked device's clock stepped back, and nothing noticed](a-devices-clock-stepped-back.md)
 - [A tracked device's step forward was only worked off](a-devices-clock-stepped-forward.md)
+- [A true frame passed for a repeat of its `future` twin](a-true-frame-passed-for-its-future-twin.md)
 - [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
 - [A wait and a silent group](a-wait-and-a-silent-group.md)
 - [A wiped node was well for its first moments](a-wiped-node-was-well-at-first.md)
@@ -269,10 +293,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A writer that sends each replica another batch](a-writer-that-sends-two-batches.md)
 - [A writer that waited for another's sensor held the frontier in the past](a-seal-crept-behind-a-rival.md)
 - [A writer was replaced by itself](a-writer-replaced-by-itself.md)
+- [A writer whose clock was ahead saved what its standby had logged](a-writer-ahead-saved-what-its-standby-logged.md)
 - [A writer's first records of a sensor were late after an outage](a-first-record-in-an-outage.md)
 - [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
 - [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
 - [An acked record missing from `late`](an-acked-record-missing-from-late.md)
+- [An amendment from a slow clock changed an old bundle](a-slow-clock-changed-an-old-bundle.md)
 - [An amendment missed records that were corrected far](an-amendment-missed-corrected-records.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
@@ -281,9 +307,11 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An idle client lost a cluster that had moved](an-idle-client-lost-a-cluster-that-moved.md)
 - [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
 - [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)
+- [An idle side stream kept a full disk full](an-idle-side-stream-kept-a-full-disk-full.md)
 - [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
 - [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
 - [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
+- [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
 - [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
@@ -294,10 +322,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Closed streams piled up in the config](closed-streams-pile-up.md)
 - [Declaring a PMU's sensor again split it, or doubled its frames](declaring-a-pmu-again-split-its-sensor.md)
 - [Devices mixed on a shared port](devices-mixed-on-a-shared-port.md)
+- [Each of a pair heard one frame of a repeated time](each-of-a-pair-heard-one-frame-of-a-time.md)
 - [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
 - [Events at the edge of retention](events-at-the-edge-of-retention.md)
 - [Events of a moved sensor](events-of-a-moved-sensor.md)
 - [Expired rejections of one session decided for another](a-rejection-shut-out-lower-sessions.md)
+- [Expiry overtook `extent` and the console](expiry-overtook-extent-and-the-console.md)
 - [`flush` returned before a verdict](flush-before-a-verdict.md)
 - [Following for days did not show the present](console-long-follow.md)
 - [Four small faults of access and bad input](small-open-doors.md)
@@ -313,6 +343,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Many slow sensors swelled the index](slow-sensors-swell-the-index.md)
 - [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
 - [Missing replicas looked healthy](missing-replicas-looked-healthy.md)
+- [Neither of a pair gave a verdict on a record that was logged](a-pair-gave-no-verdict-on-a-logged-record.md)
 - [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
 - [No backup beside a stalled group (open)](no-backup-beside-a-stalled-group.md)
 - [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
@@ -329,6 +360,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Python could not append many records of one wide sensor](a-wide-sensor-in-python.md)
 - [Python hung after a fork](python-after-a-fork.md)
 - [Reads behind a full link](reads-behind-a-full-link.md)
+- [Repeated glitches dragged a tracked clock's correction along](repeated-glitches-dragged-the-correction.md)
 - [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
 - [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
 - [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
@@ -342,6 +374,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
 - [The console rounded large numbers](console-digits.md)
 - [The console showed values under the wrong instant](console-instant-box.md)
+- [The console took an unchecked answer for a whole one](console-unchecked-for-late.md)
 - [The lost span went by a wrong clock](the-lost-span-by-a-wrong-clock.md)
 - [The picture's download lacked rows of the screen](console-picture-download.md)
 - [The pictures that queued during a grace came last](queued-pictures-came-last.md)
@@ -350,6 +383,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
 - [Three commands tripped over a change beside them](commands-that-tripped.md)
 - [Three failures that were the benchmark's own](three-failures-of-the-benchmark.md)
+- [Three more checks had been loosened](three-more-checks-had-been-loosened.md)
 - [Three of the simulator's checks had been loosened](three-checks-had-been-loosened.md)
 - [Three small misreports](three-small-misreports.md)
 - [Times of day had the wrong day](times-of-day-had-the-wrong-day.md)
@@ -358,6 +392,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Two replacements lost a confirmed hold](two-replacements-lost-a-hold.md)
 - [Two slow nodes made a gateway's first frames `future`](slow-nodes-made-frames-future.md)
 - [Two slow nodes outvoted a script that was starting](slow-nodes-outvoted-a-script.md)
+- [Two system tests left something to chance](two-system-tests-left-something-to-chance.md)
 - [Under overload, memory and logs grew without bound](overload-starved-the-workers.md)
 - [Waiting for a missing cause took the cores that recovery needed](a-missing-cause-took-the-cores.md)
 - [What an overload still does](what-an-overload-still-does.md)
