@@ -29,4 +29,4 @@ span since the last.
 **Cost.** After half a second's fault of the network, such a device's frames wait for up to a minute, and so go to the late log.
 
 **What cannot be fixed.** If the stream is unbroken and no bit is set, 30,000 under the old scale and 60,000 under the new are the same bytes at the same
-moment. The gateway cannot ask, so only the next configuration tells them apart. Waiting for it would make every frame of every such device a minute late.
+moment. The gateway cannot ask, so only the next configuration tells them apart. Waiting for it would make every frame of every such device a minute late. `test_a_change_with_no_sign_makes_no_value_wrong` is expected to fail.

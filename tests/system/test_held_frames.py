@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import pytest
 from gateways import number_of, sensors
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from pmu import RATE
 from scripted_pmu import PERIOD_NS, Pmu, config, data, magnitude, report_now, sending_unasked
 from site_gateway import Gateway, final_records
@@ -125,7 +126,7 @@ def test_a_device_that_sends_unasked_may_have_changed_in_a_short_silence(
     assert set(range(first, last)) <= set(site.records())
 
 
-def test_values_that_a_change_with_no_sign_may_have_made_wrong_are_reported(site: Site) -> None:
+def change_with_no_sign(site: Site) -> Gateway:
     gateway = site.run_until_read()
     site.configures = False
     time.sleep(0.5)
@@ -134,6 +135,16 @@ def test_values_that_a_change_with_no_sign_may_have_made_wrong_are_reported(site
     site.configures = True
     eventually(lambda: "may be wrong" in site.cluster("status", expect=None).stdout)
     gateway.stop()
-    [span] = gateway.spans("values_in_doubt")
+    return gateway
+
+
+@known_bug("a change of scale with no sign is read by the old scale until the next configuration")
+def test_a_change_with_no_sign_makes_no_value_wrong(site: Site) -> None:
+    change_with_no_sign(site)
+    assert set(site.records().values()) == {VOLTS}
+
+
+def test_values_that_a_change_with_no_sign_may_have_made_wrong_are_reported(site: Site) -> None:
+    [span] = change_with_no_sign(site).spans("values_in_doubt")
     wrong = [number for number, volts in site.records().items() if volts != VOLTS]
     assert [number for number in wrong if number * PERIOD_NS not in span] == []
