@@ -47,6 +47,26 @@ class Damage : public testing::Test {
     ASSERT_TRUE(file->write(offset, byte));
   }
 
+  Files only_here() {
+    Files files = tree_of(rig);
+    for (const auto& [path, bytes] : tree_of(peer)) files.erase(path);
+    return files;
+  }
+
+  void expect_a_whole_base_for(bool (*is_hit)(const FileRef&)) {
+    peer.shape.slice_records = 50;
+    peer.restart();
+    fill(100);
+    Files files = only_here();
+    const std::map<std::string, FileRef> refs = refs_by_path();
+    std::erase_if(files, [&](const auto& file) { return !is_hit(refs.at(file.first)); });
+    ASSERT_FALSE(files.empty());
+    flip(files.begin()->first, files.begin()->second.size() - 1);
+    rig.run_with({&peer}, 10s);
+    EXPECT_EQ(tree_of(rig), tree_of(peer));
+    traffic.check_all(rig);
+  }
+
   // Between them these read every byte of every file of the tree.
   std::vector<Query> thorough_queries() const {
     const Instant base = rig->base();
@@ -131,18 +151,12 @@ TEST_F(Damage, ThatNobodyReadsIsFoundByTheScrubber) {
 }
 
 TEST_F(Damage, InAnIndexThatNoPeerHasIsRepairedByTakingAPeersBase) {
-  peer.shape.slice_records = 50;
-  peer.restart();
-  fill(100);
-  Files only_here = tree_of(rig);
-  for (const auto& [path, bytes] : tree_of(peer)) only_here.erase(path);
-  const std::map<std::string, FileRef> refs = refs_by_path();
-  std::erase_if(only_here, [&](const auto& file) { return refs.at(file.first).level == 0; });
-  ASSERT_FALSE(only_here.empty());
-  flip(only_here.begin()->first, only_here.begin()->second.size() - 1);
-  rig.run_with({&peer}, 10s);
-  EXPECT_EQ(tree_of(rig), tree_of(peer));
-  traffic.check_all(rig);
+  expect_a_whole_base_for([](const FileRef& ref) { return ref.level > 0; });
+}
+
+TEST_F(Damage, InABlockWithRejectionsThatNoPeerHasIsRepairedByTakingAPeersBase) {
+  expect_a_whole_base_for(
+      [](const FileRef& ref) { return ref.level == 0 && ref.rejected != TimeSpan(); });
 }
 
 TEST_F(Damage, ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk) {
@@ -207,6 +221,10 @@ TEST_F(Damage, InFilesThatNoPeerHasIsMendedFromItsRecords) {
   peer.restart();
   fill(100);
   const Files files = tree_of(rig);
+  const Files own = only_here();
+  ASSERT_TRUE(std::ranges::any_of(refs_by_path(), [&](const auto& each) {
+    return each.second.level == 0 && own.contains(each.first);
+  }));
   for (const auto& [path, ref] : refs_by_path()) flip(path, 0);
   rig.run_with({&peer}, 20s);
   EXPECT_EQ(rig->usage().trouble, "");
