@@ -10,6 +10,9 @@ After one refresh had failed, the part that admits devices gave every later one 
 **Fix.** A writer times the directory's answers, late ones too, and adds three round trips to each wait, up to 3 s. A gateway with a slot has two more seconds for its first answer.
 Admission waits for the directory again as soon as the gateway has a newer catalogue than it.
 
-**Tests.** `tests/system/test_slow_directory.py`.
+A second tester then saw its stream closed 23 times a minute, as [a far script's](a-far-script-could-never-write.md) had been. A gateway's default grace is now at least two round trips too, up to a second.
+
+**Tests.** `tests/system/test_slow_directory.py`, `FarGateway.*`.
 
 **Cost.** With no node answering, `Gateway::open` with a slot fails after 3 s, and not 1 s. Reads keep their bounds, and get no allowance.
+A gateway that is over 250 ms away holds the frontier longer when it dies.

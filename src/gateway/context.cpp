@@ -23,8 +23,8 @@ void Context::set_catalog(CatalogPtr latest) {
 
 // A stream's grace runs from its opening, and its first batch comes a round trip after that.
 Duration Context::grace() const {
-  if (setup.options.grace || !is_script()) return setup.options.grace.value_or(500ms);
-  return std::clamp<Duration>(2 * round_trip.value_or(0ns), 100ms, 1s);
+  if (setup.options.grace) return *setup.options.grace;
+  return std::clamp<Duration>(2 * round_trip.value_or(0ns), is_script() ? 100ms : 500ms, 1s);
 }
 
 void Context::log(const Event& event) const {

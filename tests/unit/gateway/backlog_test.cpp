@@ -309,6 +309,15 @@ TEST_F(Outage, ABurstOfLateRecordsAndDuplicatesDelaysNoOther) {
   EXPECT_EQ(gateway->count(Verdict::late), 20'000U);
 }
 
+TEST(FarGateway, KeepsItsStreamThoughARoundTripNearlyOutlastsItsUsualGrace) {
+  Rig rig({.lateness = 2s});
+  Station& gateway = rig.add_gateway({rig.add_sensor(0)}, {.slot = "north"}, false);
+  gateway.seat.hop = 260ms;
+  for (std::uint64_t seq = 1; seq <= 20; ++seq, rig.run_for(30ms)) gateway.send({SensorId{0}, seq});
+  EXPECT_TRUE(rig.run_until([&] { return gateway.count(Verdict::saved) == 20; }));
+  EXPECT_EQ(gateway.core().status().streams_opened, 1U);
+}
+
 // A file's rows may have filled the gap, and give way only to records in their own group.
 TEST(ABacklog, IsLoggedInTheGroupThatItsSensorWasIn) {
   Rig rig({.groups = 2});
