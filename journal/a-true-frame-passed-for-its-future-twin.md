@@ -11,8 +11,11 @@ but then that frame is either still early or corrected much further, so it keeps
 
 **Tests.** `NearFalseTime.CostsNoneThatHasItsVeryValues`, `NorWhileTheClockIsBeingMeasured`, and `ThatComesTwiceIsLoggedOnce` for the other side.
 
-**Cost.** A copy of the false frame that is held up until its time is due is taken for the true one, as it always was with a trusted clock.
+**A bug of the fix.** A second tester restarted and paused a pair, and hundreds of `future` frames were logged again as `late`. A repeat had lost its mark of having come early on its way to the spool, and a frame that is held up comes when it is due too.
+The mark is now kept, and the gateway must also have seen that clock come back (`IsLoggedOnceThoughOneOfAPairHearsItOnlyWhenItIsDue`).
 
-**Considered.** Remembering which times a device has given twice: a restart forgets that, and a standby may have heard only one.
+**Cost.** A false frame that is held up until it is due, just as a clock of its group comes back, is taken for the true one.
+
+**What no rule can do.** To a gateway that has not heard the false frame, as after a restart in between, the true one looks just like a copy that was held up. It is taken for that. Its time and values are in the late log, as `future`.
 
 **Not changed.** If the twin was saved, with its step taken out, a frame with its time and values is a repeat of it. Two gateways' corrections may differ by as much as such a step, so each frame could be stored twice.

@@ -101,7 +101,8 @@ bool Door::repeat_at_once(std::uint32_t index, const Offer& offer, Instant base,
   const Hot& hot = group_.sensors.hot(index);
   const auto first = has_room() ? group_.drafts.find(hot.latest, offer.key) : std::nullopt;
   // Only what the group has may send a frame to a spare key, since a draft may yet be lost.
-  if (!first || spare_key(context_, offer, base, arrival, *first)) return false;
+  if (!first || spare_key(context_, group_.sensors.false_times(), offer, base, arrival, *first))
+    return false;
   group_.drafts.open().repeat(offer, *first, hot.layout);
   return true;
 }

@@ -7,10 +7,6 @@
 
 namespace freezeframe::gateway {
 
-// Nothing if `first`, which has the frame's key, stands for it or makes it a `conflict`.
-std::optional<Key> spare_key(const Context& context, const Offer& frame, Instant base,
-                             const Arrival& arrival, const Judged& first);
-
 // No device times its frames to the nanosecond, so this is no other frame's number.
 inline bool has_last_spare_key(const Offer& frame) {
   return frame.key.seq == static_cast<std::uint64_t>(frame.time.time_since_epoch().count()) + 1;
@@ -31,5 +27,10 @@ class FalseTimes {
   SensorTime from_ = SensorTime::max();
   SensorTime until_ = SensorTime::min();
 };
+
+// Nothing if `first`, which has the frame's key, stands for it or makes it a `conflict`.
+std::optional<Key> spare_key(const Context& context, const FalseTimes& false_times,
+                             const Offer& frame, Instant base, const Arrival& arrival,
+                             const Judged& first);
 
 }  // namespace freezeframe::gateway

@@ -79,7 +79,6 @@ std::size_t Confirmer::step() {
     Record record = part.parcel.records->record(row);
     const Verdict given = part.verdicts[row++];
     Verdict verdict = given;
-    if (given == Verdict::future) offer.flags |= came_early;  // A repeat has its entry's flags.
     if (const std::optional<Key> spare = lookup_.spare_key_of(offer, base, part.parcel.arrival)) {
       offer.key = *spare;
       return context_.reroute(Held(offer, base, part.parcel.arrival));

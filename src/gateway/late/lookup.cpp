@@ -218,7 +218,8 @@ std::optional<Judged> Lookup::first_of(const Key& key) const {
 std::optional<Key> Lookup::spare_key_of(const Offer& offer, Instant base,
                                         const Arrival& arrival) const {
   const std::optional<Judged> first = first_of(offer.key);
-  return first ? spare_key(context_, offer, base, arrival, *first) : std::nullopt;
+  return first ? spare_key(context_, group_.sensors.false_times(), offer, base, arrival, *first)
+               : std::nullopt;
 }
 
 bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,

@@ -90,6 +90,7 @@ void Draft::repeat(const Offer& offer, const Judged& first, std::uint32_t layout
   const bool same = is_retry_of(offer, record);
   Offer shown = offer;
   if (same) std::tie(shown.time, shown.flags) = std::tie(record.time, record.flags);
+  if (same && first.verdict == Verdict::future) shown.flags |= came_early;  // It may be spooled.
   add_other(repeats_, shown, record.stamp, same ? first.verdict : Verdict::conflict, layout);
 }
 

@@ -120,6 +120,22 @@ TEST_F(NearFalseTime, ThatComesTwiceIsLoggedOnce) {
   expect_all_kept(pair);
 }
 
+TEST_F(NearFalseTime, IsLoggedOnceThoughOneOfAPairHearsItOnlyWhenItIsDue) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(10, {pair[1]}, 400ms);
+  rig.run_for(400ms);
+  for (const auto& [frame, ahead] : std::span(sent).last(10)) pair[0]->send(frame);
+  report(50, pair);
+  rig.run_for(1s);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, sent[105].first.seq}), Verdict::future);
+  for (const auto& [frame, ahead] : sent) {
+    const std::uint64_t time = frame.time->time_since_epoch().count();
+    ASSERT_TRUE(rig.verdict_in_group({sensor, 1, frame.seq}));
+    ASSERT_FALSE(rig.verdict_in_group({sensor, 0, time}));
+  }
+}
+
 TEST_F(NearFalseTime, IsLoggedThoughOnlyTheStandbyHearsIt) {
   const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
   report(100, pair);
