@@ -71,11 +71,15 @@ Copier::Copier(Holdings& holdings, Retention& retention, Compactor& compactor,
 void Copier::copy_base(NodeId from, bool needed) {
   if (copy_) return;
   copy_ = Copy{from, needed};
+  take_only_own_files_for_complete();
+  download_.reset();
+  ++task_;
+}
+
+void Copier::take_only_own_files_for_complete() {
   copy_->complete = std::make_shared<std::set<FileName>>();
   for (const FileRef& root : holdings_.base->roots) copy_->complete->insert(root.name);
   for (const LateRef& late : holdings_.base->late.files) copy_->complete->insert(late.file.name);
-  download_.reset();
-  ++task_;
 }
 
 void Copier::on_installed() {
@@ -187,6 +191,8 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   };
   Result<Base> offer = parse();
   const Base& own = *holdings_.base;
+  // An index may have had all that a part needed of it, and lack what this offer needs.
+  if (copy_->part || !copy_->mends.empty()) take_only_own_files_for_complete();
   if (offer && copy_->repairs && take_part(*offer)) return;
   if (!offer || offer->at() < own.at() || would_lose_a_hold(*offer)) return stop_copy();
   if (copy_->repairs && may_find_a_longer_history(*offer)) return stop_copy();

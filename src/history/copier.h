@@ -64,6 +64,7 @@ class Copier {
   bool may_find_a_longer_history(const Base& offer);
   void find_lacking();
   bool take_part(const Base& offer);
+  void take_only_own_files_for_complete();
   void choose_part();
   void join_part();
   void adopt();

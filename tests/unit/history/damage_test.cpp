@@ -203,6 +203,37 @@ TEST_F(OtherCuts, ARepairOfTheLateLogCopiesNoOldBlock) {
   traffic.check_all(rig);
 }
 
+// The second damage comes so many steps into the repair of the first, as the peer goes on writing.
+struct MoreDamage : OtherCuts, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(AtStep, MoreDamage, testing::Values(20, 48, 64));
+
+TEST_P(MoreDamage, ThatNeedsAWholeBaseLeavesNoFileOfItOut) {
+  rig.disk.set_capacity(std::uint64_t{1} << 40);
+  const std::map<std::string, FileRef> refs = refs_by_path();
+  const auto block = std::ranges::find_if(refs, [&](const auto& each) {
+    return each.second.level == 0 && !tree_of(peer).contains(each.first);
+  });
+  traffic.grow(100);
+  traffic.feed(peer);
+  for (const auto& [path, bytes] : tree_of(rig)) {
+    if (!refs.contains(path)) flip(path, 0);
+  }
+  ASSERT_FALSE(rig.ask(LateQuery{{beginning_of_time, end_of_time}}));
+  const Instant before = rig->base();
+  rig.loses_message = [count = 0]() mutable { return ++count % 11 == 0; };
+  for (int step = 0; step < 3000 && rig->base() == before; ++step) {
+    if (step == GetParam()) {
+      flip(block->first, 0);
+      std::ignore = rig.ask(RangeQuery{block->second.from, block->second.to});
+    }
+    if (step < 80) traffic.grow(8);
+    traffic.feed(peer);
+    rig.run_with({&peer}, 300ms);
+  }
+  ASSERT_GT(rig->base(), before);
+  for (const auto& [path, ref] : refs_by_path()) EXPECT_TRUE(tree_of(rig).contains(path)) << path;
+}
+
 TEST_F(OtherCuts, AReplicaThatWasAwayCopiesOnlyWhatItMissed) {
   traffic.grow(50);
   traffic.feed(peer);
