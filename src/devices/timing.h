@@ -22,7 +22,8 @@ constexpr Duration partner_silence_max = 200ms;
 constexpr Duration compared_span = 1s;
 
 // Of their instants becoming stable, a gateway that may not write a sensor has logged its frames.
-constexpr Duration logged_within = 10s;
+// If that one has stopped, as many seconds of this one's frames are late.
+constexpr Duration logged_within = 4s;
 
 // --- device_gateway.cpp
 
