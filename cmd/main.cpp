@@ -9,6 +9,7 @@
 #include "command.h"
 #include "freezeframe/ids.h"
 #include "runtime/heap.h"
+#include "runtime/lock_watch.h"
 #include "runtime/scheduling.h"
 #include "text/cells.h"
 
@@ -119,6 +120,7 @@ int run(int argc, char** argv) {
 }  // namespace freezeframe
 
 int main(int argc, char** argv) {
+  freezeframe::runtime::LockWatch::allowed = true;
   try {
     return freezeframe::run(argc, argv);
   } catch (const std::exception& error) {

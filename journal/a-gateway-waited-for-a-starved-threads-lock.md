@@ -11,7 +11,10 @@ With a holder pinned beneath a busy real-time thread, the gateway's longest wait
 
 **Test.** `HeldLock.ItsHolderBorrowsThePriorityOfAGatewayThatWaitsForIt`. The stall of the benchmark is too rare to show the fix there.
 
-**Cost.** One more thread for each of a gateway's loops, if it has the priority. A program's own threads borrow too, while a callback of its own blocks the gateway for over 40 ms. On one core such a thread can keep it for a slice of 100 ms.
+**Cost.** One more thread for each of a gateway's loops, if it has the priority.
+
+**A bug of the fix.** At first a program's own threads borrowed too. A tester's program called `exec` during a loan, and kept real-time priority for good in 11 runs of 120. Now only `freezeframe` itself lends
+(`HeldLockInAnotherProgram.ItsThreadsAreLeftAlone`), so a script on a full machine can still seem silent in this way.
 
 **Considered.**
 

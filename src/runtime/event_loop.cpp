@@ -57,7 +57,7 @@ class EventLoop::State final : public Network {
 
   void run(Machine& machine) {
     LivePriority priority(hooks.cpu, must_be_heard);
-    if (must_be_heard && priority.held()) lock_watch_.emplace();
+    if (must_be_heard && priority.held() && LockWatch::allowed) lock_watch_.emplace();
     if (interposer) interposer->machine = &machine;
     machine_ = interposer ? interposer.get() : &machine;
     Uptime due = long_ago;

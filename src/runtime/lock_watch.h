@@ -16,6 +16,11 @@ namespace freezeframe::runtime {
 // Make it and call it on the thread to be watched.
 class LockWatch {
  public:
+  // Off in a program that links the library: a thread of its own that called `exec` during a loan
+  // would keep the priority for good (journal/a-gateway-waited-for-a-starved-threads-lock.md).
+  // Turn it on, before any gateway opens, where every thread is known.
+  static inline std::atomic<bool> allowed = false;
+
   LockWatch();
   LockWatch(const LockWatch&) = delete;
   LockWatch& operator=(const LockWatch&) = delete;

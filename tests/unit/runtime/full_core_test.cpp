@@ -2,6 +2,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "runtime/lock_watch.h"
 #include "runtime/scheduling.h"
 #include "test_cluster.h"
 
@@ -92,6 +93,7 @@ class HeldLock : public testing::Test, public Machine {
  protected:
   void SetUp() override {
     if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
+    LockWatch::allowed = allows_loans;
     loop->start(*this);
     holder = std::jthread([this](const std::stop_token& stop) {
       std::unique_lock lock(mutex);
@@ -107,6 +109,7 @@ class HeldLock : public testing::Test, public Machine {
   void TearDown() override {
     holder = {};
     loop->stop();
+    LockWatch::allowed = false;
   }
 
   static bool has_priority(pid_t thread) {
@@ -117,6 +120,7 @@ class HeldLock : public testing::Test, public Machine {
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
   Uptime on_turn(Now /*now*/) override { return never; }
 
+  bool allows_loans = true;
   TestCluster cluster;
   std::unique_ptr<EventLoop> loop =
       EventLoop::create(cluster.file, {.role = Role::writer, .must_be_heard = true}).value();
@@ -130,6 +134,16 @@ TEST_F(HeldLock, ItsHolderBorrowsThePriorityOfAGatewayThatWaitsForIt) {
   loop->post([this] { const std::lock_guard lock(mutex); });
   EXPECT_TRUE(eventually([&] { return borrowed.load(); }));
   EXPECT_TRUE(eventually([&] { return !has_priority(holder_id); }));
+}
+
+struct HeldLockInAnotherProgram : HeldLock {
+  HeldLockInAnotherProgram() { allows_loans = false; }
+};
+
+TEST_F(HeldLockInAnotherProgram, ItsThreadsAreLeftAlone) {
+  loop->post([this] { const std::lock_guard lock(mutex); });
+  std::this_thread::sleep_for(400ms);
+  EXPECT_FALSE(borrowed);
 }
 
 TEST_F(HeldLock, AnIdleGatewayLendsNothing) {
