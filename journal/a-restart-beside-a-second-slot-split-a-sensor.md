@@ -6,15 +6,10 @@
 
 **Cause.** The first gateway looked for the second's records of one second, to compare them with its frames. But it held the sensor itself, for its spool's records, so the second could only log them as late. No evidence meant a twin.
 
-**Fix.** A gateway that holds the sensor itself also compares the late log, and gives the other four seconds to write it.
-
-**Wrong guess.** That was not enough after a longer outage: it had asked who writes the sensor while the nodes were still out, and took their silence for "a stranger". It now compares only once a replica has said.
+**A fix that was undone.** A gateway that held the sensor itself also compared the late log, and gave the other ten seconds to write it. That mended this case, once it also waited for a replica to say who the writer was.
+But a second tester stopped the other gateway, or restarted both. Then it waited in vain, eleven seconds of on-time frames were `late`, and the sensor was split all the same. Waiting only for a gateway with a stream in the group
+split it again, since one that is waiting for its sensor has none. A split loses no frame from the final record, so it is the lesser harm.
 
 **Not taken.** Trusting the spool's records as proof. A machine may be taken to another substation with its spool, and a wrong sensor is worse than a second one.
 
-**Test.** `test_a_restart_in_an_outage_does_not_split_the_sensor`.
-
-**Cost.** If the other gateway has stopped, or the device is a twin, it gets its sensor four seconds later, and its frames of that time are `late`. That was ten at first, which a second tester found dear.
-Waiting only for a gateway that has a stream in the group was tried too, but one that is waiting for its sensor has none, and the sensor was split again.
-
-**What is left.** If the second gateway has come and gone, the sensor keeps its tag, and the first takes it for a twin's at its next start (`test_nor_does_one_after_the_other_has_gone`, expected to fail). `formerly` tells it otherwise.
+**Still open.** Both tests of `tests/system/test_two_slots.py` are expected to fail. In the second, the other gateway has come and gone, and left its tag.

@@ -176,13 +176,9 @@ bool Admission::awaits_comparison(const Request& request, const Catalog& catalog
     if (writer != Comparison::Writer::partner) return false;
   } else if (settings_.standby) {
     writer = writer_of(sensor, settings_.slot, catalog, statuses);
-  } else if (writer_of(sensor, settings_.slot, catalog, statuses) != Comparison::Writer::stranger) {
-    writer = Comparison::Writer::self;
   }
-  // If no replica has said who writes it, the comparison would go by the wrong rule.
   const Result<Comparison::Finding> finding =
-      statuses[sensor.group].empty() ? pending
-                                     : comparison_.compare(*request.route, sensor.id, writer);
+      comparison_.compare(*request.route, sensor.id, writer);
   if (finding == same_source) return false;
   if (!finding) try_again(finding.error());
   if (finding == other_source) others_[request.route].insert(sensor.id);

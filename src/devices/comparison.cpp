@@ -1,7 +1,6 @@
 #include "devices/comparison.h"
 
 #include "devices/timing.h"
-#include "runtime/clock.h"
 
 namespace freezeframe::devices {
 
@@ -11,12 +10,10 @@ Result<Comparison::Finding> Comparison::compare(const Route& route, SensorId sen
     return route.queue.empty() ? std::nullopt : std::optional(route.front().arrival);
   });
   if (!began) return Finding::pending;
-  const bool is_held_here = writer == Writer::self;
   const Finding unproven =
-      writer == Writer::stranger || is_held_here ? Finding::other_source : Finding::same_source;
+      writer == Writer::stranger ? Finding::other_source : Finding::same_source;
   if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1));
-  const ReadOptions options{
-      .sensors = {{sensor}}, .wait = directory::timing::brief_wait, .with_late = is_held_here};
+  const ReadOptions options{.sensors = {{sensor}}, .wait = directory::timing::brief_wait};
   const Duration span =
       timing::compared_span + 2 * c37::StreamConfig{.data_rate = route.pmu.data_rate}.period();
   const Instant stable = TRY(reader_->stable(options));
@@ -25,12 +22,6 @@ Result<Comparison::Finding> Comparison::compare(const Route& route, SensorId sen
   if (found.differs) return Finding::other_source;
   if (writer == Writer::silent_partner || (writer == Writer::partner && !found.same.empty()))
     return Finding::same_source;
-  if (is_held_here) {
-    if (found.same.size() > 1) return Finding::same_source;
-    if (last < *began + span) return Finding::pending;
-    const Uptime since = stable_since_.try_emplace(sensor, steady_now()).first->second;
-    if (steady_now() < since + timing::logged_within) return Finding::pending;
-  }
   // Two lines that are switched off show the same values.
   if (last == *began + span) return found.same.size() > 1 ? Finding::same_source : unproven;
   // Its frames need not wait if the sensor has long been silent.

@@ -11,7 +11,7 @@ namespace freezeframe::devices {
 class Comparison {
  public:
   enum class Finding { pending, same_source, other_source };
-  enum class Writer { stranger, partner, silent_partner, self };
+  enum class Writer { stranger, partner, silent_partner };
 
   Comparison(std::string cluster_file, std::string dataset, Feed& feed)
       : cluster_file_(std::move(cluster_file)), dataset_(std::move(dataset)), feed_(feed) {}
@@ -20,9 +20,6 @@ class Comparison {
   //
   // If the other of this pair writes the sensor, that is evidence too. Then only other values
   // count against it, and it waits for those only while that gateway is there to store them.
-  //
-  // If this gateway has the sensor itself, for records in its spool, the other can only log its
-  // frames as late. Those count then, and are waited for.
   Result<Finding> compare(const Route& route, SensorId sensor, Writer writer);
 
  private:
@@ -36,8 +33,7 @@ class Comparison {
   std::string cluster_file_;
   std::string dataset_;
   Feed& feed_;
-  std::map<SensorId, Uptime> stable_since_;  // When the span of one that it has itself first was.
-  std::unique_ptr<Reader> reader_;           // Most runs never need it.
+  std::unique_ptr<Reader> reader_;  // Most runs never need it.
 };
 
 }  // namespace freezeframe::devices

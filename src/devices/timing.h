@@ -21,10 +21,6 @@ constexpr Duration partner_silence_max = 200ms;
 // A gateway that has stored nothing of a sensor for this long, and two periods, does not hear it.
 constexpr Duration compared_span = 1s;
 
-// Of their instants becoming stable, a gateway that may not write a sensor has logged its frames.
-// If that one has stopped, as many seconds of this one's frames are late.
-constexpr Duration logged_within = 4s;
-
 // --- device_gateway.cpp
 
 constexpr Duration measuring_time = 1s;

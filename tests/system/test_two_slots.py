@@ -10,6 +10,7 @@ from scripted_pmu import Counting
 from site_gateway import Gateway
 
 
+@known_bug("a gateway that holds a sensor for its spool sees no records of the other's")
 def test_a_restart_in_an_outage_does_not_split_the_sensor(trio: Cluster,
                                                           counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "500ms")
