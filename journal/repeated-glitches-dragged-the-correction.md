@@ -14,6 +14,7 @@ Unlike [the fix that was undone](a-devices-clock-stepped-forward.md), it follows
 
 **A bug of the fix.** A second tester delayed five frames by the size of a real step: 28 punctual ones were then `future`, each time. And congestion that only passed through that size got seconds of wrong stamps.
 The first frame that is early again now undoes a return. After that, or if the delay came by degrees, a return takes a second's frames (`ADelayThatPassedForAReturn*`, `CongestionThatPassesThroughTheStepIsNoReturn`).
+Undoing it all the way was too far if a delay had hidden a smaller step, as a third tester found. It goes only as far as each frame shows (`ASmallerStepThatADelayHides*`).
 
 **Cost.** If a path gets slower by about a step of the last minute, suddenly or for over a second, frames are stamped that much late while it lasts.
 

@@ -170,8 +170,8 @@ void ClockTracker::consider_return(SensorTime time, Instant arrival) {
   for (Former& former : formers) {
     ClockLine line;
     if (disproves(former, time, arrival)) {
-      line = {time, former.left->at(time), former.left->slope};
-      former.left.reset();
+      // No further than this frame shows, since a delay may have hidden a smaller step.
+      line = {time, correction_at(time) + delay_of(time, arrival), former.left->slope};
       former.has_misled = true;
     } else if (has_returned_to(former, time, arrival)) {
       RARE_PATH("gateway: a device's clock came back");
@@ -189,9 +189,10 @@ void ClockTracker::consider_return(SensorTime time, Instant arrival) {
 bool ClockTracker::disproves(const Former& former, SensorTime time, Instant arrival) const {
   if (!former.left || risen_) return false;
   const Duration period{static_cast<std::int64_t>(period_ns_)};
-  const Duration step = line_.at(time) - former.left->at(time);
-  const Duration early = -delay_of(time, arrival);
-  return time > last_time_ && time - last_time_ < period + period / 2 &&
+  const Duration step = former.line.at(time) - former.left->at(time);
+  const Duration delay = delay_of(time, arrival);
+  const Duration early = former.line.at(time) - correction_at(time) - delay;
+  return time > last_time_ && time - last_time_ < period + period / 2 && delay < -measurable_min &&
          early > std::max(step / 2, device_step_min) && early <= step + former.slack;
 }
 

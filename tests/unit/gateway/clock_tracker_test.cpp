@@ -245,6 +245,21 @@ TEST_F(TrackedDevice, ADelayThatPassedForAReturnMovesNoPunctualFrameAndDoesSoOnl
   EXPECT_LT(report_for(2s), 1ms);
 }
 
+TEST_F(TrackedDevice, ASmallerStepThatADelayHidesIsNotTakenForTheLast) {
+  offset += 80ms;
+  report_for(3s);
+  offset -= 80ms;
+  now += 80ms;
+  report_for(3s);
+  delay = 60ms;
+  report_for(200ms);
+  offset += 60ms;
+  report_for(200ms);
+  delay = 0ms;
+  report_for(1s);
+  EXPECT_LT(report_for(2s), 1ms);
+}
+
 TEST_F(TrackedDevice, ABacklogAfterAStepForwardIsNoReturn) {
   offset += 80ms;
   report_for(5s);
