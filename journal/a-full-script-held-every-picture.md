@@ -1,15 +1,14 @@
-# A script that was full of late records held every picture
+# A script that is full of late records holds every picture (open)
 
-**How it showed.** One `append_many` of 2.4 million late rows stalled reads of other sensors for 3 s, or for 8 s in a group that had a rival slot.
+**How it shows.** One `append_many` of 2.4 million late rows stalled reads of other sensors for 3 s, or for 8 s in a group that had a rival slot.
 
 **Who found it.** A tester.
 
-**Cause.** A source that cannot be emptied holds the seal where it last was empty. The rows came faster than they were logged, so once the buffer was full the inbox was never empty, until the call ended.
+**Cause.** A source that cannot be emptied holds the seal where it last was empty. The rows come faster than they are logged, so once the buffer is full the inbox is never empty, until the call ends.
 We had blamed the rival. Its look-ups only slow the logging, so that the buffer is full for longer.
 
-**Fix.** While it is late records that fill a script, its inbox says when the oldest record that it has was given, counting calls that wait for room, and the seal follows that.
-In an outage it holds the seal as before, since a caller that is pushed back may be keeping on-time records.
+**A fix that was undone.** While late records filled most of the buffer, the seal followed the oldest record that the inbox had been given. The worst read fell from 8 s to 1.3 s.
+But a tester found that old rows pile up in an outage too. A caller that was pushed back meanwhile kept its on-time readings, and 200 of those were then `late`, which is worse than a stall (P10).
+The gateway cannot see what its caller keeps. Telling an outage by a spell with no acks would miss storage that is only slow, so we did not try that.
 
-**Test.** `AnInboxThatIsNeverEmpty.*`, and the tester's script on real processes.
-
-**Cost.** Pictures still trail by the time in which the inbox's 4 MB are logged. An on-time record that a caller gives only after such a backlog is no longer waited for once the buffer is full. It never was before that.
+**Test.** `FullScript.HoldsNoFrontierForItsLateRecords`, which is expected to fail.

@@ -33,7 +33,6 @@ void Inbox::Parcel::link() {
 void Inbox::Parcel::clear() {
   offers.clear();
   put_at.clear();
-  earliest = never;
   values.clear();
   causes.clear();
 }
@@ -42,12 +41,7 @@ Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
   const Uptime now = steady_now();
   std::unique_lock lock(mutex_);
   const auto may_go_on = [&] { return closed_ || filling_.bytes() < parcel_bytes_max; };
-  if (!may_go_on()) {
-    const auto entry = blocked_since_.insert(now);
-    has_room_.wait_for(lock, patience, may_go_on);
-    blocked_since_.erase(entry);
-  }
-  if (!may_go_on()) {
+  if (!may_go_on() && !has_room_.wait_for(lock, patience, may_go_on)) {
     return fail(ErrorCode::overloaded,
                 "the gateway's buffer is full, since the cluster is not saving its records");
   }
@@ -55,7 +49,6 @@ Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
   const bool was_empty = filling_.offers.empty();
   filling_.offers.insert(filling_.offers.end(), offers.begin(), offers.end());
   filling_.put_at.resize(filling_.offers.size(), now);
-  filling_.earliest = std::min(filling_.earliest, now);
   for (const Offer& offer : offers) {
     filling_.values.insert(filling_.values.end(), offer.values.begin(), offer.values.end());
     filling_.causes.insert(filling_.causes.end(), offer.causes.begin(), offer.causes.end());
@@ -75,8 +68,8 @@ std::uint64_t Inbox::put_count() const {
   return put_;
 }
 
-Source::Progress Inbox::poll(Instant now, Intake& intake) {
-  if (!hand_over(intake)) return behind(now);
+Source::Progress Inbox::poll(Instant /*now*/, Intake& intake) {
+  if (!hand_over(intake)) return {.backlog = true};
   draining_.clear();
   next_ = 0;
   {
@@ -86,15 +79,7 @@ Source::Progress Inbox::poll(Instant now, Intake& intake) {
   }
   has_room_.notify_all();
   draining_.link();
-  return hand_over(intake) ? Progress{} : behind(now);
-}
-
-Source::Progress Inbox::behind(Instant now) const {
-  if (!held_up_by_late_records_) return {.backlog = true};
-  const std::lock_guard lock(mutex_);
-  const Uptime earliest = std::min({turn_began_, draining_.earliest, filling_.earliest,
-                                    blocked_since_.empty() ? never : *blocked_since_.begin()});
-  return {.backlog = true, .offered_through = now - (turn_began_ - earliest) - 1ns};
+  return {.backlog = !hand_over(intake)};
 }
 
 // False if the intake filled up first.

@@ -3,7 +3,6 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <set>
 
 #include "base/host.h"
 #include "freezeframe/offer.h"
@@ -24,10 +23,6 @@ class Inbox final : public Source {
   // The gateway's clock is about to be read for a turn. Waits are counted up to this.
   void begin_turn(Uptime now) { turn_began_ = now; }
 
-  // While it cannot be emptied it holds the seal, for what its callers are keeping back (P10). If
-  // it is late records that fill the gateway, it does so only for what it has been given (P12).
-  void set_held_up_by_late_records(bool is) { held_up_by_late_records_ = is; }
-
   Progress poll(Instant now, Intake& intake) override;
 
   // How many offers have been put in, and taken out.
@@ -39,7 +34,6 @@ class Inbox final : public Source {
   struct Parcel {
     std::vector<Offer> offers;
     std::vector<Uptime> put_at;  // For each.
-    Uptime earliest = never;     // Of those.
     Bytes values;
     std::vector<Token> causes;
 
@@ -49,12 +43,10 @@ class Inbox final : public Source {
   };
 
   bool hand_over(Intake& intake);
-  Progress behind(Instant now) const;
 
   mutable std::mutex mutex_;
   std::condition_variable has_room_;
   Parcel filling_;
-  std::multiset<Uptime> blocked_since_;  // Of each call that waits for room.
   std::uint64_t put_ = 0;
   std::optional<Error> closed_;
 
@@ -62,7 +54,6 @@ class Inbox final : public Source {
   std::size_t next_ = 0;
   std::uint64_t taken_ = 0;
   Uptime turn_began_ = long_ago;
-  bool held_up_by_late_records_ = false;
 };
 
 }  // namespace freezeframe::gateway

@@ -121,7 +121,6 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 Uptime CoreThread::on_turn(Now /*at_start*/) {
   const Now now = loop_->now();
   inbox_.begin_turn(now.steady);
-  inbox_.set_held_up_by_late_records(core_.is_filled_by_late_records());
   const Uptime next = core_.on_turn(now);
   if (core_.fatal() && !std::exchange(stopped_, true)) inbox_.close(*core_.fatal());
   if (hooks_ != nullptr && hooks_->on_spool_safe && core_.has_spool()) {

@@ -37,13 +37,6 @@ class Core final : public Machine, private Intake {
   void offer(std::span<const Offer> offers, Now now);
   bool full() const override;
 
-  // Whether they take most of what its buffer holds, which is much. Only a script's can.
-  bool is_filled_by_late_records() const {
-    if (!context_.is_script() || context_.has_memory_to_spare) return false;
-    const Writer::Memory used = memory();
-    return used.late > used.live;
-  }
-
   void start_keys_at(Now now) { context_.keys.start_again(now); }
 
   // From any thread.

@@ -188,6 +188,32 @@ TEST(NewScript, KeepsItsStreamForASensorThatItFollowsAwayAndBackAfterAnOutage) {
   EXPECT_EQ(name_of(script.answer(ticket).verdict), "saved");
 }
 
+// Its caller gives them faster than they are logged, so its inbox is never empty.
+TEST(FullScript, HoldsNoFrontierForItsLateRecords) {
+  Rig rig({});
+  const SensorId relay = rig.add_sensor(0);
+  Station& script = rig.add_gateway({relay}, {.buffer_bytes = 64 << 10});
+  ASSERT_EQ(script.write({relay, 1, rig.now()}).verdict, Verdict::saved);
+  rig.hop = 2ms;
+  struct Inbox : Source {
+    Progress poll(Instant now, Intake& intake) override {
+      const std::array<std::uint8_t, 8> value{};
+      const SensorTime old((now - 1h).time_since_epoch());
+      while (!intake.full()) intake.offer({{sensor, 2, ++seq}, old, 0, value});
+      return {.backlog = true};
+    }
+    SensorId sensor{};
+    std::uint64_t seq = 0;
+  } inbox;
+  inbox.sensor = relay;
+  script.core().add_source(inbox);
+  rig.run_for(100ms);
+  script.core().remove_source(inbox);
+  ASSERT_GT(script.core().status().rejected, 5000U);
+  const ExpectedToFail known;
+  EXPECT_GT(rig.frontier(), rig.now() - 50ms);
+}
+
 TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {
   Rig rig({.groups = 2, .lateness = 1s});
   const SensorId relay = rig.add_sensor(0);
