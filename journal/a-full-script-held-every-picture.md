@@ -9,6 +9,8 @@ We had blamed the rival. Its look-ups only slow the logging, so that the buffer 
 
 **A fix that was undone.** While late records filled most of the buffer, the seal followed the oldest record that the inbox had been given. The worst read fell from 8 s to 1.3 s.
 But a tester found that old rows pile up in an outage too. A caller that was pushed back meanwhile kept its on-time readings, and 200 of those were then `late`, which is worse than a stall (P10).
+[A second change](a-late-retry-passed-a-backlog.md) had the same effect, so this one's share was not measured by itself. With both gone it is as in the last release: one run of six has such records,
+if the inbox is emptied before the caller has handed on what it kept.
 The gateway cannot see what its caller keeps. Telling an outage by a spell with no acks would miss storage that is only slow, so we did not try that.
 
 **Test.** `FullScript.HoldsNoFrontierForItsLateRecords`, which is expected to fail.

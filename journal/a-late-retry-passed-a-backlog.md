@@ -21,3 +21,7 @@ The first objection was wrong: keeping a parcel's place does not mean reading it
 The present waits for the same parcels as before. The cost is that the others count against the buffer, and wait for their verdicts, until those ahead of them are judged.
 
 **Limit.** A retry with a later time can still be judged first, as one that is on time must be (P12). The key has one verdict and one record all the same.
+
+**A fault in that.** At first the floor stayed in force for later parcels too, so a script's backlog of old rows was gone at once after an outage, and its seal leapt. Readings that its caller had kept meanwhile
+were then `late` in six runs of six, against one of six before. A tester found it, and we both blamed [another change](a-full-script-held-every-picture.md), until undoing that did not help.
+A script's backlog is now read as before (`BackfillingScript.SavesARecordThatItsCallerKeptInAnOutage`).

@@ -395,6 +395,8 @@ void GroupWriter::pass_beneath_floor() {
     RARE_PATH("gateway: a backlog is beneath the floor");
     group_.late.push_back(std::move(parcel));
   }
+  // P10. A script's backlog is read, which holds the seal while its caller hands on what it kept.
+  if (context_.is_script() || group_.backlog.empty()) floor_ = beginning_of_time;
 }
 
 // What was turned away since the oldest unacked record came may be a retry of one, whose key is new

@@ -214,6 +214,26 @@ TEST(FullScript, HoldsNoFrontierForItsLateRecords) {
   EXPECT_GT(rig.frontier(), rig.now() - 50ms);
 }
 
+// It is given just after the outage, while the old rows that came before it are being judged.
+TEST(BackfillingScript, SavesARecordThatItsCallerKeptInAnOutage) {
+  Rig rig({});
+  const SensorId old = rig.add_sensor(0);
+  const SensorId live = rig.add_sensor(0);
+  Station& script = rig.add_gateway({old, live}, {});
+  ASSERT_EQ(script.write({live, 1, rig.now()}).verdict, Verdict::saved);
+  rig.pause_group(0, true);
+  std::uint64_t seq = 0;
+  for (int round = 0; round < 30; ++round, rig.run_for(1ms)) {
+    for (int row = 0; row < 5000; ++row) script.send({old, ++seq, rig.now() - 1h});
+  }
+  const Reading kept{live, 2, rig.now()};
+  rig.run_for(20ms);
+  rig.pause_group(0, false);
+  ASSERT_TRUE(rig.run_until([&] { return script.core().status().rejected > 0; }));
+  rig.run_for(5 * Rig::tick);
+  EXPECT_EQ(name_of(script.write(kept).verdict), "saved");
+}
+
 TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {
   Rig rig({.groups = 2, .lateness = 1s});
   const SensorId relay = rig.add_sensor(0);
