@@ -27,7 +27,9 @@ class Misses {
     Uptime ends_at;  // Unless another is missed.
   };
 
-  std::map<SensorId, Run> runs_;
+  // A record whose base time may differ between gateways is put off, and logged after newer ones.
+  // So each sensor has several runs, until the breaks between them are filled.
+  std::map<SensorId, std::vector<Run>> runs_;
 };
 
 }  // namespace freezeframe::gateway

@@ -28,7 +28,10 @@ class Deafness : public testing::Test {
     return takeovers;
   }
 
-  static constexpr Timing timing{.rate = 50, .rising = true};
+  explicit Deafness(ClockKind clock = ClockKind::trusted)
+      : timing{.rate = 50, .clock = clock, .rising = true} {}
+
+  const Timing timing;
   const GatewayOptions paired{.slot = "north", .standby = true};
   Rig rig{{.lateness = 50ms}};
   std::vector<SensorId> sensors{rig.add_sensor(0, timing), rig.add_sensor(0, timing),
@@ -44,6 +47,24 @@ TEST_F(Deafness, AStandbyTakesOverEvenIfAnotherSensorIsSilentForBoth) {
   const std::size_t late = standby.count(Verdict::late);
   EXPECT_EQ(run(3s, {0, 1}, {1}), 0);
   EXPECT_EQ(standby.count(Verdict::late), late);
+}
+
+// Their records are put off, and so are logged out of order.
+struct DeafnessToTrackedClocks : Deafness {
+  DeafnessToTrackedClocks() : Deafness(ClockKind::tracked) {}
+};
+
+TEST_F(DeafnessToTrackedClocks, IsRelievedToo) {
+  EXPECT_EQ(run(3s, {}, {}), 0);
+  EXPECT_EQ(run(3s, {0}, {}), 1);
+  const std::size_t late = standby.count(Verdict::late);
+  EXPECT_EQ(run(3s, {0}, {}), 0);
+  EXPECT_EQ(standby.count(Verdict::late), late);
+}
+
+TEST_F(DeafnessToTrackedClocks, MovesNothingIfItIsShort) {
+  EXPECT_EQ(run(3s, {}, {}), 0);
+  for (int round = 0; round < 4; ++round) EXPECT_EQ(run(700ms, {0}, {}) + run(100ms, {}, {}), 0);
 }
 
 TEST_F(Deafness, TheOneThatWasReplacedDoesNotComeBackAtAShortStall) {
