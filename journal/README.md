@@ -147,6 +147,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A collector's credential could delete a group](a-collectors-word.md)
 - [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
 - [A copy of a backup shared its lock](a-copy-of-a-backup-shared-its-lock.md)
+- [A copy took an index for whole](a-copy-took-an-index-for-whole.md)
 - [A crowd of pictures took 4 GB](a-crowd-of-pictures-took-4-gb.md)
 - [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
@@ -170,6 +171,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
 - [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
 - [A frontier waited for a worker that never ran](a-frontier-waited-for-a-starved-worker.md)
+- [A full disk was filled under a fetch (open)](a-full-disk-was-filled-under-a-fetch.md)
 - [A full script told its own verdict on a key that another slot was logging](a-full-script-told-its-own-verdict.md)
 - [A full spare was kept](a-full-spare-was-kept.md)
 - [A `future` record was counted in a gap](a-future-record-was-counted-in-a-gap.md)
@@ -292,6 +294,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A writer stamped records by a clock that nobody had confirmed](stamps-from-an-unconfirmed-clock.md)
 - [A writer that sends each replica another batch](a-writer-that-sends-two-batches.md)
 - [A writer that waited for another's sensor held the frontier in the past](a-seal-crept-behind-a-rival.md)
+- [A writer that was deaf to a tracked clock was never relieved](a-deaf-writer-of-tracked-clocks-stayed.md)
 - [A writer was replaced by itself](a-writer-replaced-by-itself.md)
 - [A writer whose clock was ahead saved what its standby had logged](a-writer-ahead-saved-what-its-standby-logged.md)
 - [A writer's first records of a sensor were late after an outage](a-first-record-in-an-outage.md)
