@@ -319,6 +319,33 @@ TEST_F(LostHold, DoesNotSpreadToAReplicaThatCatchesUp) {
   EXPECT_TRUE(has_event(keeper));
 }
 
+// The newcomer has copied the keeper's base, so each waits for a peer that cannot help.
+TEST_F(LostHold, StrandsNoReplicaWhoseNewcomerIsAsFarBehind) {
+  Rig leaver(NodeId{2});
+  Rig newcomer(NodeId{3});
+  Config joint = keeping(500ms, {event}, 2);
+  joint.next_roster = {keeper.node, loser.node, newcomer.node};
+  for (Rig* rig : {&keeper, &loser, &leaver, &newcomer}) rig->configure(joint);
+  const auto copy = [](Rig& to, Rig& from) {
+    to->copy_base(from.node);
+    to.run_with({&from}, 1s);
+  };
+  live(loser, 2s);
+  copy(leaver, loser);
+  copy(newcomer, keeper);
+  ASSERT_FALSE(has_event(leaver));
+  ASSERT_TRUE(has_event(newcomer));
+  ASSERT_LT(keeper->settled(), leaver->horizon());
+
+  for (int round = 0; round < 2; ++round) {
+    for (Rig* peer : {&loser, &leaver, &newcomer}) copy(keeper, *peer);
+    for (Rig* peer : {&loser, &leaver, &keeper}) copy(newcomer, *peer);
+  }
+  const ExpectedToFail known;
+  EXPECT_GE(keeper->settled(), leaver->horizon());
+  EXPECT_GE(newcomer->settled(), leaver->horizon());
+}
+
 TEST_F(LostHold, ComesBackFromAPeer) {
   ASSERT_FALSE(has_event(loser));
   live(keeper, 1s);
