@@ -72,6 +72,7 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
         awaited_.try_emplace(cause.key, Awaited{{}, cause.not_before, clock, now.steady});
     Awaited& awaited = entry->second;
     awaited.expires_at = now.steady + timing::await_lasts;
+    if (std::min(clock, awaited.asked_at) == beginning_of_time) awaited.asked_at = clock;
     const bool repeated = !awaited.peers.insert(from).second;
     if (is_new || cause.not_before < awaited.not_before) {
       awaited.not_before = cause.not_before;
@@ -101,7 +102,8 @@ bool CauseWatch::may_get_a_writer(const Key& key, Awaited& awaited, Now now) con
   const Config& config = *context_.replica.current();
   if (config.settings.kind != DatasetKind::live || claimant_of(config, key.sensor) != nullptr)
     return false;
-  if (!context_.replica.has_heard_writers(now)) {
+  // A new writer may claim nothing until the replicas have the time, and have confirmed its clock.
+  if (awaited.asked_at == beginning_of_time || !context_.replica.has_heard_writers(now)) {
     awaited.calm_from = now.steady;
     return true;
   }

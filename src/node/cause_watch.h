@@ -26,7 +26,7 @@ class CauseWatch {
   struct Awaited {
     std::set<Peer> peers;
     Instant not_before;
-    Instant asked_at;  // First, by the group's clock.
+    Instant asked_at;  // First, by the group's clock; or once it has one.
     Uptime calm_from;  // Then, or at the end of an outage since.
     Uptime expires_at;
     bool searched = false;

@@ -21,6 +21,40 @@ TEST(UnconfirmedClock, DoesNotDateAnUntimedRejection) {
   }
 }
 
+// The nodes restart, and a slow client keeps them from the time for longer than any grace. Until
+// they have it, a killed script's successor has a stream, but claims no sensor.
+TEST(UnconfirmedClock, KeepsNoCauseFromAnothersEffect) {
+  Rig rig({});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({effect}, {.slot = "north", .grace = 300ms});
+  Station& killed = rig.add_gateway({cause}, {.grace = 300ms});
+  killed.write({cause, 1, rig.now()});
+  killed.kill();
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    rig.node(id).machine.reset();
+    rig.node(id).workers.clear();
+  }
+  rig.run_for(200ms);
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    Seat& seat = rig.node(id);
+    seat.machine = *Node::open(NodeId{id}, seat, seat.disk, seat.workers, id + 11, {id + 10},
+                               seat.now(), HistoryShape{});
+    seat.due = long_ago;
+    rig.carry(client_peer(0), seat.peer, {GroupId{0}, AskStatus{.clock = rig.now() - 150ms}});
+  }
+  Station& script = rig.add_gateway({cause}, {.grace = 300ms}, false);
+  script.seat.hop = 10ms;
+  rig.run_for(500ms);
+  const std::uint64_t first = script.send({cause, 2, rig.now()});
+  const std::uint64_t second = gateway.send({effect, 1, rig.now(), 0, {rig.token({cause, 2})}});
+  rig.run_for(500ms);
+  ASSERT_EQ(script.core().status().streams_opened, 1U);
+  ASSERT_FALSE(script.answers.contains(first));
+  EXPECT_EQ(name_of(script.answer(first).verdict), "saved");
+  EXPECT_EQ(name_of(gateway.answer(second).verdict), "saved");
+}
+
 class SpoolOfAnUnconfirmedRun : public testing::Test {
  protected:
   // The gateway never reaches its group. Its machine then restarts, with a right clock.
