@@ -67,6 +67,39 @@ TEST(FirstRecordInAnOutage, IsNotPassedByAnotherWriter) {
   EXPECT_EQ(verdict, Verdict::saved);
 }
 
+// The outage keeps the killed run's claim, behind which its successor must read of the move.
+Verdict verdict_in_an_outage_of_the_first_group(bool moved) {
+  Rig rig({.groups = 2, .lateness = 20ms});
+  const SensorId relay = rig.add_sensor(moved ? 0 : 1);
+  const SensorId other = rig.add_sensor(0);
+  rig.add_gateway({rig.add_sensor(1)});
+  Station& killed = rig.add_gateway({relay, other}, {.grace = 300ms});
+  killed.write({other, 1, rig.now()});
+  if (moved) rig.move_sensor(relay, 1);
+  rig.run_for(100ms);
+  killed.write({relay, 1, rig.now()});
+  EXPECT_EQ(rig.stored(1).size(), 1U);
+  killed.kill();
+  Station& successor = rig.add_gateway({relay, other}, {}, false);
+  rig.run_for(150ms);
+  rig.pause_group(0, true);
+  rig.run_for(400ms);
+  const std::uint64_t ticket = successor.send({relay, 2, rig.now()});
+  rig.run_for(100ms);
+  rig.pause_group(0, false);
+  return successor.answer(ticket).verdict;
+}
+
+TEST(KilledScriptsSuccessor, SavesOneGroupsRecordsThroughAnothersOutage) {
+  EXPECT_EQ(name_of(verdict_in_an_outage_of_the_first_group(false)), "saved");
+}
+
+TEST(KilledScriptsSuccessor, SavesAMovedSensorsRecordsThroughAnOutageOfItsFormerGroup) {
+  const Verdict verdict = verdict_in_an_outage_of_the_first_group(true);
+  const ExpectedToFail known;
+  EXPECT_EQ(name_of(verdict), "saved");
+}
+
 TEST(IdleScript, IsWaitedForBesideRisingSensorsAndYetLetsGoOfItsOwn) {
   Rig rig({.lateness = 200ms});
   const SensorId relay = rig.add_sensor(0);
