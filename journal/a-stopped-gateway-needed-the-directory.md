@@ -12,5 +12,6 @@ A gateway that ends because its dataset or its slot is gone still removes the co
 **Test.** `test_its_spool_is_saved_before_the_directory_is_back_after_a_stop_in_an_outage`.
 
 **Cost.** Until the directory answers, such a gateway records a sensor that was retired while it was stopped. If the dataset was dropped meanwhile, it exits 1, and the frames of that time stay in the spool, unsent and named in `status`. The next start goes on.
+That exit is still open: `test_it_goes_on_though_its_copy_is_of_a_dataset_that_was_made_again` is expected to fail.
 
 **Not done.** `Gateway::open` takes no old copy by itself: a program declares sensors by name, and a name may have passed to another sensor. It fails, as before.

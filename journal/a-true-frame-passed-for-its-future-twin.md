@@ -16,6 +16,7 @@ The mark is now kept, and the gateway must also have seen that clock come back (
 
 **Cost.** A false frame that is held up until it is due, just as a clock of its group comes back, is taken for the true one.
 
-**What no rule can do.** To a gateway that has not heard the false frame, as after a restart in between, the true one looks just like a copy that was held up. It is taken for that. Its time and values are in the late log, as `future`.
+**What no rule can do.** To a gateway that has not heard the false frame, as after a restart or a takeover in between, the true one looks just like a copy that was held up. It is taken for that. Its time and values are in the late log, as `future`.
+`NearFalseTime.NorIfItsSuccessorHasNotHeardIt` is expected to fail. Its first draft passed: a lone gateway that has measured the clock gives a false frame another key, so the test needs a pair.
 
 **Not changed.** If the twin was saved, with its step taken out, a frame with its time and values is a repeat of it. Two gateways' corrections may differ by as much as such a step, so each frame could be stored twice.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from gateways import MakeDevice, listing, number_of, stored, wait_for_frames
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import paused
 from site_gateway import Gateway, late_log
 
@@ -61,6 +62,27 @@ def test_its_spool_is_saved_before_the_directory_is_back_after_a_stop_in_an_outa
     # A busy machine may make it miss its grace.
     kept = stored(cluster, "North", dataset="grid") + late_log(cluster, "--dataset", "grid")
     assert heard in map(number_of, kept)
+
+
+@known_bug("a gateway that starts from a copy of a dropped dataset's catalogue exits 1 once")
+def test_it_goes_on_though_its_copy_is_of_a_dataset_that_was_made_again(
+        cluster: Cluster, make_device: MakeDevice) -> None:
+    device = make_device()
+    text = 'dataset = "grid"\n' + listing(device)
+    killed_gateways_copy(cluster, text)
+    gateway = Gateway(cluster, text)
+    with paused(cluster, 3, 4, 5):
+        wait_for_frames(device)
+        assert gateway.stop()["kept"] > 0
+    cluster("dataset", "drop", "grid", "--yes")
+    cluster("dataset", "create", "grid", "--lateness", "2s")
+    with paused(cluster, 0, 1, 2):
+        gateway = Gateway(cluster, text, wait=False)
+        eventually(lambda: "sensor_admitted" in gateway.log())
+    eventually(lambda: gateway.process.poll() is not None
+               or "North" in cluster("sensors", "--dataset", "grid").stdout)
+    assert gateway.process.poll() is None, gateway.log()
+    eventually(lambda: stored(cluster, "North", dataset="grid"))
 
 
 def test_an_old_or_damaged_copy_is_not_used(cluster: Cluster, make_device: MakeDevice) -> None:

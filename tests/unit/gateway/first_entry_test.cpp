@@ -2,6 +2,7 @@
 // stands.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -86,6 +87,25 @@ TEST(LoggedByAPairThatStops, AnUntoldRejectionIsToldByTheNextRun) {
   Station& second = rig.add_gateway({sensor}, pair);
   rig.run_for(500ms);
   EXPECT_EQ(second.recovered, (std::map<Key, Verdict>{{{sensor, 1, 1}, Verdict::late}}));
+}
+
+// The writer's stream trails the standby's, so its later entry gets the earlier stamp.
+TEST(LoggedByEachOfAPair, AKeyKeepsItsEarlierRecord) {
+  Rig rig({.lateness = 200ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const GatewayOptions pair{.slot = "north", .standby = true};
+  Station& writer = rig.add_gateway({sensor}, pair);
+  Station& standby = rig.add_gateway({sensor}, pair);
+  rig.run_for(500ms);
+  const Instant time = rig.now() - 1s;
+  const std::uint64_t earlier = standby.send({sensor, 1, time, 1.0});
+  ASSERT_TRUE(rig.run_until([&] { return rig.verdict_in_group({sensor, 1, 1}).has_value(); }));
+  const std::uint64_t later = writer.send({sensor, 1, time, 2.0});
+  const Verdict of_earlier = standby.answer(earlier).verdict;
+  const Verdict of_later = writer.answer(later).verdict;
+  const ExpectedToFail known;
+  EXPECT_EQ(name_of(of_earlier), "late");
+  EXPECT_EQ(name_of(of_later), "conflict");
 }
 
 TEST(TwoCopiesInASpool, AreLoggedOnce) {

@@ -267,6 +267,42 @@ TEST(BackfillingScript, SavesARecordThatItsCallerKeptInAnOutage) {
   EXPECT_EQ(name_of(script.write(kept).verdict), "saved");
 }
 
+// Its caller is pushed back, and hands the record on well within `lateness` of getting room.
+TEST(BackfillingScript, SavesAKeptRecordThoughItsInboxIsEmptiedFirst) {
+  Rig rig({.lateness = 100ms});
+  const SensorId old = rig.add_sensor(0);
+  const SensorId live = rig.add_sensor(0);
+  Station& script = rig.add_gateway({old, live}, {.buffer_bytes = 1 << 20});
+  ASSERT_EQ(script.write({live, 1, rig.now()}).verdict, Verdict::saved);
+  struct Inbox : Source {
+    Progress poll(Instant now, Intake& intake) override {
+      const std::array<std::uint8_t, 8> value{};
+      const SensorTime time((now - 1h).time_since_epoch());
+      for (; left > 0 && !intake.full(); --left) intake.offer({{sensor, 1, ++seq}, time, 0, value});
+      return {.backlog = left > 0};
+    }
+    SensorId sensor{};
+    std::uint64_t seq = 0;
+    int left = 30'000;
+  } inbox;
+  inbox.sensor = old;
+  rig.pause_group(0, true);
+  script.core().add_source(inbox);
+  rig.run_for(20ms);
+  const Reading kept{live, 2, rig.now()};
+  rig.run_for(300ms);
+  const int left_in_the_outage = inbox.left;
+  ASSERT_GT(left_in_the_outage, 0);
+  rig.pause_group(0, false);
+  ASSERT_TRUE(rig.run_until([&] { return inbox.left < left_in_the_outage; }));
+  rig.run_for(50ms);
+  ASSERT_EQ(inbox.left, 0);
+  script.core().remove_source(inbox);
+  const Verdict verdict = script.write(kept).verdict;
+  const ExpectedToFail known;
+  EXPECT_EQ(name_of(verdict), "saved");
+}
+
 TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {
   Rig rig({.groups = 2, .lateness = 1s});
   const SensorId relay = rig.add_sensor(0);

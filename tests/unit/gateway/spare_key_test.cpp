@@ -2,6 +2,7 @@
 // again.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -106,6 +107,18 @@ TEST_F(NearFalseTime, NorWhileTheClockIsBeingMeasured) {
   report(2, lone, 150ms);
   report(100, lone);
   expect_all_kept(lone);
+}
+
+TEST_F(NearFalseTime, NorIfItsSuccessorHasNotHeardIt) {
+  values_vary = false;
+  const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
+  report(100, pair);
+  report(4, {pair[0]}, 150ms);
+  report(5, pair);
+  pair[0]->kill();
+  report(100, {pair[1]});
+  const ExpectedToFail known;
+  expect_all_kept({pair[1]});
 }
 
 TEST_F(NearFalseTime, ThatComesTwiceIsLoggedOnce) {
