@@ -89,9 +89,13 @@ class StoredHistory final : public History {
   }
 
   Result<> append_fetched(const Batch& batch, bool for_a_term) override {
+    if (!is_full()) return holdings_.append(batch);
+    // Another program may be filling the disk, so one measure is trusted for little of the reserve.
     const std::uint64_t floor = reserve_bytes_ / (for_a_term ? 16 : 2);
     const std::uint64_t written_since = holdings_.log.written_bytes() - free_as_of_;
-    return free_bytes_ < floor + written_since ? append(batch) : holdings_.append(batch);
+    const bool fits = written_since <= reserve_bytes_ / 32 && free_bytes_ >= floor + written_since;
+    if (free_bytes_ >= floor) measure_free_bytes();
+    return fits ? holdings_.append(batch) : append(batch);
   }
 
   Room room() const override {
@@ -288,7 +292,7 @@ class StoredHistory final : public History {
     if (std::exchange(measuring_, true)) return;
     holdings_.jobs.run(
         Lane::upkeep, [disk = holdings_.folder.disk] { return disk->free_bytes(); },
-        [this, written = measured_at_](const Result<std::uint64_t>& bytes) {
+        [this, written = measured_at_ - unsynced_bytes()](const Result<std::uint64_t>& bytes) {
           measuring_ = false;
           if (bytes) free_as_of_ = written;
           free_bytes_ = bytes.value_or(free_bytes_);
@@ -355,7 +359,8 @@ class StoredHistory final : public History {
   const std::uint64_t reserve_bytes_;
   std::uint64_t free_bytes_;
   std::uint64_t measured_at_ = 0;  // The bytes written by then.
-  std::uint64_t free_as_of_ = 0;   // The same for the last measure that has ended.
+  std::uint64_t free_as_of_ =
+      0;  // Those that were on the disk for the last measure that has ended.
   bool measuring_ = false;
 };
 

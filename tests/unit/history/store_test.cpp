@@ -416,6 +416,22 @@ TEST(Store, ANearlyFullDiskTakesAPeersBatchesDownToHalfItsReserve) {
   EXPECT_FALSE(rig.failure);
 }
 
+TEST(Store, AFetchIntoTheReserveNoticesAnotherProgramThatFillsTheDisk) {
+  Rig rig;
+  constexpr std::uint64_t capacity = 40 << 10;
+  rig.disk.set_capacity(capacity);
+  rig.restart();
+  rig.configure({});
+  std::int64_t number = 1;
+  for (; rig->append(batch_of(one, number)); ++number) rig.run(1ms);
+  rig.run(1s);
+  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + rig.shape.reserve_bytes * 3 / 32);
+  for (int round = 0; round < 10; ++round, rig.run(1ms)) {
+    while (rig->append_fetched(batch_of(one, number), true)) ++number;
+  }
+  EXPECT_FALSE(rig.failure);
+}
+
 TEST(Store, AStreamThatIsAheadDoesNotKeepExpiredBatchesOnAFullDisk) {
   for (int crash_after = 0; crash_after < 24; ++crash_after) {
     Rig rig;
