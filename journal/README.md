@@ -190,6 +190,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
 - [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
+- [A killed script's successor waited in a sensor's former group](a-successor-waited-in-a-sensors-former-group.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later sensor](a-later-sensor.md)
@@ -203,10 +204,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A move's note remembered records that a restore left out](a-moves-note-outlived-a-restore.md)
 - [A name merged the sensors of a table](a-name-merged-a-tables-sensors.md)
 - [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
+- [A newcomer kept a stale replica waiting (open)](a-newcomer-kept-a-stale-replica-waiting.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node took up another authority's credential](a-foreign-credential.md)
 - [A notice left out a gap before the first record](a-notice-left-out-a-first-gap.md)
 - [A pair had less grace than a lone gateway](each-of-a-pair-has-a-grace.md)
+- [A pair kept the later of two late records with one key (open)](a-pair-kept-the-later-of-two-records.md)
 - [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
@@ -244,6 +247,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A running script wrote a name's former sensor](a-script-kept-a-name.md)
 - [A script gave up a cause that it held itself](a-script-gave-up-a-cause-that-it-held.md)
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
+- [A script sealed past the records that its caller had kept (open)](a-script-sealed-what-its-caller-kept.md)
 - [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
 - [A script that was far from its nodes could never write](a-far-script-could-never-write.md)
 - [A script that was full of late records held every picture](a-full-script-held-every-picture.md)
@@ -326,6 +330,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Declaring a PMU's sensor again split it, or doubled its frames](declaring-a-pmu-again-split-its-sensor.md)
 - [Devices mixed on a shared port](devices-mixed-on-a-shared-port.md)
 - [Each of a pair heard one frame of a repeated time](each-of-a-pair-heard-one-frame-of-a-time.md)
+- [Effects were rejected as a restarted group found the time](an-effect-was-rejected-as-its-group-found-the-time.md)
 - [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
 - [Events at the edge of retention](events-at-the-edge-of-retention.md)
 - [Events of a moved sensor](events-of-a-moved-sensor.md)
