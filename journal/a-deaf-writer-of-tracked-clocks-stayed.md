@@ -8,6 +8,9 @@
 
 **Fix.** `Misses` keeps several runs for a sensor, and joins them as the breaks are filled.
 
-**Tests.** `DeafnessToTrackedClocks.*`.
+**A second tester found two more.** With a `correction_max` of 500 ms, records were put off for so long that they were passed over as an outage's leftovers. That wait is now allowed for.
+And a pair took turns for ever if each heard a different device too late, as it already did with trusted clocks: a record that came too late counted as heard. It no longer does.
+
+**Tests.** `DeafnessToTrackedClocks.*`, `DeafnessWithLargeCorrections.*` and `Deafness.IfEachHearsOneSensorTooLateTheyDoNotTakeTurnsForEver`.
 
 **Cost.** A sensor counts as missed for up to a second after the writer hears one of its records again.

@@ -344,7 +344,8 @@ bool LateLane::log(const Item& item, Instant frontier) {
   // Another gateway may give the record another base time, and must find that one late too.
   const bool shared = (item.offer.flags & own_base) == 0 &&
                       group_.sensors.clock(item.index).timing().clock != ClockKind::tracked;
-  Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
+  const Duration put_off = shared ? 0ns : 2 * context_.limits.correction_max;
+  Duration margin = put_off;
   // The writer's clock may be far ahead, and its corrections with it. Then the replicas take its
   // batches only as their time comes, which keeps the frontier about `max_skew` ahead of them.
   if (!shared && !group_.sensors.is_ready(item.index) &&
@@ -355,16 +356,16 @@ bool LateLane::log(const Item& item, Instant frontier) {
   if (!shared && base_by_a_right_clock(item, frontier) + margin > frontier) return false;
   if (is_another_slots(item) && !group_.side.make_a_rivals(lookup_.asked_at())) return false;
   if (!group_.sensors.is_ready(item.index)) RARE_PATH("gateway: a standby logs a record");
-  if (group_.stream.standing_by()) note_miss(item);
+  if (group_.stream.standing_by()) note_miss(item, put_off);
   group_.side.log(item.offer, item.base, layout, item.arrival, frontier);
   return true;
 }
 
 // What an outage has left behind says nothing of what the writer hears now.
-void LateLane::note_miss(const Item& item) {
+void LateLane::note_miss(const Item& item, Duration put_off) {
   const Duration lateness = group_.stream.lateness();
   if (item.base < context_.clock_at(item.arrival.earliest) - lateness ||
-      item.base < context_.clock - lateness - miss_age_max)
+      item.base < context_.clock - lateness - put_off - miss_age_max)
     return;
   misses_.add(item.offer.key.sensor, item.base, group_.sensors.clock(item.index).timing().rate,
               context_.now.steady);

@@ -74,7 +74,7 @@ class LateLane {
   Instant base_by_a_right_clock(const Item& item, Instant frontier) const;
   bool is_another_slots(const Item& item) const;
   bool log(const Item& item, Instant frontier);
-  void note_miss(const Item& item);
+  void note_miss(const Item& item, Duration put_off);
   void defer(const Item& item);
 
   Context& context_;

@@ -112,8 +112,11 @@ void Standby::listen() {
   for (auto each = parcels.rbegin(); each != parcels.rend() && each->arrival.latest >= listened_at_;
        ++each) {
     if (!each->records) continue;
-    each->records->for_each(
-        [&](const Offer& offer, Instant, std::uint32_t) { relief_.hear(offer.key.sensor); });
+    // A record that comes too late here would not be saved by a takeover.
+    const Instant due = context_.clock_at(each->arrival.earliest) - group_.stream.lateness();
+    each->records->for_each([&](const Offer& offer, Instant base, std::uint32_t) {
+      if (base >= due) relief_.hear(offer.key.sensor);
+    });
   }
 }
 

@@ -23,22 +23,32 @@ class Deafness : public testing::Test {
         const Reading reading{sensors[place], round / 20, rig.now()};
         if (!writers.contains(place)) writer.send(reading);
         if (!standbys.contains(place)) standby.send(reading);
+        if (!delay_of_the_unheard) continue;
+        sent[place].push_back(reading);
+        if (sent[place].size() <= *delay_of_the_unheard) continue;
+        const Reading& old = sent[place][sent[place].size() - 1 - *delay_of_the_unheard];
+        if (writers.contains(place)) writer.send(old);
+        if (standbys.contains(place)) standby.send(old);
       }
     });
     return takeovers;
   }
 
-  explicit Deafness(ClockKind clock = ClockKind::trusted)
-      : timing{.rate = 50, .clock = clock, .rising = true} {}
+  explicit Deafness(ClockKind clock = ClockKind::trusted,
+                    std::optional<Duration> correction_max = {})
+      : timing{.rate = 50, .clock = clock, .rising = true},
+        paired{.slot = "north", .standby = true, .correction_max = correction_max} {}
 
   const Timing timing;
-  const GatewayOptions paired{.slot = "north", .standby = true};
+  const GatewayOptions paired;
   Rig rig{{.lateness = 50ms}};
   std::vector<SensorId> sensors{rig.add_sensor(0, timing), rig.add_sensor(0, timing),
                                 rig.add_sensor(0, timing)};
   Station& writer = rig.add_gateway(sensors, paired);
   Station& standby = rig.add_gateway(sensors, paired);
   bool standby_writes = false;
+  std::optional<std::size_t> delay_of_the_unheard;  // In reports. With none, they never come.
+  std::array<std::vector<Reading>, 3> sent;
 };
 
 TEST_F(Deafness, AStandbyTakesOverEvenIfAnotherSensorIsSilentForBoth) {
@@ -65,6 +75,22 @@ TEST_F(DeafnessToTrackedClocks, IsRelievedToo) {
 TEST_F(DeafnessToTrackedClocks, MovesNothingIfItIsShort) {
   EXPECT_EQ(run(3s, {}, {}), 0);
   for (int round = 0; round < 4; ++round) EXPECT_EQ(run(700ms, {0}, {}) + run(100ms, {}, {}), 0);
+}
+
+struct DeafnessWithLargeCorrections : Deafness {
+  DeafnessWithLargeCorrections() : Deafness(ClockKind::tracked, 700ms) {}
+};
+
+TEST_F(DeafnessWithLargeCorrections, IsRelievedToo) {
+  EXPECT_EQ(run(3s, {}, {}), 0);
+  EXPECT_EQ(run(5s, {0}, {}), 1);
+}
+
+TEST_F(Deafness, IfEachHearsOneSensorTooLateTheyDoNotTakeTurnsForEver) {
+  delay_of_the_unheard = 10;
+  EXPECT_EQ(run(1s, {}, {}), 0);
+  EXPECT_LE(run(9s, {0}, {1}), 3);
+  EXPECT_EQ(run(6s, {0}, {1}), 0);
 }
 
 TEST_F(Deafness, TheOneThatWasReplacedDoesNotComeBackAtAShortStall) {
