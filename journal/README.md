@@ -234,6 +234,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
 - [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
+- [A restore met the directory's own change](a-restore-met-the-directorys-own-change.md)
 - [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
 - [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
 - [A restored cluster's lost directory was made again](lost-directory-made-again.md)

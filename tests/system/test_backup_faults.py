@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from disks import MB, fill, small_disks
 from harness import PATIENCE_S, Cluster, eventually
-from nodes import kill_nodes, start_again_with_nothing, start_nodes, status
+from nodes import kill_nodes, paused, start_again_with_nothing, start_nodes, status
 from usage import (MS, SECOND, MakeCluster, Script, archived, group_of, import_text, load, loaded,
                    nanos, now, place, record, records_stored, rows, save, write)
 
@@ -236,3 +236,17 @@ def test_a_restore_can_be_repeated_with_a_node_dead(
 
     new("status")
     eventually(lambda: records_stored(new) == records_stored(trio))
+
+
+def test_a_restore_begins_though_the_directory_changes_meanwhile(
+        trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
+    save(trio, "relay")
+    trio("backup", "--to", vault)
+    new = make_cluster(groups=1, spares=1)
+    with paused(new, 3):  # A restore waits for its answer, between a look and its first change.
+        restore = new.spawn("restore", "--from", vault)
+        for minutes in range(1, 6):
+            new("replace", "--after", f"{minutes}m", expect=None)
+            time.sleep(0.1)
+        assert restore.wait(PATIENCE_S) == 0
+    assert records_stored(new) == 1

@@ -72,8 +72,19 @@ class Restore {
   }
 
  private:
+  // The directory makes changes of its own, as when it has just started or dropped a dataset.
   Result<> begin() {
-    const CatalogPtr present = TRY(admin_.catalog(Admin::default_patience));
+    const Uptime deadline = steady_now() + Admin::default_patience;
+    for (CatalogPtr present = TRY(admin_.catalog(Admin::default_patience));;) {
+      Result<> begun = begin_from(present);
+      if (begun || begun.error().code != ErrorCode::unsafe || steady_now() > deadline) return begun;
+      const std::uint64_t tried = present->version;
+      present = TRY(admin_.catalog(Admin::default_patience));
+      if (present->version == tried) return begun;
+    }
+  }
+
+  Result<> begin_from(const CatalogPtr& present) {
     Entry entry{.edits{directory::SetRestoring{id_}}};
     for (const auto& [name, dataset] : present->datasets) {
       if (present->restoring == 0 && !dataset.sensors.empty()) {
