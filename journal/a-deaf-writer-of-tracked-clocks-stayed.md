@@ -13,4 +13,4 @@ And a pair took turns for ever if each heard a different device too late, as it 
 
 **Tests.** `DeafnessToTrackedClocks.*`, `DeafnessWithLargeCorrections.*` and `Deafness.IfEachHearsOneSensorTooLateTheyDoNotTakeTurnsForEver`.
 
-**Cost.** A sensor counts as missed for up to a second after the writer hears one of its records again.
+**Cost.** A device that is too late for both counts as silent, so beside one a gateway relieves its partner only once in ten minutes. A third tester found that. A sensor counts as missed for up to a second after the writer hears one of its records again.

@@ -74,10 +74,16 @@ void Backlog::date_leftovers() {
     drained = std::min(drained, parcel.left_drained - clocks_apart_max);
     // Its records' own times bear that clock out.
     parcel.drained = std::max(parcel.drained, std::min(drained, parcel.greatest_base));
-    parcel.arrival.sooner_by = std::chrono::floor<decltype(Arrival::sooner_by)>(
-        std::clamp<Duration>(sooner - clocks_apart_max, 0ns, 24h));
+    date_arrival(parcel);
   }
   push_front(std::move(all));
+}
+
+void Backlog::date_arrival(Parcel& parcel) const {
+  if (!context_.clock_confirmed || parcel.left_at == end_of_time) return;
+  const Duration sooner = context_.clock_at(parcel.arrival.latest) - parcel.left_at;
+  parcel.arrival.sooner_by = std::chrono::floor<decltype(Arrival::sooner_by)>(
+      std::clamp<Duration>(sooner - 2 * context_.dataset->max_skew, 0ns, 24h));
 }
 
 std::vector<Parcel> Backlog::take_beneath(Instant floor) {

@@ -39,6 +39,7 @@ class Backlog : public ParcelQueue {
   // gap or missing cause could be given up until the whole spool, or another's backlog, was in
   // lines.
   void date_leftovers();
+  void date_arrival(Parcel& parcel) const;  // That part of it, for one that a standby takes out.
 
   // The first parcels, if no record of them can be saved any more. None passes one that stays,
   // since it may have a retry of a record there.

@@ -237,7 +237,7 @@ void Sensors::review_early(std::uint32_t index, Offer& offer, Instant base, bool
   const bool marked = (offer.flags & came_early) != 0;
   if (is_untimed(offer.flags) || (marked && !base_fell && arrival.earliest >= context_.raised.at))
     return;
-  const bool early = context_.is_ahead(offer.flags, base, context_.clock_at(arrival.latest));
+  const bool early = context_.is_ahead(offer.flags, base, context_.clock_at(arrival.came_by()));
   if (early != marked) set_came_early(index, offer, early);
 }
 

@@ -136,6 +136,7 @@ void Standby::on_frontier() {
     Parcel parcel = backlog.pop_front();
     if (has_unwritten_record(parcel)) overlooked_at_ = context_.now.steady;
     parcel.arrival.stand_by();
+    backlog.date_arrival(parcel);
     group_.late.push_back(std::move(parcel));
   }
 }

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -94,6 +95,56 @@ TEST(FutureInASpool, IsStillFutureAfterARestart) {
   for (const auto& [key, verdict] : second.recovered) {
     EXPECT_EQ(verdict, key.seq == 10 ? Verdict::future : Verdict::saved) << key.seq;
   }
+}
+
+void expect_future_after_a_restart_with_a_slow_clock(Duration ahead) {
+  Rig rig({});
+  MemoryDisk spool;
+  rig.spool = &spool;
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  rig.pause_group(0, true);
+  first.seat.cut_off_from = GroupId{0};
+  rig.run_rounds(30, [&](std::uint64_t seq) {
+    first.send({sensor, seq, rig.now() + (seq == 10 ? ahead : 0s)});
+  });
+  first.stop();
+  rig.run_for(1500ms);
+  rig.pause_group(0, false);
+  rig.gateway_clock_error = -500ms;
+  Station& second = rig.add_gateway({sensor});
+  ASSERT_TRUE(rig.run_until([&] { return second.recovered.size() == 30; }));
+  for (const auto& [key, verdict] : second.recovered)
+    EXPECT_EQ(verdict == Verdict::future, key.seq == 10) << key.seq;
+}
+
+TEST(FutureInASpool, IsStillFutureAfterARestartWithASlowClock) {
+  expect_future_after_a_restart_with_a_slow_clock(1s);
+}
+
+TEST(FutureInASpool, SoIsOneThatWasOnlyALittleAhead) {
+  const ExpectedToFail known;
+  expect_future_after_a_restart_with_a_slow_clock(150ms);
+}
+
+TEST(FutureInASpool, IsStillFutureToAStandbyThatRestartsWithASlowClock) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  const GatewayOptions paired{.slot = "north", .standby = true};
+  rig.add_gateway({sensor}, paired);
+  MemoryDisk spool;
+  rig.spool = &spool;
+  Station& standby = rig.add_gateway({sensor}, paired);
+  rig.run_for(100ms);
+  standby.seat.cut_off_from = GroupId{0};
+  standby.send({sensor, 1, rig.now() + 1s});
+  rig.run_for(10ms);
+  standby.stop();
+  rig.run_for(1500ms);
+  rig.gateway_clock_error = -500ms;
+  rig.add_gateway({sensor}, paired);
+  rig.run_for(2s);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 1}), Verdict::future);
 }
 
 // The files are those that the first run of the test above left. Never remake them: when the format
