@@ -1,4 +1,4 @@
-# A restart judged a `future` frame again
+# A restart judged a `future` frame again (open in part)
 
 **How it showed.** A frame 1.5 s ahead was spooled in an outage. Its gateway started again after that time, with a clock 90 ms wrong. The frame was saved at its false time; or a pair logged it as both `future` and `late`.
 
@@ -15,3 +15,6 @@
 **Cost.** None.
 
 **Limit.** That time has twice `max_skew` of slack, and is the spooling's and not the arrival's. So a frame that was under about half a second ahead may still be judged again, as may one whose run was never confirmed. `SoIsOneThatWasOnlyALittleAhead` is expected to fail.
+
+**Still open.** A second tester ran that seed again, and a frame was kept twice for 134 sensors. On real processes, a pair's former *writer* that restarts with a clock 90 ms wrong still saves a frame that was 1.5 s ahead, or logs it as `late` too.
+It was found in the round's last minutes. No fix was tried, and no test shows it.

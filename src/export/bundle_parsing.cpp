@@ -33,6 +33,9 @@ Result<Instant> instant_in(const Json& json, const char* file) {
   return *instant;
 }
 
+// The library would convert any number, and a large fraction is undefined as an integer.
+std::uint64_t count_in(const Json& json) { return json.get_ref<const Json::number_unsigned_t&>(); }
+
 }  // namespace
 
 std::string print_head(const Head& head) {
@@ -78,9 +81,9 @@ Result<Head> parse_head(std::string_view text) {
       head.options.revision = TRY(instant_in(json.at("revision"), head_file));
     head.guards_apostrophes = json.value("guards_apostrophes", false);
     head.line_frequency = json.at("line_frequency");
-    head.records = json.at("records");
-    head.gaps = json.at("gaps");
-    head.files = json.at("files");
+    head.records = count_in(json.at("records"));
+    head.gaps = count_in(json.at("gaps"));
+    head.files = count_in(json.at("files"));
     if (!json.at("signer").is_null()) head.signer = json.at("signer");
     return head;
   } catch (const Json::exception& error) {
@@ -90,7 +93,8 @@ Result<Head> parse_head(std::string_view text) {
 
 Result<SensorId> parse_catalogue_line(std::string_view line) {
   try {
-    return SensorId{parse_shallow(line.substr(line.empty() ? 0 : 1)).at("id").get<std::uint32_t>()};
+    const Json json = parse_shallow(line.substr(line.empty() ? 0 : 1));
+    return SensorId{static_cast<std::uint32_t>(count_in(json.at("id")))};
   } catch (const Json::exception& error) {
     return fail_for_damage(catalogue_file, error.what());
   }
@@ -99,7 +103,7 @@ Result<SensorId> parse_catalogue_line(std::string_view line) {
 Result<std::pair<std::string, Gap>> parse_gap_line(std::string_view line) {
   try {
     const Json json = parse_shallow(line);
-    Gap gap{.late_records = json.at("late_records")};
+    Gap gap{.late_records = count_in(json.at("late_records"))};
     gap.from = TRY(instant_in(json.at("from"), gaps_file));
     gap.to = TRY(instant_in(json.at("to"), gaps_file));
     return std::pair(json.at("sensor").get<std::string>(), gap);

@@ -59,6 +59,10 @@ def count_of_records(bundle: Path) -> None:
     set_heading(bundle, records=7)
 
 
+def fraction_of_a_record(bundle: Path) -> None:
+    set_heading(bundle, records=1.5)
+
+
 def notes_of_a_header(bundle: Path) -> None:
     (bundle / "comtrade" / "ct.hdr").write_text("no gaps\r\n")
 
@@ -78,7 +82,7 @@ def deep_json(bundle: Path) -> None:
 
 @pytest.mark.parametrize("change", [
     value_and_cluster, false_gap, second_catalogue_entry, count_of_records, notes_of_a_header,
-    added_file, added_link, deep_json])
+    added_file, added_link, deep_json, fraction_of_a_record])
 def test_a_changed_bundle_is_refused(
         trio: Cluster, tmp_path: Path, change: Callable[[Path], None]) -> None:
     write(trio, {"sensor": "ct", "values": {"i": 2140}, "units": {"i": "A"}})

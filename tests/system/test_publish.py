@@ -132,8 +132,10 @@ def test_a_gateway_stores_from_it_just_what_was_stored(patient: Cluster) -> None
                     "--sensors", "pmu-3") as (host, _):
         stop(start(patient, f'dataset = "copy"\ndevices = ["{host}"]'))
     listed = patient.json("sensors", "--dataset", "copy", "--json")["sensors"]
-    assert [(each["name"], each["tags"]["idcode"]) for each in listed] == [
-        ("pmu-2", "2"), ("pmu-3", "3")]
+    # The two are of different concentrators, either of which may have been registered first.
+    order = [each["name"] for each in patient.json("sensors", "--json")["sensors"]]
+    assert [(each["name"], each["tags"]["idcode"]) for each in listed] == sorted(
+        [("pmu-2", "2"), ("pmu-3", "3")], key=lambda each: order.index(each[0]))
 
     def facts(record: Any) -> Any:
         return record["time"], record["values"], record["flags"]
