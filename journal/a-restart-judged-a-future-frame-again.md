@@ -17,4 +17,4 @@
 **Limit.** That time has twice `max_skew` of slack, and is the spooling's and not the arrival's. So a frame that was under about half a second ahead may still be judged again, as may one whose run was never confirmed. `SoIsOneThatWasOnlyALittleAhead` is expected to fail.
 
 **Still open.** A second tester ran that seed again, and a frame was kept twice for 134 sensors. On real processes, a pair's former *writer* that restarts with a clock 90 ms wrong still saves a frame that was 1.5 s ahead, or logs it as `late` too.
-It was found in the round's last minutes. No fix was tried, and no test shows it.
+It was found in the round's last minutes. `test_a_future_frame_stays_out_of_every_view` is expected to fail.

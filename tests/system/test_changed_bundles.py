@@ -59,10 +59,6 @@ def count_of_records(bundle: Path) -> None:
     set_heading(bundle, records=7)
 
 
-def fraction_of_a_record(bundle: Path) -> None:
-    set_heading(bundle, records=1.5)
-
-
 def notes_of_a_header(bundle: Path) -> None:
     (bundle / "comtrade" / "ct.hdr").write_text("no gaps\r\n")
 
@@ -82,7 +78,7 @@ def deep_json(bundle: Path) -> None:
 
 @pytest.mark.parametrize("change", [
     value_and_cluster, false_gap, second_catalogue_entry, count_of_records, notes_of_a_header,
-    added_file, added_link, deep_json, fraction_of_a_record])
+    added_file, added_link, deep_json])
 def test_a_changed_bundle_is_refused(
         trio: Cluster, tmp_path: Path, change: Callable[[Path], None]) -> None:
     write(trio, {"sensor": "ct", "values": {"i": 2140}, "units": {"i": "A"}})
@@ -92,6 +88,14 @@ def test_a_changed_bundle_is_refused(
     change(bundle)
     write_manifest(bundle)
     assert verify(trio, bundle, trio.file.name if change is value_and_cluster else "none.toml") > 0
+
+
+def test_a_count_that_is_no_whole_number_is_damage(trio: Cluster, tmp_path: Path) -> None:
+    write(trio, {"sensor": "ct", "values": {"i": 2140}})
+    trio("export", "now-1m", "now", "--bundle", bundle := tmp_path / "bundle", "--wait", "60s")
+    set_heading(bundle, records=1.6e128)
+    write_manifest(bundle)
+    assert "bundle.json is damaged" in trio("verify", "--bundle", bundle, expect=7).stderr
 
 
 def test_a_gap_that_never_was_is_a_mismatch(trio: Cluster, tmp_path: Path) -> None:
