@@ -233,7 +233,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
 - [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
-- [A restart judged a `future` frame again (open in part)](a-restart-judged-a-future-frame-again.md)
+- [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
 - [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
 - [A restore met the directory's own change](a-restore-met-the-directorys-own-change.md)

@@ -1,4 +1,4 @@
-# A restart judged a `future` frame again (open in part)
+# A restart judged a `future` frame again
 
 **How it showed.** A frame 1.5 s ahead was spooled in an outage. Its gateway started again after that time, with a clock 90 ms wrong. The frame was saved at its false time; or a pair logged it as both `future` and `late`.
 
@@ -14,7 +14,10 @@
 
 **Cost.** None.
 
-**Limit.** That time has twice `max_skew` of slack, and is the spooling's and not the arrival's. So a frame that was under about half a second ahead may still be judged again, as may one whose run was never confirmed. `SoIsOneThatWasOnlyALittleAhead` is expected to fail.
+**That was not enough.** A second tester ran that seed again, and a frame was kept twice for 134 sensors. A pair's former *writer* still saved a frame that was 1.5 s ahead, probably as it spools it again late in its stop.
+Frames under half a second ahead were missed too. So a frame that a confirmed clock spooled as early now stays so, as it does after a restart with a right clock
+(`test_a_future_frame_stays_out_of_every_view`, `SoIsOneThatWasOnlyALittleAhead`).
 
-**Still open.** A second tester ran that seed again, and a frame was kept twice for 134 sensors. On real processes, a pair's former *writer* that restarts with a clock 90 ms wrong still saves a frame that was 1.5 s ahead, or logs it as `late` too.
-It was found in the round's last minutes. `test_a_future_frame_stays_out_of_every_view` is expected to fail.
+**Its cost,** by reading: a sound frame that seemed early just before its run's clock was confirmed, and was spooled just after, stays `future`.
+
+**Leads, by reading.** Parcels that pass beneath a floor, or are split by a move, may be left with no such date. No tester has tried this last change.

@@ -4,14 +4,12 @@ import time
 
 from clocks import Clock
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from scripted_pmu import Counting, magnitude
 from site_gateway import Gateway, final_records
 from usage import now
 
 
-@known_bug("a pair's former writer that restarts with a slow clock judges a future frame again")
 def test_a_future_frame_stays_out_of_every_view(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "250ms")
     with Counting() as device:

@@ -235,8 +235,9 @@ void Sensors::set_came_early(std::uint32_t index, Offer& offer, bool early) cons
 void Sensors::review_early(std::uint32_t index, Offer& offer, Instant base, bool base_fell,
                            const Arrival& arrival) const {
   const bool marked = (offer.flags & came_early) != 0;
-  if (is_untimed(offer.flags) || (marked && !base_fell && arrival.earliest >= context_.raised.at))
-    return;
+  // What an earlier run spooled by a confirmed clock owes nothing to this run's.
+  const bool clock_was_sound = arrival.earliest >= context_.raised.at || arrival.sooner_by > 0ms;
+  if (is_untimed(offer.flags) || (marked && !base_fell && clock_was_sound)) return;
   const bool early = context_.is_ahead(offer.flags, base, context_.clock_at(arrival.came_by()));
   if (early != marked) set_came_early(index, offer, early);
 }

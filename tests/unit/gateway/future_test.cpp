@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <fstream>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -123,7 +122,6 @@ TEST(FutureInASpool, IsStillFutureAfterARestartWithASlowClock) {
 }
 
 TEST(FutureInASpool, SoIsOneThatWasOnlyALittleAhead) {
-  const ExpectedToFail known;
   expect_future_after_a_restart_with_a_slow_clock(150ms);
 }
 
