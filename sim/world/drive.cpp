@@ -216,6 +216,7 @@ Result<std::vector<std::string>> Drive::list(const std::string& folder) {
 Result<std::uint64_t> Drive::free_bytes() { return full_ ? 0 : std::uint64_t{1} << 40; }
 
 void Drive::lose_power() {
+  boot_ = BootId{raw(boot_) + 1};
   troubled_ = true;
   for (const auto& [folder, changes] : std::exchange(unsynced_, {})) {
     const std::size_t kept = world_.random().below(changes.size() + 1);

@@ -29,8 +29,10 @@ class Drive final : public Disk {
   Result<> sync_folder(const std::string& folder) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
   Result<std::uint64_t> free_bytes() override;
+  BootId boot() const override { return boot_; }
 
-  // Each unsynced sector is kept or lost by itself. Each folder keeps a prefix of its changes.
+  // Each unsynced sector is kept or lost by itself. Each folder keeps a prefix of its changes. The
+  // machine boots again.
   void lose_power();
 
   // What a backup taken now would hold, and a disk with only that on it.
@@ -84,6 +86,7 @@ class Drive final : public Disk {
   bool is_in_last_writes(const std::string& path, std::uint64_t offset) const;
 
   World& world_;
+  BootId boot_{1};
   Names visible_;
   Names durable_;
   std::map<std::string, std::vector<NameChange>> unsynced_;  // By folder.

@@ -38,7 +38,8 @@ void Process::start() {
   if (up()) return;
   world_.note("{} starts", name_);
   ++starts_;
-  uptime_offset_ = world_.random().between(0s, 1000h);
+  const Duration uptime = world_.random().between(0s, 1000h);
+  if (std::exchange(boot_, drive_.boot()) != drive_.boot()) uptime_offset_ = uptime;
   machine_ = program_(*this);
   if (die_if_halted()) return;
   if (!up()) {

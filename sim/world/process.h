@@ -73,6 +73,7 @@ class Process final : public Network, public Workers {
   std::uint64_t starts_ = 0;
   std::uint32_t life_ = 0;  // Rises at each death, which cancels all that was scheduled.
   bool paused_ = false;
+  BootId boot_{};  // At its last start. Its uptime goes on until that changes.
   Duration uptime_offset_{};
   Instant wake_at_ = end_of_time;
 };

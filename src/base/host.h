@@ -17,10 +17,16 @@ namespace freezeframe {
 
 using namespace std::chrono_literals;
 
-// For timers. It never steps, and means nothing to another process.
+// For timers. It never steps, and means nothing to a process of another `BootId`.
 using Uptime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 constexpr Uptime never{end_of_time.time_since_epoch()};
 constexpr Uptime long_ago{beginning_of_time.time_since_epoch()};
+
+// Names one run of the monotonic clock, which outlives a process but not its machine's boot. An
+// uptime that is stored beside it stays true for as long as it is the same. Zero is unknown.
+enum class BootId : std::uint64_t {};
+
+constexpr bool is_same_boot(BootId one, BootId other) { return one == other && one != BootId{}; }
 
 struct Now {
   Instant wall;  // May be wrong, and may step either way.
@@ -135,6 +141,9 @@ class Disk {
   // Sorted names of the files and folders in `folder` ("" is the top); none if it is missing.
   virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
   virtual Result<std::uint64_t> free_bytes() = 0;
+
+  // Of the machine that it is being used on. It does not wait for the disk.
+  virtual BootId boot() const = 0;
 };
 
 }  // namespace freezeframe

@@ -158,6 +158,7 @@ class SpoolDisk final : public Disk {
     return TRY(disk())->list(folder);
   }
   Result<std::uint64_t> free_bytes() override { return TRY(disk())->free_bytes(); }
+  BootId boot() const override { return this_boot(); }
 
  private:
   Result<Disk*> disk() {

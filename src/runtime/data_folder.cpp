@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "runtime/clock.h"
 #include "runtime/scheduling.h"
 #include "runtime/whole_file.h"
 
@@ -111,6 +112,8 @@ class RealDisk final : public Disk {
  public:
   RealDisk(fs::path top, int access)
       : top_(std::move(top)), access_(access), in_memory_(is_memory_backed(top_)) {}
+
+  BootId boot() const override { return this_boot(); }
 
   Result<std::shared_ptr<File>> open(const std::string& path) override {
     return open_file(top_ / path, 0);

@@ -144,6 +144,7 @@ Result<std::uint64_t> MemoryDisk::free_bytes() {
 
 void MemoryDisk::lose_power(std::optional<std::uint64_t> tearing_seed) {
   std::mt19937_64 tearing(tearing_seed.value_or(0));
+  reboot();
   files_ = durable_;
   for (const auto& [path, file] : files_) file->lose_power(tearing_seed ? &tearing : nullptr);
 }

@@ -17,8 +17,13 @@ class MemoryDisk : public Disk {
   Result<> sync_folder(const std::string& folder) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
   Result<std::uint64_t> free_bytes() override;
+  BootId boot() const override { return boot_; }
 
-  // Undoes what was not synced. With a seed, a random half of those writes survive, in pieces.
+  // The machine boots again, with all that was written.
+  void reboot() { boot_ = BootId{raw(boot_) + 1}; }
+
+  // Undoes what was not synced, and reboots. With a seed, a random half of those writes survive, in
+  // pieces.
   void lose_power(std::optional<std::uint64_t> tearing_seed = {});
 
   // Lets this many more writes, syncs and other changes succeed; all later ones fail with `code`.
@@ -42,6 +47,7 @@ class MemoryDisk : public Disk {
 
   Result<> allow_change(std::uint64_t growth = 0);
 
+  BootId boot_{1};
   Files files_;
   Files durable_;
   std::optional<std::uint64_t> changes_left_;

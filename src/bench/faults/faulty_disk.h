@@ -25,6 +25,7 @@ class FaultyDisk : public Disk {
   Result<> sync_folder(const std::string& folder) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
   Result<std::uint64_t> free_bytes() override;
+  BootId boot() const override { return real_->boot(); }
 
   // From now on no sync returns, so that unsynced writes gather.
   void stall_syncs() { stalled_ = true; }
