@@ -21,15 +21,21 @@ constexpr int takeovers_waited = 3;
 constexpr Duration last_moves_wait = 500ms;
 
 void Core::plan_move(SensorId sensor) {
-  if (context_.dataset->find(sensor)->group != places_[raw(sensor)].writer->group()) {
-    moves_.try_emplace(sensor);
-  }
-  if (context_.is_script() || context_.dataset->archive) return;
+  const Place place = places_[raw(sensor)];
+  if (context_.dataset->find(sensor)->group != place.writer->group()) moves_.try_emplace(sensor);
+  if (context_.dataset->archive) return;
+  // P10. A sensor is followed from its first group, which may be out. Meanwhile only a stream of
+  // this writer keeps the frontier of the group that it is really in from passing its records.
+  const bool is_sought = !place.writer->sensors().holds(place.index) &&
+                         place.writer->sensors()[place.index].arrived_after == beginning_of_time;
   for (const GroupId group : context_.groups_of(sensor)) {
     if (context_.roster_of(group).empty()) continue;
     if (context_.setup.options.standby) {
       writer_of(group).watch();
-    } else if (!writers_.contains(group)) {
+    } else if (is_sought && group != place.writer->group()) {
+      GroupWriter& writer = writer_of(group);
+      writer.stream().is_open() ? writer.sealer().guard_seal() : writer.visit();
+    } else if (!context_.is_script() && !writers_.contains(group)) {
       writer_of(group).visit();
     }
   }

@@ -119,6 +119,11 @@ bool Claims::is_alive(const StreamWriter& writer, const Stream& stream,
   return rival.seen_writing_for >= stream.grace + rival_slack;
 }
 
+bool Claims::may_have_left(SensorId id) const {
+  return !context_.dataset->archive &&
+         std::ranges::count(context_.dataset->find(id)->former_groups, group_) > 0;
+}
+
 bool Claims::tend_rivals(const StreamWriter& writer) {
   const Config* config = writer.config();
   if (config == nullptr) return false;
@@ -131,6 +136,9 @@ bool Claims::tend_rivals(const StreamWriter& writer) {
       sensor.rival.reset();
       continue;
     }
+    // P10. A stream keeps its claim on a sensor that it has moved, even after its writer's death.
+    if ((!sensor.rival || context_.now.steady >= claim_at_) && may_have_left(sensor.id))
+      sensor.moved_away = true;
     found = found || !sensor.rival;
     if (!sensor.rival) sensor.rival = SensorState::Rival{context_.now.steady};
     if (is_alive(writer, *rival, *sensor.rival)) {

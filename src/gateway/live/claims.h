@@ -75,6 +75,7 @@ class Claims {
   bool try_again(std::uint32_t index);
   void deny(std::uint32_t index, std::string why);
   bool is_alive(const StreamWriter& writer, const Stream& stream, SensorState::Rival& rival) const;
+  bool may_have_left(SensorId id) const;
   std::vector<SensorId> to_claim(const StreamWriter& writer) const;
   void start_loading(const StreamWriter& writer, bool authoritative);
 

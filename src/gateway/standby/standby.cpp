@@ -174,12 +174,14 @@ Duration Standby::patience() const {
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 
-// A move to this group is of no concern, and a sensor with a rival is not this pair's to move.
+// A move to this group is of no concern, and a sensor with a rival is not this pair's to move,
+// once its tail has shown that it is still here.
 bool Standby::knows_moves_through(Instant instant) const {
   return watch_.frontier() > instant ||
          std::ranges::none_of(group_.claims.unsettled(), [&](std::uint32_t index) {
            const SensorState& sensor = group_.sensors[index];
-           return sensor.presence == SensorState::Presence::here && !sensor.rival;
+           return sensor.presence == SensorState::Presence::here &&
+                  (!sensor.rival || sensor.moved_away);
          });
 }
 

@@ -95,9 +95,7 @@ TEST(KilledScriptsSuccessor, SavesOneGroupsRecordsThroughAnothersOutage) {
 }
 
 TEST(KilledScriptsSuccessor, SavesAMovedSensorsRecordsThroughAnOutageOfItsFormerGroup) {
-  const Verdict verdict = verdict_in_an_outage_of_the_first_group(true);
-  const ExpectedToFail known;
-  EXPECT_EQ(name_of(verdict), "saved");
+  EXPECT_EQ(name_of(verdict_in_an_outage_of_the_first_group(true)), "saved");
 }
 
 TEST(IdleScript, IsWaitedForBesideRisingSensorsAndYetLetsGoOfItsOwn) {
@@ -214,7 +212,7 @@ TEST(NewScript, KeepsItsStreamForASensorThatItFollowsAwayAndBackAfterAnOutage) {
   rig.move_sensor(relay, 1);
   rig.loses = [](const KeyMessage& each) { return std::holds_alternative<Tails>(each); };
   Station& script = rig.add_gateway({relay}, {}, false);
-  ASSERT_TRUE(rig.run_until([&] { return script.core().status().streams_opened == 1; }));
+  ASSERT_TRUE(rig.run_until([&] { return script.core().status().streams_opened >= 1; }));
   const std::uint64_t ticket = script.send({relay, 1, rig.now()});
   rig.run_for(300ms);
   rig.loses = {};
