@@ -34,9 +34,14 @@ Files forge_backup(sim::Forger& forger) {
 void try_as_backup(const Files& files) {
   const ScratchFolder folder;
   folder.put(files);
-  const Result<Contents> contents = Contents::open(folder.path);
+  Result<Contents> contents = Contents::open(folder.path);
   if (!contents) return CHECK(!contents.error().message.empty(), "an error says why");
-  const Outcome outcome = outcome_of(contents->manifest, contents->catalog);
+  CHECK(list(folder.path), "what opens can be listed");
+  if (const auto& earlier = contents->manifest.earlier;
+      !earlier.empty() && !contents->choose({.copies = {earlier.front().number}})) {
+    return;
+  }
+  const Outcome outcome = outcome_of(*contents->folder, contents->manifest, contents->catalog);
   for (const GroupCopy& copy : contents->manifest.groups) {
     const Group* group = contents->catalog.find(copy.id);
     CHECK(group != nullptr &&

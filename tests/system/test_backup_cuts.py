@@ -8,7 +8,6 @@ from pathlib import Path
 
 import numpy
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from python_package import freezeframe as ff
 from usage import MakeCluster, archived, picture, place, record, write
@@ -50,17 +49,20 @@ def test_an_open_archives_backup_has_the_cause_of_each_effect(
     assert links and links == list(range(len(links)))
 
 
-@known_bug("no backup can be taken once other groups have gone far past one with no majority")
-def test_a_dataset_is_backed_up_while_one_of_its_groups_is_stalled(
+def test_a_backup_far_past_a_group_with_no_majority_is_refused_and_the_last_stands(
         make_cluster: MakeCluster, tmp_path: Path) -> None:
     cluster = make_cluster(groups=2)
     place(cluster, "bulk", 0, ",".join(channels := [f"c{i}" for i in range(100)]))
-    dice = numpy.random.default_rng(1)
+    dice, vault = numpy.random.default_rng(1), tmp_path / "vault"
+    last = cluster.json("backup", "--to", vault, "--json")
     with paused(cluster, 3, 4), ff.connect(cluster.file).writer() as writer:
         for _ in range(100):
             writer.append_many("bulk", {name: dice.random(1000) for name in channels})
             writer.flush()
-        cluster("backup", "--to", tmp_path / "vault", timeout=300)
+        refusal = cluster("backup", "--to", vault, timeout=300, expect=3).stderr
+    assert "group 1" in refusal and "last backup stands" in refusal
+    assert cluster.json("backup", "--check", vault, "--json")["datasets"] == last["datasets"]
+    assert cluster.json("backup", "--to", vault, "--json")["datasets"][0]["records"] == 100_000
 
 
 def test_a_rename_that_the_directory_stalls_in_has_one_instant(

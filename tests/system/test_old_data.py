@@ -92,6 +92,17 @@ def test_its_backup_is_restored(old: Cluster, make_cluster: Callable[..., Cluste
 
 
 @WITH_EXTRAS
+def test_its_backup_is_added_to_and_keeps_what_is_dropped(old: Cluster, trio: Cluster) -> None:
+    vault = old.dir / "backup"
+    old("dataset", "drop", "open", "--yes")
+    assert "open" in [each["name"] for each in old.json("backup", "--to", vault, "--json")["kept"]]
+    old("backup", "--check", vault)
+    trio("restore", "--from", vault, "--dataset", "open")
+    trio("dataset", "finish", "open")
+    assert trio.json("extent", "--dataset", "open", "--json")["first"]
+
+
+@WITH_EXTRAS
 def test_its_gateways_spool_is_taken_on(old: Cluster) -> None:
     def kept() -> int:
         reads = ("range", "@0", "stable"), ("late", "--all")

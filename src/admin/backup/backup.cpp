@@ -5,6 +5,8 @@
 #include "admin/admin.h"
 #include "admin/backup/archive_cut.h"
 #include "admin/backup/contents.h"
+#include "admin/backup/earlier_copies.h"
+#include "admin/backup/inventory.h"
 #include "admin/backup/live_cut.h"
 #include "admin/timing.h"
 #include "runtime/clock.h"
@@ -59,7 +61,8 @@ class Backup {
   Result<Outcome> run() {
     CatalogPtr catalog = TRY(fetch_catalog());
     TRY(check_same_life());
-    TRY(folder_.drop_groups([&](GroupId id) { return last_.find(id) || catalog->find(id); }));
+    const Inventory kept(folder_, last_);
+    TRY(folder_.drop_groups([&](GroupId id) { return kept.has(id) || catalog->find(id); }));
     while (true) {
       for (const auto& [name, dataset] : catalog->datasets) {
         if (!dataset.archive && !covers(*catalog, dataset)) TRY(copy_live(*catalog, dataset));
@@ -94,7 +97,8 @@ class Backup {
   // A cluster that has started again keeps its id, and gives its groups' ids to other data.
   Result<> check_same_life() {
     const auto name_of = [](const Bytes& piece) { return FileName{checksum(piece)}; };
-    if (std::ranges::equal(pieces_of(admin_.entries(), last_.entry_count), last_.entries, {},
+    if (admin_.entries().size() >= last_.entry_count &&
+        std::ranges::equal(pieces_of(admin_.entries(), last_.entry_count), last_.entries, {},
                            name_of, &Piece::name)) {
       return {};
     }
@@ -235,29 +239,38 @@ class Backup {
     return pieces;
   }
 
+  // The folder's own copy of these entries may be damaged.
+  Result<Catalog> last_catalog() const {
+    Catalog catalog;
+    const std::vector<SharedBytes> entries = admin_.entries();
+    for (const SharedBytes& entry : std::span(entries).first(last_.entry_count))
+      TRY(directory::apply_entry(TRY(deserialize<directory::Entry>(entry.span())), catalog));
+    return catalog;
+  }
+
   Result<Outcome> commit(const Catalog& catalog) {
     Manifest manifest{.cluster = admin_.cluster().id,
                       .taken_at = started_,
                       .entries = TRY(save_entries(catalog.version)),
                       .entry_count = catalog.version};
-    std::map<GroupId, std::set<std::string>> needed;
-    for (auto& [id, copier] : copiers_) needed[id] = TRY(copier.take_stock());
-    for (const Piece& piece : manifest.entries)
-      needed[directory_group].insert(storage::file_name(piece.name));
+    for (auto& [id, copier] : copiers_) TRY(copier.take_stock());
     for (const auto& [name, dataset] : catalog.datasets) {
       const DatasetCut uncopied{name, beginning_of_time};
       manifest.datasets.push_back(
           cuts_.try_emplace(dataset.groups.front(), uncopied).first->second);
-      if (manifest.datasets.back().saved_through) manifest.version = Manifest::version_past_a_stall;
       for (const Group* group : groups_of(catalog, dataset)) {
         const auto copier = copiers_.find(group->id);
         manifest.groups.push_back(copier != copiers_.end() ? copier->second.copy()
                                                            : *last_.find(group->id));
       }
     }
+    TRY(check_same_life());
+    TRY(keep_earlier_copies(folder_, last_, TRY(last_catalog()), manifest));
     TRY(folder_.commit(manifest));
-    for (const auto& [id, names] : needed) TRY(folder_.keep_only(id, names));
-    Outcome outcome = outcome_of(manifest, catalog);
+    Outcome outcome = outcome_of(folder_, manifest, catalog);
+    outcome.changed.assign(manifest.earlier.begin() + std::ssize(last_.earlier),
+                           manifest.earlier.end());
+    outcome.bytes = TRY(Inventory(folder_, manifest).delete_the_rest());
     outcome.new_bytes = folder_.bytes_written();
     return outcome;
   }
@@ -287,8 +300,12 @@ Result<Outcome> back_up(const std::string& cluster_file, const std::filesystem::
                 last->cluster, admin->cluster().id);
   }
   Result<Outcome> outcome = Backup(*admin, *calls, *folder, last.value_or(Manifest())).run();
+  if (outcome || outcome.error().code != ErrorCode::no_space) return outcome;
   // What it has copied would keep the disk full, even once the cluster has less to copy.
-  if (!outcome && outcome.error().code == ErrorCode::no_space) std::ignore = folder->tidy();
+  const Manifest standing = TRY(folder->manifest()).value_or(Manifest());
+  std::ignore = Inventory(*folder, standing).delete_the_rest();
+  if (!standing.earlier.empty())
+    outcome.error().message += "; `freezeframe backup --prune` deletes earlier copies";
   return outcome;
 }
 

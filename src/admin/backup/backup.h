@@ -2,11 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <vector>
 
+#include "admin/backup/manifest.h"
 #include "freezeframe/error.h"
-#include "freezeframe/time.h"
 
 namespace freezeframe::backup {
 
@@ -14,26 +15,49 @@ struct Outcome {
   struct Dataset {
     std::string name;
     Instant at;  // It is whole up to here: the end of time, for an archive.
-    std::optional<std::uint64_t> records;          // Saved by then, as its digest counts them.
-    std::optional<std::uint32_t> hold;             // That a restore has added.
+    std::optional<std::uint64_t> records;          // That the backup has, up to there.
+    std::vector<std::uint32_t> holds;              // That a restore has added.
     std::optional<Instant> stalled_with_revision;  // As in a DatasetCut.
     std::optional<Instant> saved_through;          // Likewise.
   };
 
   std::vector<Dataset> datasets;
-  std::uint64_t bytes = 0;      // Of the whole backup.
-  std::uint64_t new_bytes = 0;  // That were written this time.
+  std::vector<EarlierCopy> earlier;  // That the folder has, and that were not restored.
+  std::vector<EarlierCopy> changed;  // That were kept, pruned or restored this time.
+  std::uint64_t bytes = 0;           // Of the whole folder, or of what was restored.
+  std::uint64_t new_bytes = 0;       // That were written this time.
 };
 
-// Makes the folder a backup of the cluster as it is now, copying only what it lacks. If that fails,
-// the backup that was there stands.
+// Makes the folder a backup of the cluster as it is now, copying only what it lacks. A dataset of
+// which the last backup had more stays as an earlier copy. If it fails, the last backup stands.
 Result<Outcome> back_up(const std::string& cluster_file, const std::filesystem::path& to);
+
+// What to restore. By default it is each dataset of the latest backup.
+struct Choice {
+  std::vector<std::string> datasets;  // Only these. A dropped one comes from its newest copy.
+  std::vector<std::uint32_t> copies;  // Each takes the place of the latest of its name.
+};
 
 // The cluster must have no sensors, or a restore that was interrupted. Until this succeeds, its
 // datasets can be neither read nor written.
-Result<Outcome> restore(const std::string& cluster_file, const std::filesystem::path& from);
+Result<Outcome> restore(const std::string& cluster_file, const std::filesystem::path& from,
+                        const Choice& choice = {});
 
-// Reads every byte, with no cluster. `mismatch` names a file that is damaged or missing.
+// The rest need no cluster.
+Result<Outcome> list(const std::filesystem::path& folder);
+
+// Reads every byte. `mismatch` names a file that is damaged or missing.
 Result<Outcome> check(const std::filesystem::path& folder);
+
+// The earlier copies that meet every condition which is given.
+struct Pruning {
+  Choice choice;
+  std::optional<Duration> older_than;  // Since it became an earlier copy.
+};
+
+// Deletes those, if there are any and `confirm` agrees. The latest backup always stays whole.
+using Confirm = std::function<Result<>(const std::vector<EarlierCopy>&)>;
+Result<Outcome> prune(const std::filesystem::path& folder, const Pruning& pruning,
+                      const Confirm& confirm);
 
 }  // namespace freezeframe::backup

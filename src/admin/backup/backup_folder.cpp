@@ -44,19 +44,20 @@ bool take_lock(const Descriptor& mark, const fs::path& path, bool exclusive) {
 Result<std::unique_ptr<BackupFolder>> BackupFolder::open(const fs::path& path, Use use) {
   const fs::path mark = path / mark_name;
   if (std::error_code ignored; !fs::exists(mark, ignored)) {
-    if (use == Use::read) return fail(ErrorCode::not_found, "{} holds no backup", path.native());
+    if (use != Use::write) return fail(ErrorCode::not_found, "{} holds no backup", path.native());
     if (has_other_files(path)) {
       return fail(ErrorCode::unsafe, "{} is neither empty nor a backup", path.native());
     }
     TRY(make_folders(path));
   }
-  const int mode = use == Use::write ? O_RDWR | O_CREAT : O_RDONLY;
+  const bool writes = use != Use::read;
+  const int mode = writes ? O_RDWR | O_CREAT : O_RDONLY;
   Descriptor lock(::open(mark.c_str(), mode | O_CLOEXEC, 0644));
   if (!lock) return fail_errno("open", mark.native());
-  if (!take_lock(lock, path, use == Use::write)) {
+  if (!take_lock(lock, path, writes)) {
     return fail(ErrorCode::unsafe, "{} is in use by another backup or restore", path.native());
   }
-  std::unique_ptr<Disk> disk = use == Use::write ? TRY(open_disk(path)) : read_only_disk(path);
+  std::unique_ptr<Disk> disk = writes ? TRY(open_disk(path)) : read_only_disk(path);
   return std::unique_ptr<BackupFolder>(new BackupFolder(path, std::move(lock), std::move(disk)));
 }
 
@@ -68,16 +69,16 @@ Result<std::optional<Manifest>> BackupFolder::manifest() const {
     return fail(code == ErrorCode::damaged ? ErrorCode::mismatch : code, "in {}, {}",
                 path_.native(), loaded.error().message);
   }
-  if (loaded->version == 0 || loaded->version > Manifest::version_past_a_stall) {
+  if (loaded->version == 0 || loaded->version > Manifest::version_with_earlier_copies) {
     return fail(ErrorCode::invalid, "{} has format {}, and this program reads up to format {}",
-                path_.native(), loaded->version, Manifest::version_past_a_stall);
+                path_.native(), loaded->version, Manifest::version_with_earlier_copies);
   }
   return std::move(*loaded);
 }
 
-Result<> BackupFolder::commit(const Manifest& manifest) {
-  TRY(storage::Folder{disk_.get(), "."}.save(manifest_name, manifest));
-  return drop_groups([&](GroupId id) { return manifest.find(id) != nullptr; });
+Result<> BackupFolder::commit(Manifest manifest) {
+  manifest.version = manifest.version_needed();
+  return storage::Folder{disk_.get(), "."}.save(manifest_name, manifest);
 }
 
 Result<> BackupFolder::drop_groups(const std::function<bool(GroupId)>& is_wanted) {
@@ -91,30 +92,18 @@ Result<> BackupFolder::drop_groups(const std::function<bool(GroupId)>& is_wanted
   return {};
 }
 
-Result<> BackupFolder::tidy() {
-  const Manifest kept = TRY(manifest()).value_or(Manifest());
-  TRY(drop_groups([&](GroupId id) { return kept.find(id) != nullptr; }));
-  for (const GroupCopy& group : kept.groups) {
-    const auto files = files_of(group);
-    if (!files) continue;  // It is damaged, so any file may be its own.
-    std::set<std::string> names;
-    for (const auto& [name, size] : *files) names.insert(name);
-    TRY(keep_only(group.id, names));
-  }
-  return {};
-}
-
-Result<std::map<std::string, std::uint64_t>> BackupFolder::files_of(const GroupCopy& copy) const {
-  std::map<std::string, std::uint64_t> files;
+Result<std::uint64_t> BackupFolder::bytes_of(const GroupCopy& copy) const {
+  std::set<FileName> seen;
+  std::uint64_t bytes = 0;
   const auto count = [&](const auto& file) -> Result<> {
     if (!has(copy.id, {file.name, file.size})) return blame(copy.id, file.name, "it is not whole");
-    files[storage::file_name(file.name)] = file.size;
+    if (seen.insert(file.name).second) bytes += file.size;
     return {};
   };
   TRY(count(copy.base));
   for (const LogPiece& piece : copy.log) TRY(count(piece.file));
   TRY(walk(copy.id, TRY(load<storage::Base>(copy.id, copy.base)), count));
-  return files;
+  return bytes;
 }
 
 storage::Folder BackupFolder::of(GroupId group) const { return {disk_.get(), folder_of(group)}; }

@@ -14,21 +14,18 @@ namespace freezeframe::backup {
 // Calls block. Threads may use different groups at once.
 class BackupFolder {
  public:
-  enum class Use { read, write };
+  enum class Use { read, write, prune };
 
   // `unsafe` if a backup is being written there, or if it is to be written and holds other things.
   static Result<std::unique_ptr<BackupFolder>> open(const std::filesystem::path& path, Use use);
 
   Result<std::optional<Manifest>> manifest() const;  // Empty if no backup has been completed.
 
-  // Makes this the backup, and deletes the folders of other groups.
-  Result<> commit(const Manifest& manifest);
+  // Makes this the backup. It deletes nothing.
+  Result<> commit(Manifest manifest);
 
   // Deletes the folders of groups that are not wanted.
   Result<> drop_groups(const std::function<bool(GroupId)>& is_wanted);
-
-  // Deletes all that the manifest does not need.
-  Result<> tidy();
 
   // The directory's log is kept under `directory_group`.
   storage::Folder of(GroupId group) const;
@@ -53,8 +50,8 @@ class BackupFolder {
   Result<> walk(GroupId group, const storage::Base& base, const Prepare& prepare,
                 const std::set<FileName>& skipped = {}) const;
 
-  // The sizes of all the files of the copy, by name. It fails if one is missing.
-  Result<std::map<std::string, std::uint64_t>> files_of(const GroupCopy& copy) const;
+  // The size of all the files of the copy. It fails if one is missing.
+  Result<std::uint64_t> bytes_of(const GroupCopy& copy) const;
 
   std::uint64_t bytes_written() const { return bytes_written_; }
 

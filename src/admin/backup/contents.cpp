@@ -1,8 +1,8 @@
 #include "admin/backup/contents.h"
 
-#include <thread>
-
-#include "admin/backup/node_calls.h"
+#include "admin/backup/coverage.h"
+#include "admin/backup/inventory.h"
+#include "base/overloaded.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -23,10 +23,72 @@ bool agree(const Manifest& manifest, const Catalog& catalog) {
          std::ranges::all_of(manifest.groups, has_cut);
 }
 
+Result<std::map<std::string, EarlierCopy>> chosen_copies(const Manifest& manifest,
+                                                         const Choice& choice) {
+  std::map<std::string, EarlierCopy> chosen;
+  for (const std::uint32_t number : choice.copies) {
+    const auto copy = std::ranges::find(manifest.earlier, number, &EarlierCopy::number);
+    if (copy == manifest.earlier.end()) {
+      return fail(ErrorCode::not_found,
+                  "the backup has no copy {}; see `freezeframe backup --list`", number);
+    }
+    const EarlierCopy& first = chosen.try_emplace(copy->cut.name, *copy).first->second;
+    if (first.number != number) {
+      return fail(ErrorCode::usage,
+                  "copies {} and {} are both of '{}'; restore each into a cluster of its own",
+                  first.number, number, copy->cut.name);
+    }
+  }
+  for (const std::string& name : choice.datasets) {
+    if (chosen.contains(name) || std::ranges::count(manifest.datasets, name, &DatasetCut::name) > 0)
+      continue;
+    for (const EarlierCopy& copy : manifest.earlier) {
+      if (copy.cut.name == name) chosen[name] = copy;
+    }
+    if (chosen.contains(name)) continue;
+    return fail(ErrorCode::not_found,
+                "the backup has no dataset '{}'; see `freezeframe backup --list`", name);
+  }
+  return chosen;
+}
+
+// Empty for an edit of the whole cluster.
+std::string dataset_in(const directory::Edit& edit) {
+  const Overloaded name_it{[](const directory::PutDataset& put) { return put.head.name; },
+                           [](const directory::PutGroup& put) { return put.group.dataset; },
+                           [](const auto& other) {
+                             if constexpr (requires { other.dataset; }) {
+                               return other.dataset;
+                             } else {
+                               return std::string();
+                             }
+                           }};
+  return std::visit(name_it, edit);
+}
+
+// Leaves of each dataset's edits only those in so many entries. Gives what they then come to.
+Result<Catalog> cut_entries(std::vector<directory::Entry>& entries,
+                            const std::function<std::uint64_t(const std::string&)>& count_for) {
+  Catalog catalog;
+  for (std::size_t place = 0; place < entries.size(); ++place) {
+    const auto is_cut = [&](const std::string& name) {
+      return !name.empty() && place >= count_for(name);
+    };
+    directory::Entry& entry = entries[place];
+    std::erase_if(entry.edits, [&](const auto& edit) { return is_cut(dataset_in(edit)); });
+    std::erase_if(entry.recovered, [&](GroupId id) {
+      const Group* group = catalog.find(id);
+      return group != nullptr ? is_cut(group->dataset) : id != directory_group;
+    });
+    TRY(directory::apply_entry(entry, catalog));
+  }
+  return catalog;
+}
+
 }  // namespace
 
-Result<Contents> Contents::open(const std::filesystem::path& path) {
-  Contents contents{TRY(BackupFolder::open(path, BackupFolder::Use::read))};
+Result<Contents> Contents::open(const std::filesystem::path& path, BackupFolder::Use use) {
+  Contents contents{TRY(BackupFolder::open(path, use))};
   std::optional<Manifest> manifest = TRY(contents.folder->manifest());
   if (!manifest) {
     return fail(
@@ -48,39 +110,58 @@ Result<Contents> Contents::open(const std::filesystem::path& path) {
               path.native());
 }
 
-Outcome outcome_of(const Manifest& manifest, const Catalog& catalog) {
-  Outcome outcome;
+Result<std::vector<EarlierCopy>> Contents::choose(const Choice& choice) {
+  if (choice.datasets.empty() && choice.copies.empty()) return {};
+  const std::map<std::string, EarlierCopy> chosen = TRY(chosen_copies(manifest, choice));
+  const auto takes_latest = [&](const std::string& name) {
+    return !chosen.contains(name) &&
+           (choice.datasets.empty() || std::ranges::count(choice.datasets, name) > 0);
+  };
+  std::erase_if(manifest.datasets, [&](const DatasetCut& cut) { return !takes_latest(cut.name); });
+  std::erase_if(manifest.groups, [&](const GroupCopy& group) {
+    return !takes_latest(catalog.find(group.id)->dataset);
+  });
+  std::vector<EarlierCopy> copies;
+  for (const auto& [name, copy] : chosen) {
+    manifest.datasets.push_back(copy.cut);
+    for (const EarlierCopy::Part& part : copy.parts)
+      manifest.groups.push_back(TRY(folder->load<GroupCopy>(part.group, part.copy)));
+    std::erase_if(manifest.earlier, [number = copy.number](const EarlierCopy& each) {
+      return each.number == number;
+    });
+    copies.push_back(copy);
+  }
+  catalog = TRY(cut_entries(entries, [&](const std::string& name) -> std::uint64_t {
+    if (takes_latest(name)) return entries.size();
+    return chosen.contains(name) ? chosen.at(name).entry_count : 0;
+  }));
+  if (agree(manifest, catalog)) return copies;
+  return fail(ErrorCode::mismatch, "an earlier copy does not match the backup's catalogue");
+}
+
+Outcome outcome_of(const BackupFolder& folder, const Manifest& manifest, const Catalog& catalog) {
+  Outcome outcome{.earlier = manifest.earlier};
   for (const Piece& piece : manifest.entries) outcome.bytes += piece.size;
   for (const GroupCopy& group : manifest.groups) outcome.bytes += group.bytes;
   for (const auto& [name, at, stalled_with_revision, saved_through] : manifest.datasets) {
-    std::optional<std::uint64_t> records = 0;
-    for (const GroupId id : catalog.find(name)->groups) {
-      const GroupCopy* group = manifest.find(id);
-      records = records && group != nullptr && group->digest
-                    ? std::optional(*records + group->digest->records)
-                    : std::nullopt;
-    }
+    const auto records = count_records(folder, manifest, *catalog.find(name), at);
     outcome.datasets.push_back({name, at, records, {}, stalled_with_revision, saved_through});
   }
   return outcome;
 }
 
+Result<Outcome> list(const std::filesystem::path& folder) {
+  const Contents contents = TRY(Contents::open(folder));
+  Outcome outcome = outcome_of(*contents.folder, contents.manifest, contents.catalog);
+  outcome.bytes = Inventory(*contents.folder, contents.manifest).bytes();
+  return outcome;
+}
+
 Result<Outcome> check(const std::filesystem::path& folder) {
   const Contents contents = TRY(Contents::open(folder));
-  const BackupFolder& files = *contents.folder;
-  const std::vector<GroupCopy>& groups = contents.manifest.groups;
-  TRY(in_parallel(groups.size(), std::max(1U, std::thread::hardware_concurrency()),
-                  [&](std::size_t number) -> Result<> {
-                    const GroupCopy& group = groups[number];
-                    for (const LogPiece& piece : group.log) TRY(files.get(group.id, piece.file));
-                    return files.walk(group.id,
-                                      TRY(files.load<storage::Base>(group.id, group.base)),
-                                      [&](const storage::FileRef& file) -> Result<> {
-                                        TRY(files.get(group.id, file));
-                                        return {};
-                                      });
-                  }));
-  return outcome_of(contents.manifest, contents.catalog);
+  Outcome outcome = outcome_of(*contents.folder, contents.manifest, contents.catalog);
+  outcome.bytes = TRY(Inventory(*contents.folder, contents.manifest).read_through());
+  return outcome;
 }
 
 }  // namespace freezeframe::backup

@@ -14,9 +14,13 @@ struct Contents {
   Catalog catalog;  // What those come to.
 
   // `invalid` if no backup was ever completed there.
-  static Result<Contents> open(const std::filesystem::path& path);
+  static Result<Contents> open(const std::filesystem::path& path,
+                               BackupFolder::Use use = BackupFolder::Use::read);
+
+  // Makes this what a backup of only the chosen copies would be. Gives the earlier ones among them.
+  Result<std::vector<EarlierCopy>> choose(const Choice& choice);
 };
 
-Outcome outcome_of(const Manifest& manifest, const Catalog& catalog);
+Outcome outcome_of(const BackupFolder& folder, const Manifest& manifest, const Catalog& catalog);
 
 }  // namespace freezeframe::backup

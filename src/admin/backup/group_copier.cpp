@@ -302,15 +302,9 @@ Result<> GroupCopier::check_keeps_last(Instant at) {
   return {};
 }
 
-Result<std::set<std::string>> GroupCopier::take_stock() {
-  std::set<std::string> names;
-  copy_.bytes = 0;
-  const std::map<std::string, std::uint64_t> files = TRY(folder_.files_of(copy_));
-  for (const auto& [name, size] : files) {
-    names.insert(name);
-    copy_.bytes += size;
-  }
-  return names;
+Result<> GroupCopier::take_stock() {
+  copy_.bytes = TRY(folder_.bytes_of(copy_));
+  return {};
 }
 
 }  // namespace freezeframe::backup

@@ -43,8 +43,8 @@ class GroupCopier {
   // Fails with `unsafe` unless the group still has all that the last backup had at its instant.
   Result<> check_keeps_last(Instant at);
 
-  // Once it is as far as it will go: counts its bytes, and gives the names of all its files.
-  Result<std::set<std::string>> take_stock();
+  // Once it is as far as it will go: counts its bytes, and fails if a file is missing.
+  Result<> take_stock();
 
   const GroupCopy& copy() const { return copy_; }
 

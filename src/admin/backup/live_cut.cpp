@@ -94,7 +94,7 @@ Result<Instant> take_as_it_is(const Dataset& dataset, const Copiers& copiers) {
   const GroupCopy& last = std::ranges::min(copiers, {}, whole_to)->copy();
   return fail(ErrorCode::unstable,
               "{} is stable only up to {}, and the other groups of '{}' cannot be copied as they "
-              "were then; see `freezeframe status`",
+              "were then. The last backup stands; see `freezeframe status`",
               describe_group(last.id), format_instant(last.whole_to), dataset.name);
 }
 

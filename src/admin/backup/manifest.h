@@ -45,9 +45,26 @@ struct DatasetCut {
   Instant reach() const { return saved_through.value_or(at); }
 };
 
+// One dataset as an earlier backup had it. It stays because the next backup lacked some of it.
+struct EarlierCopy {
+  struct Part {
+    GroupId group{};
+    Piece copy;  // A GroupCopy, in that group's folder.
+  };
+
+  std::uint32_t number = 0;
+  DatasetCut cut;
+  std::uint64_t entry_count = 0;  // So many of the directory's entries make its catalogue.
+  std::vector<Part> parts;
+  Instant kept_since;    // When that next backup began.
+  bool dropped = false;  // Otherwise some of its history had expired.
+  storage::Spans spans;  // That all its groups have.
+  std::optional<std::uint64_t> records;
+};
+
 struct Manifest {
-  // Only one with a `saved_through` has it, since an earlier release would restore that wrongly.
   static constexpr std::uint16_t version_past_a_stall = 2;
+  static constexpr std::uint16_t version_with_earlier_copies = 3;
 
   std::uint16_t version = 1;
   std::string cluster;
@@ -56,10 +73,19 @@ struct Manifest {
   std::uint64_t entry_count = 0;
   std::vector<DatasetCut> datasets;
   std::vector<GroupCopy> groups;
+  std::vector<EarlierCopy> earlier;  // Oldest first.
+  std::uint32_t copies_numbered = 0;
 
   const GroupCopy* find(GroupId id) const {
     const auto found = std::ranges::find(groups, id, &GroupCopy::id);
     return found != groups.end() ? &*found : nullptr;
+  }
+
+  // The least that shuts out a release which would restore it wrongly, or delete a part of it.
+  std::uint16_t version_needed() const {
+    if (!earlier.empty()) return version_with_earlier_copies;
+    const auto goes_past = [](const DatasetCut& cut) { return cut.saved_through.has_value(); };
+    return std::ranges::any_of(datasets, goes_past) ? version_past_a_stall : 1;
   }
 };
 

@@ -50,11 +50,14 @@ class Restore {
       : admin_(admin), calls_(calls), backup_(std::move(backup)) {}
 
   Result<Outcome> run() {
-    Outcome outcome = outcome_of(backup_.manifest, backup_.catalog);
+    Outcome outcome = outcome_of(*backup_.folder, backup_.manifest, backup_.catalog);
     TRY(make_cuts());
     TRY(begin());
     for (Entry& entry : backup_.entries) TRY(replay(std::move(entry)));
     catalog_ = *admin_.cached();
+    // The answer to the last change may come with later ones, which have dropped these datasets.
+    if (catalog_.restoring != id_)
+      return fail(ErrorCode::unsafe, "someone else is restoring the cluster");
     Entry last = TRY(hold_history(outcome));
     TRY(directory::apply_entry(last, catalog_));
 
@@ -180,13 +183,22 @@ class Restore {
         RestoreEntry{.restore = id_, .entry = SharedBytes(serialize(entry)), .is_history = true});
   }
 
-  // After an outage it is further back than the retention.
-  Result<Instant> least_horizon(const std::string& dataset, Instant at) const {
+  // The first span is from the least horizon, which an outage leaves further back than the
+  // retention. Any other is of a hold that had been dropped, and had yet to expire.
+  Result<storage::Spans> spans_to_hold(const DatasetHead& dataset) const {
+    Hold recent{cut_of(dataset.name).at, cut_of(dataset.name).reach()};
+    std::vector<Hold> kept;
     for (const GroupCopy& group : backup_.manifest.groups) {
-      if (dataset_of(group.id).name != dataset) continue;
-      at = std::min(at, TRY(backup_.folder->load<storage::Base>(group.id, group.base)).horizon);
+      if (dataset_of(group.id).name != dataset.name) continue;
+      const auto base = TRY(backup_.folder->load<storage::Base>(group.id, group.base));
+      recent.from = std::min(recent.from, base.horizon);
+      std::ranges::copy(base.kept, std::back_inserter(kept));
     }
-    return at;
+    std::vector<Hold> held{{recent.from, end_of_time}};
+    for (const EventHold& hold : dataset.holds) held.push_back({hold.from, hold.to});
+    storage::Spans spans = storage::without(storage::merged(kept), storage::merged(held));
+    spans.insert(spans.begin(), recent);
+    return spans;
   }
 
   // An old backup would otherwise expire as soon as it was restored.
@@ -194,11 +206,12 @@ class Restore {
     Entry entry;
     for (Outcome::Dataset& restored : outcome.datasets) {
       DatasetHead head = *catalog_.find(restored.name);
-      const Instant reach = cut_of(restored.name).reach();
-      if (!head.retention || reach == beginning_of_time) continue;
-      restored.hold = ++head.holds_made;
-      const Instant from = TRY(least_horizon(restored.name, restored.at));
-      head.holds.push_back({*restored.hold, from, reach, "restored from a backup"});
+      if (!head.retention || cut_of(restored.name).reach() == beginning_of_time) continue;
+      const storage::Spans spans = TRY(spans_to_hold(head));
+      for (const Hold& span : spans) {
+        restored.holds.push_back(++head.holds_made);
+        head.holds.push_back({head.holds_made, span.from, span.to, "restored from a backup"});
+      }
       ++head.settings_version;
       entry.edits.emplace_back(directory::PutDataset{std::move(head)});
     }
@@ -276,11 +289,15 @@ class Restore {
 
 }  // namespace
 
-Result<Outcome> restore(const std::string& cluster_file, const std::filesystem::path& from) {
+Result<Outcome> restore(const std::string& cluster_file, const std::filesystem::path& from,
+                        const Choice& choice) {
   Contents backup = TRY(Contents::open(from));
+  std::vector<EarlierCopy> copies = TRY(backup.choose(choice));
   const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::admin));
   const std::unique_ptr<NodeCalls> calls = TRY(NodeCalls::connect(admin->cluster()));
-  return Restore(*admin, *calls, std::move(backup)).run();
+  Outcome outcome = TRY(Restore(*admin, *calls, std::move(backup)).run());
+  outcome.changed = std::move(copies);
+  return outcome;
 }
 
 }  // namespace freezeframe::backup
