@@ -42,8 +42,10 @@ struct Arguments {
 // On a terminal, one line that is rewritten. Elsewhere, a line now and then in a long import.
 class Progress {
  public:
-  ~Progress() {
-    if (shown_ && terminal_) fmt::print(stderr, "\r\033[K");
+  ~Progress() { clear(); }
+
+  void clear() {
+    if (std::exchange(shown_, false) && terminal_) fmt::print(stderr, "\r\033[K");
   }
 
   void show(std::string_view doing, std::uint64_t done, std::uint64_t total) {
@@ -65,8 +67,10 @@ Result<formats::FileOptions> file_options(const Arguments& arguments) {
   formats::FileOptions options = arguments.file;
   if (!arguments.zone.empty()) options.zone = TRY(parse_zone(arguments.zone));
   if (!arguments.start.empty()) {
-    options.start =
-        TRY(parse_instant(arguments.start, options.zone.value_or(absl::UTCTimeZone()), wall_now()));
+    const Instant now = wall_now();
+    const auto start_in = [&](Zone zone) { return parse_instant(arguments.start, zone, now); };
+    options.start = TRY(start_in(options.zone.value_or(absl::UTCTimeZone())));
+    options.start_is_local = TRY(start_in(absl::FixedTimeZone(60))) != TRY(start_in(Zone()));
   }
   if (const std::string& separator = arguments.separator;
       separator == "tab" || separator == "\\t") {
@@ -99,6 +103,7 @@ void print_json(const ImportReport& report, const Arguments& arguments) {
                              {"rows", report.rows},        {"already_saved", report.already_saved},
                              {"sensors", sensors},         {"notes", report.notes}};
   if (arguments.amend) all.erase("finished");
+  if (report.unseen > 0) all["left_out"] = report.unseen;
   if (report.revision) all["revision"] = format_instant(*report.revision);
   fmt::print("{}", json_line(all));
 }
@@ -107,7 +112,8 @@ void print_amended(const ImportReport& report, const std::string& dataset) {
   if (report.already_saved > 0) {
     fmt::print("{} rows are in the dataset already, and are left out.\n", report.already_saved);
   }
-  fmt::print("Added {} rows to the late log of '{}'.", report.rows - report.already_saved, dataset);
+  fmt::print("Added {} rows to the late log of '{}'.",
+             report.rows - report.already_saved - report.unseen, dataset);
   if (report.revision) {
     fmt::print(" `--with-late` shows them from revision {} on.", format_instant(*report.revision));
   }
@@ -138,6 +144,17 @@ void print_text(const ImportReport& report, const Arguments& arguments) {
                                : "finished");
 }
 
+// The report lists them all, but only once the rows are in.
+void announce(const std::vector<std::string>& guesses, const std::string& dataset) {
+  constexpr std::size_t shown_max = 3;
+  for (const std::string& guess : std::span(guesses).first(std::min(guesses.size(), shown_max)))
+    fmt::print(stderr, "Assuming: {}\n", printable(guess));
+  if (guesses.size() > shown_max)
+    fmt::print(stderr, "The report lists {} more.\n", guesses.size() - shown_max);
+  fmt::print(stderr, "If that is wrong, `freezeframe dataset drop {}` lets you start again.\n",
+             printable(dataset));
+}
+
 Result<ImportReport> import_files(const Arguments& arguments) {
   auto options = file_options(arguments);
   if (!options) return fail(ErrorCode::usage, "{}", options.error().message);
@@ -156,6 +173,10 @@ Result<ImportReport> import_files(const Arguments& arguments) {
   with_progress.one_source = !arguments.file.sensor.empty();
   with_progress.on_progress = [&](std::uint64_t saved, std::uint64_t total) {
     progress.show("saving row", saved, total);
+  };
+  with_progress.on_guesses = [&](const std::vector<std::string>& guesses) {
+    progress.clear();
+    announce(guesses, arguments.import.dataset);
   };
   return (arguments.amend ? amend_dataset : import_sources)(arguments.cluster, sources,
                                                             with_progress);
@@ -201,13 +222,24 @@ Action define(CLI::App& app) {
   app.add_option("--sensor", arguments->file.sensor,
                  "The sensor's name, in place of the file's stem")
       ->type_name("NAME");
-  app.add_option("--tz", arguments->zone, "The zone of times that name none (default: UTC)")
+  app.add_option("--tz", arguments->zone,
+                 "The zone of times that name none (an archive assumes UTC)")
       ->type_name("ZONE");
   app.add_option("--date-order", arguments->date_order, "Of dates such as 05/11/2017")
       ->type_name("ORDER")
       ->check(CLI::IsMember(date_orders));
   app.add_flag("--keep-open", arguments->import.keep_open, "Leave the archive open for more files")
       ->excludes(amend);
+  app.add_option("--rate", arguments->import.rate,
+                 "Rows a second, or 0 for none, if not as they show")
+      ->type_name("N")
+      ->excludes(amend);
+  app.add_flag("--same-units", arguments->import.same_units,
+               "Values are in their sensor's units, where only one of the two states any")
+      ->needs(amend);
+  app.add_flag("--same-config", arguments->file.same_config,
+               "A captured device kept its configuration, where the capture does not show it")
+      ->needs(amend);
   app.add_option("--encoding", arguments->file.encoding, "Of the files' text (default: UTF-8)")
       ->type_name("NAME");
   app.add_flag("--json", arguments->json, "Print the report as JSON");

@@ -20,7 +20,7 @@ def audit(cluster: str, dataset: str | None) -> str: ...
 
 def import_records(
     cluster: str, dataset: str,
-    sensors: Sequence[tuple[Any, ...]], keep_open: bool, one_source: bool
+    sensors: Sequence[tuple[Any, ...]], keep_open: bool, one_source: bool, rate: float | None
 ) -> list[str]: ...
 
 

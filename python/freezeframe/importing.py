@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import re
+import warnings
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
@@ -14,7 +15,7 @@ import numpy as np
 from . import stored_nan
 from .channels import Channel, channel_of, dtype_of, pack
 from .errors import Invalid
-from .instants import array_to_nanos, each_to_nanos, wall_to_nanos
+from .instants import array_to_nanos, each_to_nanos, to_nanos, wall_to_nanos
 from .table import Array
 
 # A table that has these columns is one of our own answers, so they are not channels.
@@ -137,6 +138,12 @@ def _times_of(name: str, column: _Column, zone: str) -> Array:
     return nanos
 
 
+def _names_no_zone(column: _Column) -> bool:
+    if column.values.dtype.kind != "O":
+        return column.values.dtype.kind == "M" and not column.zoned
+    return any(to_nanos(each, "UTC") != to_nanos(each, "+01:00") for each in column.values)
+
+
 def _rows_by_sensor(names: Array) -> Iterator[tuple[str, Array]]:
     codes: dict[Any, int] = {}
     code_of_row = np.array([codes.setdefault(name, len(codes)) for name in names.tolist()], int)
@@ -200,12 +207,17 @@ def _channel_names(channels: Mapping[str, _Column]) -> dict[str, str]:
 
 
 def split_by_sensor(
-    table: Any, time: str, sensor: str | None, fallback: str, zone: str, namesakes: Namesakes
+    table: Any, time: str, sensor: str | None, fallback: str, tz: str | None,
+    namesakes: Namesakes
 ) -> list[SensorRecords]:
     columns = _columns_of(table, time)
+    zone = tz or "UTC"
     times = _times_of(time, columns[time], zone)
     if len(times) == 0:
         raise Invalid("the table has no rows")
+    if not tz and _names_no_zone(columns[time]):
+        warnings.warn(f"the times of column {time!r} name no zone, and are read as UTC (tz= gives "
+                      "another)", stacklevel=3)
     sensor = sensor or ("sensor" if "sensor" in columns else fallback)
     channels = {name: column for name, column in columns.items() if name not in (time, sensor)}
     names = {name: name for name in channels}

@@ -232,19 +232,22 @@ class Store:
 
     def import_table(
         self, table: Any, *, dataset: str, time: str = "time", sensor: str | None = None,
-        tz: str | None = None, keep_open: bool = False
+        tz: str | None = None, keep_open: bool = False, rate: float | None = None
     ) -> int:
         """Loads a pandas or Arrow table, or a Parquet file, into an archive. Gives the row count.
 
         `time` names the column of times. One that has no zone is in `tz`, or else the zone given
-        to `connect`, or else UTC. `sensor` names the column of sensor names, or else the one
-        sensor; by default that is the column "sensor", or else the dataset's name. The other
-        columns are channels. The archive is created if need be, and finished unless `keep_open`.
+        to `connect`, or else UTC, with a warning before anything is written. `sensor` names the
+        column of sensor names, or else the one sensor; by default that is the column "sensor", or
+        else the dataset's name. The other columns are channels. `rate` is the sensors' rows a
+        second, or 0 for none; by default the rows show it. The archive is created if need be, and
+        finished unless `keep_open`.
         """
-        sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone or "UTC",
+        sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone,
                                   _native.Namesakes(self._cluster, dataset).units)
         named = [records.name for records in sensors] == [sensor]
-        for note in _native.import_records(self._cluster, dataset, sensors, keep_open, named):
+        for note in _native.import_records(self._cluster, dataset, sensors, keep_open, named,
+                                           rate):
             warnings.warn(note, stacklevel=2)
         return sum(len(records.times) for records in sensors)
 

@@ -23,7 +23,7 @@ std::vector<T> copy_of(const py::buffer& buffer) {
 // Gives the notes. `one_source` is the caller's word that the rows are all of one.
 std::vector<std::string> import_records(const std::string& cluster, const std::string& dataset,
                                         const std::vector<SensorRecords>& sensors, bool keep_open,
-                                        bool one_source) {
+                                        bool one_source, std::optional<double> rate) {
   std::vector<formats::Recording> recordings;
   recordings.reserve(sensors.size());
   for (const auto& [name, channels, units, times, values, stamps, flags] : sensors) {
@@ -47,7 +47,8 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
                   "their source, or a name of your own if they have only one",
                   channel->name);
     }
-    return import_recordings(cluster, std::move(recordings), {dataset, keep_open});
+    return import_recordings(cluster, std::move(recordings),
+                             {.dataset = dataset, .keep_open = keep_open, .rate = rate});
   });
   for (const ImportReport::Part& part : report.parts) {
     if (part.shared_times == 0) continue;

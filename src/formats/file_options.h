@@ -23,6 +23,8 @@ struct FileOptions {
   std::string sensor;        // In place of the file's stem.
   std::optional<Zone> zone;  // Of times that name none. UTC if empty.
   std::string encoding;      // UTF-8 if empty, unless a byte-order mark says otherwise.
+  // Of a capture: frames that may follow a change are those of the configuration before them.
+  bool same_config = false;
 
   // ---- CSV only, but for the order of dates. A column is given by its heading, or by its number
   // from 1 ----
@@ -32,6 +34,7 @@ struct FileOptions {
   std::vector<std::string> time_columns;  // One; or date and time; or seconds and a fraction.
   std::optional<TimeUnit> time_unit;
   std::optional<Instant> start;            // What the times count from.
+  bool start_is_local = false;             // It named no zone, and was read in `zone`.
   std::optional<std::uint32_t> time_base;  // Counts in a second, of a column of fractions.
   std::optional<DateOrder> date_order;
   std::vector<std::string> sensor_columns;
@@ -42,12 +45,6 @@ struct FileOptions {
 
   // Those that are given, of the flags that not every file has a use for.
   std::vector<std::string_view> flags() const;
-
-  // For the report, once a time with no zone has been met.
-  std::string zone_note() const {
-    return zone ? "its times name no zone, and were read in " + zone->name()
-                : "its times name no zone, and were read as UTC (--tz gives another)";
-  }
 };
 
 }  // namespace freezeframe::formats

@@ -164,6 +164,9 @@ Result<Contents> read_file(const fs::path& path, const FileOptions& options) {
   }
   for (Recording& recording : contents->recordings) recording.origin = origin;
   for (std::string& note : contents->notes) note.insert(0, origin + ": ");
+  for (Guess& guess : contents->guesses) {
+    for (std::string* text : {&guess.note, &guess.question}) text->insert(0, origin + ": ");
+  }
   return contents;
 }
 

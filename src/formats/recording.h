@@ -6,6 +6,7 @@
 
 #include "base/numbers.h"
 #include "freezeframe/catalog.h"
+#include "text/time_text.h"
 
 namespace freezeframe::formats {
 
@@ -35,11 +36,23 @@ struct Recording {
   Recording select(std::span<const std::uint32_t> rows) const;
 };
 
-// What a file held, and what its reader had to assume or leave out, a sentence for each.
+// Something that a file does not settle, and that would make its times or values wrong. An archive
+// can be dropped, so it takes a guess and says so first. An amendment is for ever, and refuses.
+struct Guess {
+  std::string note;                  // What was assumed, and the flag for anything else.
+  std::string question;              // What is in doubt, and the flag that settles it.
+  std::optional<Instant> otherwise;  // When the file would start, if it has one other reading.
+};
+
+// What a file held, and what its reader noticed or left out, a sentence for each.
 struct Contents {
   std::vector<Recording> recordings;
   std::vector<std::string> notes;
   std::vector<std::string_view> flags_used;  // Those of `FileOptions::flags` that had a say.
+  std::vector<Guess> guesses;
+
+  // Call it if any of the file's times names no zone.
+  void note_zone(const std::optional<Zone>& given);
 };
 
 // Whether this time since 1970 is a midnight that starts a month in UTC.
@@ -59,9 +72,18 @@ void sort_by_time(Recording& recording);
 // Whether two sorted recordings of one layout give different values for one time.
 bool contradict(const Recording& one, const Recording& other);
 
-// Of sorted rows: how many have the time of the one before, and the usual number in a second.
+// Of sorted rows: how many have the time of the one before.
 std::size_t count_shared_times(const Recording& recording);
+
+// The usual number of sorted rows in a second; or the slowest, if they keep to several in turn.
+// Zero if they keep to none, as when each reports an event.
 double usual_rate(const Recording& recording);
+
+// Whether two rates, or two steps, are the same but for jitter and rounding.
+bool is_about(double one, double other);
+
+// Whether every step between sorted rows is about that of this rate.
+bool keeps_to(const Recording& recording, double rate);
 
 // All that describes the sensor but its name and channels.
 void take_facts(SensorSpec& spec, const Sensor& sensor);

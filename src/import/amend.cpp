@@ -12,7 +12,9 @@
 #include "import/captured_names.h"
 #include "import/rows_by_time.h"
 #include "import/side_writers.h"
+#include "import/stored_rows.h"
 #include "runtime/clock.h"
+#include "text/channel_columns.h"
 #include "text/time_text.h"
 #include "wire/amendment_keys.h"
 
@@ -36,16 +38,6 @@ std::size_t bytes_of(const std::vector<Recording>& recordings) {
   return bytes;
 }
 
-// A record that was lifted in the store that a file came from may not have been in this one.
-Instant earliest_stamp(const Recording& recording) {
-  Instant earliest = recording.stamp_of(0);
-  for (std::size_t row = 0; row < recording.size(); ++row) {
-    if ((recording.flags_of(row) & (flag::lifted | flag::corrected)) == flag::lifted)
-      earliest = std::min(earliest, Instant(recording.times[row].time_since_epoch()));
-  }
-  return earliest;
-}
-
 // Two files may order their columns differently, or need other types for them.
 bool agree_in(std::span<const std::pair<std::uint32_t, std::uint32_t>> pairs, const Recording& one,
               const Recording& other) {
@@ -62,27 +54,31 @@ bool agree_in(std::span<const std::pair<std::uint32_t, std::uint32_t>> pairs, co
   return channels && fit(ones, *channels) && fit(others, *channels) && ones.values == others.values;
 }
 
-// How far a sensor's stamps have been seen to lie from its times. It may be any distance.
-struct Corrections {
-  Duration least{};
-  Duration greatest{};
-
-  void add(const Records& records, std::size_t row) {
-    if ((records.flags[row] & flag::corrected) == 0) return;
-    const Duration by = records.stamp[row] - Instant(records.time[row].time_since_epoch());
-    least = std::min(least, by);
-    greatest = std::max(greatest, by);
+// Nothing converts a value, so a file that states less than its sensor, or more, may mean another
+// thing by it: volts for kilovolts, or degrees for radians. The channels fit in all else.
+Result<> check_units_are_known(const Recording& recording, const Sensor& sensor) {
+  std::unordered_map<std::string_view, std::string> units;
+  for (const Channel& channel : sensor.schema->channels) units[channel.name] = unit_label(channel);
+  const auto describe = [](const std::string& unit) {
+    return unit.empty() ? "has no unit" : fmt::format("is in '{}'", unit);
+  };
+  for (const Channel& channel : recording.sensor.channels) {
+    const auto unit = units.find(channel.name);
+    if (unit == units.end() || unit->second == unit_label(channel)) continue;
+    return fail(ErrorCode::invalid,
+                "{}: its channel '{}' {}, and that of sensor '{}' {}. An amendment cannot be "
+                "undone: give --same-units if the file's values are in the sensor's units",
+                recording.origin, channel.name, describe(unit_label(channel)), sensor.name,
+                describe(unit->second));
   }
-  bool pass(const Corrections& bounds) const {
-    return least < bounds.least || greatest > bounds.greatest;
-  }
-};
+  return {};
+}
 
 // One recording on its way to the late log.
 struct Cursor {
   const Recording* recording = nullptr;
   const Sensor* sensor = nullptr;
-  std::vector<bool> stored;  // For each row, whether the dataset has it already.
+  std::vector<bool> stored;  // For each row, whether it is left out.
   GroupId group{};
   bool wide = false;
   RowsByTime by_time{*recording};
@@ -123,8 +119,9 @@ class Amendment {
       : sources_(sources), options_(options), admin_(admin), reader_(reader), wide_(wide) {}
 
   Result<ImportReport> run() {
-    longest_delay_ = TRY(greatest_ever("lateness", dataset().lateness));
-    longest_delay_ += TRY(greatest_ever("max_skew", dataset().max_skew));
+    Duration longest_delay = TRY(greatest_ever("lateness", dataset().lateness));
+    longest_delay += TRY(greatest_ever("max_skew", dataset().max_skew));
+    finder_ = std::make_unique<StoredRowFinder>(reader_, dataset(), longest_delay, patient());
     TRY(survey());
     TRY(register_sensors());
     writers_ = TRY(SideWriters::open(admin_.cluster(), "import --amend", Admin::default_patience));
@@ -153,8 +150,18 @@ class Amendment {
 
   Result<formats::Contents> load(const ImportSource& source) {
     formats::Contents contents = TRY(load_checked(source));
+    for (const formats::Guess& guess : contents.guesses) {
+      if (is_ruled_out(guess.otherwise)) continue;
+      return fail(ErrorCode::invalid, "{}. An amendment cannot be undone, so nothing is assumed",
+                  guess.question);
+    }
     TRY(names_.assign(contents));
     return contents;
+  }
+
+  // Whether the dataset can have no gap at which a file would start then.
+  bool is_ruled_out(std::optional<Instant> start) const {
+    return start && (*start > wall_now() || *start < dataset().created);
   }
 
   // Only one row of a time can be logged, so the other would be lost.
@@ -195,8 +202,10 @@ class Amendment {
                   name, options_.dataset, error.message);
     };
     if (const Sensor* sensor = dataset().find(name)) {
+      const Result<> units = check_units_are_known(recording, *sensor);
       const Result<> fitted = formats::fit(recording, sensor->schema->channels);
       if (!fitted) return mismatch(fitted.error());
+      if (!options_.same_units) TRY(units);
     } else {
       SensorSpec& spec = new_sensors_.try_emplace(name, recording.sensor).first->second;
       auto channels = formats::common_channels(spec.channels, recording.sensor.channels);
@@ -217,8 +226,7 @@ class Amendment {
       return fail(ErrorCode::invalid, "{} has rows up to {}, which is still to come; see --tz",
                   recording.origin, format_instant(last));
     }
-    // This fails if the rows are past the retention, where no read could show them.
-    const Result<Digest> kept = reader_.digest(first, patient());
+    const Result<> kept = finder_->check_is_kept(first, last);
     if (!kept) return fail(kept.error().code, "{}: {}", recording.origin, kept.error().message);
     report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
                              recording.size(), formats::count_shared_times(recording), first,
@@ -282,84 +290,24 @@ class Amendment {
     return {.wait = Admin::default_patience + dataset().lateness + dataset().max_skew};
   }
 
-  // A sensor may have no record near its rows' times, since all are stamped far from them.
-  Result<> note_present_corrections() {
-    stable_ = TRY(reader_.stable(patient()));
-    saved_through_ = std::max(wall_now(), stable_) + dataset().max_skew;
-    const Picture present = TRY(reader_.at(stable_, patient()));
-    for (std::size_t row = 0; row < present.records->size(); ++row)
-      corrections_[present.records->sensor[row]].add(*present.records, row);
-    return {};
-  }
-
-  // A record's stamp may differ from its time by a correction of the sensor's clock.
   Result<> mark_stored(Cursor& cursor) {
     const Recording& recording = *cursor.recording;
-    const std::size_t size = recording.row_size();
-    std::uint64_t differing = 0;
-    const auto mark = [&](const Records& records) -> Result<> {
-      for (std::size_t row = 0; row < records.size(); ++row) {
-        for (const std::size_t own : cursor.by_time.near(records.time[row], same_report_within)) {
-          if (cursor.stored[own]) continue;
-          cursor.stored[own] = true;
-          ++report_.already_saved;
-          const ByteSpan values = ByteSpan(recording.values).subspan(own * size, size);
-          differing += std::ranges::equal(values, records.values_of(row)) ? 0 : 1;
-          break;
-        }
-      }
-      return {};
-    };
-    ReadOptions options = patient();
-    options.sensors = {cursor.sensor->id};
-    options.with_late = true;
-    const Instant first = recording.stamp_of(0);
-    const Instant last = recording.stamp_of(recording.size() - 1);
-    const Instant earliest = earliest_stamp(recording);
-    const Duration margin = dataset().max_skew;
-    Corrections& corrections = corrections_[cursor.sensor->id];
-    const auto each = [&](const Records& records) {
-      for (std::size_t row = 0; row < records.size(); ++row) corrections.add(records, row);
-      return mark(records);
-    };
-    // The records that are read may show a greater correction than was allowed for.
-    Result<> read;
-    Instant to = last;
-    for (std::optional<Corrections> allowed; read && (!allowed || corrections.pass(*allowed));) {
-      allowed = {corrections.least - margin, corrections.greatest + margin};
-      to = std::min(last + allowed->greatest, std::max(stable_, last + margin));
-      read = reader_.range(earliest + allowed->least, to, options, each);
-      if (!read && read.error().code == ErrorCode::expired)
-        read = reader_.range(first, to, options, each);
-    }
-    if (read) read = read_lifted(to, options, mark);
-    if (differing > 0) {
+    Result<StoredRows> rows = finder_->find(recording, cursor.by_time, cursor.sensor->id);
+    if (!rows) return fail(rows.error().code, "{}: {}", recording.origin, rows.error().message);
+    cursor.stored = std::move(rows->left_out);
+    report_.already_saved += rows->found;
+    report_.unseen += rows->unseen;
+    if (rows->differing > 0) {
       report_.notes.push_back(
           fmt::format("{}: {} rows have other values than the records of '{}' at their times, "
                       "which stand",
-                      recording.origin, differing, cursor.sensor->name));
+                      recording.origin, rows->differing, cursor.sensor->name));
     }
-    return read;
-  }
-
-  // A record may have been lifted by any amount. But a sensor's are stamped in order, so one that
-  // was not, and that came once all those up to `from` were due, is the last to look at.
-  Result<> read_lifted(Instant from, const ReadOptions& options,
-                       const std::function<Result<>(const Records&)>& each) {
-    const Instant due = from + longest_delay_;
-    bool has_passed = false;
-    const auto take = [&](const Records& records) {
-      for (std::size_t row = 0; row < records.size(); ++row) {
-        has_passed |=
-            records.stamp[row] > due && (records.flags[row] & (flag::lifted | flag::late)) == 0;
-      }
-      return each(records);
-    };
-    for (Duration step = due - from + dataset().max_skew; !has_passed && from < saved_through_;
-         step *= 2) {
-      const Instant to = std::min(from + step, from < stable_ ? stable_ : saved_through_);
-      const Result<> read = reader_.range(std::exchange(from, to), to, options, take);
-      if (!read) return read.error().code == ErrorCode::expired ? Result<>() : read;
+    if (rows->unseen > 0) {
+      report_.notes.push_back(
+          fmt::format("{}: {} rows are left out, since '{}' may have had records of their times "
+                      "that were stamped just past the retention; an archive can take the file",
+                      recording.origin, rows->unseen, cursor.sensor->name));
     }
     return {};
   }
@@ -377,8 +325,8 @@ class Amendment {
   // whole picture. A row can give way only within its group, so it goes where the sensor's gateway
   // now logs. The catalogue's group will not do: until the move is made, a reader may not ask it.
   Result<> write(std::vector<Recording> recordings) {
-    TRY(note_present_corrections());
-    const std::map<SensorId, GroupId> moved = TRY(moved_sensors(reader_, stable_, patient()));
+    const Instant stable = TRY(finder_->catch_up());
+    const std::map<SensorId, GroupId> moved = TRY(moved_sensors(reader_, stable, patient()));
     std::vector<Cursor> cursors;
     std::map<SensorId, std::vector<std::size_t>> cursors_of;
     for (Recording& recording : recordings) {
@@ -390,8 +338,7 @@ class Amendment {
       const GroupId group = move != moved.end() ? move->second : sensor->home();
       if (catalog_->find(group) == nullptr)
         return fail(ErrorCode::unavailable, "the catalogue lacks group {}", raw(group));
-      TRY(mark_stored(cursors.emplace_back(
-          Cursor{&recording, sensor, std::vector<bool>(recording.size()), group, wide_})));
+      TRY(mark_stored(cursors.emplace_back(Cursor{&recording, sensor, {}, group, wide_})));
       for (const std::size_t earlier : cursors_of[sensor->id])
         mark_shared(cursors[earlier], cursors.back());
       cursors_of[sensor->id].push_back(cursors.size() - 1);
@@ -437,10 +384,7 @@ class Amendment {
   std::vector<Recording> kept_;
   std::multimap<std::string, std::size_t> kept_by_name_;
   std::size_t sources_kept_ = 0;
-  std::map<SensorId, Corrections> corrections_;
-  Duration longest_delay_{};  // That a saved record may have had, under any settings so far.
-  Instant stable_;            // When those were noted.
-  Instant saved_through_;     // No record that was saved by then has a later stamp.
+  std::unique_ptr<StoredRowFinder> finder_;
   std::unique_ptr<SideWriters> writers_;
   std::uint64_t done_ = 0;  // Rows.
   ImportReport report_;

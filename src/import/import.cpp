@@ -104,6 +104,7 @@ class Import {
       formats::Contents contents = TRY(load_checked(source));
       TRY(names_.assign(contents));
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
+      for (formats::Guess& guess : contents.guesses) guesses_.push_back(std::move(guess.note));
       Input& input = inputs_.emplace_back();
       for (Recording& recording : contents.recordings) {
         kept_bytes += recording.values.size() + recording.size() * sizeof(SensorTime);
@@ -113,6 +114,8 @@ class Import {
         input.recordings.clear();
     }
     if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
+    std::ranges::copy(guesses_, std::back_inserter(report_.notes));
+    if (options_.on_guesses && !guesses_.empty()) options_.on_guesses(guesses_);
     return {};
   }
 
@@ -185,8 +188,7 @@ class Import {
         shown.first = std::min(shown.first, as_instant(piece.rows.first));
         shown.last = std::max(shown.last, as_instant(piece.rows.last));
       }
-      double& rate = sensors_[sensor].timing.rate;
-      if (rate == 0) rate = usual_rate(piece.recording);
+      take_rate(piece.recording, sensors_[sensor].timing.rate);
       places_[{sensor, piece.rows.hash}] = {inputs_.size() - 1, input.parts.size()};
       input.parts.push_back({sensor, std::move(piece.rows), copy});
       input.recordings.push_back(std::move(piece.recording));
@@ -194,6 +196,25 @@ class Import {
     report_.rows += shown.rows;
     if (shown.rows > 0) report_.parts.push_back(std::move(shown));
     return {};
+  }
+
+  // A sensor has one rate. It is the slowest of its files', or that file would seem full of gaps.
+  void take_rate(const Recording& sorted, double& rate) {
+    if (options_.rate) {
+      rate = *options_.rate;
+      return;
+    }
+    const double stated = sorted.sensor.timing.rate;
+    const double own = stated > 0 ? stated : usual_rate(sorted);
+    if (own == 0) return;
+    const bool differs = rate > 0 && !formats::is_about(own, rate);
+    if (rate == 0 || (differs && own < rate)) rate = own;
+    if (!differs && (stated > 0 || formats::keeps_to(sorted, rate))) return;
+    guesses_.push_back(
+        fmt::format("{}: the rows of '{}' come at uneven steps, and `gaps` takes its rate to be "
+                    "{:.6g} a second "
+                    "(--rate gives another, or 0 for none)",
+                    sorted.origin, sorted.sensor.name, rate));
   }
 
   // Null unless an input of this run has those rows, and is in memory.
@@ -304,6 +325,7 @@ class Import {
       if (registered != nullptr) {
         sensors_.back().channels = registered->schema->channels;
         sensors_.back().installation = registered->installation;
+        sensors_.back().timing.rate = registered->timing.rate;
         const auto noted = existing->imports.find(registered->id);
         if (noted != existing->imports.end()) imports_.back() = noted->second;
       }
@@ -415,6 +437,7 @@ class Import {
   // By sensor and hash, the input and the part.
   std::map<std::pair<std::size_t, std::uint64_t>, std::pair<std::size_t, std::size_t>> places_;
   std::set<std::tuple<std::size_t, std::uint32_t, std::uint64_t>> seen_;  // Sensor, session, hash.
+  std::vector<std::string> guesses_;
   ImportReport report_;
   std::atomic<std::uint64_t> saved_ = 0;
   std::atomic<std::uint64_t> repeated_ = 0;
@@ -426,6 +449,8 @@ class Import {
 Result<ImportReport> import_sources(const std::string& cluster_file,
                                     const std::vector<ImportSource>& sources,
                                     const ImportOptions& options) {
+  if (options.rate && !(*options.rate >= 0 && *options.rate <= 1e9))
+    return fail(ErrorCode::usage, "a rate is from 0 to 1e9 rows a second");
   const auto admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
   const CatalogPtr catalog = TRY(admin->catalog(Admin::default_patience));
   const Dataset* existing = catalog->find(options.dataset);

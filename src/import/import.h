@@ -16,6 +16,14 @@ struct ImportOptions {
   // Off, since two devices' files would be merged unseen. `--sensor` turns it on, for one device's
   // overlapping logs. It has no measured gain. See journal/a-changed-file-was-stored-twice.md.
   bool one_source = false;
+  // Of an amendment: the user has said that values are in their sensors' units, where only one of
+  // the two states any.
+  bool same_units = false;
+  // Of an archive's sensors, in place of what their files state or show. Zero is no rate.
+  std::optional<double> rate;
+
+  // Called before an archive is changed, with what had to be guessed, if anything.
+  std::function<void(const std::vector<std::string>&)> on_guesses;
 
   // Called on the importing thread, with the rows that are saved so far and their total.
   std::function<void(std::uint64_t saved, std::uint64_t total)> on_progress;
@@ -36,6 +44,7 @@ struct ImportReport {
   std::vector<std::string> notes;
   std::uint64_t rows = 0;
   std::uint64_t already_saved = 0;  // Of those, by an earlier run. They are not stored twice.
+  std::uint64_t unseen = 0;  // Left out of an amendment, since their records may have expired.
   std::optional<Instant> revision;  // Of an amendment that added rows: the first to have them all.
 };
 

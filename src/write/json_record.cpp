@@ -79,7 +79,7 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
   JsonRecord record;
   std::string error;
 
-  bool null() override { return (depth_ == 1 && rule_ != nullptr) || mistake(); }
+  bool null() override { return depth_ == 1 || scalar(Kind::null, ""); }
   bool boolean(bool value) override { return scalar(Kind::boolean, value ? "1" : "0"); }
   bool number_integer(number_integer_t value) override {
     return scalar(Kind::number, std::to_string(value));
@@ -130,8 +130,8 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
   bool mistake() {
     if (depth_ == 0) return refuse("each line must be one JSON object");
     if (depth_ > 1 && rule_->name == Name::values) {
-      return refuse(
-          fmt::format(R"(the value of "{}" must be a number, true, false or "NaN")", inner_key_));
+      return refuse(fmt::format(R"(the value of "{}" must be a number, true, false, null or "NaN")",
+                                inner_key_));
     }
     return refuse(fmt::format("\"{}\" must be {}", rule_->key, rule_->expected));
   }

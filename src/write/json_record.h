@@ -10,7 +10,7 @@ namespace freezeframe {
 
 struct JsonRecord {
   struct Value {
-    enum class Kind { number, boolean, text };
+    enum class Kind { number, boolean, text, null };
 
     std::string channel;
     Kind kind = Kind::number;

@@ -46,6 +46,7 @@ bool keeps_digits(Float number, std::string_view text) {
 
 template <class Float>
 Result<Float> float_of(const Value& value, ChannelType type) {
+  if (value.kind == Value::Kind::null) return std::numeric_limits<Float>::quiet_NaN();
   if (value.kind == Value::Kind::text) {
     if (value.text == "NaN") return std::numeric_limits<Float>::quiet_NaN();
     if (value.text == "Infinity") return std::numeric_limits<Float>::infinity();
@@ -110,6 +111,11 @@ Result<> append_padded(const Value& value, std::size_t size, Bytes& out) {
 
 Result<> append_value(const Value& value, Field field, Bytes& out) {
   using Int64 = std::numeric_limits<std::int64_t>;
+  if (value.kind == Value::Kind::null && field.type != ChannelType::float32 &&
+      field.type != ChannelType::float64) {
+    return fail(ErrorCode::invalid, "is null, but a {} channel has no NaN for a missing value",
+                name_of(field.type));
+  }
   switch (field.type) {
     case ChannelType::float32:
       return append_number(float_of<float>(value, field.type), out);

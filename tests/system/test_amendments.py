@@ -18,6 +18,10 @@ from usage import (MS, SECOND, group_of, import_text, nanos, now, picture, place
                    records_stored, rows, save, write)
 
 
+def amend_north(cluster: Cluster, table: str) -> str:
+    return import_text(cluster, "North.csv", table, "--amend", "live", "--same-units").stdout
+
+
 def move(cluster: Cluster) -> None:
     cluster("sensors", "relay", "--move-to", 1)
     save(cluster, "relay", 0)
@@ -70,7 +74,7 @@ def test_a_corrected_backlog_takes_the_place_of_the_rows(trio: Cluster, behind: 
         times = [number * 10**9 // RATE for number in held[10:20]]
         trio("at", now(0.5), "--wait", "60s")
         table = "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(f"{t},1,0,50,0\n" for t in times)
-        assert "Added 10 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
+        assert "Added 10 rows" in amend_north(trio, table)
         holding.clear()
         eventually(lambda: any(nanos(row["time"]) > times[-1] + MS for row in late_log(trio)))
 
@@ -98,7 +102,7 @@ def test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew(
     trio("at", now(3), "--wait", "60s")
     for some in times[:10], times:
         table = "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(f"{t},-1,0,50,0\n" for t in some)
-        assert "Added 0 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
+        assert "Added 0 rows" in amend_north(trio, table)
 
 
 def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluster) -> None:
@@ -108,7 +112,7 @@ def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluste
                       f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
         eventually(lambda: records_stored(trio) > RATE)
         table = f"time,VA.mag,VA.angle,frequency,rocof\n{nanos(now(-3))},-1,0,50,0\n"
-        assert "Added 1 rows" in import_text(trio, "North.csv", table, "--amend", "live").stdout
+        assert "Added 1 rows" in amend_north(trio, table)
 
 
 @pytest.mark.parametrize("stable", [True, False])
@@ -206,7 +210,7 @@ def test_a_file_changes_no_earlier_bundle(cluster: Cluster, tmp_path: Path, cloc
         f"{at}.030000\nASCII\n1\n")
     (tmp_path / "relay.dat").write_text("".join(f"{n + 1},{n * 10000},{n}\n" for n in range(10)))
     added = cluster.run("import", tmp_path / "relay.cfg", "--sensor", "relay", "--amend", "live",
-                        env=Clock(tmp_path, clock_error).env)
+                        "--tz", "UTC", env=Clock(tmp_path, clock_error).env)
     assert "Added 5 rows" in added.stdout
     cluster("verify", "--bundle", tmp_path / "bundle", "--wait", "60s")
 

@@ -40,6 +40,7 @@ struct Announcement {
 struct Findings {
   std::vector<Heard> heard;
   std::set<std::string> notes;
+  std::set<std::string> doubts;  // Of frames that are kept, though a change may have preceded them.
   bool has_second_config = false;
   std::map<Origin, Announcement> announcements;
   std::map<std::uint16_t, std::uint64_t> requests;  // For a configuration, by IDCODE.
@@ -153,11 +154,14 @@ class CapturedStream : public StreamDecoder::Listener {
     for (std::size_t i = 0; i < former.targets.size(); ++i) {
       if (read_alike(*former.config, *part_.config, i)) continue;
       Recording& recording = findings_.heard[former.targets[i].heard].recording;
-      findings_.notes.insert(fmt::format(
-          "'{}' changed its configuration with no sign of when, so its frames from {} to {} {}: {}",
-          recording.sensor.name, format_instant(as_instant(recording.times[former.told_at])),
-          format_instant(as_instant(recording.times.back())),
-          asked ? "are left out" : "may have been read wrongly", former.frames - former.told_at));
+      (asked ? findings_.notes : findings_.doubts)
+          .insert(fmt::format("'{}' changed its configuration with no sign of when, so its frames "
+                              "from {} to {} {}: {}",
+                              recording.sensor.name,
+                              format_instant(as_instant(recording.times[former.told_at])),
+                              format_instant(as_instant(recording.times.back())),
+                              asked ? "are left out" : "may have been read wrongly",
+                              former.frames - former.told_at));
       if (!asked) continue;
       recording.times.resize(former.told_at);
       recording.flags.resize(former.told_at);
@@ -255,7 +259,14 @@ class CaptureReader {
     note(mistimed, "data frames whose fraction is a second or more, left out");
     note(undescribed,
          "data frames that no configuration in the capture is known to describe, left out");
-    note(doubted, "data frames after a break, read by the configuration from before it");
+    if (doubted > 0) {
+      findings_.doubts.insert(fmt::format(
+          "data frames after a break, read by the configuration from before it: {}", doubted));
+    }
+    for (const std::string& doubt : findings_.doubts) {
+      contents.guesses.push_back(
+          {doubt, doubt + "; give --same-config if the earlier configuration holds for them"});
+    }
     std::ranges::move(packet_notes_, std::back_inserter(contents.notes));
     if (refusal_) contents.notes.push_back(*refusal_);
     if (!contents.recordings.empty()) {
@@ -369,6 +380,10 @@ bool is_capture(ByteSpan file) {
 
 Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
   Contents contents = TRY(read_sensors(file, options));
+  if (options.same_config) {
+    for (Guess& guess : std::exchange(contents.guesses, {}))
+      contents.notes.push_back(std::move(guess.note));
+  }
   if (options.sensor.empty()) return contents;
   for (Recording& recording : contents.recordings) {
     const bool alone = contents.recordings.size() == 1;

@@ -180,8 +180,7 @@ SensorSpec sensor_of(const RecordConfig& config, const std::string& name) {
 
 Zone zone_of(const RecordConfig& config, const FileOptions& options, Contents& contents) {
   if (config.utc_offset) return absl::FixedTimeZone(static_cast<int>(*config.utc_offset / 1s));
-  contents.notes.push_back(options.zone_note());
-  contents.flags_used.emplace_back("--tz");
+  contents.note_zone(options.zone);
   return options.zone.value_or(absl::UTCTimeZone());
 }
 
@@ -190,6 +189,21 @@ Result<Instant> instant_in(const Zone& zone, WallTime time) {
   const Instant minute = TRY(instant_of(time.minute, 0s, zone));
   TRY(is_in_leap_second(minute, time.within_minute));
   return minute + time.within_minute;
+}
+
+// Recorders of the revisions before 2013 often write dates in their own country's order.
+void note_date_order(const RecordConfig& config, Instant start, Contents& contents) {
+  const absl::CivilDay read(config.start.minute);
+  if (!config.order_is_the_revisions || read.day() > 12 || read.day() == read.month()) return;
+  const absl::CivilDay swapped(read.year(), read.day(), read.month());
+  const std::string one = absl::FormatCivilTime(read);
+  contents.guesses.push_back(
+      {fmt::format("its date was read as {}, in its revision's order (--date-order gives another)",
+                   one),
+       fmt::format("its date is {} by its revision, but some recorders mean {}: give --date-order "
+                   "dmy or --date-order mdy",
+                   one, absl::FormatCivilTime(swapped)),
+       start + (swapped - read) * 24h});
 }
 
 // Turns times that counted every second into instants, which do not count a leap second.
@@ -255,6 +269,7 @@ Result<Contents> read_record(Part cfg, Part dat, std::string_view dat_name, cons
     return fail(ErrorCode::invalid, "line {}: {} (see --tz)", config.start_line,
                 start.error().message);
   }
+  note_date_order(config, *start, contents);
   Samples samples(config, *start, contents.recordings.front());
   Result<> read = config.encoding == Encoding::ascii
                       ? read_ascii(config, dat.bytes, dat.first_line, samples)

@@ -182,6 +182,10 @@ class ConfigParser {
     TRY(next("the date and time of the first sample", 2, 2));
     config_.start = TRY(wall_time());
     config_.start_line = line_;
+    const auto written = scan_time(field(0));
+    config_.order_is_the_revisions = !order_ && config_.revision < 2013 && written &&
+                                     written->date && !written->date->order &&
+                                     !written->date->month_in_middle;
     const std::size_t decimals =
         field(1).size() - std::min(field(1).find('.'), field(1).size() - 1) - 1;
     // Some programs print seven decimals of a second, and still count microseconds.

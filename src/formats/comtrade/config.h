@@ -50,6 +50,7 @@ struct RecordConfig {
   std::size_t count_line = 0;     // The line that gives the last sample.
   WallTime start;
   std::size_t start_line = 0;
+  bool order_is_the_revisions = false;  // Nothing else puts its day before or after its month.
   std::optional<WallTime> trigger;
   std::optional<Duration> utc_offset;  // Of those two.
   std::optional<Duration> site_utc_offset;

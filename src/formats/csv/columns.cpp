@@ -19,19 +19,30 @@ bool has(const Indexes& columns, std::size_t column) {
   return std::ranges::count(columns, column) > 0;
 }
 
+// A number with a sign before it, or with no more than a unit's symbol after it.
+bool is_like_a_number(std::string_view cell) {
+  constexpr std::ptrdiff_t symbol_letters_max = 4;  // As in "Mvar".
+  const auto* first = std::ranges::find_if(cell, [](unsigned char c) { return std::isalnum(c); });
+  return first != cell.end() && is_digit(*first) && !scan_time(cell) &&
+         std::ranges::count_if(cell, [](unsigned char c) { return std::isalpha(c); }) <=
+             symbol_letters_max;
+}
+
 // One number makes a column numeric, so that a word in it is a bad row and not a change of type.
-// "5 V" and "$5" count as numbers too, and are then refused.
+// So does a column that is mostly such as "5 V" or "$5", which is then refused. Among words, such
+// as "51N pickup" is one more word.
 bool holds_words(const CsvHeader& header, std::size_t column) {
-  bool any = false;
+  std::size_t words = 0;
+  std::size_t like_numbers = 0;
   for (const std::string_view cell : header.sample_of(column)) {
     const CellValue::Kind kind = parse_value(cell, {}).kind;
     if (kind == CellValue::missing) continue;
-    const auto* first = std::ranges::find_if(cell, [](unsigned char c) { return std::isalnum(c); });
-    const bool numeric = first != cell.end() && is_digit(*first) && !scan_time(cell);
-    if (kind != CellValue::other || numeric) return false;
-    any = true;
+    if (kind != CellValue::other || parse_value(cell, {',', true}).kind != CellValue::other ||
+        parse_value(cell, {'.', true}).kind != CellValue::other)
+      return false;
+    ++(is_like_a_number(cell) ? like_numbers : words);
   }
-  return any;
+  return words > 0 && words >= like_numbers;
 }
 
 // How many of the sample's rows differ in these columns.

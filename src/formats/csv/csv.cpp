@@ -237,8 +237,7 @@ std::vector<std::string_view> flags_used(const CsvHeader& header, const CsvColum
     return cell.find(':') != cell.npos;
   });
   const bool from_start = options.start && (times.reads_numbers() || needs.start);
-  if (needs.zone || from_start) flags.emplace_back("--tz");
-  if (from_start) flags.emplace_back("--start");
+  if (from_start) flags.insert(flags.end(), {"--tz", "--start"});
   if (needs.date_order) flags.emplace_back("--date-order");
   if (times.reads_numbers() || (has_clock && options.time_unit == TimeUnit::serial))
     flags.emplace_back("--time-unit");
@@ -320,8 +319,9 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
     needs = {needs.zone || piece.needs.zone, needs.date_order || piece.needs.date_order,
              needs.start || piece.needs.start};
   }
-  if (needs.zone) contents.notes.push_back(options.zone_note());
   contents.flags_used = flags_used(header, columns, *times, needs, options);
+  const bool counts_from_start = times->reads_numbers() || (needs.start && !times->wall_of_start());
+  if (needs.zone || (counts_from_start && options.start_is_local)) contents.note_zone(options.zone);
   const auto has_garbled_word = [](const CsvPiece& piece) {
     return std::ranges::any_of(piece.words.all(), is_garbled);
   };

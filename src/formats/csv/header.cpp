@@ -152,12 +152,30 @@ bool add_header_row(std::vector<Heading>& headings, const Row& row) {
   return used;
 }
 
+// "V (A)" beside "V (B)" is a phase, and not amperes.
+void clear_phases(std::vector<Heading>& headings) {
+  static const std::set<std::string_view> phases{"A", "B", "C", "N", "AB", "BC", "CA",
+                                                 "a", "b", "c", "n", "L1", "L2", "L3"};
+  std::map<std::string, std::vector<Heading*>> by_stem;
+  for (Heading& heading : headings) {
+    if (phases.contains(heading.unit))
+      by_stem[heading.name.substr(0, heading.name.rfind(heading.unit))].push_back(&heading);
+  }
+  for (const auto& [stem, alike] : by_stem) {
+    const std::string first = alike[0]->unit;
+    const bool varies = std::ranges::any_of(alike, [&](auto* each) { return each->unit != first; });
+    if (!varies && !boost::icontains(stem, "voltage")) continue;
+    for (Heading* heading : alike) heading->unit.clear();
+  }
+}
+
 std::vector<Heading> headings_of(Cells cells) {
   if (cells[0].starts_with("# ")) cells[0] = trim(cells[0].substr(1));
   std::vector<Heading> headings;
   for (const std::string_view cell : cells) {
     headings.push_back({text_of_cell(cell), text_of_cell(bracketed_end(cell))});
   }
+  clear_phases(headings);
   return headings;
 }
 

@@ -71,13 +71,13 @@ class PieceParser {
     if (!row[0].starts_with('#') || filled >= columns_.width) return false;
     if (filled == 1 || row[0].starts_with("# ")) return true;
     // A spreadsheet writes #VALUE!, #N/A or ##### where it has no time.
-    const auto is_value = [&](std::string_view cell) {
-      return (parse_value(cell, columns_.style).kind & (CellValue::other | CellValue::missing)) ==
-             0;
-    };
     return !row[0].ends_with('!') && !row[0].ends_with('?') &&
            std::ranges::any_of(row[0], [](char c) { return c >= 'a' && c <= 'z'; }) &&
-           std::ranges::none_of(row, is_value);
+           std::ranges::none_of(row, std::bind_front(&PieceParser::is_value, this));
+  }
+
+  bool is_value(std::string_view cell) const {
+    return (parse_value(cell, columns_.style).kind & (CellValue::other | CellValue::missing)) == 0;
   }
 
   bool add_word(std::string_view cell, CsvPiece::Column& column) {
@@ -116,6 +116,16 @@ class PieceParser {
           describe_column(header_, column), quote(cell),
           columns_.stat_in_hex ? "have four hexadecimal digits" : "do not show bare hexadecimal",
           column + 1);
+    }
+    // Among words, the odd one out is the number.
+    const auto has_value = std::bind_front(&PieceParser::is_value, this);
+    const Cells sample = header_.sample_of(column);
+    const auto number = std::ranges::find_if(sample, has_value);
+    if (number != sample.end() && !header_.mostly(column, has_value)) {
+      return fail(ErrorCode::invalid,
+                  "{0} has {1}, but elsewhere the value {2}: give --text {3} to keep them all as "
+                  "words, or --skip {3}",
+                  describe_column(header_, column), quote(cell), quote(*number), column + 1);
     }
     return fail(ErrorCode::invalid,
                 "{0} has {1}, which is not a number with a decimal {2} that fits 64 bits: correct "

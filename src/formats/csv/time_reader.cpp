@@ -101,6 +101,14 @@ Result<> TimeReader::plan_numbers(const Cells& row, const Decimal& number) {
                 quote(cell));
   }
   if (!unit_ && !options_->start) unit_ = unit_by_size(number);
+  // As seconds since 1970, those that LabVIEW counts from 1904 and NTP from 1900 are after 2060.
+  if (!options_->time_unit && unit_ == TimeUnit::s && number.times(second) > 33'237 * day) {
+    return fail(
+        ErrorCode::invalid,
+        "the time {} is after 2060 if it counts from 1970: give --time-unit s, with --start "
+        "1904-01-01T00:00Z if LabVIEW wrote it, or 1900-01-01T00:00Z for NTP's seconds",
+        quote(cell));
+  }
   if (unit_) return {};
   return fail(ErrorCode::invalid,
               "the time {} does not show its unit: give --time-unit s, ms, us or ns, with --start "

@@ -297,7 +297,7 @@ std::vector<std::int64_t> kept_of(const std::vector<std::int64_t>& seconds, Line
                  {.second = static_cast<std::uint32_t>(some_second + second)});
   }
   const Contents contents = capture.read().value();
-  notes = contents.notes;
+  notes = said_of(contents);
   std::vector<std::int64_t> kept;
   for (const SensorTime time : contents.recordings[0].times)
     kept.push_back(time.time_since_epoch() / std::chrono::seconds(1) - some_second);
@@ -398,7 +398,7 @@ TEST(Pcap, PutsTcpBackTogetherAndJoinsItWithUdp) {
   pcap.add(17, ByteSpan(datagram).first(16), 0x2000);
   const auto contents = read_capture(pcap.bytes, {});
   ASSERT_THAT(rows_in(contents), ElementsAre(says(" 0 1"), says(" 0 2")));
-  EXPECT_THAT(contents->notes, testing::IsEmpty());
+  EXPECT_THAT(said_of(*contents), testing::IsEmpty());
   pcap.bytes.pop_back();
   EXPECT_THAT(error_of(read_capture(pcap.bytes, {})), says("packet 6", "cut short"));
 }
@@ -458,7 +458,7 @@ TEST(Pcap, ReadsInterfacesAndSectionsOfDifferentKinds) {
   const auto contents = read_capture(file, {});
   ASSERT_THAT(rows_in(contents),
               ElementsAre(says(" 0 1"), says(" 0 2"), says(" 0 4"), says(" 0 5")));
-  EXPECT_THAT(contents->notes, ElementsAre(says("USB", "left out: 2")));
+  EXPECT_THAT(said_of(*contents), ElementsAre(says("USB", "left out: 2")));
   for (std::size_t cut = 1; cut < 40; ++cut)
     EXPECT_THAT(error_of(read_capture(ByteSpan(file).first(file.size() - cut), {})),
                 says("packet 6"));
@@ -572,7 +572,7 @@ TEST(C37, AChangeBeforeTheFirstFrameShowsInTheNextAnswer) {
     capture.config(scaled_by(2)).data("0000 0000 0000 0001").data("0000 0000 0000 0001");
     if (asked) append_command(capture.bytes, Frame().stream, CommandCode::config3, {});
     const auto contents = capture.config(scaled_by(4)).data("0000 0000 0000 0001").read();
-    EXPECT_THAT(contents->notes,
+    EXPECT_THAT(said_of(*contents),
                 ElementsAre(says("'North'", asked ? "are left out: 2" : "read wrongly: 2")));
     EXPECT_EQ(rows_in(contents).size(), asked ? 1 : 3);
     EXPECT_THAT(rows_in(contents).back(), says(" 0 4"));
@@ -648,7 +648,7 @@ TEST(Pcap, TwoSourcesWithOneStationAndIdAreTwoSensors) {
   const auto contents = read_capture(hosts.bytes, {});
   ASSERT_THAT(rows_in(contents), ElementsAre(says(" 230"), says(" 69")));
   EXPECT_EQ(contents->recordings.at(1).sensor.name, "North~2");
-  EXPECT_THAT(contents->notes, ElementsAre(says("127.0.0.9", "North~2")));
+  EXPECT_THAT(said_of(*contents), ElementsAre(says("127.0.0.9", "North~2")));
 
   for (const auto& [value, sensors] : {std::pair("0045", 2), {"00E6", 1}}) {
     Pcap ports;

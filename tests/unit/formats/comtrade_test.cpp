@@ -137,7 +137,8 @@ TEST(Comtrade, NoLineMayHaveASurplusField) {
       {{.ending = "ASCII\n0,5"}, "line 12"},
       {{.ending = "ASCII\n1\n0,0\nG,0"}, "line 14"}};
   for (const auto& [cfg, line] : faults) EXPECT_THAT(error_of(read(cfg)), says(line)) << cfg.text();
-  EXPECT_THAT(read({.station = "a,b,1999,,", .hertz = "50,,,"})->notes, ElementsAre(says("UTC")));
+  EXPECT_THAT(said_of(*read({.station = "a,b,1999,,", .hertz = "50,,,"})),
+              ElementsAre(says("UTC"), says("--date-order")));
 }
 
 // Each sample's milliseconds past the start; or else the error.
@@ -266,7 +267,7 @@ TEST(Comtrade, WithNoRateTheTimeColumnRules) {
 TEST(Comtrade, TheTimeCodeOutranksTheZoneGiven) {
   const FileOptions east{.zone = parse_zone("+01:00").value()};
   EXPECT_THAT(rows_in(read({}, two_samples, east))[0], says("T09:00:00.5"));
-  EXPECT_THAT(read({})->notes, Contains(says("UTC")));
+  EXPECT_THAT(said_of(*read({})), Contains(says("UTC")));
   EXPECT_THAT(rows_in(read({.ending = "ASCII\n1\n-5h30,+2\nB,3"}, two_samples, east))[0],
               says("T15:30:00.5"));
 }

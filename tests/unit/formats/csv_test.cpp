@@ -292,8 +292,43 @@ TEST(Csv, SaysWhichZoneItAssumedAndRefusesARepeatedHour) {
   EXPECT_EQ(time_of("2017-11-05 22:33:20", pacific), "2017-11-06T06:33:20.000000000Z");
   EXPECT_THAT(time_of("2017-11-05 01:30:00", pacific), says("line 2", "occurs twice", "--tz"));
   EXPECT_THAT(time_of("2017-03-12 02:30:00", pacific), says("never occurs", "--tz=-08:00"));
-  EXPECT_THAT(read("t,v\n2017-11-05 22:33:20,1\n")->notes, Contains(says("UTC")));
-  EXPECT_THAT(read("t,v\n2017-11-05 22:33:20Z,1\n")->notes, testing::IsEmpty());
+  EXPECT_THAT(said_of(*read("t,v\n2017-11-05 22:33:20,1\n")), Contains(says("UTC")));
+  EXPECT_THAT(said_of(*read("t,v\n2017-11-05 22:33:20Z,1\n")), testing::IsEmpty());
+}
+
+TEST(Csv, AWordMayStartWithADigit) {
+  for (const char* word : {"51N pickup", "3ph", "2nd shot"}) {
+    const auto contents = read(fmt::format("t,why\n1509950000,trip\n1509950001,{}\n", word));
+    EXPECT_THAT(rows_in(contents), ElementsAre(says(" trip"), says(word)));
+  }
+  EXPECT_THAT(rows_in(read("t,why\n1509950000,52A opened\n1509950001,52A closed\n")),
+              ElementsAre(says("opened"), says("closed")));
+  EXPECT_THAT(error_of(read("t,v\n1509950000,5 kV\n1509950001,6 kV\n1509950002,off\n")),
+              says("line 2", "--text"));
+  EXPECT_THAT(error_of(read("t;v\n1509950000;1,5\n1509950001;Error\n1509950002;Error\n")),
+              says("line 3", "--text"));
+}
+
+TEST(Csv, ABareNumberAmongWordsIsNamedInTheRefusal) {
+  EXPECT_THAT(error_of(read("t,why\n1509950000,trip\n1509950001,close\n1509950002,51\n")),
+              says("line 2", "'trip'", "'51'", "--text 2"));
+}
+
+TEST(Csv, APhaseInBracketsIsNoUnit) {
+  const auto units_of = [](std::string_view headings) {
+    const auto contents = read(fmt::format("t,{}\n1509950000,1,2\n", headings));
+    Lines units;
+    for (const Channel& each : contents->recordings[0].sensor.channels) units.push_back(each.unit);
+    return units;
+  };
+  EXPECT_THAT(units_of("V (A),V (C)"), ElementsAre("", ""));
+  EXPECT_THAT(units_of("Voltage (A),Current (A)"), ElementsAre("", "A"));
+  EXPECT_THAT(units_of("Ia (A),Oil (C)"), ElementsAre("A", "C"));
+}
+
+TEST(Csv, SecondsSince1904AreNotTakenForAFarFuture) {
+  EXPECT_THAT(time_of("3700000000.5"), says("1904", "--time-unit"));
+  EXPECT_THAT(time_of("3700000000.5", {.time_unit = TimeUnit::s}), says("2087-"));
 }
 
 // The times of day in UTC, of rows that are given by their cells of time.

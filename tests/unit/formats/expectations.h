@@ -45,6 +45,13 @@ inline Lines rows_in(const Result<Contents>& contents) {
   return rows;
 }
 
+// Its notes, and then its guesses.
+inline Lines said_of(const Contents& contents) {
+  Lines said = contents.notes;
+  for (const Guess& guess : contents.guesses) said.push_back(guess.note);
+  return said;
+}
+
 inline std::string error_of(const Result<Contents>& contents) {
   return contents ? "no error" : contents.error().message;
 }

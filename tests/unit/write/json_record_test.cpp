@@ -49,6 +49,16 @@ TEST(JsonRecord, TakesNanAndInfinityAsPythonWritesThem) {
   EXPECT_FALSE(parse_json_record(R"({"sensor": NaN, "values": {"v": 1}})"));
 }
 
+TEST(JsonRecord, TakesNullForNanWhereAChannelHasOne) {
+  for (const char* type : {"float32", "float64"})
+    EXPECT_EQ(packed_as(type, "null").value(), packed_as(type, "\"NaN\"").value());
+  for (const char* type : {"int64", "uint16", "bool", "blob"})
+    EXPECT_THAT(packed_as(type, "null").error().message, HasSubstr("is null"));
+  for (const char* line : {"null", R"({"sensor":"a","values":{"v":1},"tags":{"k":null}})",
+                           R"({"sensor":"a","values":{"v":[null]}})"})
+    EXPECT_FALSE(parse_json_record(line)) << line;
+}
+
 TEST(JsonRecord, RefusesAValueInAnotherUnitThanItsChannels) {
   const auto record = parse_json_record(R"({"sensor":"a","units":{"v":"kV"},"values":{"v":1}})");
   Bytes bytes;
@@ -62,7 +72,7 @@ TEST(JsonRecord, TakesANumberOnlyIfItKeepsItsDigits) {
     EXPECT_TRUE(packed_as("float64", kept)) << kept;
   }
   for (const char* lost : {"9007199254740993", "0.1234567890123456789", "1e-400", "1e400",
-                           "1800000000000000100", "\"1\"", "null"}) {
+                           "1800000000000000100", "\"1\""}) {
     EXPECT_FALSE(packed_as("float64", lost)) << lost;
   }
   EXPECT_TRUE(packed_as("float32", "59.98"));

@@ -1,0 +1,229 @@
+#include "import/stored_rows.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+#include "wire/amendment_keys.h"
+
+namespace freezeframe {
+namespace {
+
+using formats::Recording;
+
+// Expiry goes on during a search, which then starts again.
+constexpr int expiries_max = 20;
+
+// A record that was lifted in the store that a file came from may not have been in this one.
+Instant earliest_stamp(const Recording& recording) {
+  Instant earliest = recording.stamp_of(0);
+  for (std::size_t row = 0; row < recording.size(); ++row) {
+    if ((recording.flags_of(row) & (flag::lifted | flag::corrected)) == flag::lifted)
+      earliest = std::min(earliest, as_instant(recording.times[row]));
+  }
+  return earliest;
+}
+
+template <class T>
+bool is_expired(const Result<T>& read) {
+  return !read && read.error().code == ErrorCode::expired;
+}
+
+}  // namespace
+
+void StampShifts::add(const Records& records, std::size_t row) {
+  const Duration by = records.stamp[row] - as_instant(records.time[row]);
+  least = std::min(least, by);
+  greatest = std::max(greatest, by);
+}
+
+// One pass over a sensor's records, in order of their stamps.
+class StoredRowFinder::Search {
+ public:
+  Search(StoredRowFinder& finder, const Recording& recording, const RowsByTime& by_time,
+         SensorId sensor)
+      : finder_(finder),
+        recording_(recording),
+        by_time_(by_time),
+        options_(finder.options_),
+        corrections_(finder.corrections_[sensor]),
+        shifts_(corrections_),
+        rows_{std::vector<bool>(recording.size())} {
+    options_.sensors = {sensor};
+    options_.with_late = true;
+  }
+
+  // Empty if the records showed a greater correction than the pass had allowed for.
+  Result<std::optional<StoredRows>> run() {
+    const Duration margin = finder_.dataset_.max_skew;
+    const StampShifts allowed{corrections_.least - margin, corrections_.greatest + margin};
+    const Instant last = recording_.stamp_of(recording_.size() - 1);
+    Instant to = std::min(last + allowed.greatest, std::max(finder_.stable_, last + margin));
+    due_ = to + finder_.longest_delay_;
+    TRY(read(earliest_stamp(recording_) + allowed.least, to));
+    // A record may have been lifted by any amount. But a sensor's are stamped in order, so one that
+    // was not, and that came once all the rows' were due, is the last to look at.
+    for (Duration step = due_ - to + margin; !has_passed_ && to < finder_.saved_through_;
+         step *= 2) {
+      const Instant from = to;
+      to = std::min(from + step, from < finder_.stable_ ? finder_.stable_ : finder_.saved_through_);
+      TRY(read(from, to));
+    }
+    if (corrections_.least < allowed.least || corrections_.greatest > allowed.greatest)
+      return std::nullopt;
+    leave_out_the_unseen();
+    return std::move(rows_);
+  }
+
+ private:
+  // Reads whatever is kept of (from, to], and notes the rest.
+  Result<> read(Instant from, Instant to) {
+    for (const Span& kept : finder_.kept_) {
+      const Span part{std::max(from, kept.from), std::min(to, kept.to)};
+      if (part.from > part.to) continue;
+      if (part.from > reached_) TRY(read_last_by(part.from));
+      TRY(finder_.reader_.range(part.from, part.to, options_, [this](const Records& records) {
+        take(records);
+        return Result<>();
+      }));
+      reached_ = part.to;
+    }
+    return {};
+  }
+
+  // A picture still shows a sensor's last record from before the span that is kept. Only between
+  // that and what was read before can there be records that no read shows.
+  Result<> read_last_by(Instant at) {
+    ReadOptions options = options_;
+    Instant last = beginning_of_time;
+    // A late record would hide the saved one before it, which the final view still shows.
+    for (const bool with_late : {true, false}) {
+      options.with_late = with_late;
+      const auto records = TRY(finder_.reader_.at(at, options)).records;
+      if (records->empty() || records->stamp[0] <= reached_) break;
+      take(*records);
+      last = std::max(last, records->stamp[0]);
+      if ((records->flags[0] & flag::late) == 0) break;
+    }
+    const auto starts_there = [&](const Span& kept) { return kept.from == at; };
+    if (last > reached_ && std::ranges::any_of(finder_.kept_, starts_there))
+      hidden_.push_back({reached_, last});
+    return {};
+  }
+
+  void take(const Records& records) {
+    for (std::size_t row = 0; row < records.size(); ++row) {
+      const std::uint32_t flags = records.flags[row];
+      if ((flags & flag::corrected) != 0) corrections_.add(records, row);
+      if ((flags & (flag::corrected | flag::lifted)) != 0) shifts_.add(records, row);
+      has_passed_ |= records.stamp[row] > due_ && (flags & (flag::lifted | flag::late)) == 0;
+      for (const std::size_t own : by_time_.near(records.time[row], same_report_within)) {
+        if (rows_.left_out[own]) continue;
+        rows_.left_out[own] = true;
+        ++rows_.found;
+        if (!std::ranges::equal(recording_.values_of(own), records.values_of(row)))
+          ++rows_.differing;
+        break;
+      }
+    }
+  }
+
+  void leave_out_the_unseen() {
+    for (std::size_t row = 0; row < recording_.size() && !hidden_.empty(); ++row) {
+      const Instant time = as_instant(recording_.times[row]);
+      const auto may_hide_it = [&](const Span& hidden) {
+        return time + shifts_.greatest > hidden.from && time + shifts_.least <= hidden.to;
+      };
+      if (rows_.left_out[row] || std::ranges::none_of(hidden_, may_hide_it)) continue;
+      rows_.left_out[row] = true;
+      ++rows_.unseen;
+    }
+  }
+
+  StoredRowFinder& finder_;
+  const Recording& recording_;
+  const RowsByTime& by_time_;
+  ReadOptions options_;
+  StampShifts& corrections_;
+  StampShifts shifts_;  // By corrections and by lifts.
+  StoredRows rows_;
+  Instant reached_ = beginning_of_time;
+  std::vector<Span> hidden_;  // Where the sensor may have had records that no read shows.
+  Instant due_;
+  bool has_passed_ = false;
+};
+
+StoredRowFinder::StoredRowFinder(Reader& reader, DatasetHead dataset, Duration longest_delay,
+                                 ReadOptions options)
+    : reader_(reader),
+      dataset_(std::move(dataset)),
+      longest_delay_(longest_delay),
+      options_(std::move(options)) {}
+
+// One record at most is read.
+Result<bool> StoredRowFinder::has_expired(Instant from, Instant to) {
+  bool has_begun = false;
+  const Result<> read = reader_.range(from, to, options_, [&](const Records&) -> Result<> {
+    has_begun = true;
+    return fail(ErrorCode::failed, "that is enough");
+  });
+  if (!has_begun && !is_expired(read)) TRY(read);
+  return !has_begun && !read;
+}
+
+// What is kept is the holds, and everything from some horizon on.
+Result<> StoredRowFinder::find_kept_spans() {
+  Instant horizon = TRY(reader_.stable(options_));
+  const Instant stable = horizon;
+  for (Instant gone = kept_.back().from - 1ns; gone + 1ns < horizon;) {
+    const Instant middle = gone + (horizon - gone) / 2;
+    (TRY(has_expired(middle, stable)) ? gone : horizon) = middle;
+  }
+  std::vector<Span> spans{{horizon, end_of_time}};
+  for (const EventHold& hold : reader_.fetch_dataset()->holds) {
+    if (hold.from < horizon && !TRY(has_expired(hold.from, std::min(hold.to, horizon))))
+      spans.push_back({hold.from, hold.to});
+  }
+  std::ranges::sort(spans, {}, &Span::from);
+  kept_.clear();
+  for (const Span& span : spans) {
+    if (kept_.empty() || span.from > kept_.back().to) kept_.push_back(span);
+    kept_.back().to = std::max(kept_.back().to, span.to);
+  }
+  return {};
+}
+
+Result<> StoredRowFinder::check_is_kept(Instant first, Instant last) {
+  if (!TRY(has_expired(first, last))) return {};
+  return fail(ErrorCode::expired,
+              "its rows from {} to {} reach past the retention, and no hold covers them all",
+              format_instant(first), format_instant(last));
+}
+
+// A sensor may have no record near its rows' times, since all are stamped far from them.
+Result<Instant> StoredRowFinder::catch_up() {
+  stable_ = TRY(reader_.stable(options_));
+  saved_through_ = std::max(wall_now(), stable_) + dataset_.max_skew;
+  const auto present = TRY(reader_.at(stable_, options_)).records;
+  for (std::size_t row = 0; row < present->size(); ++row) {
+    if ((present->flags[row] & flag::corrected) != 0)
+      corrections_[present->sensor[row]].add(*present, row);
+  }
+  return stable_;
+}
+
+Result<StoredRows> StoredRowFinder::find(const Recording& recording, const RowsByTime& by_time,
+                                         SensorId sensor) {
+  for (int expiries = 0;;) {
+    auto rows = Search(*this, recording, by_time, sensor).run();
+    if (is_expired(rows) && ++expiries <= expiries_max) {
+      TRY(find_kept_spans());
+      TRY(check_is_kept(recording.stamp_of(0), recording.stamp_of(recording.size() - 1)));
+    } else if (std::optional<StoredRows> found = TRY(std::move(rows))) {
+      return std::move(*found);
+    }
+  }
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,63 @@
+// Finds which of a file's rows a live dataset has already, so that an amendment adds only the rest.
+// Expiry hides parts of the past, and a row whose record could lie in one is never taken for new.
+#pragma once
+
+#include <map>
+
+#include "freezeframe/reader.h"
+#include "import/rows_by_time.h"
+
+namespace freezeframe {
+
+struct StoredRows {
+  std::vector<bool> left_out;   // For each row.
+  std::uint64_t found = 0;      // Of those, how many have a record.
+  std::uint64_t differing = 0;  // Of these, how many have other values than it.
+  std::uint64_t unseen = 0;     // The rest, which may have a record that has expired.
+};
+
+// How far a sensor's stamps have been seen to lie from its times. It may be any distance.
+struct StampShifts {
+  Duration least{};
+  Duration greatest{};
+
+  void add(const Records& records, std::size_t row);
+};
+
+// Its calls block, and fail as a read does.
+class StoredRowFinder {
+ public:
+  // `longest_delay` is the most by which a saved record may have followed its time.
+  StoredRowFinder(Reader& reader, DatasetHead dataset, Duration longest_delay, ReadOptions options);
+
+  // Fails as `expired` unless reads can show every instant of the span.
+  Result<> check_is_kept(Instant first, Instant last);
+
+  // `find` covers every record that was saved before the last call of this. Gives a stable instant.
+  Result<Instant> catch_up();
+
+  // The recording is sorted, and has the sensor's channels.
+  Result<StoredRows> find(const formats::Recording& recording, const RowsByTime& by_time,
+                          SensorId sensor);
+
+ private:
+  class Search;
+  struct Span {
+    Instant from;
+    Instant to;
+  };
+
+  Result<bool> has_expired(Instant from, Instant to);
+  Result<> find_kept_spans();
+
+  Reader& reader_;
+  const DatasetHead dataset_;
+  const Duration longest_delay_;
+  const ReadOptions options_;
+  std::vector<Span> kept_{{beginning_of_time, end_of_time}};  // Rising, and apart.
+  std::map<SensorId, StampShifts> corrections_;
+  Instant stable_;
+  Instant saved_through_;  // No record that was saved by then has a later stamp.
+};
+
+}  // namespace freezeframe
