@@ -9,8 +9,8 @@ from pmu import RATE
 from python_package import freezeframe as ff
 from scripted_pmu import Counting
 from site_gateway import Gateway, final_records
-from usage import (EXPIRED, MS, SECOND, digests, import_text, nanos, now, picture, record,
-                   records_stored, rows, write)
+from usage import (EXPIRED, MS, SECOND, digests, import_text, nanos, now, picture, records_stored,
+                   rows)
 
 STEP = 20 * MS
 
