@@ -237,7 +237,7 @@ bool Requests::apply(Config& config, const Circumstances& circumstances) const {
            std::tie(other->request.hears_from, one->until);
   });
   for (const auto* open : opens) {
-    if (gives_way(open->request)) continue;
+    if (gives_way(open->request, config)) continue;
     changed |= apply_open(config, open->request, silence_before(open->request), circumstances);
   }
   // A sensor that nobody has claimed may have late records, or records in a spool.
@@ -294,8 +294,11 @@ bool Requests::awaits_standby(const Stream& stream, const Config& config) const 
 }
 
 // One that waits a whole grace may lack records. So it also waits out the grace of another that has
-// heard more, whose Open may only have been lost.
-bool Requests::gives_way(const Open& open) const {
+// heard more, whose Open may only have been lost. But once the stream is closed nothing holds the
+// frontier for that other, and the wait would only make this one's records late too.
+bool Requests::gives_way(const Open& open, const Config& config) const {
+  const Stream* replaced = config.find(open.replaces);
+  if (replaced == nullptr || replaced->closed) return false;
   const auto has_heard_more = [&](const auto& entry) {
     const Open& other = entry.second.request;
     return other.replaces == open.replaces && other.hears_from < open.hears_from;

@@ -50,7 +50,7 @@ class Requests {
 
   bool close_streams(Config& config, const Circumstances& circumstances) const;
   bool awaits_standby(const Stream& stream, const Config& config) const;
-  bool gives_way(const Open& open) const;
+  bool gives_way(const Open& open, const Config& config) const;
   std::optional<Duration> silence_before(const Open& open) const;
 
   std::map<Nonce, Pending<Open>> opens_;

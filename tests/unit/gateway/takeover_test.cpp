@@ -95,6 +95,20 @@ TEST(Standby, ThatHasHeardForLongerGoesFirst) {
   EXPECT_EQ(elder.answer(ticket).verdict, Verdict::saved);
 }
 
+TEST(Standby, WaitsForNoDeadElderOnceTheStreamIsClosed) {
+  Rig rig({.lateness = 50ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const GatewayOptions pair{.slot = "north", .grace = 1s, .standby = true};
+  Station& writer = rig.add_gateway({sensor}, {.slot = "north", .grace = 1s});
+  Station& elder = rig.add_gateway({sensor}, pair);
+  rig.run_for(100ms);
+  elder.kill();
+  rig.run_for(300ms);
+  Station& younger = rig.add_gateway({sensor}, pair);
+  writer.core().finish();
+  EXPECT_TRUE(rig.run_until([&] { return younger.core().status().groups_writing == 1; }, 100ms));
+}
+
 // The writer of group 1 cannot follow the sensor there, since it cannot reach its first group.
 TEST(Standby, TakesOverForASensorThatItHasFollowedIntoTheGroup) {
   Rig rig({.groups = 2});
