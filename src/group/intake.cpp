@@ -62,7 +62,20 @@ Intake::Readiness Intake::readiness_of(const Batch& batch, Now now) const {
     RARE_PATH("intake: a seal waits for the clock");
     return Readiness::early;
   }
-  return Readiness::ready;
+  return waits_for_writers(*stream, now.steady) ? Readiness::early : Readiness::ready;
+}
+
+bool Intake::waits_for_writers(const Stream& stream, Uptime now) const {
+  const Resumption::Gate gate = resumption_.gate(now);
+  if (gate == Resumption::Gate::open || !stream.writer_holds_frontier() ||
+      state_.committed->settings.kind != DatasetKind::live) {
+    return false;
+  }
+  RARE_PATH("intake: a batch waits out an outage");
+  const Prefix appended = state_.store.appended(stream.id);
+  const Instant delivered = std::max(state_.store.delivered_seal(stream.id), stream.floor);
+  return gate == Resumption::Gate::shut || (appended.count > state_.rows.delivered(stream.id) &&
+                                            appended.seal > delivered + timing::outage);
 }
 
 bool Intake::is_too_far_ahead(const Batch& batch, Instant clock) const {
@@ -165,14 +178,14 @@ void Intake::keep(Batch batch, WriterId writer) {
 }
 
 Uptime Intake::on_turn(Now now) {
-  Uptime next = never;
+  Uptime next = early_.empty() ? never : resumption_.opens_at(now.steady);
   for (auto kept = early_.begin(); kept != early_.end();) {
     const auto& [batch, writer] = kept->second;
     const Readiness readiness =
         is_anothers(batch.stream, writer) ? Readiness::useless : readiness_of(batch, now);
     if (readiness == Readiness::early) {
       if (batch.seal > now.wall || is_too_far_ahead(batch, now.wall))
-        next = now.steady + timing::clock_step;
+        next = std::min(next, now.steady + timing::clock_step);
       kept = early_.upper_bound({batch.stream, std::numeric_limits<std::uint64_t>::max()});
       continue;
     }

@@ -3,13 +3,15 @@
 
 #include <map>
 
+#include "group/resumption.h"
 #include "group/state.h"
 
 namespace freezeframe::protocol {
 
 class Intake {
  public:
-  explicit Intake(const ReplicaState& state) : state_(state) {}
+  Intake(const ReplicaState& state, const Resumption& resumption)
+      : state_(state), resumption_(resumption) {}
 
   // From a writer. Stores the batch, or keeps it until it can be stored. An error means that the
   // batch is invalid or that the disk is full. Here and in `on_turn`, `now` is a vouched one.
@@ -36,6 +38,7 @@ class Intake {
   enum class Readiness { ready, early, useless };
 
   Readiness readiness_of(const Batch& batch, Now now) const;
+  bool waits_for_writers(const Stream& stream, Uptime now) const;
   Instant greatest_own_time(const Batch& batch) const;
   bool is_past_end(const Batch& batch) const;
   Result<> append(const Batch& batch);
@@ -44,6 +47,7 @@ class Intake {
   void keep(Batch batch, WriterId writer);
 
   const ReplicaState& state_;
+  const Resumption& resumption_;
   // Without these, a replica that fetches to close a gap would drop the live batches meanwhile,
   // and so open the next gap.
   std::map<std::pair<StreamId, std::uint64_t>, std::pair<Batch, WriterId>> early_;

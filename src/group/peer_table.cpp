@@ -127,6 +127,14 @@ bool PeerTable::hears_majority(Now now) const {
   return state_.latest() != nullptr && state_.latest()->is_majority(heard);
 }
 
+bool PeerTable::is_alone(Now now) const {
+  Nodes heard{state_.self};
+  for (const auto& [node, peer] : entries_) {
+    if (!peer.cut_off && is_up(node, now)) heard.push_back(node);
+  }
+  return state_.latest() == nullptr || !state_.latest()->is_majority(heard);
+}
+
 Duration PeerTable::out_of_touch_for(Now now) const {
   Uptime all_heard_at = now.steady;
   for (const NodeId node : replicas()) {

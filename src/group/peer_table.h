@@ -39,6 +39,9 @@ class PeerTable {
   Voters present(Now now) const;
   bool hears_majority(Now now) const;
 
+  // It hears no majority, or will not once its lost connections have timed out.
+  bool is_alone(Now now) const;
+
   // How long ago it last heard a client, or else every peer.
   Duration out_of_touch_for(Now now) const;
 

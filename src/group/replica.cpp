@@ -132,6 +132,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   }
   // What an old batch says of its writer's hearing is no news of the present.
   const bool deaf = append.deaf && !is_old(append, now);
+  resumption_.on_out(next_turn_, now.steady);
   const Result<> taken = intake_.offer(std::move(append.batch), append.writer, clock_.vouched(now));
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
@@ -269,6 +270,8 @@ void Replica::on_disconnect(Peer peer) {
 void Replica::advance(Now now) {
   if (stopped_) return;
   if (is_back_from_outage(now)) outage_ended_at_ = now.steady;
+  resumption_.on_out(std::min(out_since_, next_turn_), now.steady);
+  resumption_.on_turn(peers_.is_alone(now), now.steady);
   const Uptime awake_until = std::clamp(now.steady, last_turn_, next_turn_ + timing::turn_slack);
   state_.running += awake_until - std::exchange(last_turn_, now.steady);
 

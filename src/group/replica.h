@@ -121,7 +121,8 @@ class Replica final : public Standing {
   Terms terms_{state_, peers_, silence_, proposer_};
   Lives lives_{state_, terms_};
   Farewells farewells_{state_};
-  Intake intake_{state_};
+  Resumption resumption_;
+  Intake intake_{state_, resumption_};
   Fetcher fetcher_{state_, peers_, intake_};
   Delivery delivery_{state_};
   Publisher publisher_{state_, delivery_};

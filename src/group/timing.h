@@ -75,6 +75,10 @@ constexpr Duration outage = 2 * term_timeout_min;
 // By this long after an outage, a writer has polled, been answered and asked to open.
 constexpr Duration writers_heard_after = 2 * freezeframe::timing::ask_every;
 
+// After an outage this long, the other writers' batches wait for that too. A shorter one may be a
+// stall of a busy machine, which waiting would only make worse.
+constexpr Duration long_outage = 250ms;
+
 // The clock stream's step, and how far it moves at once while nobody reads.
 constexpr Duration clock_step = 1ms;
 constexpr Duration idle_clock_step = 100 * clock_step;

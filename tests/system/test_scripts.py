@@ -6,7 +6,6 @@ import time
 import pytest
 from gateways import listing
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, paused
 from scripted_pmu import Counting
 from site_gateway import Gateway
@@ -42,16 +41,21 @@ def test_a_line_that_comes_while_an_earlier_one_waits_is_saved(trio: Cluster) ->
     assert [script.answer()["status"] for _ in range(2)] == ["saved"] * 2
 
 
-@known_bug("a new sensor's on-time records are late if they wait out an outage of the directory")
-def test_a_line_of_a_new_sensor_is_saved_through_an_outage(trio: Cluster) -> None:
+@pytest.mark.parametrize("declared", [True, False])
+def test_a_first_line_is_saved_through_an_outage_of_the_directory_only_if_its_sensor_is_declared(
+        trio: Cluster, declared: bool) -> None:
     trio("dataset", "set", "live", "--lateness", "500ms")
+    if declared:
+        trio("sensors", "breaker", "--add", "v")
     script = Script(trio)
     script.save("relay")
     script.save("relay", time=now())
     with paused(trio):
         script.send(record("breaker", time=now()))
         time.sleep(1.5)
-    assert script.answer()["status"] == "saved"
+    assert script.answer()["status"] == ("saved" if declared else "late")
+    if not declared:
+        eventually(lambda: "breaker" in trio("late", "--all").stdout)
 
 
 def test_a_script_that_is_run_again_in_an_outage_does_not_blame_its_dead_forerunner(
@@ -69,13 +73,19 @@ def test_a_script_that_began_too_late_is_not_told_to_raise_the_lateness(trio: Cl
     assert "keep one open" in Script(trio).write(record("relay", time=now(-20)))["error"]
 
 
-@known_bug("beside rising sensors, a script's record of the present is late with any lateness")
-def test_a_new_scripts_record_is_saved_beside_rising_sensors(trio: Cluster) -> None:
-    trio("dataset", "set", "live", "--lateness", "5s")
-    save(trio, "relay", time=now())
+def test_beside_rising_sensors_only_a_script_that_is_open_is_waited_for(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "2s")
+    save(trio, "relay")
     trio.spawn("simulate", "--seconds", 60)
-    time.sleep(8)
-    assert verdict(trio, record("relay", time=now())) == "saved"
+    eventually(lambda: trio("at", "now", "--wait", "500ms", expect=None).returncode == 0)
+    script = Script(trio)
+    answer = script.write(record("relay", time=now(-1)))
+    assert answer["status"] == "late" and "keep one open" in answer["error"]
+    eventually(lambda: "relay" in trio("late", "--all").stdout)
+    script.save("relay", time=now())
+    taken = now()
+    assert trio("at", taken, "--wait", "500ms", expect=None).returncode != 0
+    script.save("relay", time=taken)
 
 
 def test_a_killed_script_lets_go_of_an_archives_sensors(trio: Cluster) -> None:

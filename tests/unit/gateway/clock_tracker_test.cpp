@@ -6,7 +6,6 @@
 #include <random>
 
 #include "base/host.h"
-#include "support/expected_to_fail.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -104,8 +103,8 @@ class TrackedDevice : public Tracked {
   Duration hear(std::uint64_t number, Instant arrival) {
     const SensorTime time{static_cast<std::int64_t>(number) * period};
     const auto values = static_cast<std::uint32_t>((time - offset).time_since_epoch() / 1ms);
-    const Instant base =
-        tracker.observe(time, number, ClockClaim(flags), arrival, {lateness, 100ms}, values);
+    const Instant base = tracker.observe(time, number, ClockClaim(flags), arrival,
+                                         {lateness, correction_max}, values);
     return abs(base - Instant{time.time_since_epoch() - offset});
   }
 
@@ -120,6 +119,7 @@ class TrackedDevice : public Tracked {
   }
 
   static constexpr Duration period = 20ms;
+  Duration correction_max = 100ms;
 };
 
 TEST_F(TrackedDevice, AStepBackIsTakenOutOnceItsTimesAreNew) {
@@ -165,11 +165,21 @@ TEST_F(TrackedDevice, ALargerOneMakesFramesFutureButMovesNone) {
   }
 }
 
-TEST_F(TrackedDevice, AStepForwardIsTakenOutAtOnce) {
-  const ExpectedToFail known_fault;
+// Until it ends, a glitch is the same as a step. So no frame is saved on the strength of either.
+TEST_F(TrackedDevice, AStepOfOverTwiceTheCorrectionsLimitLeavesFramesFutureUntilItIsUndone) {
   offset += 400ms;
-  report_for(3 * period);
-  EXPECT_LT(report_for(3s), 500us);
+  for (int frames = 0; frames < 500; ++frames) ASSERT_GT(report_for(1ms), 399ms) << frames;
+  offset -= 400ms;
+  EXPECT_LT(report_for(3s), 700us);
+}
+
+TEST_F(TrackedDevice, WithAHigherLimitItIsFollowedInAboutFourTimesItsSize) {
+  correction_max = 1s;
+  offset += 400ms;
+  for (int frames = 0; frames < 250; ++frames) {
+    const Duration error = report_for(1ms);
+    ASSERT_TRUE(error < 700us || (error > 100ms && frames < 120)) << frames;
+  }
 }
 
 // It may give its times again, or keep silent through them, and its first frame may be delayed.

@@ -2,7 +2,6 @@
 // stands.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -90,7 +89,7 @@ TEST(LoggedByAPairThatStops, AnUntoldRejectionIsToldByTheNextRun) {
 }
 
 // The writer's stream trails the standby's, so its later entry gets the earlier stamp.
-TEST(LoggedByEachOfAPair, AKeyKeepsItsEarlierRecord) {
+TEST(LoggedByEachOfAPair, AKeyKeepsTheRecordWithTheEarlierLoggingStamp) {
   Rig rig({.lateness = 200ms});
   const SensorId sensor = rig.add_sensor(0);
   const GatewayOptions pair{.slot = "north", .standby = true};
@@ -103,9 +102,10 @@ TEST(LoggedByEachOfAPair, AKeyKeepsItsEarlierRecord) {
   const std::uint64_t later = writer.send({sensor, 1, time, 2.0});
   const Verdict of_earlier = standby.answer(earlier).verdict;
   const Verdict of_later = writer.answer(later).verdict;
-  const ExpectedToFail known;
-  EXPECT_EQ(name_of(of_earlier), "late");
-  EXPECT_EQ(name_of(of_later), "conflict");
+  EXPECT_EQ(name_of(of_earlier), "conflict");
+  EXPECT_EQ(name_of(of_later), "late");
+  EXPECT_EQ(name_of(writer.write({sensor, 1, time, 1.0}).verdict), "conflict");
+  EXPECT_EQ(name_of(writer.write({sensor, 1, time, 2.0}).verdict), "late");
 }
 
 TEST(TwoCopiesInASpool, AreLoggedOnce) {

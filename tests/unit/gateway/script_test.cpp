@@ -37,7 +37,7 @@ TEST(FarScript, WritesThoughARoundTripOutlastsItsUsualGrace) {
 }
 
 // The script has written only another group, when this one goes out.
-Verdict verdict_on_a_first_record_in_an_outage(Rig& rig) {
+Verdict verdict_on_a_first_record_in_an_outage(Rig& rig, Duration unheard_for = 10ms) {
   const SensorId relay = rig.add_sensor(0);
   const SensorId known = rig.add_sensor(1);
   Station& script = rig.add_gateway({known}, {});
@@ -49,7 +49,7 @@ Verdict verdict_on_a_first_record_in_an_outage(Rig& rig) {
   const std::uint64_t ticket = script.send({relay, 1, rig.now()});
   rig.run_for(1s);
   rig.pause_group(0, false);
-  rig.run_for(10ms);
+  rig.run_for(unheard_for);
   script.seat.cut_off_from.reset();
   return script.answer(ticket).verdict;
 }
@@ -62,9 +62,15 @@ TEST(FirstRecordInAnOutage, IsNotPassedByTheClock) {
 TEST(FirstRecordInAnOutage, IsNotPassedByAnotherWriter) {
   Rig rig({.groups = 2, .lateness = 20ms});
   rig.add_gateway({rig.add_sensor(0)});
-  const Verdict verdict = verdict_on_a_first_record_in_an_outage(rig);
-  const ExpectedToFail known;
-  EXPECT_EQ(verdict, Verdict::saved);
+  EXPECT_EQ(verdict_on_a_first_record_in_an_outage(rig), Verdict::saved);
+}
+
+// A group cannot wait for good for a writer that it has never heard of.
+TEST(FirstRecordInAnOutage, IsLoggedAsLateIfItsWriterStaysUnheard) {
+  Rig rig({.groups = 2, .lateness = 20ms});
+  rig.add_gateway({rig.add_sensor(0)});
+  EXPECT_EQ(verdict_on_a_first_record_in_an_outage(rig, 200ms), Verdict::late);
+  EXPECT_EQ(rig.verdict_in_group({SensorId{1}, 1, 1}), Verdict::late);
 }
 
 // The outage keeps the killed run's claim, behind which its successor must read of the move.
