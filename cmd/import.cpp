@@ -237,6 +237,9 @@ Action define(CLI::App& app) {
   app.add_flag("--same-units", arguments->import.same_units,
                "Values are in their sensor's units, where only one of the two states any")
       ->needs(amend);
+  app.add_flag("--true-times", arguments->import.true_times,
+               "The files' times are right, though their sensor's clock is far off")
+      ->needs(amend);
   app.add_flag("--same-config", arguments->file.same_config,
                "A captured device kept its configuration, where the capture does not show it")
       ->needs(amend);

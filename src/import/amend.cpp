@@ -32,6 +32,9 @@ constexpr std::size_t rows_per_turn = 16;
 // Of a record in a batch, besides its values.
 constexpr std::size_t row_overhead = 16;
 
+// With room for a clock to drift during an outage.
+constexpr Duration far_correction = same_report_corrected_within * 9 / 10;
+
 std::size_t bytes_of(const std::vector<Recording>& recordings) {
   std::size_t bytes = 0;
   for (const Recording& each : recordings) bytes += each.values.size() + each.size() * row_overhead;
@@ -122,6 +125,7 @@ class Amendment {
     Duration longest_delay = TRY(greatest_ever("lateness", dataset().lateness));
     longest_delay += TRY(greatest_ever("max_skew", dataset().max_skew));
     finder_ = std::make_unique<StoredRowFinder>(reader_, dataset(), longest_delay, patient());
+    TRY(finder_->catch_up());
     TRY(survey());
     TRY(register_sensors());
     writers_ = TRY(SideWriters::open(admin_.cluster(), "import --amend", Admin::default_patience));
@@ -228,11 +232,26 @@ class Amendment {
     }
     const Result<> kept = finder_->check_is_kept(first, last);
     if (!kept) return fail(kept.error().code, "{}: {}", recording.origin, kept.error().message);
+    if (known != nullptr && !options_.true_times) TRY(check_clock(recording, *known, last));
     report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
                              recording.size(), formats::count_shared_times(recording), first,
                              last});
     report_.rows += recording.size();
     return {};
+  }
+
+  // Rows are stamped at their own times. If those are by a clock that is far off, they would lie
+  // among other instants' records for ever, and too far from a backlog's to give way to them.
+  Result<> check_clock(const Recording& recording, const Sensor& sensor, Instant last) {
+    const Duration correction = TRY(finder_->correction_by(sensor.id, last));
+    if (correction < far_correction) return {};
+    const StoredRows rows = TRY(finder_->find(recording, RowsByTime(recording), sensor.id));
+    if (rows.found + rows.unseen == recording.size()) return {};
+    return fail(ErrorCode::invalid,
+                "{}: the clock of sensor '{}' is off by {}, and rows are not corrected. An "
+                "amendment cannot be undone: give --true-times if the file has a right clock's "
+                "times. If it has that sensor's, await its gateway's backlog, or load an archive",
+                recording.origin, sensor.name, describe_duration(correction));
   }
 
   void keep_facts(const Recording& recording, const Sensor* known) {

@@ -28,6 +28,9 @@ constexpr std::size_t unsaved_bytes_max = 64 << 20;
 constexpr std::size_t offered_bytes_max = 256 << 10;
 constexpr std::size_t noted_bytes_max = 256 << 10;
 
+// Nobody looks for gaps among fewer.
+constexpr std::size_t rows_that_show_a_rate = 20;
+
 // Keys follow from the rows alone, so a rerun offers the same keys and nothing is stored twice. The
 // session is their first second, so that files in time order have rising keys.
 Key first_key_of(const ImportedRows& rows) {
@@ -206,6 +209,11 @@ class Import {
     }
     const double stated = sorted.sensor.timing.rate;
     const double own = stated > 0 ? stated : usual_rate(sorted);
+    if (own == 0 && rate == 0 && sorted.size() >= rows_that_show_a_rate) {
+      guesses_.push_back(fmt::format(
+          "{}: the rows of '{}' keep to no rate, so `gaps` finds none (--rate gives one)",
+          sorted.origin, sorted.sensor.name));
+    }
     if (own == 0) return;
     const bool differs = rate > 0 && !formats::is_about(own, rate);
     if (rate == 0 || (differs && own < rate)) rate = own;

@@ -19,6 +19,8 @@ struct ImportOptions {
   // Of an amendment: the user has said that values are in their sensors' units, where only one of
   // the two states any.
   bool same_units = false;
+  // Of an amendment: the user has said that the times are right, though a sensor's clock is not.
+  bool true_times = false;
   // Of an archive's sensors, in place of what their files state or show. Zero is no rate.
   std::optional<double> rate;
 

@@ -113,9 +113,9 @@ class StoredRowFinder::Search {
   }
 
   void take(const Records& records) {
+    finder_.note_corrections(records);
     for (std::size_t row = 0; row < records.size(); ++row) {
       const std::uint32_t flags = records.flags[row];
-      if ((flags & flag::corrected) != 0) corrections_.add(records, row);
       if ((flags & (flag::corrected | flag::lifted)) != 0) shifts_.add(records, row);
       has_passed_ |= records.stamp[row] > due_ && (flags & (flag::lifted | flag::late)) == 0;
       for (const std::size_t own : by_time_.near(records.time[row], same_report_within)) {
@@ -145,7 +145,7 @@ class StoredRowFinder::Search {
   const Recording& recording_;
   const RowsByTime& by_time_;
   ReadOptions options_;
-  StampShifts& corrections_;
+  const StampShifts& corrections_;
   StampShifts shifts_;  // By corrections and by lifts.
   StoredRows rows_;
   Instant reached_ = beginning_of_time;
@@ -201,16 +201,26 @@ Result<> StoredRowFinder::check_is_kept(Instant first, Instant last) {
               format_instant(first), format_instant(last));
 }
 
+void StoredRowFinder::note_corrections(const Records& records) {
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    if ((records.flags[row] & flag::corrected) != 0)
+      corrections_[records.sensor[row]].add(records, row);
+  }
+}
+
 // A sensor may have no record near its rows' times, since all are stamped far from them.
 Result<Instant> StoredRowFinder::catch_up() {
   stable_ = TRY(reader_.stable(options_));
   saved_through_ = std::max(wall_now(), stable_) + dataset_.max_skew;
-  const auto present = TRY(reader_.at(stable_, options_)).records;
-  for (std::size_t row = 0; row < present->size(); ++row) {
-    if ((present->flags[row] & flag::corrected) != 0)
-      corrections_[present->sensor[row]].add(*present, row);
-  }
+  note_corrections(*TRY(reader_.at(stable_, options_)).records);
   return stable_;
+}
+
+Result<Duration> StoredRowFinder::correction_by(SensorId sensor, Instant at) {
+  ReadOptions options = options_;
+  options.sensors = {sensor};
+  note_corrections(*TRY(reader_.at(at, options)).records);
+  return std::max(-corrections_[sensor].least, corrections_[sensor].greatest);
 }
 
 Result<StoredRows> StoredRowFinder::find(const Recording& recording, const RowsByTime& by_time,

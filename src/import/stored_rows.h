@@ -36,6 +36,10 @@ class StoredRowFinder {
   // `find` covers every record that was saved before the last call of this. Gives a stable instant.
   Result<Instant> catch_up();
 
+  // The greatest correction of the sensor's clock, either way, that its record at that instant or
+  // any that was read before has shown.
+  Result<Duration> correction_by(SensorId sensor, Instant at);
+
   // The recording is sorted, and has the sensor's channels.
   Result<StoredRows> find(const formats::Recording& recording, const RowsByTime& by_time,
                           SensorId sensor);
@@ -49,6 +53,7 @@ class StoredRowFinder {
 
   Result<bool> has_expired(Instant from, Instant to);
   Result<> find_kept_spans();
+  void note_corrections(const Records& records);
 
   Reader& reader_;
   const DatasetHead dataset_;

@@ -18,8 +18,10 @@ from usage import (MS, SECOND, group_of, import_text, nanos, now, picture, place
                    records_stored, rows, save, write)
 
 
-def amend_north(cluster: Cluster, table: str) -> str:
-    return import_text(cluster, "North.csv", table, "--amend", "live", "--same-units").stdout
+def amend_north(cluster: Cluster, table: str, *args: str, expect: int = 0) -> str:
+    done = import_text(cluster, "North.csv", table, "--amend", "live", "--same-units", *args,
+                       expect=expect)
+    return done.stdout + done.stderr
 
 
 def move(cluster: Cluster) -> None:
@@ -53,8 +55,7 @@ def test_a_backlog_takes_the_place_of_the_rows_that_filled_its_gap(cluster: Clus
     assert [row["values"]["v"] for row in before] == [1] * 10
 
 
-@pytest.mark.parametrize("behind", [-RATE // 4, RATE // 4, pytest.param(2 * RATE, marks=known_bug(
-    "a file's row stays beside a late record that was corrected by a second or more"))])
+@pytest.mark.parametrize("behind", [-RATE // 4, RATE // 4, 2 * RATE])
 def test_a_corrected_backlog_takes_the_place_of_the_rows(trio: Cluster, behind: int) -> None:
     held: list[int] = []
     holding = threading.Event()
@@ -74,7 +75,10 @@ def test_a_corrected_backlog_takes_the_place_of_the_rows(trio: Cluster, behind: 
         times = [number * 10**9 // RATE for number in held[10:20]]
         trio("at", now(0.5), "--wait", "60s")
         table = "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(f"{t},1,0,50,0\n" for t in times)
-        assert "Added 10 rows" in amend_north(trio, table)
+        if behind > RATE:  # Its rows would lie too far from their records to give way.
+            assert "--true-times" in amend_north(trio, table, expect=1)
+        else:
+            assert "Added 10 rows" in amend_north(trio, table)
         holding.clear()
         eventually(lambda: any(nanos(row["time"]) > times[-1] + MS for row in late_log(trio)))
 
@@ -112,7 +116,7 @@ def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluste
                       f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
         eventually(lambda: records_stored(trio) > RATE)
         table = f"time,VA.mag,VA.angle,frequency,rocof\n{nanos(now(-3))},-1,0,50,0\n"
-        assert "Added 1 rows" in amend_north(trio, table)
+        assert "Added 1 rows" in amend_north(trio, table, "--true-times")
 
 
 @pytest.mark.parametrize("stable", [True, False])

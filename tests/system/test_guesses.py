@@ -33,8 +33,9 @@ def comtrade(folder: Path, date: str) -> Path:
 def test_an_amendment_asks_for_the_zone_before_it_changes_anything(trio: Cluster) -> None:
     (dated := trio.dir / "dated.csv").write_text("time,v\n2021-04-23 08:00:00,1\n")
     (counted := trio.dir / "counted.csv").write_text("time,v\n0,1\n")
-    runs = [[dated], [comtrade(trio.dir, "23/04/2021")],
-            [counted, "--start", "2021-04-23 08:00", "--time-unit", "s"]]
+    runs: list[list[object]] = [
+        [dated], [comtrade(trio.dir, "23/04/2021")],
+        [counted, "--start", "2021-04-23 08:00", "--time-unit", "s"]]
     for run in runs:
         assert "give --tz" in trio("import", *run, "--amend", "live", expect=1).stderr
     assert not logged(trio) and not trio.json("sensors", "--json")["sensors"]
@@ -104,6 +105,7 @@ def test_no_guess_of_a_rate_makes_gaps_unseen(trio: Cluster) -> None:
     assert "--rate" in load("two", fast, slow) and not gaps("two")
     load("events", [0, 15, 400, 9000, 60_000])
     assert not gaps("events")
+    assert "no rate" in load("ragged", [n * n for n in range(30)])
     assert "Assuming" not in load("even", fast) and not gaps("even")
     broken = [*fast[:50], *fast[60:]]
     assert "50 a second" in load("broken", broken)
