@@ -97,7 +97,7 @@ class Tour {
   }
 
   Result<Picture> show_a_picture() {
-    const Picture picture = TRY(reader_->at(wall_now(), {.wait = 10s}));
+    Picture picture = TRY(reader_->at(wall_now(), {.wait = 10s}));
     say("\n3. The picture at {}, whole {} after that instant:\n", format_instant(picture.at),
         describe_duration(wall_now() - picture.at));
     const Records& records = *picture.records;

@@ -60,7 +60,7 @@ Change change_of(const Options& options, std::span<const SensorId> ids) {
 Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& admin) {
   const SensorFilter filter{options.globs, TRY(parse_tags(options.tags))};
   const CatalogPtr catalog = TRY(fetch_catalog(admin));
-  const std::vector<SensorId> ids = TRY(catalog->dataset(options.dataset))->select(filter);
+  std::vector<SensorId> ids = TRY(catalog->dataset(options.dataset))->select(filter);
   if (!options.changes_some()) return ids;
   if (ids.empty()) return fail(ErrorCode::not_found, "no sensor of '{}' matches", options.dataset);
   if (options.rename && ids.size() > 1) {

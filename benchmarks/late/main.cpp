@@ -83,6 +83,7 @@ Result<> run(const std::string& cluster, std::size_t sensors, std::size_t second
   if (end.records->size() < sensors) return fail(ErrorCode::usage, "run `simulate` first");
   const Instant last = std::ranges::min(end.records->stamp);
   std::vector<ImportSource> sources;
+  sources.reserve(sensors);
   for (std::size_t i = 0; i < sensors; ++i) {
     sources.emplace_back([&, i] {
       const Sensor& sensor = *dataset->find(end.records->sensor[i]);

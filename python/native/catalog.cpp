@@ -8,6 +8,7 @@ namespace {
 
 std::vector<ChannelTuple> channels_of(const Schema& schema) {
   std::vector<ChannelTuple> channels;
+  channels.reserve(schema.channels.size());
   for (const Channel& channel : schema.channels) {
     channels.emplace_back(channel.name, name_of(channel.field.type), channel.field.size);
   }

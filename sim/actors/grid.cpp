@@ -374,6 +374,7 @@ void Grid::place_sensors(reads::Placement& placement) const {
 
 std::function<std::string()> Grid::expect_progress() {
   std::vector<std::uint64_t> saved;
+  saved.reserve(sites_.size());
   for (const Substation& site : sites_) saved.push_back(site.saved());
   return [this, saved, since = world_.now()]() -> std::string {
     for (std::size_t site = 0; site < sites_.size(); ++site) {

@@ -14,6 +14,7 @@ constexpr Duration allowance_max = 3s;
 
 std::vector<NodeId> ids_in(const ClusterFile& cluster) {
   std::vector<NodeId> ids;
+  ids.reserve(cluster.nodes.size());
   for (const NodeEntry& node : cluster.nodes) ids.push_back(node.id);
   return ids;
 }

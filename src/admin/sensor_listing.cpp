@@ -39,6 +39,7 @@ std::string channel_names(const std::vector<Channel>& channels) {
 
 std::string notes_on(const Sensor& sensor, const RejectionReport* rejections) {
   std::vector<std::string> notes;
+  notes.reserve(sensor.tags.size());
   for (const Tag& tag : sensor.tags) notes.push_back(tag.key + "=" + tag.value);
   if (sensor.retired) notes.emplace_back("(retired)");
   if (rejections != nullptr) {

@@ -241,6 +241,7 @@ std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait) {
   constexpr unsigned roster_size = 3;
   if (const Result<> valid = check_instant(at); !valid) return {roster_size, fail(valid.error())};
   std::vector<std::future<Result<Parts>>> reads;
+  reads.reserve(roster_size);
   for (unsigned position = 0; position < roster_size; ++position) {
     reads.push_back(impl_->gather(DigestQuery{at}, terms_of(wait, position)));
   }

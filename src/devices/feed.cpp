@@ -113,6 +113,7 @@ bool Feed::sweep(const Intake* intake) {
 
 void Feed::plan() {
   std::vector<Pace> paces;
+  paces.reserve(state_.devices.size());
   for (const auto& device : state_.devices) paces.push_back(device->take_pace());
   const std::vector<Duration> plan = plan_reads(paces, state_.lateness);
   for (std::size_t index = 0; index < plan.size(); ++index)

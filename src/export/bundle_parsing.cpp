@@ -41,6 +41,7 @@ std::uint64_t count_in(const Json& json) { return json.get_ref<const Json::numbe
 std::string print_head(const Head& head) {
   const ReadOptions& options = head.options;
   std::vector<std::array<std::string, 2>> tags;
+  tags.reserve(options.filter.tags.size());
   for (const auto& [key, value] : options.filter.tags) tags.push_back({key, value});
   Json json({{"format", format_version},
              {"cluster", head.cluster},

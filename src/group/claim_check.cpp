@@ -55,6 +55,7 @@ tl::unexpected<Error> misfit(SensorId sensor) {
 Result<> check_layouts(const Records& records, const Scope& scope) {
   if (records.empty()) return {};
   std::vector<LayoutTag> tags;
+  tags.reserve(records.layouts.size());
   for (const Layout& layout : records.layouts) tags.push_back(tag_of(layout));
   std::vector<bool> used(tags.size());
   LayoutCheck check(scope);

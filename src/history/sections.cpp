@@ -86,7 +86,7 @@ Result<std::shared_ptr<const Bounds>> Section::read_bounds() const {
   BatchReader reader;
   BoundsBuilder builder;
   for (const Member& member : members_) builder.add(TRY(read(member, reader))->saved);
-  const auto made = std::make_shared<const Bounds>(builder.finish());
+  auto made = std::make_shared<const Bounds>(builder.finish());
   const std::lock_guard lock(mutex_);
   bounds_ = made;
   return made;

@@ -184,8 +184,7 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& latest, Instant at, const Wa
     if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
   }
   lock.unlock();
-  const auto choice =
-      std::make_shared<const Choice>(TRY(complete({dataset, narrowed}, *latest, wanted)));
+  auto choice = std::make_shared<const Choice>(TRY(complete({dataset, narrowed}, *latest, wanted)));
   lock.lock();
   keep(chosen_, {wanted, choice});
   return choice;

@@ -67,7 +67,7 @@ void Gatherer::attempt(Request request) {
   request.receiver->begin(*parts);
   if (parts->empty()) return request.receiver->finish(std::move(parts));
 
-  const std::shared_ptr<Attempt> shared(new Attempt{std::move(request), std::move(*parts)});
+  const auto shared = std::make_shared<Attempt>(std::move(request), std::move(*parts));
   std::vector<Asker::Task> tasks;
   tasks.reserve(shared->parts.size());
   for (std::size_t part = 0; part < shared->parts.size(); ++part) {

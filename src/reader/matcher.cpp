@@ -70,7 +70,8 @@ struct Matcher::Match {
 
 void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done,
                     Revision revision) {
-  const MatchPtr match(new Match{std::move(wanted), at, revision, terms, std::move(done)});
+  const auto match =
+      std::make_shared<Match>(std::move(wanted), at, revision, terms, std::move(done));
   update(*match);
   const Result<ChoicePtr>& choice = match->choice;
   if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted.filter)) return ask_groups(match);

@@ -107,6 +107,7 @@ std::vector<std::string> Endpoint::warnings() {
     return now > each.second + timing::bad_credential_shown_for;
   });
   std::vector<std::string> all;
+  all.reserve(bad_credentials_.size());
   for (const auto& [text, seen_at] : bad_credentials_) all.push_back(text);
   if (tls && tls->certificate_expiry() < wall_now() + expiry_shown_from) {
     all.emplace_back("a certificate expires within 30 days; renew it with `freezeframe cert NAME`");

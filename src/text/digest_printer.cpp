@@ -39,7 +39,7 @@ std::string print_digest(Instant instant, const Digest& digest, Notation notatio
 
 Result<std::string> parse_hash(const std::string& text) {
   constexpr std::size_t digits = 32;
-  const std::string hash = absl::AsciiStrToLower(text.substr(0, text.find(' ')));
+  std::string hash = absl::AsciiStrToLower(text.substr(0, text.find(' ')));
   if (hash.size() == digits && hash.find_first_not_of("0123456789abcdef") == std::string::npos) {
     return hash;
   }

@@ -22,7 +22,7 @@ Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
   const auto found = std::ranges::find(readers_, dataset, &OpenReader::dataset);
   if (found != readers_.end()) {
     std::rotate(found, found + 1, readers_.end());
-    const std::shared_ptr<Reader> reader = readers_.back().reader;
+    std::shared_ptr<Reader> reader = readers_.back().reader;
     if (steady_now() < readers_.back().names_due) return reader;
     readers_.back().names_due = steady_now() + timing::names_every;
     lock.unlock();
@@ -30,7 +30,7 @@ Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
     return reader;
   }
   lock.unlock();
-  const std::shared_ptr<Reader> reader = TRY(Reader::connect(admin_->cluster().path, dataset));
+  std::shared_ptr<Reader> reader = TRY(Reader::connect(admin_->cluster().path, dataset));
   lock.lock();
   if (readers_.size() == readers_max) readers_.erase(readers_.begin());
   readers_.push_back({dataset, reader, steady_now() + timing::names_every});

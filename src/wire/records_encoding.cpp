@@ -183,6 +183,7 @@ bool get_values(codec::Reader& in, Records& records) {
     for (std::size_t i = 0; i < count; ++i, end += size) offsets[i] = end;
   } else {
     std::vector<std::size_t> sizes;
+    sizes.reserve(records.layouts.size());
     for (const Layout& layout : records.layouts) sizes.push_back(size_of(layout));
     for (std::size_t i = 0; i < count; end += sizes[records.layout[i++]]) offsets[i] = end;
   }

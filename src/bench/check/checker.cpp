@@ -288,6 +288,7 @@ CheckerReport Checker::finish() {
   dispatcher_ = {};
   dispatch_due(never);
   std::vector<std::future<Findings>> findings;
+  findings.reserve(threads_.size());
   for (std::size_t thread = 0; thread < threads_.size(); ++thread) {
     findings.push_back(std::async(std::launch::async, &CheckThread::finish, threads_[thread].get(),
                                   std::cref(tasks_[thread])));

@@ -163,6 +163,7 @@ std::vector<SensorIndex> Fleet::matching(const std::string& glob) const {
 
 Result<> Fleet::check_globs() const {
   std::vector<std::pair<const char*, std::string>> globs;
+  globs.reserve(scenario_.chains.size());
   for (const ChainClass& kind : scenario_.chains) globs.emplace_back("chains", kind.sensors);
   for (const ReaderClass& kind : scenario_.readers) globs.emplace_back("readers", kind.sensors);
   for (const Event& event : scenario_.events) {

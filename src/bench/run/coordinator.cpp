@@ -44,6 +44,7 @@ std::vector<Selection> sensors_by_group(const Dataset& live, const FleetIds& ids
     members[live.find(ids.all()[sensor])->home()].push_back(sensor);
   }
   std::vector<Selection> groups;
+  groups.reserve(live.groups.size());
   for (const GroupId group : live.groups) {
     groups.push_back(std::make_shared<std::vector<SensorIndex>>(std::move(members[group])));
   }
@@ -76,6 +77,7 @@ Result<> check_fit(const Fleet& fleet, std::uint32_t hosts, const Address& addre
 
 Scenario fitted_to(std::uint32_t hosts, Scenario scenario) {
   std::vector<NodeEntry> nodes;
+  nodes.reserve(scenario.cluster.nodes());
   for (std::uint32_t node = 0; node < scenario.cluster.nodes(); ++node) {
     nodes.push_back({.address = {std::to_string(node % hosts)}});
   }

@@ -186,6 +186,7 @@ TEST(Values, ManyAtOnceAreTheSameAsOneAtATime) {
 TEST(VerdictRuns, TellEveryRowOfTheVerdictsAsItWas) {
   using Told = std::tuple<SensorIndex, Number, Outcome, std::int64_t>;
   std::vector<SensorId> ids;
+  ids.reserve(50);
   for (std::uint32_t id = 0; id < 50; ++id) ids.push_back(SensorId{id + id / 40 * 7});
   const IdTable fleet_ids(ids);
   const Layout layout;
@@ -207,6 +208,7 @@ TEST(VerdictRuns, TellEveryRowOfTheVerdictsAsItWas) {
     verdicts[row()] = Verdict::future;
 
     std::vector<Told> expected;
+    expected.reserve(records.size());
     for (std::size_t each = 0; each < records.size(); ++each) {
       expected.emplace_back(fleet_ids.index_of(records.sensor[each]), records.seq[each],
                             outcome_of(verdicts[each]),

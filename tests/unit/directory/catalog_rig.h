@@ -12,6 +12,7 @@ namespace freezeframe::directory {
 inline std::vector<SensorSpec> make_specs(const std::string& prefix, std::size_t count,
                                           double rate) {
   std::vector<SensorSpec> specs;
+  specs.reserve(count);
   for (std::size_t i = 0; i < count; ++i) {
     specs.push_back(
         {fmt::format("{}-{}", prefix, i), {{"volts", field_of(ChannelType::float32)}}, {}, {rate}});

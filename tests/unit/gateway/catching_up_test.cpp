@@ -259,6 +259,7 @@ TEST(CatchingUpInFullBatches, TheFrontierKeepsUpWithWhatIsSaved) {
   constexpr std::size_t sensors_count = 1000;
   Rig rig{{.groups = 1}};
   std::vector<SensorId> sensors;
+  sensors.reserve(sensors_count);
   for (std::size_t each = 0; each < sensors_count; ++each)
     sensors.push_back(rig.add_sensor(0, {.rate = 1000, .rising = true}));
   Station& gateway = rig.add_gateway(sensors);

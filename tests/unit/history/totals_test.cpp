@@ -14,6 +14,7 @@ void feed(Rig& rig, std::int64_t last) { plain::feed(rig, last, flawed::batch); 
 
 std::vector<SensorId> first_sensors(std::uint32_t count) {
   std::vector<SensorId> sensors;
+  sensors.reserve(count);
   for (std::uint32_t id = 0; id < count; ++id) sensors.push_back(SensorId{id});
   return sensors;
 }

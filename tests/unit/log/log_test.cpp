@@ -36,6 +36,7 @@ class LogTest : public testing::Test {
 
   std::vector<std::uint64_t> counts() const {
     std::vector<std::uint64_t> all;
+    all.reserve(found.entries.size());
     for (const auto& [entry, place] : found.entries) {
       all.push_back(std::get<SkipEntry>(entry).prefix.count);
     }

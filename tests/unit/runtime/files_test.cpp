@@ -113,6 +113,7 @@ std::vector<std::string> nodes_from(std::initializer_list<std::string_view> list
     add_listed_nodes(cluster, parse_host_list(list, "f", 7400).value());
   }
   std::vector<std::string> lines;
+  lines.reserve(cluster.nodes.size());
   for (const NodeEntry& node : cluster.nodes) {
     lines.push_back(fmt::format("{} {} {}", raw(node.id), node.address.text(), node.rack));
   }

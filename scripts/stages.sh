@@ -1,0 +1,61 @@
+# shellcheck shell=bash
+# For scripts that run several stages, some side by side, and report every one that fails.
+
+# begin_stages FOLDER: the stages' logs go there.
+begin_stages() {
+  logs=$1
+  rm -rf "$logs"
+  mkdir -p "$logs"
+  trap end_idle_commands EXIT
+}
+
+# stage NAME COMMAND...: runs it, and notes how it ended and how long it took.
+stage() {
+  local began=$SECONDS result=passed
+  "${@:2}" || result=FAILED
+  printf '=== %s: %s in %d s, from %d s to %d s\n' "$1" $result $((SECONDS - began)) "$began" \
+    $SECONDS | tee -a "$logs/results"
+}
+
+# logged_stage NAME COMMAND...: the same for one in the background, whose output has to wait.
+logged_stage() {
+  stage "$@" >"$logs/$1.log" 2>&1
+  tail -n 1 "$logs/$1.log"
+}
+
+# idle COMMAND...: it gets only the time that nothing else wants, so it cannot make a test late.
+# Linux may share the cores out by session first, and each node has a session to itself. So the
+# command gets one too, of the least weight.
+idle() {
+  setsid chrt --idle 0 sh -c '{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec "$@"' sh "$@" &
+  local session=$! status=0
+  touch "$logs/$session.session"
+  wait $session || status=$?
+  rm "$logs/$session.session"
+  return $status
+}
+
+# An interrupt reaches neither another session nor a stage in the background.
+end_idle_commands() {
+  local each
+  for each in $(jobs -pr); do kill "$each" 2>/dev/null || true; done
+  for each in "$logs"/*.session; do
+    [[ ! -e $each ]] || kill -- "-$(basename "$each" .session)" || true
+  done
+}
+
+# Waits for every stage, shows the logs with the failed ones last, and fails if any stage did.
+end_stages() {
+  local log result
+  wait
+  for result in passed FAILED; do
+    for log in "$logs"/*.log; do
+      [[ $(tail -n 1 "$log") == *": $result in "* ]] || continue
+      echo "--- The output of $(basename "$log" .log)"
+      grep -avE '^\[[0-9]+/[0-9]+\] |^ +Start +[0-9]+: |Test +#[0-9]+: .* Passed ' "$log"
+    done
+  done
+  echo "--- All stages, in $SECONDS s"
+  cat "$logs/results"
+  ! grep -q ': FAILED in ' "$logs/results"
+}
