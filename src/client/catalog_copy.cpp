@@ -11,6 +11,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view extension = ".catalogue";
+
 struct Stored {
   std::uint64_t checksum = 0;
   std::vector<SharedBytes> entries;
@@ -20,6 +22,13 @@ std::uint64_t checksum_of(const std::vector<SharedBytes>& entries) {
   std::uint64_t sum = entries.size();
   for (const SharedBytes& entry : entries) sum = checksum(entry.span(), sum);
   return sum;
+}
+
+bool are_of_one_log(const std::vector<SharedBytes>& one, const std::vector<SharedBytes>& other) {
+  const auto [left, right] = std::ranges::mismatch(one, other, [](const auto& a, const auto& b) {
+    return std::ranges::equal(a.span(), b.span());
+  });
+  return left == one.end() || right == other.end();
 }
 
 }  // namespace
@@ -34,12 +43,33 @@ std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes) {
   return std::move(stored->entries);
 }
 
+std::optional<std::vector<SharedBytes>> read_catalog_copy(const fs::path& path) {
+  const Result<std::string> bytes = read_whole_file(path, SIZE_MAX);
+  return bytes ? decode_catalog_copy(formats::as_bytes(*bytes)) : std::nullopt;
+}
+
+std::vector<fs::path> catalog_copies_in(const fs::path& spool) {
+  std::vector<fs::path> copies;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(spool, error)) {
+    if (entry.path().extension() == extension) copies.push_back(entry);
+  }
+  return copies;
+}
+
+bool has_catalog_copy(const GatewayOptions& options, std::string_view cluster) {
+  const std::string start = fs::path(spool_stem(options, cluster)).filename().string() + ".";
+  return std::ranges::any_of(catalog_copies_in(options.spool), [&](const fs::path& copy) {
+    return copy.filename().string().starts_with(start);
+  });
+}
+
 // Past the grace it would save no stream, and its names might have changed.
 CatalogCopy::CatalogCopy(const GatewayOptions& options, Admin& admin)
     : admin_(admin), fresh_for_(options.grace.value_or(0s) + timing::copy_fresh_for) {
   if (options.spool.empty() || options.slot.empty()) return;
   stem_ = spool_stem(options, admin.cluster().id);
-  path_ = stem_ + ".catalogue";
+  path_ = stem_ + std::string(extension);
   admin.keep_entries();
 }
 
@@ -48,35 +78,34 @@ bool CatalogCopy::recall(bool directory_is_silent) {
   const fs::file_time_type kept_at = fs::last_write_time(path_, error);
   if (error) return false;
   const bool is_fresh = std::chrono::abs(fs::file_time_type::clock::now() - kept_at) <= fresh_for_;
-  if (!is_fresh && !(directory_is_silent && spool_holds_records(stem_))) return false;
-  const Result<std::string> bytes = read_whole_file(path_, SIZE_MAX);
-  if (!bytes) return false;
-  const auto entries = decode_catalog_copy(formats::as_bytes(*bytes));
+  if (!is_fresh && !directory_is_silent) return false;
+  const auto entries = read_catalog_copy(path_);
   return entries && admin_.recall(*entries, directory_is_silent ? 0s : timing::copy_used_after);
 }
 
-// Both of a pair may share it.
+// Both of a pair may share it. One that cannot be brought up to date is left to grow old.
 void CatalogCopy::keep() {
   if (path_.empty()) return;
   const std::uint64_t version = admin_.cached()->version;
-  std::error_code error;
-  fs::last_write_time(path_, fs::file_time_type::clock::now(), error);
-  if (!error && version == version_) return;
-  const Bytes bytes = encode_catalog_copy(admin_.entries());
-  if (replace_whole_file(path_, formats::as_text(bytes), Secrecy::owner_only)) {
-    version_ = version;
-  } else {
-    remove();
+  if (version == version_) {
+    std::error_code error;
+    fs::last_write_time(path_, fs::file_time_type::clock::now(), error);
+    if (!error) return;
   }
+  const std::vector<SharedBytes> entries = admin_.entries();
+  if (const auto former = version_ == 0 ? read_catalog_copy(path_) : std::nullopt;
+      former && !are_of_one_log(*former, entries))
+    set_aside();
+  if (replace_whole_file(path_, formats::as_text(encode_catalog_copy(entries)),
+                         Secrecy::owner_only))
+    version_ = version;
 }
 
-void CatalogCopy::remove_unless_needed() {
-  if (!path_.empty() && !spool_holds_records(stem_)) remove();
-}
-
-void CatalogCopy::remove() {
+void CatalogCopy::set_aside() {
+  const auto entries = read_catalog_copy(path_);
+  if (!entries) return;
   std::error_code error;
-  fs::remove(path_, error);
+  fs::rename(path_, fmt::format("{}.{:016x}{}", stem_, checksum_of(*entries), extension), error);
 }
 
 }  // namespace freezeframe::gateway

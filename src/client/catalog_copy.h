@@ -1,5 +1,5 @@
-// A gateway's copy of the catalogue, beside its spool. With it, a gateway that ends while the
-// directory is out can start again within its grace.
+// A gateway's copy of the catalogue, beside its spool. With it, a gateway can start while the
+// directory is out. It also says what the ids in the spool mean.
 #pragma once
 
 #include <filesystem>
@@ -13,6 +13,15 @@ namespace freezeframe::gateway {
 Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries);
 std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes);
 
+// Nothing if the file is missing or damaged.
+std::optional<std::vector<SharedBytes>> read_catalog_copy(const std::filesystem::path& path);
+
+// All the copies in a spool, with those that have been set aside.
+std::vector<std::filesystem::path> catalog_copies_in(const std::filesystem::path& spool);
+
+// Whether a gateway with this spool and slot has ever had a catalogue with its dataset.
+bool has_catalog_copy(const GatewayOptions& options, std::string_view cluster);
+
 // Without a spool and a slot it does nothing. Nor does it report errors, since nothing needs it.
 class CatalogCopy {
  public:
@@ -20,16 +29,15 @@ class CatalogCopy {
   CatalogCopy(const GatewayOptions& options, Admin& admin);
 
   // If a run has only just died and the directory is silent, `admin` goes by what that run knew.
-  // True if so. The directory is given a moment unless it is known to be silent. Then
-  // any run's copy will do while the spool holds records, since a frontier may be waiting for them.
+  // True if so. The directory is given a moment unless it is known to be silent. Then a copy of
+  // any age will do, so say that only for a caller that does not know its sensors by name alone.
   bool recall(bool directory_is_silent = false);
 
   // Call it every second.
   void keep();
 
-  // A run that stops with nothing spooled has closed its streams, so the next is in no hurry.
-  void remove_unless_needed();
-  void remove();
+  // Once its dataset or its cluster is gone. No run will go by it, but an import may need it.
+  void set_aside();
 
  private:
   Admin& admin_;

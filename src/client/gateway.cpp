@@ -261,8 +261,8 @@ class Gateway::Impl {
       }
       send_report(false);
     }
-    const bool failed = thread_.call([](Core& core, Now /*now*/) { return core.status().stopped; });
-    failed ? copy_.remove() : copy_.remove_unless_needed();
+    const auto fatal = thread_.call([](Core& core, Now /*now*/) { return core.fatal(); });
+    fatal && fatal->code != ErrorCode::denied ? copy_.set_aside() : copy_.keep();
   }
 
   // A report that is lost is made up for by the next.

@@ -4,6 +4,7 @@
 #include "devices/timing.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
+#include "text/time_text.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -24,6 +25,7 @@ GatewayStatus added(const GatewayStatus& earlier, GatewayStatus status) {
   status.saved += earlier.saved;
   status.rejected += earlier.rejected;
   status.lost += earlier.lost;
+  status.pending += earlier.pending;
   return status;
 }
 
@@ -46,35 +48,64 @@ void await_config3s(Feed& feed, const SensorChooser& chooser) {
 Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cluster_file,
                                                            GatewaySettings settings) {
   auto self = std::make_unique<DeviceGateway>();
-  self->admin_ = TRY(Admin::connect(cluster_file, Role::writer, settings.dataset));
-  self->admin_->set_patience(timing::directory_patience);
-  if (const Result<> usable = check_spool(settings.spool); !usable)
-    log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
-  self->feed_ = TRY(Feed::open(settings.devices, {timing::measuring_time, queued_bytes_max}));
-  self->former_ = std::make_unique<FormerRuns>(settings, self->admin_->cluster().id);
-  self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_);
   self->cluster_file_ = cluster_file;
   self->settings_ = std::move(settings);
+  const GatewaySettings& own = self->settings_;
+  TRY(self->open_admin());
+  self->former_ = std::make_unique<FormerRuns>(own, self->admin_->cluster().id);
+  self->had_dataset_ = self->former_->had_dataset();
+  if (const Result<> usable = check_spool(own.spool); !usable)
+    log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
+  self->feed_ = TRY(Feed::open(own.devices, {timing::measuring_time, queued_bytes_max}));
+  if (self->former_->left_no_spool()) {
+    log_event(Level::info, "spool_begun",
+              {{"spool", own.spool.string()},
+               {"vouches_from", format_instant(wall_now())},
+               {"why", "it found no spool, so it cannot tell what any earlier run left unsent"}});
+  }
+  self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_);
   self->opened_ = steady_now();
   self->keeper_ =
       std::jthread([gateway = self.get()](const std::stop_token& stop) { gateway->keep(stop); });
   return self;
 }
 
-Result<> DeviceGateway::connect() {
+// An `Admin` keeps to the first dataset and cluster that it has seen.
+Result<> DeviceGateway::open_admin() {
+  admin_ = TRY(Admin::connect(cluster_file_, Role::writer, settings_.dataset));
+  admin_->set_patience(timing::directory_patience);
+  return {};
+}
+
+// P10. A device is known by its tags, so it gets no other's sensor however old the copy is.
+Result<CatalogPtr> DeviceGateway::find_catalog() {
   gateway::CatalogCopy copy(
       {.dataset = settings_.dataset, .slot = settings_.slot, .spool = settings_.spool}, *admin_);
   hooks_.directory_is_silent = copy.recall();
   // It gives up sooner than the gateway would, and so does a stop.
   Result<CatalogPtr> fetched = admin_->catalog(hooks_.directory_is_silent ? 0s : 1s);
-  // P10. A device is known by its tags, so it gets no other's sensor however old the copy is.
-  if (!fetched && fetched.error().code == ErrorCode::unavailable && copy.recall(true)) {
+  const bool is_silent = fetched ? admin_->stale() : fetched.error().code == ErrorCode::unavailable;
+  if (is_silent && !hooks_.directory_is_silent && copy.recall(true)) {
     hooks_.directory_is_silent = true;
     fetched = admin_->cached();
   }
-  const CatalogPtr known = TRY(fetched);
-  if (const Dataset* dataset = known->find(settings_.dataset))
-    await_config3s(*feed_, SensorChooser(*dataset, settings_, former_->gateways()));
+  by_old_catalog_ = is_silent || hooks_.directory_is_silent;
+  return fetched;
+}
+
+Result<> DeviceGateway::connect() {
+  const CatalogPtr known = TRY(find_catalog());
+  TRY(known->check_not_restoring());
+  if (!by_old_catalog_) TRY(known->dataset(settings_.dataset));
+  bool spool_is_gone = former_->spool_was_removed();
+  if (const Dataset* dataset = known->find(settings_.dataset)) {
+    const SensorChooser chooser(*dataset, settings_, former_->gateways());
+    await_config3s(*feed_, chooser);
+    // The sensors of a pair may have been heard only by the other.
+    spool_is_gone |= former_->left_no_spool() && !settings_.standby && chooser.has_own_sensors();
+  }
+  const bool is_first = connected_ == never;
+  hooks_.lost_from = is_first && spool_is_gone ? gateway::any_time : files_->lost_from();
   hooks_.metrics = [this](Metrics& page) {
     const std::lock_guard lock(metrics_mutex_);
     page.include(metrics_);
@@ -90,7 +121,6 @@ Result<> DeviceGateway::connect() {
   hooks_.on_spool_safe = [this](Uptime through, bool clock_confirmed) {
     files_->on_spool_safe(through, clock_confirmed);
   };
-  hooks_.lost_from = files_->lost_from();
   former_->take_over_spools();
   inherited_.emplace();
   gateway_ = TRY(Gateway::open(
@@ -110,6 +140,7 @@ Result<> DeviceGateway::connect() {
                       .evenly_spaced = true,
                       .session_of = session_of_frame}));
   explainer_ = gateway_.get();
+  had_dataset_ = true;
   const CatalogPtr catalog = gateway_->catalog();
   if (TRY(catalog->dataset(settings_.dataset))->archive) {
     return fail(ErrorCode::unsafe, "'{}' is an archive, and devices need a live dataset",
@@ -125,21 +156,39 @@ Result<> DeviceGateway::connect() {
   return {};
 }
 
-Result<> DeviceGateway::step() {
-  if (!admission_) {
-    Result<> connected = connect();
-    if (connected || gateway_ || connected.error().code != ErrorCode::unavailable) return connected;
-    log_event(Level::error, "cluster_unreachable", {{"why", connected.error().message}});
-    return {};
-  }
-  const GatewayStatus status = gateway_->status();
-  if (status.stopped && status.trouble->code != ErrorCode::denied) return fail(*status.trouble);
-  if (status.stopped) {
+// A dataset that it has had may be made again or restored, so meanwhile it listens. One that it has
+// never had is more likely a mistake in its file.
+Result<> DeviceGateway::try_to_connect() {
+  if (steady_now() < connect_at_) return {};
+  Result<> connected = connect();
+  if (connected || gateway_) return connected;
+  const ErrorCode code = connected.error().code;
+  const bool is_gone = code == ErrorCode::not_found || code == ErrorCode::lost;
+  if (is_gone ? !had_dataset_ : code != ErrorCode::unavailable) return connected;
+  log_event(Level::error, "cluster_unreachable", {{"why", connected.error().message}});
+  if (!is_gone && admin_->cached()->restoring == 0) return {};
+  connect_at_ = steady_now() + timing::look_for_dataset_every;
+  return open_admin();
+}
+
+Result<> DeviceGateway::on_stopped(const Error& why) {
+  if (why.code == ErrorCode::denied) {
     return fail(ErrorCode::unsafe,
                 "another gateway has taken the slot '{}': give each its own slot, or set standby = "
                 "true on both",
                 settings_.slot);
   }
+  if (!by_old_catalog_) return fail(why);
+  log_event(Level::warning, "reopening",
+            {{"why", "it started from an old catalogue, and since that " + why.message}});
+  std::ignore = close_gateway();  // It fails for the same reason.
+  return open_admin();
+}
+
+Result<> DeviceGateway::step() {
+  if (!admission_) return try_to_connect();
+  const GatewayStatus status = gateway_->status();
+  if (status.stopped) return on_stopped(*status.trouble);
   TRY(let_go_of_departed(status));
   if (!admission_) return {};
 
@@ -176,6 +225,12 @@ Result<> DeviceGateway::let_go_of_departed(const GatewayStatus& status) {
   if (!ready_ || !admission_->settled() || !admission_->holds_departed() || status.spool_trouble)
     return {};
   log_event(Level::info, "reopening", {{"why", "to let go of sensors that it no longer hears"}});
+  return close_gateway();
+}
+
+// Frames wait on their routes until there is another. What it leaves in its spool is counted by the
+// next, unless that is of another dataset.
+Result<> DeviceGateway::close_gateway() {
   gateway_->remove_source(*feed_);
   feed_->visit([](Feed::State& state) {
     for (const RoutePtr& route : state.router.routes()) {
@@ -183,12 +238,14 @@ Result<> DeviceGateway::let_go_of_departed(const GatewayStatus& status) {
     }
   });
   polled_ = false;
-  TRY(gateway_->finish());
-  earlier_ = added(earlier_, gateway_->status());
+  Result<> finished = gateway_->finish();
+  GatewayStatus status = gateway_->status();
+  if (!status.stopped) status.pending = 0;
+  earlier_ = added(earlier_, status);
   admission_.reset();
   explainer_ = nullptr;
   gateway_.reset();
-  return {};
+  return finished;
 }
 
 bool DeviceGateway::all_devices(bool (*test)(const Device&)) {

@@ -43,7 +43,12 @@ class DeviceGateway {
   Totals finish();
 
  private:
+  Result<> try_to_connect();
+  Result<CatalogPtr> find_catalog();
   Result<> connect();
+  Result<> open_admin();
+  Result<> on_stopped(const Error& why);
+  Result<> close_gateway();
   Result<> let_go_of_departed(const GatewayStatus& status);
   void note_inherited(const Verdicts& verdicts);
   bool all_devices(bool (*test)(const Device&));
@@ -66,6 +71,9 @@ class DeviceGateway {
 
   Uptime opened_;
   Uptime connected_ = never;
+  Uptime connect_at_ = long_ago;
+  bool by_old_catalog_ = false;  // It connected without the directory's word on its dataset.
+  bool had_dataset_ = false;     // In this run or an earlier one.
   bool ready_ = false;
   std::map<std::pair<SensorId, Verdict>, Uptime> quiet_until_;  // The gateway's thread owns it.
   std::mutex inherited_mutex_;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "base/codec.h"
+#include "client/catalog_copy.h"
 #include "client/gateway_spool.h"
 #include "devices/waiting_files.h"
 #include "formats/characters.h"
@@ -55,8 +56,30 @@ FormerRuns::FormerRuns(const GatewaySettings& settings, std::string cluster)
     if (run && run->file == own_.file && ::flock(note.get(), LOCK_EX | LOCK_NB) == 0)
       former_.push_back(std::move(*run));
   }
+  look_for_spools();
   const std::string name = hash_of(own_.waiting_folder().string() + own_.gateway);
   log_failure(leave_note(settings.state_folder / (name + std::string(extension))));
+}
+
+// A run makes its waiting folder before it hears anything, and its folder of records before it
+// copies the catalogue. The latter goes only when a later run has made its own.
+void FormerRuns::look_for_spools() {
+  bool noted = false;
+  bool has_records_folder = false;
+  const auto look_at = [&](const Run& run) {
+    std::error_code error;
+    left_no_spool_ = left_no_spool_ && !fs::exists(run.waiting_folder(), error);
+    had_dataset_ = had_dataset_ || gateway::has_catalog_copy(run.options(), run.cluster);
+    has_records_folder = has_records_folder ||
+                         fs::exists(gateway::spool_stem(run.options(), run.cluster) + "-0", error);
+  };
+  look_at(own_);
+  for (const Run& run : former_) {
+    if (!continues(run)) continue;
+    look_at(run);
+    noted = true;
+  }
+  spool_was_removed_ = (noted && left_no_spool_) || (had_dataset_ && !has_records_folder);
 }
 
 Result<> FormerRuns::leave_note(const fs::path& path) {
@@ -93,11 +116,8 @@ std::vector<fs::path> FormerRuns::waiting_folders() const {
 
 // A slot has several folders if two runs overlapped. Those of a pair are left to the partner.
 void FormerRuns::take_over_spools() const {
-  const auto options_of = [](const Run& run) {
-    return GatewayOptions{.dataset = run.dataset, .slot = run.slot, .spool = run.spool};
-  };
   const auto take_over = [&](const Run& run) {
-    log_failure(gateway::take_over_spool(options_of(run), options_of(own_), own_.cluster));
+    log_failure(gateway::take_over_spool(run.options(), own_.options(), own_.cluster));
   };
   if (!standby_) take_over(own_);
   for (const Run& run : former_) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "devices/settings.h"
+#include "freezeframe/gateway.h"
 #include "runtime/descriptor.h"
 
 namespace freezeframe::devices {
@@ -20,6 +21,12 @@ class FormerRuns {
 
   // Those of `WaitingFiles`, with its own last.
   std::vector<std::filesystem::path> waiting_folders() const;
+
+  // These are as it was before this run. Whether any run has had the dataset's catalogue; whether
+  // no spool was left; and whether one is known to have been removed, or its folder of records.
+  bool had_dataset() const { return had_dataset_; }
+  bool left_no_spool() const { return left_no_spool_; }
+  bool spool_was_removed() const { return spool_was_removed_; }
 
   // Call it just before the gateway opens its spool.
   void take_over_spools() const;
@@ -37,14 +44,19 @@ class FormerRuns {
     std::string gateway;
 
     std::filesystem::path waiting_folder() const;
+    GatewayOptions options() const { return {.dataset = dataset, .slot = slot, .spool = spool}; }
   };
 
+  void look_for_spools();
   Result<> leave_note(const std::filesystem::path& path);
   bool continues(const Run& former) const;
 
   Run own_;
   bool standby_;
   std::vector<Run> former_;
+  bool had_dataset_ = false;
+  bool left_no_spool_ = true;
+  bool spool_was_removed_ = false;
   Descriptor lock_;  // On its note, for as long as it runs.
 };
 

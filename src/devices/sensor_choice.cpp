@@ -84,6 +84,10 @@ bool SensorChooser::is_own(const Sensor& sensor) const {
   return gateways_.contains(std::string(value_of(sensor.tags, gateway_tag)));
 }
 
+bool SensorChooser::has_own_sensors() const {
+  return std::ranges::any_of(by_station_, [this](const auto& each) { return is_own(*each.second); });
+}
+
 bool SensorChooser::has_former_name(const Sensor& sensor) const {
   return is_own(sensor) && value_of(sensor.tags, gateway_tag) != gateway_;
 }

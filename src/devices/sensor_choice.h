@@ -41,6 +41,9 @@ class SensorChooser {
   // Whether it has been given to another gateway, or its device is no longer one of this gateway's.
   bool has_left(const Sensor& sensor) const { return !is_own(sensor) || device_of(sensor).empty(); }
 
+  // Whether any sensor was last heard by this gateway.
+  bool has_own_sensors() const;
+
   // The labels of this gateway's devices that have a sensor whose scales only a CFG-3 gives.
   std::set<std::string> scaled_by_config3() const;
 

@@ -38,6 +38,8 @@ constexpr Duration first_frames_wait = 150ms;
 constexpr Duration directory_patience = 2s;
 static_assert(directory_patience > 2 * directory::timing::sweep_after, "a new writer is found");
 
+constexpr Duration look_for_dataset_every = 250ms;
+
 // Frames that wait go to disk when the gateway's own spool would have taken them.
 constexpr Duration store_after = gateway::Spool::patience;
 constexpr Duration store_every = gateway::Spool::review_every;

@@ -6,7 +6,6 @@ from pathlib import Path
 
 from gateways import MakeDevice, listing, number_of, stored, wait_for_frames
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from site_gateway import Gateway, late_log
 
@@ -22,9 +21,9 @@ def killed_gateways_copy(cluster: Cluster, text: str) -> Path:
     return copy
 
 
-def logs(gateway: Gateway, event: str, copy: Path, age_s: float = 0) -> bool:
-    """However long the gateway takes to start, the copy is that old."""
-    os.utime(copy, (time.time() - age_s,) * 2)
+def logs(gateway: Gateway, event: str, copy: Path) -> bool:
+    """However long the gateway takes to start, the copy is fresh."""
+    os.utime(copy, (time.time(),) * 2)
     return event in gateway.log()
 
 
@@ -41,7 +40,6 @@ def test_it_saves_frames_before_the_directory_is_back(cluster: Cluster,
         heard = device.sent[-1]
     eventually(lambda: heard in map(number_of, stored(cluster, "North", dataset="grid")))
     gateway.stop()
-    assert not copy.exists()
 
 
 def test_its_spool_is_saved_before_the_directory_is_back_after_a_stop_in_an_outage(
@@ -64,7 +62,6 @@ def test_its_spool_is_saved_before_the_directory_is_back_after_a_stop_in_an_outa
     assert heard in map(number_of, kept)
 
 
-@known_bug("a gateway that starts from a copy of a dropped dataset's catalogue exits 1 once")
 def test_it_goes_on_though_its_copy_is_of_a_dataset_that_was_made_again(
         cluster: Cluster, make_device: MakeDevice) -> None:
     device = make_device()
@@ -85,15 +82,12 @@ def test_it_goes_on_though_its_copy_is_of_a_dataset_that_was_made_again(
     eventually(lambda: stored(cluster, "North", dataset="grid"))
 
 
-def test_an_old_or_damaged_copy_is_not_used(cluster: Cluster, make_device: MakeDevice) -> None:
+def test_a_damaged_copy_is_not_used(cluster: Cluster, make_device: MakeDevice) -> None:
     text = 'dataset = "grid"\n' + listing(make_device())
     copy = killed_gateways_copy(cluster, text)
-    whole = copy.read_bytes()
     with paused(cluster, 0, 1, 2):
-        for content, age_s in ((whole, 60), (whole.replace(b"North", b"South"), 0)):
-            copy.write_bytes(content)
-            os.utime(copy, (time.time() - age_s,) * 2)
-            gateway = Gateway(cluster, text, wait=False)
-            eventually(lambda: logs(gateway, "cluster_unreachable", copy, age_s))
-            assert "stream_opened" not in gateway.log()
-            gateway.kill()
+        copy.write_bytes(copy.read_bytes().replace(b"North", b"South"))
+        gateway = Gateway(cluster, text, wait=False)
+        eventually(lambda: logs(gateway, "cluster_unreachable", copy))
+        assert "stream_opened" not in gateway.log()
+        gateway.kill()

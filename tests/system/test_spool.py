@@ -1,6 +1,5 @@
 """What a gateway heard is stored, or its loss is reported. It goes to no other sensor."""
 
-import shutil
 import time
 from collections import Counter
 from pathlib import Path
@@ -9,7 +8,6 @@ import pytest
 from clocks import Clock
 from gateways import MakeDevice, listing, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
 from pmu import RATE
 from scripted_pmu import Counting, Pmu, Scripted, config, data, magnitude
@@ -125,20 +123,6 @@ def test_a_file_that_is_removed_with_its_marker_is_reported(
     gateway = Gateway(trio, listing(counting))
     gateway.stop()
     assert not gateway.lost_spans()
-
-
-@known_bug("a gateway whose whole spool is removed cannot be told from a new one")
-def test_a_spool_that_is_removed_whole_is_reported(trio: Cluster, counting: Counting) -> None:
-    with paused(trio):
-        gateway = Gateway(trio, listing(counting), wait=False)
-        counting.wait_for_links(1)
-        time.sleep(1)
-        assert gateway.stop()["kept"] > 0
-    shutil.rmtree(gateway.folder)
-
-    gateway = Gateway(trio, listing(counting))
-    gateway.stop()
-    assert gateway.lost_spans()
 
 
 def test_no_seal_overtakes_the_frames_that_waited_after_a_restart(trio: Cluster) -> None:
