@@ -25,6 +25,7 @@ struct Arguments {
   std::string encoding;
   double seconds = 2;
   bool udp = false;
+  bool config2 = false;
   bool config3 = false;
   bool json = false;
 };
@@ -39,7 +40,8 @@ Result<DeviceSettings> settings_of(const Arguments& arguments) {
   if (!arguments.listen.empty()) settings.listen = TRY(parse_address(arguments.listen));
   if (arguments.id) settings.id = arguments.id;
   settings.interface = arguments.interface;
-  settings.config3 = arguments.config3;
+  if (arguments.config2) settings.asks_for = devices::Asking::config2;
+  if (arguments.config3) settings.asks_for = devices::Asking::config3;
   settings.encoding = arguments.encoding;
   return settings;
 }
@@ -77,6 +79,10 @@ std::string describe_clock(const Measurement& measured) {
                      *error > 0s ? "ahead of" : "behind");
 }
 
+const char* name_of_config(const Device& device) {
+  return device.config->kind == formats::c37::FrameKind::config3 ? "CFG-3" : "CFG-2";
+}
+
 std::string advised_settings(const Device& device) {
   DeviceSettings settings = device.settings;
   settings.id = device.link.stream();
@@ -92,7 +98,9 @@ std::string advised_settings(const Device& device) {
   if (settings.listen) text += fmt::format("listen = \"{}\"\n", settings.listen->text());
   if (!device.link.sender().empty()) text += fmt::format("from = \"{}\"\n", device.link.sender());
   if (!settings.interface.empty()) text += fmt::format("interface = \"{}\"\n", settings.interface);
-  if (settings.config3) text += "cfg = 3\n";
+  if (settings.asks_for == devices::Asking::config3) text += "cfg = 3\n";
+  if (settings.asks_for == devices::Asking::config2 || device.link.refuses_config3())
+    text += "cfg = 2\n";
   if (!settings.encoding.empty()) text += fmt::format("encoding = \"{}\"\n", settings.encoding);
   if (error > 0s) text += "clock = \"tracked\"\n";
   return text;
@@ -120,6 +128,7 @@ void print_json(const Device& device) {
   const Json report{{"device", device.settings.label()},
                     {"stream", device.link.stream().value_or(0)},
                     {"rate", device.config->rate()},
+                    {"configuration", name_of_config(device)},
                     {"frames", device.frames},
                     {"damaged_frames", device.link.losses().damaged},
                     {"pmus", pmus},
@@ -148,6 +157,7 @@ void print_text(const Device& device) {
   fmt::print("{}\nStream {} at {} frames/s: {} frames heard, {} damaged\n", table.take(),
              device.link.stream().value_or(0), device.config->rate(), device.frames,
              device.link.losses().damaged);
+  fmt::print("Scales:   from its {}\n", name_of_config(device));
   fmt::print("Delay:    {} to {} after the stamps, usually {}\n",
              describe_duration(measured.delay(0)), describe_duration(measured.delay(1)),
              describe_duration(measured.delay(0.5)));
@@ -181,7 +191,8 @@ Action define(CLI::App& app) {
   app.add_option("--interface", arguments->interface, "Where a multicast group is joined")
       ->type_name("NAME")
       ->needs("--listen");
-  app.add_flag("--cfg3", arguments->config3, "Ask for CFG-3, not CFG-2");
+  app.add_flag("--cfg2", arguments->config2, "Ask only for CFG-2");
+  app.add_flag("--cfg3", arguments->config3, "Ask only for CFG-3")->excludes("--cfg2");
   app.add_option("--encoding", arguments->encoding, "Of the names in CFG-2 (default: UTF-8)")
       ->type_name("NAME");
   app.add_option("--seconds", arguments->seconds, "How long to listen (default: 2)")

@@ -23,17 +23,32 @@ Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration me
   link.on_former_host = [this](const std::string& former) { change_sender(former); };
 }
 
-PmuFacts Device::describe(const c37::Pmu& pmu) const {
-  SensorSpec spec = sensor_of(pmu, *config);
+SensorSpec Device::spec_of(const c37::StreamConfig& told, std::size_t place) const {
+  SensorSpec spec = sensor_of(told.pmus[place], told);
   if (!settings.name.empty())
-    spec.name = settings.name + (config->pmus.size() == 1 ? "" : "/" + spec.name);
+    spec.name = settings.name + (told.pmus.size() == 1 ? "" : "/" + spec.name);
   spec.tags.insert(spec.tags.end(), settings.tags.begin(), settings.tags.end());
   const bool taken = std::ranges::count(spec.tags, origin_tag, &Tag::key) > 0;
   spec.tags.push_back(
       {std::string(taken ? spare_origin_tag : origin_tag), settings.label_from(link.sender())});
   spec.timing.clock = settings.clock;
   spec.timing.path_delay = settings.path_delay;
-  return {std::move(spec), label, config->data_rate};
+  return spec;
+}
+
+PmuFacts Device::describe(std::size_t place) const {
+  PmuFacts facts{spec_of(*config, place), label, config->data_rate};
+  const c37::ConfigPtr second = link.retold_config();
+  if (!second || !retells(*second, *config)) return facts;
+  SensorSpec plain = spec_of(*second, place);
+  std::vector<Tag>& tags = facts.spec.tags;
+  if (give_same_values(config->pmus[place], second->pmus[place])) {
+    if (layout_of(plain.channels) == layout_of(facts.spec.channels))
+      facts.by_config2 = std::move(plain);
+  } else if (std::ranges::count(tags, c37::scales_tag, &Tag::key) == 0) {
+    tags.push_back({std::string(c37::scales_tag), std::string(c37::scales_of_config3)});
+  }
+  return facts;
 }
 
 // A configuration that no frame follows makes no sensor.
@@ -46,8 +61,8 @@ void Device::on_config(const c37::ConfigPtr& changed) {
 // A PMU that is described as before keeps its route, so it never waits for another's new sensor.
 void Device::find_routes() {
   std::vector<RoutePtr> routes;
-  for (const c37::Pmu& pmu : config->pmus) {
-    PmuFacts facts = describe(pmu);
+  for (std::size_t place = 0; place < config->pmus.size(); ++place) {
+    PmuFacts facts = describe(place);
     const auto kept = std::ranges::find_if(
         routes_, [&](const RoutePtr& route) { return is_same(route->pmu.spec, facts.spec); });
     routes.push_back(kept != routes_.end() ? *kept : router_.add_route(std::move(facts), losses));

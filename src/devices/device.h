@@ -49,7 +49,8 @@ class Device : public c37::StreamDecoder::Listener {
   std::string misread;    // Which of its values may be wrong, by its latest unannounced change.
 
  private:
-  PmuFacts describe(const c37::Pmu& pmu) const;
+  SensorSpec spec_of(const c37::StreamConfig& told, std::size_t place) const;
+  PmuFacts describe(std::size_t place) const;
   void find_routes();
   void leave_routes();
 

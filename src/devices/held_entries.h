@@ -13,6 +13,7 @@ struct StoredSender {
   std::string host;
   std::optional<std::uint16_t> stream;
   std::optional<c37::StreamConfig> config;
+  bool lacks_config3 = false;
 
   static StoredSender of(std::string device, const Link::Sender& sender);
   Link::Sender sender() const;

@@ -47,8 +47,12 @@ class Link {
     std::string host;  // Empty if the settings name it.
     std::optional<std::uint16_t> stream;
     c37::ConfigPtr config;
+    bool lacks_config3 = false;  // It was asked for one, and gave none that could be used.
 
-    bool operator==(const Sender& other) const;
+    bool sends_as(const Sender& other) const;
+    bool operator==(const Sender& other) const {
+      return sends_as(other) && lacks_config3 == other.lacks_config3;
+    }
   };
 
   // The arguments must outlive it. Nothing happens until the first `tick`.
@@ -81,6 +85,12 @@ class Link {
   // An earlier run found that only a CFG-3 has its scales.
   void need_config3();
 
+  // The CFG-2 that its CFG-3 stands in for, if it has given both.
+  c37::ConfigPtr retold_config() const { return decoder_->retold(); }
+
+  // Whether it has hung up so often at a request for a CFG-3 that it is asked no more.
+  bool refuses_config3() const;
+
   // Why no data is coming, with the remedy. Empty while it is, and at first.
   const std::string& trouble() const { return trouble_; }
 
@@ -90,7 +100,7 @@ class Link {
   Sender last_sender() const;
   bool has_config() const { return decoder_->config() != nullptr; }
   bool has_same_config(const Sender& sender) const {
-    return decoder_->last_config() == sender.config;
+    return decoder_->last_config() == sender.config && lacks_config3_ == sender.lacks_config3;
   }
 
   // As the decoder's, of the frames that wait for a configuration.
@@ -118,7 +128,15 @@ class Link {
  private:
   std::unique_ptr<c37::StreamDecoder> make_decoder();
   void replace_decoder();
+  bool has_config3() const {
+    return has_config() && decoder_->config()->kind == c37::FrameKind::config3;
+  }
+  bool may_ask_for_config3() const;
+  bool may_give_config3() const;
+  void ask_for_config3(Uptime now);
   void await_config3(Uptime now);
+  void note_lack_of_config3(const std::string& why);
+  void take_config(const c37::Frame& frame, Instant arrival);
   bool find_places(Uptime now);
   Result<> open_udp(const Places& places);
   void dial(Uptime now);
@@ -134,6 +152,7 @@ class Link {
   void look_out_for_former_host(const SocketAddress& from);
   void take(const c37::Frame& frame, Instant arrival);
   bool is_from_sender(const SocketAddress& from) const;
+  void ask_for_config(bool checks);
   void ask(Uptime now);
   void send(c37::CommandCode code);
   void count_kernel_drops();
@@ -177,6 +196,12 @@ class Link {
   c37::ConfigPtr deferred_;  // The decoder's, at the last tick.
   Uptime deferred_since_;
   bool had_config3_ = false;  // In an earlier run.
+  bool lacks_config3_ = false;
+  int config3_hang_ups_ = 0;             // In a row.
+  Uptime config3_due_at_ = long_ago;     // The answer to the last request, until it comes.
+  Uptime ask_config3_at_ = long_ago;     // While a CFG-2 is deferred.
+  bool asked_config3_blindly_ = false;   // On this connection, with no CFG-2 to show that it listens.
+  bool asks_config3_blindly_ = true;     // Not on the next one, in case that made it hang up.
   LinkLosses losses_;
 
   bool heard_ = false;  // Data has come since the last tick.

@@ -12,6 +12,8 @@ struct PmuFacts {
   SensorSpec spec;     // With the name that it asks for.
   std::string device;  // Its label.
   std::int16_t data_rate = 0;
+  // As its CFG-2 has it, if it is read by a CFG-3 that gives the same values. The names may differ.
+  std::optional<SensorSpec> by_config2;
 };
 
 // A record, less its values.

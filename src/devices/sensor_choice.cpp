@@ -151,6 +151,10 @@ void SensorChooser::reserve(const std::string& name, const std::string& device, 
 SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, bool current,
                                             const std::set<SensorId>& others) {
   Choice choice = find(pmu, others);
+  if (choice.known == nullptr && pmu.by_config2) {
+    Choice earlier = find({*pmu.by_config2, pmu.device, pmu.data_rate}, others);
+    if (earlier.known != nullptr || earlier.retired) choice = std::move(earlier);
+  }
   if (choice.retired) return choice;
   if (value_of(choice.spec.tags, gateway_tag).empty())
     choice.spec.tags.push_back({std::string(gateway_tag), gateway_});

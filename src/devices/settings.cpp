@@ -137,7 +137,7 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   }
   const auto frame = TRY(field<std::int64_t>(table, "cfg", 2));
   if (frame != 2 && frame != 3) return fail_at(table.get("cfg")->source(), R"("cfg" is 2 or 3)");
-  device.config3 = frame == 3;
+  if (table.contains("cfg")) device.asks_for = frame == 3 ? Asking::config3 : Asking::config2;
   device.name = TRY(field<std::string>(table, "name", ""));
   device.encoding = TRY(parsed<std::string>(table, "encoding", parse_encoding)).value_or("");
   device.tags = TRY(parse_tags(table));

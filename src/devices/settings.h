@@ -8,6 +8,9 @@
 
 namespace freezeframe::devices {
 
+// Only a CFG-3 has the scales of analogs and floats, but the standard lets a device lack it.
+enum class Asking { both, config2, config3 };
+
 struct DeviceSettings {
   std::optional<Address> address;   // Where commands go. Empty if the device sends unasked.
   bool udp = false;                 // Commands go by UDP, not TCP.
@@ -15,10 +18,7 @@ struct DeviceSettings {
   std::optional<Address> from;      // The host that those come from, if not that of `address`.
   std::string interface;            // Where a multicast group is joined.
   std::optional<std::uint16_t> id;  // The stream's IDCODE.
-  // Asks for CFG-3, which alone has the scales of analogs and floats. Off, since the standard lets
-  // a device lack it. Turn it on for one that has such scales. Its gain is right values, and has no
-  // figure. See journal/a-late-cfg3-did-not-prevail.md.
-  bool config3 = false;
+  Asking asks_for = Asking::both;
 
   std::string name;      // In place of the station's.
   std::string encoding;  // Of names in CFG-2.

@@ -96,10 +96,10 @@ def kept(cluster: Cluster, sensor: str) -> list[int]:
     return sorted(map(number_of, [*stored(cluster, sensor), *map(json.loads, late.splitlines())]))
 
 
-def assert_all_kept(cluster: Cluster, device: Device, until: int) -> None:
+def assert_all_kept(cluster: Cluster, device: Device, until: int, sensor: str = "") -> None:
     """From the first that it ever sent."""
     def lacking() -> set[int]:
-        return set(device.sent[:until]) - set(kept(cluster, device.state[0].station))
+        return set(device.sent[:until]) - set(kept(cluster, sensor or device.state[0].station))
 
     with contextlib.suppress(AssertionError):
         eventually(lambda: not lacking(), 20)

@@ -83,6 +83,7 @@ class Device(threading.Thread):
                              socket.inet_aton("127.0.0.1"))
         self._connections: list[socket.socket] = []
         self._subscribers: set[socket.socket | tuple[str, int]] = set()
+        self.between_reports = threading.Lock()
         self._stopping = threading.Event()
         self.start()
 
@@ -103,7 +104,8 @@ class Device(threading.Thread):
                                        wait)[0]:
                 self._read(ready)
             if time.time() >= number / RATE + self.delay:
-                self._report(number + self.clock_error * RATE)
+                with self.between_reports:
+                    self._report(number + self.clock_error * RATE)
                 number += 1
 
     def _drop(self, connection: socket.socket) -> None:
@@ -127,6 +129,8 @@ class Device(threading.Thread):
             return
         if code == 5 and not self.shy:
             self._send(client, self._config())
+        elif code == 6:
+            self._asked_for_config3(client)
         elif code == 2:
             self._subscribers.add(self.data_to or client)
         elif code == 1:
@@ -134,6 +138,9 @@ class Device(threading.Thread):
 
     def _config(self) -> bytes:
         return self.state[0].config()
+
+    def _asked_for_config3(self, client: socket.socket | tuple[str, int]) -> None:
+        """Like most devices, it ignores that."""
 
     def _send(self, client: socket.socket | tuple[str, int], data: bytes) -> None:
         with contextlib.suppress(ConnectionError):

@@ -79,6 +79,18 @@ bool has_scales_of_config3(const Pmu& pmu) {
          std::ranges::any_of(pmu.analogs, analog_has);
 }
 
+bool give_same_values(const Pmu& third, const Pmu& second) {
+  const auto same_phasor = [&](const Pmu::Phasor& one, const Pmu::Phasor& other) {
+    const double slack = third.float_phasors ? 0 : 1e-5 + 1e-6 * other.scale;
+    return std::abs(one.scale - other.scale) <= slack && one.angle_offset == other.angle_offset;
+  };
+  const auto same_analog = [](const Pmu::Analog& one, const Pmu::Analog& other) {
+    return one.scale == other.scale && one.offset == other.offset;
+  };
+  return std::ranges::equal(third.phasors, second.phasors, same_phasor) &&
+         std::ranges::equal(third.analogs, second.analogs, same_analog);
+}
+
 SensorSpec sensor_of(const Pmu& pmu, const StreamConfig& config) {
   SensorSpec sensor{pmu.station.empty() ? fmt::format("pmu-{}", pmu.id) : pmu.station};
   sensor.tags = {{"idcode", std::to_string(pmu.id)},

@@ -29,6 +29,9 @@ constexpr std::string_view scales_of_config3 = "CFG-3";
 // Of a PMU in a CFG-3: whether a CFG-2 might not give its values.
 bool has_scales_of_config3(const Pmu& pmu);
 
+// Whether a PMU's CFG-3 and its CFG-2 give the same values, as nearly as the latter can state them.
+bool give_same_values(const Pmu& third, const Pmu& second);
+
 // Named by its station, or by its id if that is blank.
 SensorSpec sensor_of(const Pmu& pmu, const StreamConfig& config);
 

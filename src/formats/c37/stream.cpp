@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/range/iterator_range_core.hpp>
+#include <cmath>
 
 #include "base/fail.h"
 #include "formats/c37/data.h"
@@ -24,6 +25,17 @@ using Sign = ChangeWatch::Sign;
 bool has_scales_of_its_own(const StreamConfig& config) {
   return config.kind == FrameKind::config3 &&
          std::ranges::any_of(config.pmus, has_scales_of_config3);
+}
+
+// A device that has no use for a factor may leave it at zero, which would wipe out the values.
+void fill_in_scales(Pmu& third, const Pmu& second) {
+  const auto fill_in = [](double& scale, double& offset, double usual) {
+    if (scale == 0 || !std::isfinite(scale)) scale = usual;
+    if (!std::isfinite(offset)) offset = 0;
+  };
+  for (std::size_t i = 0; i < third.phasors.size(); ++i)
+    fill_in(third.phasors[i].scale, third.phasors[i].angle_offset, second.phasors[i].scale);
+  for (Pmu::Analog& analog : third.analogs) fill_in(analog.scale, analog.offset, 1);
 }
 
 }  // namespace
@@ -68,7 +80,8 @@ void StreamDecoder::resume(ConfigPtr former, const std::deque<HeldFrames::Held>&
 
 ConfigPtr StreamDecoder::last_config() const {
   const ConfigPtr& last = config_ ? config_ : former_;
-  return last && deferred_ && *deferred_ != *last && !retells(*deferred_, *last) ? nullptr : last;
+  if (!last) return held_.all().empty() ? deferred_ : nullptr;
+  return deferred_ && *deferred_ != *last && !retells(*deferred_, *last) ? nullptr : last;
 }
 
 const HeldFrames::Held& StreamDecoder::held_at(std::size_t place) const {
@@ -127,10 +140,28 @@ ConfigPtr StreamDecoder::fullest_telling(ConfigPtr config) {
   return expected != expected_.end() ? expected->third : config;
 }
 
+// A CFG-3 that answers a request must describe the frames that the device's CFG-2 does.
+Result<> StreamDecoder::check_answer(StreamConfig& third) const {
+  const ConfigPtr second = deferred_ ? deferred_ : retold_ ? retold() : second_;
+  if (!second) return {};
+  StreamConfig recounted = *second;
+  for (std::size_t i = 0; i < std::min(recounted.pmus.size(), third.pmus.size()); ++i)
+    recounted.pmus[i].change_count = third.pmus[i].change_count;
+  if (retells(recounted, third)) {
+    for (std::size_t i = 0; i < third.pmus.size(); ++i) fill_in_scales(third.pmus[i], second->pmus[i]);
+  } else if (deferred_ || (!retold_ && third.data_size() != second->data_size())) {
+    return fail(ErrorCode::invalid, "its CFG-3 does not describe the same frames as its CFG-2");
+  }
+  return {};
+}
+
 Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arrival) {
   Result<StreamConfig> parsed = parse_config(kind, body, options_.encoding);
+  const bool is_answer = kind == FrameKind::config3 && options_.checks;
+  if (parsed && is_answer) TRY(check_answer(*parsed));
   if (!parsed) {
-    interrupt();
+    // A bad answer tells of no change in a device that is read by its CFG-2.
+    if (!is_answer || (retold_ && !deferred_)) interrupt();
     return fail(std::move(parsed.error()));
   }
   const auto config = std::make_shared<const StreamConfig>(std::move(*parsed));
@@ -153,14 +184,14 @@ Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arriv
 bool StreamDecoder::defer(const ConfigPtr& second, Instant arrival) {
   if (deferred_ && *deferred_ == *second) {
     // A device that repeats itself has sent all that it sends.
-    if (!needs_config3_) accept_deferred();
+    if (!waits_for_config3()) accept_deferred();
     return deferred_ != nullptr;
   }
   if (deferred_) interrupt();
   const bool is_news =
       retold_ ? !retellings_.back().covers(*second) : !second_ || *second_ != *second;
-  const bool may_follow = options_.live && (!config_ || !retellings_.empty());
-  if (needs_config3_ ? !is_news && !in_doubt_ : !is_news || !may_follow) return false;
+  const bool may_follow = options_.live && (options_.checks || !config_ || !retellings_.empty());
+  if (waits_for_config3() ? !is_news && !in_doubt_ : !is_news || !may_follow) return false;
   if (!in_doubt_) drop_held();
   in_doubt_ = true;
   deferred_ = second;
@@ -191,7 +222,12 @@ void StreamDecoder::need_config3() {
 }
 
 void StreamDecoder::interrupt() {
-  if (deferred_) needs_config3_ ? forget_deferred() : accept_deferred();
+  if (deferred_ && waits_for_config3()) {
+    // If it comes again, it describes the frames that have followed it.
+    if (!config_ && held_.all().empty()) former_ = deferred_;
+    forget_deferred();
+  }
+  accept_deferred();
   if (!in_doubt_) drop_held();
   in_doubt_ = interrupted_ = true;
   checking_ = false;
@@ -244,7 +280,7 @@ void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
                     options_.checks ? start_delay_max : Duration());
   if (config_) watch.succeed(watch_);
   const ConfigPtr former = std::exchange(former_, nullptr);
-  const bool as_before = former && *former == *config;
+  const bool as_before = former && (*former == *config || (retold() && *former == *retold()));
   std::size_t undescribed = 0;
   std::size_t before_break = 0;
   for (std::size_t place = 0; const HeldFrames::Held& held : held_.all()) {
@@ -319,7 +355,7 @@ void StreamDecoder::release_held() {
 void StreamDecoder::drop_held() { dropped_ += held_.take().size(); }
 
 void StreamDecoder::finish() {
-  if (!options_.live || !needs_config3_) accept_deferred();
+  if (!options_.live || !waits_for_config3()) accept_deferred();
   if (!in_doubt_) release_held();
 }
 

@@ -113,6 +113,12 @@ class StreamDecoder {
   bool needs_config3() const { return needs_config3_; }
   void need_config3();
 
+  // Whether a CFG-3 is being asked for with each CFG-2, which then settles nothing either.
+  void await_config3(bool awaits) { awaits_config3_ = awaits; }
+
+  // The CFG-2 that the configuration stands in for, if it is a CFG-3 and one has come.
+  ConfigPtr retold() const { return retold_ ? retellings_.back().second : nullptr; }
+
   // A CFG-2 that is not used yet, since a CFG-3 may add to it. The caller ends the wait.
   const ConfigPtr& deferred() const { return deferred_; }
   void accept_deferred();
@@ -146,6 +152,8 @@ class StreamDecoder {
  private:
   Result<> take_fragment(ByteSpan body, Instant arrival);
   Result<> take_config(FrameKind kind, ByteSpan body, Instant arrival);
+  Result<> check_answer(StreamConfig& third) const;
+  bool waits_for_config3() const { return needs_config3_ || awaits_config3_; }
   bool defer(const ConfigPtr& second, Instant arrival);
   void forget_deferred();
   ConfigPtr fullest_telling(ConfigPtr config);
@@ -168,6 +176,7 @@ class StreamDecoder {
   bool retold_ = false;  // The last of those is in force.
   std::vector<Retelling> expected_;
   bool needs_config3_ = false;
+  bool awaits_config3_ = false;
 
   Instant told_at_;         // When `config_` last came, other than as a CFG-2 that it retells.
   Instant former_told_at_;  // Likewise for the one before it,
