@@ -1,6 +1,8 @@
 #include "devices/sensor_choice.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/finder.hpp>
+#include <boost/algorithm/string/iter_find.hpp>
 
 #include "devices/device.h"
 #include "formats/c37/capture.h"
@@ -11,9 +13,21 @@ namespace {
 
 constexpr std::string_view gateway_tag = "gateway";
 
+// The other gateways whose frames were seen to be a sensor's, latest first.
+constexpr std::string_view sharers_tag = "also_heard_by";
+constexpr std::string_view sharers_separator = ", ";
+constexpr std::size_t sharers_size_max = 512;
+
 std::string_view value_of(const std::vector<Tag>& tags, std::string_view key) {
   const auto tag = std::ranges::find(tags, key, &Tag::key);
   return tag != tags.end() ? std::string_view(tag->value) : std::string_view();
+}
+
+std::vector<std::string> sharers_of(const Sensor& sensor) {
+  std::vector<std::string> sharers;
+  const std::string_view list = value_of(sensor.tags, sharers_tag);
+  if (!list.empty()) boost::iter_split(sharers, list, boost::first_finder(sharers_separator));
+  return sharers;
 }
 
 // A device that sends unasked is known by its host, since the rest of its label is the gateway's.
@@ -92,6 +106,28 @@ bool SensorChooser::has_former_name(const Sensor& sensor) const {
   return is_own(sensor) && value_of(sensor.tags, gateway_tag) != gateway_;
 }
 
+bool SensorChooser::is_shared(const Sensor& sensor) const {
+  return std::ranges::any_of(sharers_of(sensor),
+                             [this](const std::string& name) { return gateways_.contains(name); });
+}
+
+// The tag `gateway` passes to a gateway as soon as its frames are seen to be the sensor's, while
+// the first may still be the writer. So that evidence is kept, for the first one's next start.
+void SensorChooser::note_sharers(Choice& choice) const {
+  if (choice.known == nullptr || !value_of(choice.spec.tags, sharers_tag).empty()) return;
+  std::vector<std::string> sharers = sharers_of(*choice.known);
+  if (choice.taken_over) {
+    if (!choice.foreign && choice.former_name.empty()) return;  // The device has moved here.
+    sharers.emplace(sharers.begin(), value_of(choice.known->tags, gateway_tag));
+  }
+  std::string list;
+  for (const std::string& name : sharers) {
+    if (!gateways_.contains(name) && list.size() + name.size() <= sharers_size_max)
+      list += fmt::format("{}{}", list.empty() ? "" : sharers_separator, name);
+  }
+  if (!list.empty()) choice.spec.tags.push_back({std::string(sharers_tag), list});
+}
+
 // Empty unless it was last heard from one of this gateway's devices.
 std::string SensorChooser::device_of(const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
@@ -104,7 +140,7 @@ std::set<std::string> SensorChooser::scaled_by_config3() const {
   std::set<std::string> labels;
   for (const auto& [station, sensor] : by_station_) {
     if (value_of(sensor->tags, c37::scales_tag) != c37::scales_of_config3) continue;
-    if (is_own(*sensor)) labels.insert(device_of(*sensor));
+    if (is_own(*sensor) || is_shared(*sensor)) labels.insert(device_of(*sensor));
     for (const auto& [label, device] : devices_) {
       if (device->formerly == origin_of(sensor->tags)) labels.insert(label);
     }
@@ -139,7 +175,8 @@ SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sen
     if (named || !has_word_on_another(pmu, sensor)) return Match::operators_word;
   }
   if (own) return Match::gateway;
-  if (same_address(origin, origin_of(pmu.spec.tags))) return Match::address;
+  if (same_address(origin, origin_of(pmu.spec.tags)))
+    return is_shared(sensor) ? Match::shared : Match::address;
   return gateway.empty() ? Match::unknown_gateway : Match::nothing;
 }
 
@@ -158,6 +195,7 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
   if (choice.retired) return choice;
   if (value_of(choice.spec.tags, gateway_tag).empty())
     choice.spec.tags.push_back({std::string(gateway_tag), gateway_});
+  note_sharers(choice);
   if (const std::string rival = rival_of(pmu, choice, current); !rival.empty()) {
     choice.refusal = fmt::format(
         "its PMU '{}' has the name, id and channels of one at {}, and is not recorded: {}",
@@ -235,7 +273,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&
                       !value_of(choice.known->tags, gateway_tag).empty();
   choice.foreign = best == Match::address || best == Match::unknown_gateway;
-  if (choice.known != nullptr && has_former_name(*choice.known))
+  if (choice.known != nullptr && (best == Match::shared || has_former_name(*choice.known)))
     choice.former_name = value_of(choice.known->tags, gateway_tag);
   return choice;
 }

@@ -31,7 +31,9 @@ class SensorChooser {
     std::string refusal;      // If it must not be recorded.
     bool taken_over = false;  // Another gateway had it last.
     bool foreign = false;     // It may be another source's, which only its values can show.
-    std::string former_name;  // This gateway's, if the sensor has that. Another may have it now.
+    // The sensor's gateway, if that is a former name of this one or has heard the same device. It
+    // may hear another by now.
+    std::string former_name;
   };
 
   // `gateways` are the names that this one has had. The arguments must outlive it.
@@ -62,6 +64,7 @@ class SensorChooser {
     unknown_gateway,
     gateway,
     address,
+    shared,  // The address, at a gateway that has been seen to hear the same device.
     operators_word,
     former_name,
     both
@@ -77,6 +80,8 @@ class SensorChooser {
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
   bool is_own(const Sensor& sensor) const;
+  bool is_shared(const Sensor& sensor) const;
+  void note_sharers(Choice& choice) const;
   bool has_former_name(const Sensor& sensor) const;
   std::string device_of(const Sensor& sensor) const;
 

@@ -4,13 +4,11 @@ import time
 
 from gateways import listing, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from scripted_pmu import Counting
 from site_gateway import Gateway
 
 
-@known_bug("a gateway that holds a sensor for its spool sees no records of the other's")
 def test_a_restart_in_an_outage_does_not_split_the_sensor(trio: Cluster,
                                                           counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "500ms")
@@ -28,7 +26,6 @@ def test_a_restart_in_an_outage_does_not_split_the_sensor(trio: Cluster,
     assert list(sensors(trio)) == ["North"]
 
 
-@known_bug("a gateway that only heard a sensor for a while leaves it tagged as its own")
 def test_nor_does_one_after_the_other_has_gone(trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "500ms")
     text = 'slot = "old"\n' + listing(counting)
@@ -39,4 +36,20 @@ def test_nor_does_one_after_the_other_has_gone(trio: Cluster, counting: Counting
     old.stop()
     old = Gateway(trio, text, name="old", wait=False)
     eventually(lambda: "sensor_admitted" in old.log())
+    assert list(sensors(trio)) == ["North"]
+
+
+def test_either_goes_on_alone_after_they_have_taken_turns(trio: Cluster,
+                                                          counting: Counting) -> None:
+    trio("dataset", "set", "live", "--lateness", "500ms")
+
+    def start(slot: str) -> Gateway:
+        gateway = Gateway(trio, f'slot = "{slot}"\n' + listing(counting), name=slot)
+        eventually(lambda: sensors(trio)["North"]["tags"]["gateway"] == slot)
+        return gateway
+
+    for gateway in [start("old"), start("new"), start("third")]:
+        gateway.stop()
+    for slot in ("old", "new"):
+        start(slot).stop()
     assert list(sensors(trio)) == ["North"]
