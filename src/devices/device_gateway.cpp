@@ -99,7 +99,8 @@ Result<> DeviceGateway::connect() {
   if (!by_old_catalog_) TRY(known->dataset(settings_.dataset));
   bool spool_is_gone = former_->spool_was_removed();
   if (const Dataset* dataset = known->find(settings_.dataset)) {
-    const SensorChooser chooser(*dataset, settings_, former_->gateways());
+    const std::set<std::string> names = former_->gateways();
+    const SensorChooser chooser(*dataset, settings_, names);
     await_config3s(*feed_, chooser);
     // The sensors of a pair may have been heard only by the other.
     spool_is_gone |= former_->left_no_spool() && !settings_.standby && chooser.has_own_sensors();

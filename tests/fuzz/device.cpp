@@ -62,7 +62,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       counter, {.held_bytes_max = 1000, .live = in.ConsumeBool(), .checks = in.ConsumeBool()});
   std::uint64_t sent = 0;
   for (std::uint32_t second = 1000; in.remaining_bytes() > 0;) {
-    const int step = in.ConsumeIntegralInRange(-1, 9);
+    const int step = in.ConsumeIntegralInRange(-2, 9);
+    if (step == -2) decoder.await_config3(in.ConsumeBool());
     if (step == -1) decoder.stop_checking();
     if (step == 0) decoder.interrupt();
     if (step == 1) decoder.accept_deferred();
