@@ -86,9 +86,12 @@ void Admission::reconcile() {
   const Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
   if (!dataset) return try_again(dataset.error());
   std::vector<Request> requests = decide(**catalog, **dataset, survey(**dataset));
-  fit_lateness(**dataset, requests);
+  // Sensors that it knows do not wait for a silent directory to raise the lateness.
+  const bool fits_first = !admin_.stale();
+  if (fits_first) fit_lateness(**dataset, requests);
   look_for_former_writers(**catalog, requests);
   adopt_known(requests);
+  if (!fits_first) fit_lateness(**dataset, requests);
   register_new(**dataset, requests);
   // Until now an old sensor has held the seal, so that the first records of a new one are on time.
   release_unused(**dataset);

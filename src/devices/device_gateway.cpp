@@ -89,6 +89,11 @@ Result<CatalogPtr> DeviceGateway::find_catalog() {
     hooks_.directory_is_silent = true;
     fetched = admin_->cached();
   }
+  if (hooks_.directory_is_silent) {
+    log_event(
+        Level::warning, "cluster_unreachable",
+        {{"why", "the directory does not answer, so it goes by its own copy of the catalogue"}});
+  }
   by_old_catalog_ = is_silent || hooks_.directory_is_silent;
   return fetched;
 }
@@ -204,7 +209,11 @@ Result<> DeviceGateway::step() {
   admission_->step();
   const bool writing = sensors == admission_->sensors() &&
                        status.groups_writing + status.groups_standing_by == status.groups;
-  ready_ = ready_ || (admission_->settled() && now >= admission_->on_time_from() &&
+  // What needs a silent directory may take as long as the outage, and its frames are kept
+  // meanwhile.
+  const bool settled =
+      admission_->settled() || (admin_->stale() && now - connected_ >= timing::start_wait_max);
+  ready_ = ready_ || (settled && now >= admission_->on_time_from() &&
                       ((measured && writing) || now - connected_ >= timing::start_wait_max));
   return {};
 }
@@ -311,6 +320,11 @@ void DeviceGateway::log_rejections(const Verdicts& verdicts) {
 }
 
 DeviceGateway::Totals DeviceGateway::finish() {
+  // A later run could not read those frames without their device.
+  const Uptime close_by = steady_now() + timing::possible_config3_wait + timing::ask_again_after;
+  while (!all_devices([](const Device& each) { return !each.link.is_learning_of_config3(); }) &&
+         steady_now() < close_by)
+    std::this_thread::sleep_for(timing::listen_every);
   feed_->close();
   Totals totals{.records = earlier_};
   if (admission_) {

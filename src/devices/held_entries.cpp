@@ -11,7 +11,8 @@ StoredSender StoredSender::of(std::string device, const Link::Sender& sender) {
 }
 
 Link::Sender StoredSender::sender() const {
-  return {host, stream, config ? std::make_shared<const c37::StreamConfig>(*config) : nullptr, lacks_config3};
+  return {host, stream, config ? std::make_shared<const c37::StreamConfig>(*config) : nullptr,
+          lacks_config3};
 }
 
 StoredFrame StoredFrame::of(const c37::HeldFrames::Held& held, Instant arrival) {
@@ -51,7 +52,8 @@ std::map<std::string, HeldRemains::OfDevice> HeldRemains::take() {
     for (auto& [number, each] : series.frames) {
       auto& [sender, frame] = each;
       OfDevice& device = remains[key.first];
-      if (!sender->sends_as(device.sender)) device.left_out += std::exchange(device.frames, {}).size();
+      if (!sender->sends_as(device.sender))
+        device.left_out += std::exchange(device.frames, {}).size();
       device.sender = *sender;
       const bool skips = !device.frames.empty() && expected != number;
       expected = number + 1;

@@ -88,6 +88,11 @@ class Link {
   // The CFG-2 that its CFG-3 stands in for, if it has given both.
   c37::ConfigPtr retold_config() const { return decoder_->retold(); }
 
+  // Whether frames wait to see if it has a CFG-3, which will soon be known.
+  bool is_learning_of_config3() const {
+    return decoder_->deferred() && may_give_config3() && !decoder_->needs_config3();
+  }
+
   // Whether it has hung up so often at a request for a CFG-3 that it is asked no more.
   bool refuses_config3() const;
 
@@ -134,6 +139,7 @@ class Link {
   bool may_ask_for_config3() const;
   bool may_give_config3() const;
   void ask_for_config3(Uptime now);
+  Duration config3_wait() const;
   void await_config3(Uptime now);
   void note_lack_of_config3(const std::string& why);
   void take_config(const c37::Frame& frame, Instant arrival);
@@ -197,11 +203,13 @@ class Link {
   Uptime deferred_since_;
   bool had_config3_ = false;  // In an earlier run.
   bool lacks_config3_ = false;
-  int config3_hang_ups_ = 0;             // In a row.
-  Uptime config3_due_at_ = long_ago;     // The answer to the last request, until it comes.
-  Uptime ask_config3_at_ = long_ago;     // While a CFG-2 is deferred.
-  bool asked_config3_blindly_ = false;   // On this connection, with no CFG-2 to show that it listens.
-  bool asks_config3_blindly_ = true;     // Not on the next one, in case that made it hang up.
+  int config3_hang_ups_ = 0;          // In a row.
+  Uptime config3_due_at_ = long_ago;  // The answer to the last request, until it comes.
+  Uptime ask_config3_at_ = long_ago;  // While a CFG-2 is deferred.
+  bool checked_deferred_ = false;
+  bool asked_config3_blindly_ =
+      false;                          // On this connection, with no CFG-2 to show that it listens.
+  bool asks_config3_blindly_ = true;  // Not on the next one, in case that made it hang up.
   LinkLosses losses_;
 
   bool heard_ = false;  // Data has come since the last tick.

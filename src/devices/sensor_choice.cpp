@@ -99,7 +99,8 @@ bool SensorChooser::is_own(const Sensor& sensor) const {
 }
 
 bool SensorChooser::has_own_sensors() const {
-  return std::ranges::any_of(by_station_, [this](const auto& each) { return is_own(*each.second); });
+  return std::ranges::any_of(by_station_,
+                             [this](const auto& each) { return is_own(*each.second); });
 }
 
 bool SensorChooser::has_former_name(const Sensor& sensor) const {

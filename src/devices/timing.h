@@ -71,10 +71,11 @@ constexpr Duration config_period = 1min;  // Of a device that sends unasked.
 constexpr Duration redial_after_min = 20ms;
 constexpr Duration redial_after_max = 1s;
 
-// How long a CFG-2 waits for a CFG-3: at the least; if one has been asked for that the device is not
-// known to lack, or it has analogs and was sent unasked; and if the device is known to have scales
-// that only a CFG-3 gives.
+// How long a CFG-2 waits for a CFG-3: at the least; if one has been asked for, but the CFG-2 has a
+// scale for every channel; if it has not; and if the device is known to have scales that only a
+// CFG-3 gives.
 constexpr Duration config3_follows_within = 40ms;
+constexpr Duration unlikely_config3_wait = 150ms;
 constexpr Duration possible_config3_wait = 2s;
 constexpr Duration needed_config3_wait = config_period + 5s;
 

@@ -148,7 +148,8 @@ Result<> StreamDecoder::check_answer(StreamConfig& third) const {
   for (std::size_t i = 0; i < std::min(recounted.pmus.size(), third.pmus.size()); ++i)
     recounted.pmus[i].change_count = third.pmus[i].change_count;
   if (retells(recounted, third)) {
-    for (std::size_t i = 0; i < third.pmus.size(); ++i) fill_in_scales(third.pmus[i], second->pmus[i]);
+    for (std::size_t i = 0; i < third.pmus.size(); ++i)
+      fill_in_scales(third.pmus[i], second->pmus[i]);
   } else if (deferred_ || (!retold_ && third.data_size() != second->data_size())) {
     return fail(ErrorCode::invalid, "its CFG-3 does not describe the same frames as its CFG-2");
   }
@@ -183,10 +184,13 @@ Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arriv
 // Only a CFG-3 has the scales, so no frame is read by a CFG-2 that one may be about to follow.
 bool StreamDecoder::defer(const ConfigPtr& second, Instant arrival) {
   if (deferred_ && *deferred_ == *second) {
+    deferred_was_checked_ = has_frames_behind_deferred();
     // A device that repeats itself has sent all that it sends.
     if (!waits_for_config3()) accept_deferred();
     return deferred_ != nullptr;
   }
+  // No CFG-3 can come any more for the one before.
+  if (options_.checks && !needs_config3_ && !retold_) accept_deferred();
   if (deferred_) interrupt();
   const bool is_news =
       retold_ ? !retellings_.back().covers(*second) : !second_ || *second_ != *second;
@@ -196,6 +200,7 @@ bool StreamDecoder::defer(const ConfigPtr& second, Instant arrival) {
   in_doubt_ = true;
   deferred_ = second;
   deferred_arrival_ = arrival;
+  deferred_was_checked_ = false;
   deferred_after_interruption_ = std::exchange(interrupted_, false);
   return true;
 }
@@ -204,7 +209,9 @@ void StreamDecoder::accept_deferred() {
   if (!deferred_) return;
   const bool interrupted = std::exchange(interrupted_, deferred_after_interruption_);
   apply(fullest_telling(std::exchange(deferred_, nullptr)), deferred_arrival_);
+  const bool skips_check = deferred_was_checked_ && std::exchange(can_be_checked_, false);
   for (const HeldFrames::Held& held : behind_.take()) take_data(held.frame, held.arrival);
+  can_be_checked_ = can_be_checked_ || skips_check;
   interrupted_ = interrupted;
 }
 

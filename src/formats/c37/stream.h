@@ -122,6 +122,7 @@ class StreamDecoder {
   // A CFG-2 that is not used yet, since a CFG-3 may add to it. The caller ends the wait.
   const ConfigPtr& deferred() const { return deferred_; }
   void accept_deferred();
+  bool has_frames_behind_deferred() const { return !behind_.all().empty(); }
 
   // Between frames, by the last configuration.
   Duration period() const { return config_ ? config_->period() : Duration(); }
@@ -196,7 +197,8 @@ class StreamDecoder {
   ConfigPtr deferred_;
   Instant deferred_arrival_;
   bool deferred_after_interruption_ = false;
-  HeldFrames behind_;  // Those that came after it.
+  bool deferred_was_checked_ = false;  // It has come again since its first frame.
+  HeldFrames behind_;                  // Those that came after it.
 
   // UDP reorders, so a frame from before a change may come just after it.
   bool changed_ = false;  // No data frame has been given since the configuration changed.

@@ -332,6 +332,20 @@ TEST(Changes, ACfg2SettlesNothingForADeviceWhoseScalesAreInACfg3) {
   EXPECT_EQ(wire.finish(), wire.sent);
 }
 
+TEST(Changes, FramesThatAwaitACfg3OutlastAHangUp) {
+  Wire wire(true, 2, true);
+  wire.decoder.await_config3(true);
+  wire.configure(FrameKind::config2);
+  wire.report(2);
+  wire.decoder.interrupt();
+  wire.configure(FrameKind::config2);
+  wire.report(2);
+  EXPECT_EQ(wire.read, 0);
+  wire.configure();
+  wire.report();
+  EXPECT_EQ(wire.finish(), wire.sent);
+}
+
 // Each PMU changes now and then, by its own standard. Configurations come at random.
 int frames_read_of(unsigned seed, int frames) {
   std::mt19937 random(seed);
