@@ -13,6 +13,9 @@
 
 The second cause was not foreseen. The new test found it in one run of three, when a busy machine made the device seem slower than before.
 
+**What it broke.** A wrong clock had made the copy seem old, which by luck kept frames on their routes until the clock was right. With any copy in use, they were judged by the wrong clock,
+and two tests of `test_future.py` failed. A loss of power is just when clocks are wrong. So while every locked device disagrees with the clock and the spool is empty, the frames still wait on disk.
+
 **Not taken.** Waiting for any dataset that is missing: a mistyped name would then record nothing, with only a log line to say so.
 Going on after a drop that the running gateway sees: a drop is an operator's word, and the exit is documented. Its next start waits.
 An old copy for `Gateway::open`: a program knows its sensors by name, and a name may have passed to another sensor.
