@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "command.h"
 #include "runtime/certificates.h"
+#include "runtime/serial_numbers.h"
 #include "text/json_line.h"
 #include "text/table.h"
 
@@ -16,15 +16,14 @@ struct CertOptions {
   std::vector<std::string> hosts;
   int days = static_cast<int>(default_credential_lifetime.count());
   std::string out;
-  std::string revoke;
+  std::optional<std::string> revoke;
   bool list = false;
   bool json = false;
 };
 
 // The names that `init` issues carry their role, and a node's its host too.
 Result<Identity> identity_for(const ClusterFile& cluster, CertOptions& options) {
-  if (!std::regex_match(options.name, std::regex("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}")) ||
-      options.name == "ca") {
+  if (!is_credential_name(options.name) || options.name == "ca") {
     return fail(ErrorCode::usage,
                 "a name has up to 64 letters, digits and ._@-, and is not \"ca\"");
   }
@@ -65,30 +64,43 @@ void print(const ClusterFile& cluster, const std::vector<Issued>& credentials, b
   fmt::print("{}", json ? json_line(report) : table.take());
 }
 
+// One with a wrong digit is as sound as one that was issued elsewhere.
+void tell_of_unknown_revocations(const ClusterFile& cluster, const std::vector<Issued>& issued) {
+  for (const std::string& entry : cluster.revoked) {
+    if (std::ranges::any_of(issued,
+                            [&](const Issued& each) { return revokes(entry, each.identity); }))
+      continue;
+    fmt::print(stderr, "\"{}\" in `revoked` matches no credential that was issued here.\n", entry);
+  }
+}
+
 // A name stands for all that have been issued under it so far.
-Result<> revoke(ClusterFile cluster, const CertOptions& options) {
+Result<> revoke(ClusterFile cluster, const std::string& which, bool json) {
   std::vector<Issued> chosen = TRY(list_issued(cluster));
   std::error_code ignored;
-  const std::optional<Identity> in_file = std::filesystem::is_regular_file(options.revoke, ignored)
-                                              ? std::optional(TRY(identity_in_file(options.revoke)))
+  const std::optional<Identity> in_file = std::filesystem::is_regular_file(which, ignored)
+                                              ? std::optional(TRY(identity_in_file(which)))
                                               : std::nullopt;
-  const ClusterFile wanted{.revoked = {in_file ? in_file->serial : options.revoke}};
-  std::erase_if(chosen, [&](const Issued& each) {
-    return check_not_revoked(wanted, each.identity).has_value();
-  });
+  const std::string wanted = in_file ? in_file->serial : which;
+  std::erase_if(chosen, [&](const Issued& each) { return !revokes(wanted, each.identity); });
   if (chosen.empty() && in_file) chosen.push_back({*in_file, "unknown"});
   if (chosen.empty()) {
-    return fail(ErrorCode::not_found,
-                "\"{}\" is no file, and `cert --list` has no such name or serial number. If it was "
-                "issued elsewhere, add it to `revoked` in {}",
-                options.revoke, cluster.path.native());
+    const std::string advice =
+        serials_spelled_by(wanted).empty()
+            ? ""
+            : ". If it was issued elsewhere, add it to `revoked` in " + cluster.path.native();
+    return fail(
+        ErrorCode::not_found,
+        "\"{}\" is no file, and `cert --list` has no such name or serial number, so nothing "
+        "is revoked{}",
+        wanted, advice);
   }
   for (const auto& [identity, expires] : chosen) {
     if (std::ranges::count(cluster.revoked, identity.serial) == 0)
       cluster.revoked.push_back(identity.serial);
   }
   TRY(write_cluster_file(cluster));
-  print(cluster, chosen, options.json);
+  print(cluster, chosen, json);
   fmt::print(stderr, "Now copy {} to every machine.\n", cluster.path.native());
   return {};
 }
@@ -101,7 +113,8 @@ Result<> cert(CertOptions& options) {
                 "`freezeframe cert`, and restart every process",
                 cluster.path.native());
   }
-  if (!options.revoke.empty()) return revoke(cluster, options);
+  tell_of_unknown_revocations(cluster, TRY(list_issued(cluster)));
+  if (options.revoke) return revoke(cluster, *options.revoke, options.json);
   if (options.list) {
     print(cluster, TRY(list_issued(cluster)), options.json);
     return {};
@@ -156,8 +169,8 @@ Action define(CLI::App& app) {
       ->type_name("FILE")
       ->needs(name);
   CLI::Option* revoke =
-      app.add_option(
-             "--revoke", options->revoke,
+      app.add_option_function<std::string>(
+             "--revoke", [options](const std::string& which) { options->revoke = which; },
              "Revoke a credential, given its file or serial number; or all so far of one name")
           ->type_name("WHICH")
           ->excludes(name);

@@ -7,10 +7,10 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/predicate.hpp>
 #include <sstream>
 
 #include "runtime/clock.h"
+#include "runtime/serial_numbers.h"
 #include "runtime/whole_file.h"
 #include "text/time_text.h"
 
@@ -44,12 +44,6 @@ std::string serial_of(const X509& certificate) {
   const std::span bytes(ASN1_STRING_get0_data(serial),
                         static_cast<std::size_t>(ASN1_STRING_length(serial)));
   return fmt::format("{:02X}", fmt::join(bytes, ""));
-}
-
-// Tools print a serial number in either case, with or without colons.
-bool names_serial(std::string entry, std::string_view serial) {
-  std::erase(entry, ':');
-  return !serial.empty() && boost::iequals(entry, serial);
 }
 
 // Once a credential has been renewed or handed out, only this has its serial number.
@@ -195,9 +189,14 @@ Result<Identity> identity_in_file(const fs::path& file) {
   return fail(ErrorCode::invalid, "{} holds no certificate as PEM", file.native());
 }
 
+bool revokes(const std::string& entry, const Identity& identity) {
+  return entry == identity.name ||
+         std::ranges::count(serials_spelled_by(entry), identity.serial) > 0;
+}
+
 Result<> check_not_revoked(const ClusterFile& cluster, const Identity& identity) {
   for (const std::string& entry : cluster.revoked) {
-    if (entry != identity.name && !names_serial(entry, identity.serial)) continue;
+    if (!revokes(entry, identity)) continue;
     return fail(ErrorCode::denied, "the credential {} of \"{}\" is revoked", identity.serial,
                 identity.name);
   }

@@ -28,6 +28,7 @@ struct Credential {
 };
 
 Result<Identity> identity_in(const X509& certificate);
+bool revokes(const std::string& entry, const Identity& identity);  // An entry of `revoked`.
 Result<> check_not_revoked(const ClusterFile& cluster, const Identity& identity);
 Instant expiry_of(const X509& certificate);
 

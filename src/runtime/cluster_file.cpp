@@ -6,6 +6,7 @@
 
 #include "base/fail.h"
 #include "runtime/clock.h"
+#include "runtime/serial_numbers.h"
 #include "runtime/toml_fields.h"
 #include "runtime/whole_file.h"
 
@@ -60,7 +61,10 @@ Result<std::vector<std::string>> parse_revoked(const toml::table& top) {
     return fail_at(node->source(),
                    R"("revoked" must be a list of serial numbers or names, in quotes)");
   }
-  for (const toml::node& name : *list) names.push_back(name.as_string()->get());
+  for (const toml::node& name : *list) {
+    const Result<> sound = check_revocation(names.emplace_back(name.as_string()->get()));
+    if (!sound) return fail_at(name.source(), sound.error().message);
+  }
   return names;
 }
 

@@ -3,6 +3,7 @@
 #include "bench/load/scenario.h"
 #include "freezeframe/token.h"
 #include "runtime/cluster_file.h"
+#include "runtime/serial_numbers.h"
 #include "text/time_text.h"
 
 using namespace freezeframe;
@@ -21,6 +22,9 @@ bool understood(const Result<T>& result) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string text(data, data + size);
   understood(parse_cluster_file(text, "/cluster.toml"));
+  understood(check_revocation(text));
+  for (const std::string& serial : serials_spelled_by(text))
+    CHECK(serials_spelled_by("0x" + serial) == std::vector{serial}, "a serial number round-trips");
   understood(bench::parse_scenario(text, "scenario.toml"));
   understood(parse_instant(text, absl::UTCTimeZone(), Instant()));
   if (const auto instant = parse_instant(text); understood(instant)) {
