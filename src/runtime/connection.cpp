@@ -82,4 +82,11 @@ Result<> Connection::flush() {
   return {};
 }
 
+Result<> Connection::flush_to_end() {
+  TRY(flush());
+  if (!tls_ || !outbox_.empty()) return {};
+  tls_->finish();
+  return flush();
+}
+
 }  // namespace freezeframe::runtime

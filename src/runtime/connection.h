@@ -27,6 +27,10 @@ class Connection {
 
   // Sends as much of the outbox as the socket takes. It costs nothing while the socket is full.
   Result<> flush();
+
+  // The same, for a connection's last words. Under TLS the peer is then told that they are whole.
+  Result<> flush_to_end();
+
   void note_writable() { full_ = false; }
 
   Outbox& outbox() { return outbox_; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/listening.h"
 #include "runtime/log.h"
 #include "runtime/socket.h"
 #include "runtime/timing.h"
@@ -15,13 +16,8 @@ constexpr int accepts_per_turn = 4;
 }  // namespace
 
 Result<> Listener::listen(const Address& address) {
-  const SocketAddress local = TRY(address_to_listen_at(address));
-  if (!local.is_loopback() && !endpoint_.tls && !endpoint_.cluster().insecure) {
-    return fail(ErrorCode::unsafe,
-                "listening at {} would let anyone on the network read and change the data; set "
-                "`certificates` in {} (see `freezeframe cert --help`), or else `insecure = true`",
-                address.text(), endpoint_.cluster().path.native());
-  }
+  const SocketAddress local =
+      TRY(guarded_address(endpoint_.cluster(), address, Access::cluster, endpoint_.self));
   socket_ = TRY(listen_at(local));
   return endpoint_.poller.watch(socket_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); });
 }

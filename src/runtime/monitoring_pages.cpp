@@ -4,6 +4,7 @@
 #include <boost/beast/http/parser.hpp>
 
 #include "runtime/clock.h"
+#include "runtime/http_text.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -57,10 +58,10 @@ Page page_at(std::string_view path, const Monitoring& monitoring, const Endpoint
 
 std::string response_with(const Page& page, bool with_body = true) {
   return fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "HTTP/1.1 {}\r\nDate: {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
       "X-Content-Type-Options: nosniff\r\nAllow: GET, HEAD\r\nContent-Length: {}\r\n"
       "Connection: close\r\n\r\n{}",
-      page.status, page.body.size(), with_body ? page.body : "");
+      page.status, http_date(wall_now()), page.body.size(), with_body ? page.body : "");
 }
 
 }  // namespace
@@ -77,8 +78,9 @@ std::optional<std::string> answer_monitoring_request(std::string_view request,
   if (method != http::verb::get && method != http::verb::head) {
     return response_with({"405 Method Not Allowed", "These pages can only be read.\n"});
   }
-  const std::string_view target = parser.get().target();
-  return response_with(page_at(target.substr(0, target.find('?')), monitoring, endpoint),
+  const Result<HttpTarget> target = parse_http_target(parser.get().target());
+  return response_with(target ? page_at(target->path, monitoring, endpoint)
+                              : Page{"400 Bad Request", target.error().message + "\n"},
                        method == http::verb::get);
 }
 

@@ -10,6 +10,11 @@
 namespace freezeframe::runtime {
 namespace {
 
+// In bytes, of which a short write counts as the least. So a key seals under 100,000 records, where
+// the limit is 23 million.
+constexpr std::size_t key_wear_max = 256 << 20;
+constexpr std::size_t write_wear_min = 4 << 10;
+
 // As a peer that trusts the same authority would.
 Result<> check_trusted(X509& certificate, SSL_CTX& context) {
   const Owned<X509_STORE_CTX> check(X509_STORE_CTX_new());
@@ -26,6 +31,13 @@ Result<> check_trusted(X509& certificate, SSL_CTX& context) {
 }
 
 }  // namespace
+
+void KeyWear::note_written(SSL& ssl, std::size_t size) {
+  wear_ += std::max(size, write_wear_min);
+  if (wear_ < key_wear_max) return;
+  if (SSL_key_update(&ssl, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) wear_ = 0;
+  ERR_clear_error();
+}
 
 // Lets OpenSSL read straight from the bytes just received, and write straight into the outbox.
 const BIO_METHOD* TlsSession::buffer_method() {
@@ -91,12 +103,21 @@ Result<> TlsSession::open(ByteSpan ciphertext, std::span<std::uint8_t> scratch,
 }
 
 Result<> TlsSession::seal(Outbox& plaintext) {
-  if (plaintext.empty() || SSL_is_init_finished(ssl_.get()) == 0) return {};
+  // OpenSSL counts a new key that is due as a handshake too, which only a write completes.
+  established_ = established_ || SSL_is_init_finished(ssl_.get()) != 0;
+  if (plaintext.empty() || !established_) return {};
   const ByteSpan chunk = plaintext.front();
   std::size_t size = 0;
   TRY(check(SSL_write_ex(ssl_.get(), chunk.data(), chunk.size(), &size)));
   plaintext.consume(size);
+  if (size > 0) wear_.note_written(*ssl_, size);
   return {};
+}
+
+void TlsSession::finish() {
+  if ((SSL_get_shutdown(ssl_.get()) & SSL_SENT_SHUTDOWN) != 0) return;
+  SSL_shutdown(ssl_.get());
+  ERR_clear_error();
 }
 
 Result<Identity> TlsSession::peer() const {

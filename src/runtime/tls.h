@@ -10,6 +10,17 @@
 
 namespace freezeframe::runtime {
 
+// AES-GCM is safe for only so many records under one key (RFC 8446, 5.5), which a busy connection
+// would reach within a day.
+class KeyWear {
+ public:
+  // Call it between writes. Once the key is due, the next write starts with a new one.
+  void note_written(SSL& ssl, std::size_t size);
+
+ private:
+  std::size_t wear_ = 0;
+};
+
 class TlsSession {
  public:
   using Plaintext = std::function<Result<>(ByteSpan)>;
@@ -19,6 +30,9 @@ class TlsSession {
 
   // Moves the oldest chunk of `plaintext` to `sealed`, unless the handshake is still under way.
   Result<> seal(Outbox& plaintext);
+
+  // Tells the peer that it has had everything. Nothing can be sealed afterwards.
+  void finish();
 
   // What must be sent to the peer.
   Outbox& sealed() { return sealed_; }
@@ -37,6 +51,8 @@ class TlsSession {
   Owned<SSL> ssl_;
   ByteSpan unread_;
   Outbox sealed_;
+  bool established_ = false;
+  KeyWear wear_;
 };
 
 // Thread-safe.

@@ -28,7 +28,8 @@ bool Visitor::queue(const Message& message) {
 
 bool Visitor::flush() {
   flush_due_ = false;
-  return connection_.flush() && (stage_ != Stage::answered || connection_.unsent() > 0);
+  if (stage_ != Stage::answered) return connection_.flush().has_value();
+  return connection_.flush_to_end() && connection_.unsent() > 0;
 }
 
 bool Visitor::on_ready(std::uint32_t events) {

@@ -7,10 +7,12 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
-#include <boost/url.hpp>
-#include <boost/url/src.hpp>
 #include <future>
 #include <thread>
+
+#include "runtime/clock.h"
+#include "runtime/http_text.h"
+#include "runtime/tls.h"
 
 namespace freezeframe::web {
 namespace {
@@ -34,18 +36,12 @@ constexpr std::array<std::pair<const char*, const char*>, 4> common_headers{{
 }};
 
 Result<Request> request_in(const http::request<http::empty_body>& message) {
-  const auto url = boost::urls::parse_origin_form(message.target());
-  if (!url) return fail(ErrorCode::usage, "the URL is malformed: {}", url.error().message());
-  Request request{
+  runtime::HttpTarget target = TRY(runtime::parse_http_target(message.target()));
+  return Request{
       .reads = message.method() == http::verb::get || message.method() == http::verb::head,
-      .host{message[http::field::host]},
-      .path = url->path()};
-  boost::urls::encoding_opts as_forms_do;
-  as_forms_do.space_as_plus = true;
-  for (const auto& parameter : url->params(as_forms_do)) {
-    if (!parameter.key.empty()) request.query.emplace(parameter.key, parameter.value);
-  }
-  return request;
+      .host = target.host.empty() ? std::string(message[http::field::host]) : target.host,
+      .path = std::move(target.path),
+      .query = std::move(target.query)};
 }
 
 // Belongs to the server's thread. A handler's thread reaches it through a Reply.
@@ -106,7 +102,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write(Serializer& serializer, bool head_only, Sent sent) {
     tcp_.expires_after(patience);
     auto then = [this, &serializer, head_only, sent = std::move(sent)](beast::error_code error,
-                                                                       std::size_t) mutable {
+                                                                       std::size_t size) mutable {
+      if (tls_ && size > 0) wear_.note_written(*tls_->native_handle(), size);
       if (error == http::error::need_buffer) return sent.set_value({});
       const bool done = head_only ? serializer.is_header_done() : serializer.is_done();
       error || done ? sent.set_value(error) : write(serializer, head_only, std::move(sent));
@@ -149,6 +146,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::tcp_stream tcp_;
   const int descriptor_;
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_;
+  runtime::KeyWear wear_;
   const X509* client_ = nullptr;  // Owned by `tls_`.
   beast::flat_buffer input_;
   std::optional<http::request_parser<http::empty_body>> parser_;
@@ -202,6 +200,7 @@ class Connection::Reply final : public Response {
 
   void begin(bool whole) {
     message_.result(status);
+    message_.set(http::field::date, runtime::http_date(wall_now()));
     message_.set(http::field::content_type, type);
     for (const auto& [name, value] : common_headers) message_.set(name, value);
     for (const auto& [name, value] : headers) message_.insert(name, value);

@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "runtime/listening.h"
 #include "runtime/socket.h"
 #include "runtime/timing.h"
 #include "runtime/tls.h"
@@ -56,7 +57,7 @@ class Server::Impl {
  public:
   Result<> listen(const ClusterFile& cluster, const Address& address) {
     address_ = address;
-    const SocketAddress local = TRY(address_to_listen_at(address));
+    const SocketAddress local = TRY(guarded_address(cluster, address, Access::cluster));
     if (cluster.uses_tls()) {
       tls_ = TRY(runtime::TlsContext::create(cluster, {Role::reader}));
       // The nodes see only this server's credential, so they cannot refuse the client's.
@@ -64,11 +65,6 @@ class Server::Impl {
           [revocations = std::make_shared<Revocations>(cluster)](const X509& client) -> Result<> {
         return revocations->check(TRY(identity_in(client)));
       };
-    } else if (!local.is_loopback() && !cluster.insecure) {
-      return fail(ErrorCode::unsafe,
-                  "listening at {} would let anyone on the network read the data; set "
-                  "`certificates` in {}, or else `insecure = true`",
-                  address.text(), cluster.path.native());
     }
     local_only_ = local.is_loopback() && !tls_;
     allow_many_descriptors();
