@@ -6,41 +6,18 @@
 #include <sys/socket.h>
 
 #include "base/version.h"
-#include "devices/timing.h"
+#include "devices/publish/timing.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
 
-Result<Selection> select_now(Reader& reader, const Publication& publication) {
-  // A replay goes by the names that were in force where it starts.
-  const ReadOptions& options = publication.options;
-  const CatalogView all = TRY(reader.catalog_now({.channels = options.channels}));
-  const Dataset dataset = publication.from && !options.current_names
-                              ? all.dataset->as_of(*publication.from)
-                              : *all.dataset;
-  std::vector<Sensor> sensors;
-  std::vector<SensorId> ids;
-  for (const SensorId id : dataset.select(options.filter)) {
-    const Sensor& sensor = *dataset.find(id);
-    if (sensor.retired || !std::ranges::binary_search(all.sensors, id)) continue;
-    sensors.push_back(sensor);
-    ids.push_back(id);
-  }
-  if (ids.empty()) return fail(ErrorCode::not_found, "no sensor of '{}' matches", dataset.name);
-  Selection selection{
-      TRY(PictureFrames::of(sensors, TRY(data_rate_of(publication.rate)), publication.stream)),
-      publication.options};
-  selection.options.sensors = std::move(ids);
-  selection.options.filter = {};
-  return selection;
-}
-
-ClientSession::ClientSession(Reader& reader, const Publication& publication, Descriptor socket,
-                             std::string name, std::optional<Instant> from)
-    : reader_(reader),
-      publication_(publication),
+ClientSession::ClientSession(Selector& selector, Descriptor socket, std::string name,
+                             std::optional<Instant> from)
+    : selector_(selector),
+      reader_(selector.reader()),
+      publication_(selector.publication()),
       socket_(std::move(socket)),
       name_(std::move(name)),
       sent_through_(from),
@@ -64,16 +41,18 @@ std::optional<Instant> ClientSession::run(std::stop_token stop) {
 }
 
 Result<> ClientSession::serve() {
-  const Selection selection = TRY(select_now(reader_, publication_));
+  selection_ = TRY(selector_.select_now(sent_through_));
+  for (const Error& cause : selection_.left_out)
+    log_event(Level::error, "sensor_left_out", {{"client", name_}, {"why", cause.message}});
   while (!stop_.stop_requested()) {
-    TRY(read_commands(selection));
+    TRY(read_commands());
     if (ended_) {
       // Closing with a command unread would reset the connection, and discard the last frames.
       note_acknowledged();
       if (unacknowledged_.empty()) return {};
       if ((wait_for(0) & (POLLERR | POLLHUP)) != 0) return {};
     } else if (reports_) {
-      TRY(send_next(selection.frames));
+      TRY(send_next());
     } else if (hearing_) {
       wait_for(POLLIN);
     } else {
@@ -83,7 +62,7 @@ Result<> ClientSession::serve() {
   return {};
 }
 
-Result<> ClientSession::read_commands(const Selection& selection) {
+Result<> ClientSession::read_commands() {
   std::array<std::uint8_t, 1024> buffer{};
   const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (size < 0) return errno == EAGAIN ? Result<>() : fail_errno("read", "from it");
@@ -91,22 +70,21 @@ Result<> ClientSession::read_commands(const Selection& selection) {
   commands_.feed(ByteSpan(buffer).first(size));
   while (const auto frame = commands_.next()) {
     if (frame->kind != c37::FrameKind::command || frame->body.size() < 2) continue;
-    TRY(obey(c37::CommandCode{c37::load_big<std::uint16_t>(frame->body.data())}, selection));
+    TRY(obey(c37::CommandCode{c37::load_big<std::uint16_t>(frame->body.data())}));
   }
   return {};
 }
 
-Result<> ClientSession::obey(c37::CommandCode code, const Selection& selection) {
+Result<> ClientSession::obey(c37::CommandCode code) {
   using enum c37::CommandCode;
-  const PictureFrames& frames = selection.frames;
+  PictureFrames& frames = selection_.frames;
   Bytes answer;
   if (code == start && !reports_) {
     const bool archive = reader_.dataset()->archive;
     const bool goes_on = publication_.from || publication_.resume || archive;
     if (!archive && (!goes_on || !sent_through_)) sent_through_ = wall_now();
     if (!acknowledged_through_) acknowledged_through_ = sent_through_;
-    reports_ =
-        TRY(ReportStream::open(reader_, {publication_.rate, sent_through_, selection.options}));
+    TRY(subscribe());
   } else if (code == stop) {
     reports_.reset();
   } else if (code == header) {
@@ -115,20 +93,21 @@ Result<> ClientSession::obey(c37::CommandCode code, const Selection& selection) 
         fmt::format("freezeframe {}, dataset {}", release_version(), reader_.dataset()->name),
         wall_now());
   } else if (code == config3) {
-    frames.append_config(answer, c37::FrameKind::config3, wall_now());
+    TRY(frames.append_config(answer, c37::FrameKind::config3, wall_now()));
   } else if (code == config1 || code == config2) {
-    if (!frames.fits_config2()) {
-      return fail(ErrorCode::usage,
-                  "it asks for CFG-1 or CFG-2, which cannot hold so many sensors: select fewer, or "
-                  "have it ask for CFG-3");
-    }
-    frames.append_config(
-        answer, code == config1 ? c37::FrameKind::config1 : c37::FrameKind::config2, wall_now());
+    TRY(frames.append_config(
+        answer, code == config1 ? c37::FrameKind::config1 : c37::FrameKind::config2, wall_now()));
   }
   return send(answer);
 }
 
-Result<> ClientSession::send_next(const PictureFrames& frames) {
+Result<> ClientSession::subscribe() {
+  const ReadOptions options = selector_.options_for(selection_.frames.sensors());
+  reports_ = TRY(ReportStream::open(reader_, {publication_.rate, sent_through_, options}));
+  return {};
+}
+
+Result<> ClientSession::send_next() {
   bool interrupted = false;
   const auto next = reports_->next([&](const std::optional<Error>& stall) -> Result<> {
     if (stall && !std::exchange(stalled_, true))
@@ -143,8 +122,14 @@ Result<> ClientSession::send_next(const PictureFrames& frames) {
     ended_ = true;
     return {};
   }
+  const ReadOptions& options = publication_.options;
+  const auto labels = reader_.dataset_of(report->picture, options);
+  if (labels) labels_ = *labels;
+  if (!labels_) labels_ = TRY(reader_.catalog_now({.channels = options.channels})).dataset;
+  // This picture lacks them, so it is read again.
+  if (selector_.add_successors(selection_, *labels_)) return subscribe();
   Bytes frame;
-  frames.append_data(frame, *report);
+  TRY(selection_.frames.append_report(frame, *report, *labels_, wall_now()));
   unacknowledged_.emplace_back(bytes_sent_ + frame.size(), report->time);
   TRY(send(frame));
   sent_through_ = report->time;

@@ -5,36 +5,16 @@
 #include <deque>
 #include <stop_token>
 
-#include "devices/publish/picture_frames.h"
+#include "devices/publish/selector.h"
 #include "frontend/report_stream.h"
 #include "runtime/descriptor.h"
 
 namespace freezeframe::devices {
 
-struct Publication {
-  ReadOptions options;
-  double rate = 0;
-  std::uint16_t stream = 1;     // IDCODE.
-  std::optional<Instant> from;  // Each client starts after it. Otherwise, at the present.
-  std::optional<Instant> to;
-  // A broken connection then loses no frame, a gain that has no measured figure. Off, since all
-  // clients of a host share one place, and one that wants the present would get stale frames. Turn
-  // it on for one client on each host that needs every frame. See journal/publishing.md.
-  bool resume = false;  // A host that connects again goes on from where it was.
-};
-
-// What a client that connects now is sent.
-struct Selection {
-  PictureFrames frames;
-  ReadOptions options;
-};
-
-Result<Selection> select_now(Reader& reader, const Publication& publication);
-
 class ClientSession {
  public:
-  // It starts after `from`. `reader` and `publication` must outlive it.
-  ClientSession(Reader& reader, const Publication& publication, Descriptor socket, std::string name,
+  // It starts after `from`. `selector` must outlive it.
+  ClientSession(Selector& selector, Descriptor socket, std::string name,
                 std::optional<Instant> from);
 
   // Until the client leaves, the publication ends or `stop` is asked for. Closes the socket, and
@@ -43,19 +23,23 @@ class ClientSession {
 
  private:
   Result<> serve();
-  Result<> read_commands(const Selection& selection);
-  Result<> obey(c37::CommandCode code, const Selection& selection);
-  Result<> send_next(const PictureFrames& frames);
+  Result<> read_commands();
+  Result<> obey(c37::CommandCode code);
+  Result<> subscribe();
+  Result<> send_next();
   Result<> send(ByteSpan bytes);
   short wait_for(short events, std::optional<Duration> wait = {}) const;
   void note_acknowledged();
 
+  Selector& selector_;
   Reader& reader_;
   const Publication& publication_;
   Descriptor socket_;
   std::string name_;
   std::stop_token stop_;
 
+  Selection selection_;
+  std::shared_ptr<const Dataset> labels_;  // Of the last report.
   c37::FrameCutter commands_;
   bool hearing_ = true;                  // The client may still send commands.
   std::optional<ReportStream> reports_;  // While its data are on.

@@ -1,73 +1,66 @@
-// Pictures as the frames of a concentrator: one PMU for each sensor. docs/publishing.md has the
-// rules.
+// Pictures as the frames of a concentrator. docs/publishing.md has the rules.
 #pragma once
 
-#include "formats/c37/config.h"
-#include "freezeframe/reader.h"
+#include "devices/publish/idcodes.h"
+#include "devices/publish/pmu_mapping.h"
 
 namespace freezeframe::devices {
-
-namespace c37 = formats::c37;
 
 // DATA_RATE for so many frames a second.
 Result<std::int16_t> data_rate_of(double rate);
 
+// One PMU of a stream.
+struct Station {
+  // One of the sensors that it has had, and how a configuration frame then describes it.
+  struct Source {
+    PmuMapping mapping;
+    c37::Pmu described;
+  };
+
+  PmuIdentity identity;
+  std::string name;
+  std::vector<Source> sources;  // Oldest first.
+  std::size_t current = 0;
+
+  // The source with the latest record. That is the current one, unless another's is later.
+  std::size_t latest_in(const Records& picture) const;
+};
+
+// The row of a picture that has the sensor's record.
+std::optional<std::size_t> row_of(const Records& picture, SensorId sensor);
+
 class PictureFrames {
  public:
-  // `sensors` are in order of id. Fails if their data do not fit one frame.
-  static Result<PictureFrames> of(std::span<const Sensor> sensors, std::int16_t data_rate,
-                                  std::uint16_t stream);
+  // Fails if their data do not fit one frame.
+  static Result<PictureFrames> of(std::vector<Station> stations, const Publication& publication);
+
+  // Sources may be added to them. The configuration changes only in `append_report`.
+  std::span<Station> stations() { return stations_; }
+  std::vector<SensorId> sensors() const;
 
   // A CFG-3 may be cut into fragments, and the others may not.
   bool fits_config2() const;
 
   // `kind` is that of a CFG-1, CFG-2 or CFG-3.
-  void append_config(Bytes& to, c37::FrameKind kind, Instant now) const;
+  Result<> append_config(Bytes& to, c37::FrameKind kind, Instant now);
   void append_header(Bytes& to, std::string_view text, Instant now) const;
-  void append_data(Bytes& to, const TimedPicture& report) const;
+
+  // The report's data frame. If that is the first under a new configuration, the configuration goes
+  // before it, in the kind that was last asked for. `labels` are those of the report's instant.
+  Result<> append_report(Bytes& to, const TimedPicture& report, const Dataset& labels, Instant now);
 
  private:
-  // Where a number lies in a record, and what gives it the frame's unit.
-  struct Source {
-    ChannelType type{};
-    std::size_t offset = 0;
-    double scale = 1;
-
-    double read(ByteSpan values) const;
-  };
-
-  struct Phasor {
-    Source first;
-    Source second;
-    bool polar = false;
-  };
-
-  struct Word {
-    std::optional<Source> whole;
-    std::vector<std::pair<unsigned, Source>> bits;
-  };
-
-  // How one sensor's records fill its PMU's part of a frame.
-  struct Mapping {
-    SensorId sensor{};
-    Duration age_max{};
-    bool has_stat = false;  // The device's word in its flags is a STAT.
-    std::vector<Phasor> phasors;
-    std::optional<Source> frequency;
-    std::optional<Source> rocof;
-    std::vector<Source> analogs;
-    std::vector<Word> words;
-  };
-
-  class Mapper;
-
+  Result<> describe();
+  Result<> follow_sources(Bytes& to, const Records& picture, Instant now);
   c37::Frame header(c37::FrameKind kind, Instant time) const;
   c37::StreamConfig config2() const;
-  static void put_values(std::uint8_t* to, const Mapping& mapping, bool polar, ByteSpan values);
+  Duration age_max(const PmuMapping& mapping, const Sensor& sensor) const;
 
-  c37::StreamConfig config_;
-  std::vector<Mapping> mappings_;  // One for each PMU.
+  std::vector<Station> stations_;
+  c37::StreamConfig config_;  // With one PMU for each station.
   std::uint16_t stream_ = 0;
+  std::optional<c37::FrameKind> kind_asked_;
+  unsigned announced_ = 0;  // Frames so far that have said that the configuration will change.
 };
 
 }  // namespace freezeframe::devices

@@ -2,12 +2,14 @@
 
 #include <poll.h>
 
+#include <condition_variable>
 #include <list>
 #include <thread>
 
 #include "base/host.h"
 #include "devices/datagrams.h"
-#include "devices/timing.h"
+#include "devices/publish/timing.h"
+#include "runtime/clock.h"
 #include "runtime/log.h"
 #include "runtime/socket.h"
 
@@ -18,8 +20,8 @@ constexpr std::size_t clients_max = 64;
 
 class Clients {
  public:
-  Clients(Reader& reader, const Publication& publication)
-      : reader_(reader), publication_(publication) {}
+  explicit Clients(Selector& selector)
+      : selector_(selector), publication_(selector.publication()) {}
 
   ~Clients() {
     for (Client& client : clients_) client.thread.request_stop();
@@ -40,7 +42,7 @@ class Clients {
           {{"client", peer.text()}, {"why", fmt::format("{} are connected", clients_max)}});
     }
     const auto place = places_.find(host);
-    ClientSession session(reader_, publication_, std::move(socket), peer.text(),
+    ClientSession session(selector_, std::move(socket), peer.text(),
                           place != places_.end() ? place->second : publication_.from);
     Client& client = clients_.emplace_back();
     client.host = host;
@@ -59,15 +61,32 @@ class Clients {
     std::jthread thread;
   };
 
-  Reader& reader_;
+  Selector& selector_;
   const Publication& publication_;
   std::map<std::string, std::optional<Instant>> places_;  // By host.
   std::list<Client> clients_;
 };
 
-Result<> check(Reader& reader, const Publication& publication) {
-  const Selection selection = TRY(select_now(reader, publication));
-  const auto trial = TRY(reader.subscribe(publication.rate, publication.from, selection.options));
+Result<Selection> select_all(Selector& selector) {
+  Selection selection = TRY(selector.select_now(selector.publication().from));
+  if (!selection.left_out.empty()) return fail(selection.left_out.front());
+  return selection;
+}
+
+// What settles a doubt may have been written just now.
+Result<Selection> select_all_patiently(Selector& selector) {
+  Result<Selection> selection = select_all(selector);
+  const auto dataset = selector.reader().dataset();
+  if (selection || selection.error().code != ErrorCode::usage || dataset->archive) return selection;
+  const ReadOptions patient{.wait = dataset->lateness + timing::trial_wait};
+  return selector.reader().at(wall_now(), patient) ? select_all(selector) : std::move(selection);
+}
+
+Result<> check(Selector& selector) {
+  const Publication& publication = selector.publication();
+  const Selection selection = TRY(select_all_patiently(selector));
+  const auto trial = TRY(selector.reader().subscribe(
+      publication.rate, publication.from, selector.options_for(selection.frames.sensors())));
   if (publication.from) {
     const Result<TimedPicture> first = trial->next(timing::trial_wait);
     if (!first && first.error().code == ErrorCode::expired) return fail(first.error());
@@ -76,16 +95,34 @@ Result<> check(Reader& reader, const Publication& publication) {
     log_event(Level::warning, "only_cfg3",
               {{"why", "a CFG-2 cannot hold so many sensors, so clients must ask for CFG-3"}});
   }
+  for (const auto& [why, sensors] : selection.shortfalls) {
+    log_event(Level::warning, "published_in_part",
+              {{"sensor", sensors.front()},
+               {"others", std::to_string(sensors.size() - 1)},
+               {"why", why}});
+  }
   return {};
+}
+
+void keep_catalog_fresh(const std::stop_token& stop, Reader& reader) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never;
+  while (!reader.dataset()->archive && !stop.stop_requested()) {
+    reader.fetch_dataset();
+    never.wait_for(lock, stop, timing::fetch_catalog_every, [] { return false; });
+  }
 }
 
 }  // namespace
 
-Result<> publish(Reader& reader, const Address& address, const Publication& publication,
+Result<> publish(Reader& reader, const SocketAddress& address, const Publication& publication,
                  const std::function<bool()>& keep_going) {
-  TRY(check(reader, publication));
-  const Descriptor listener = TRY(listen_at(TRY(address_to_listen_at(address))));
-  Clients clients(reader, publication);
+  Selector selector(reader, publication);
+  TRY(check(selector));
+  const Descriptor listener = TRY(listen_at(address));
+  const std::jthread fetching(keep_catalog_fresh, std::ref(reader));
+  Clients clients(selector);
   while (keep_going()) {
     pollfd watched{listener.get(), POLLIN};
     if (::poll(&watched, 1, timing::accept_wait / 1ms) <= 0) continue;

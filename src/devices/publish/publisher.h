@@ -10,7 +10,7 @@ namespace freezeframe::devices {
 
 // Fails at once if a client could not be served. `keep_going` is called once the port is open, and
 // then every few milliseconds.
-Result<> publish(Reader& reader, const Address& address, const Publication& publication,
+Result<> publish(Reader& reader, const SocketAddress& address, const Publication& publication,
                  const std::function<bool()>& keep_going);
 
 }  // namespace freezeframe::devices

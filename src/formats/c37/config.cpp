@@ -144,7 +144,12 @@ void append_pmu(Bytes& to, const Pmu& pmu, bool third) {
   for (const Pmu::Analog& analog : pmu.analogs) append_name(to, analog.name, third);
   for (const std::string& bit : pmu.bits) append_name(to, bit, third);
   append_scales(to, pmu, third);
-  if (third) to.resize(to.size() + site_size);
+  if (third) {
+    // Zeros would be a place in the Atlantic. Infinity is the standard's word for an unknown one.
+    const std::size_t end = to.size() + site_size;
+    for (int coordinate = 0; coordinate < 3; ++coordinate) append_big<float>(to, INFINITY);
+    to.resize(end);
+  }
   append_big<std::uint16_t>(to, pmu.nominal_hertz == 50 ? 1 : 0);
   append_big(to, pmu.change_count);
 }
