@@ -28,8 +28,7 @@ hidden byte nothing_expires_early, hold_is_on_a_majority;
 #define VOUCH (knows & has & (BUG == CONFIRMED_DURING_A_STEP -> 7 : ~stepping))
 #define MAY_CONFIRM (BUG == CONFIRMED_BY_ONE -> VOUCH != 0 : TWO_OR_MORE(VOUCH))
 #define IS_OLD(r) (count[r] >= RETENTION || BUG == BY_THE_WALL_CLOCK)
-#define MAY_COPY(r, p) \
-  (!IN(r, stepping) && (IN(p, has) || !IN(r, has & knows) || has == BIT(r) || BUG == COPY_DROPS_A_HOLD))
+#define MAY_COPY(r, p) (!IN(r, stepping))
 
 inline apply() {
   if
@@ -42,7 +41,8 @@ inline apply() {
   :: op == Delete -> has = has & ~BIT(who); stepping = stepping & ~BIT(who)
   :: op == Confirm -> confirmed = 1                                                /* E3 */
   :: op == Copy ->                                                                 /* E4 */
-     ok = IN(which, has) && IN(who, has | knows);
+     ok = IN(which, has) && IN(who, has | knows) ||
+          IN(who, has) && IN(who, knows) && BUG != COPY_DROPS_A_HOLD;
      came_back = came_back || (GOAL != 0 && confirmed && ok && !IN(who, has));
      has = has & ~BIT(who) | ok << who;
      count[who] = saved[which]

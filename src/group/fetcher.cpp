@@ -61,7 +61,7 @@ void Fetcher::copy_base(NodeId source, Now now) {
     if (bases_passed_over_++ > 0) resting_until_ = now.steady + timing::heartbeat;
     return;
   }
-  state_.store.copy_base(source);
+  state_.store.copy_base(source, state_.committed ? &*state_.committed : nullptr);
 }
 
 // Only while the group is getting on without this replica.

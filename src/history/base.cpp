@@ -38,6 +38,17 @@ Spans without(const Spans& spans, const Spans& others) {
   return common(spans, gaps);
 }
 
+Spans either(Spans a, const Spans& b) {
+  a.insert(a.end(), b.begin(), b.end());
+  return merged(std::move(a));
+}
+
+Spans spans_of(const std::vector<FileRef>& files) {
+  std::vector<Hold> spans;
+  std::ranges::transform(files, std::back_inserter(spans), span_of);
+  return merged(std::move(spans));
+}
+
 const Key* Base::greatest_expired(const Key& key) const {
   const std::vector<Key>& all = expired_counts.greatest;
   const auto place = std::ranges::lower_bound(all, Key{key.sensor, key.session});

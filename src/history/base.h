@@ -22,6 +22,10 @@ using Spans = std::vector<Hold>;
 Spans merged(std::vector<Hold> holds);
 Spans common(const Spans& a, const Spans& b);
 Spans without(const Spans& spans, const Spans& others);
+Spans either(Spans a, const Spans& b);
+
+inline Hold span_of(const FileRef& file) { return {file.from, file.to}; }
+Spans spans_of(const std::vector<FileRef>& files);
 
 // A file of the late log. It lies in no span of the tree, so its `from` and `to` are upside down.
 struct LateRef {
@@ -42,6 +46,7 @@ struct LateFiles {
   Instant through = beginning_of_time;
   std::vector<LateRef> files;
   std::vector<Outline::Times> times;  // Of all that the view has ever shown from them.
+  Spans incomplete;  // Their records are kept, but the view with late records may lack entries.
 
   std::vector<FileRef> refs() const;
   std::uint64_t bytes() const;
@@ -104,6 +109,8 @@ struct Base {
 
   Instant at() const { return checkpoint.at; }
   bool keeps(Instant from, Instant to) const;
+
+  Spans kept_with_late_view() const { return without(kept, late.incomplete); }
 
   // No later record has been deleted. It is the horizon, or the start of a hold that reaches that.
   Instant expired_through() const;

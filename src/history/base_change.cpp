@@ -116,7 +116,9 @@ Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) 
   std::vector<FileRef>& roots = change.base.roots;
   for (std::size_t first = 0; first + fanout <= roots.size(); ++first) {
     const std::span<const FileRef> children = std::span(roots).subspan(first, fanout);
-    if (children.front().level != children.back().level) continue;
+    if (std::ranges::count(children, children.front().level, &FileRef::level) <
+        std::ssize(children))
+      continue;
     const Result<FileRef> index = write_index(tree, children, shape.slice_records);
     change.damaged = tree.damaged();
     if (!index) return change.damaged ? Result<>() : fail(index.error());
@@ -162,6 +164,7 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
   change.base.checkpoint = change.checkpoint.entry();
   change.base.horizon = std::min(inputs.step.horizon, change.checkpoint.at);
   change.base.kept = kept_after(tree.base(), inputs.holds, change.base.horizon);
+  change.base.late.incomplete = common(change.base.late.incomplete, change.base.kept);
   change.base.expired_counts =
       counts_after({tree, *inputs.lapses.sensor_tails, change.base.expired_through(),
                     change.checkpoint, inputs.expiring},

@@ -149,7 +149,7 @@ void Compactor::build(const BaseStep& step) {
                           : holdings_.sources_at(step.to),
                       {},
                       retention_.spans_to_keep(base),
-                      {holdings_.sensor_tails, stamps_ahead_max_},
+                      lapses(),
                       has_revisions_,
                       holdings_.frontier != end_of_time};
   inputs.sources.after.reset();
@@ -230,7 +230,7 @@ void Compactor::commit(BaseChange change, bool adopted) {
   holdings_.jobs.run(
       Lane::upkeep,
       [folder = holdings_.folder, grown = Tree(holdings_.tree_folder, grown), base,
-       lapses = Lapses{holdings_.sensor_tails, stamps_ahead_max_}]() mutable {
+       lapses = lapses()]() mutable {
         Expired expired = drop_expired(*base, grown, lapses);
         return std::pair(TwinFile(folder, base_name).save(serialize(*base)), std::move(expired));
       },

@@ -30,7 +30,10 @@ class Compactor {
   }
 
   // The peer's files are all here, and its base is not beneath ours. Call it only when idle.
+  // Whatever that base lacks is deleted, so only `Copier::adopt` may call this.
   void adopt(Base offered);
+
+  Lapses lapses() const { return {holdings_.sensor_tails, stamps_ahead_max_}; }
 
   bool busy() const { return busy_; }
 

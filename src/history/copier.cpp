@@ -1,7 +1,7 @@
 #include "history/copier.h"
 
 #include "base/check.h"
-#include "history/mending.h"
+#include "history/merge.h"
 #include "history/timing.h"
 
 namespace freezeframe::storage {
@@ -22,14 +22,15 @@ constexpr std::size_t damaged_max = 64;
 // Lists the files that are not here, and returns whether there are none. It looks at tables of
 // contents only, and leaves the rest to the scrubber.
 bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileName>& complete,
-                  std::vector<FileRef>& lacking) {
+                  const std::set<FileName>& unsound, std::vector<FileRef>& lacking) {
   bool all_here = true;
   for (const FileRef& ref : files) {
     if (!tree.base().keeps(ref) || complete.contains(ref.name)) continue;
     if (lacking.size() >= lacking_max) return false;
     const Result<TreeFile> file = TreeFile::open(tree.folder(), ref);
-    if (!file) lacking.push_back(ref);
-    if (file && list_lacking(tree, file->contents().children, complete, lacking)) {
+    const bool is_here = file && !unsound.contains(ref.name);
+    if (!is_here) lacking.push_back(ref);
+    if (is_here && list_lacking(tree, file->contents().children, complete, unsound, lacking)) {
       for (const FileRef& child : file->contents().children) complete.erase(child.name);
       complete.insert(ref.name);
     } else {
@@ -68,9 +69,9 @@ Copier::Copier(Holdings& holdings, Retention& retention, Compactor& compactor,
       send_(std::move(send)),
       on_stopped_(std::move(on_stopped)) {}
 
-void Copier::copy_base(NodeId from, bool needed) {
+void Copier::copy_base(NodeId from, bool needed, Instant whole_through) {
   if (copy_) return;
-  copy_ = Copy{from, needed};
+  copy_ = Copy{.peer = from, .needed = needed, .whole_through = whole_through};
   take_only_own_files_for_complete();
   download_.reset();
   ++task_;
@@ -89,9 +90,8 @@ void Copier::on_installed() {
     repair_pause_ = damaged_.empty() ? timing::repair_pause
                                      : std::min(2 * repair_pause_, timing::repair_pause_max);
     copy_.reset();
-    lack_a_hold_.clear();
-    horizons_.clear();
-    failed_mendings_ = 0;
+    missing_with_.clear();
+    failed_merges_ = 0;
   }
 }
 
@@ -148,6 +148,8 @@ void Copier::start_copy_step(Now now) {
     const Duration gaining =
         file.is_late() ? copy_->pause : (file.to - file.from) / chunks / lead_over_ingest;
     download(copy_->peer, file.name, file.size, std::min(copy_->pause, gaining));
+  } else if (copy_->merges && !copy_->plan) {
+    plan_a_merge();
   } else {
     find_lacking();
   }
@@ -168,8 +170,8 @@ void Copier::start_repair_step(Now now) {
   if (now.steady < next_copy_) return;
   RARE_PATH("no peer has a damaged file, so its base is asked for");
   next_copy_ = now.steady + repair_pause_;
-  copy_base(peers_[whole_copies_++ % peers_.size()], false);
-  copy_->repairs = true;
+  copy_base(peers_[whole_copies_++ % peers_.size()], false, holdings_.settled);
+  copy_->repairs = copy_->merges = true;
   start_copy_step(now);
 }
 
@@ -191,17 +193,11 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   };
   Result<Base> offer = parse();
   const Base& own = *holdings_.base;
-  // An index may have had all that a part needed of it, and lack what this offer needs.
-  if (copy_->part || !copy_->mends.empty()) take_only_own_files_for_complete();
-  if (offer && copy_->repairs && take_part(*offer)) return;
-  if (!offer || offer->at() < own.at() || would_lose_a_hold(*offer)) return stop_copy();
-  if (copy_->repairs && may_find_a_longer_history(*offer)) return stop_copy();
+  if (!offer || offer->at() < own.at()) return stop_copy();
   if (copy_->needed) retention_.inherit(*offer);
   // Of what has expired here only a hold comes back, so the files of the rest are not needed.
-  Spans wanted = own.kept;
-  wanted.insert(wanted.end(), retention_.holds().begin(), retention_.holds().end());
   offer->horizon = std::max(offer->horizon, own.horizon);
-  offer->kept = common(offer->kept, merged(std::move(wanted)));
+  offer->kept = common(offer->kept, either(own.kept, retention_.holds()));
   if (!without(offer->kept, own.kept).empty()) {
     RARE_PATH("a held span comes back from a peer");
     copy_->complete->clear();
@@ -212,63 +208,99 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;
-  choose_part();
+  choose_a_way();
 }
 
-void Copier::choose_part() {
-  std::optional<Base> part;
-  // The files beneath this base stay, so it repairs only the late log.
-  const bool serves = !copy_->repairs || std::ranges::all_of(damaged_, &FileRef::is_late);
-  if (copy_->joins && serves && failed_mendings_ < peers_.size())
-    part = part_above(*copy_->offer, *holdings_.base);
-  copy_->part = part ? std::make_shared<Base>(std::move(*part)) : nullptr;
+void Copier::choose_a_way() {
+  // An index may have had all that a plan needed of it, and lack what is needed now.
+  if (std::exchange(copy_->plan, nullptr)) take_only_own_files_for_complete();
+  copy_->must_be_whole |= failed_merges_ >= std::max<std::size_t>(peers_.size(), 1);
+  const bool loses = would_lose(*copy_->offer, {});
+  copy_->merges = !copy_->must_be_whole && (copy_->merges || loses);
+  if (copy_->merges || !loses) return;
+  RARE_PATH("a peer's base can be neither merged nor taken");
+  failed_merges_ = 0;
+  stop_copy();
 }
 
-// With too many damaged files, not all are known.
-bool Copier::take_part(const Base& offer) {
-  copy_->mends.clear();
-  if (failed_mendings_ >= peers_.size() || damaged_.size() == damaged_max) return false;
-  std::vector<FileRef> files(damaged_.begin(), damaged_.end());
-  std::optional<Base> part = part_that_mends(offer, *holdings_.base, files);
-  if (!part) return false;
-  copy_->mends = std::move(files);
-  copy_->offer = std::make_shared<Base>(std::move(*part));
-  copy_->offered = never;
-  copy_->part.reset();
-  return true;
+// What this replica can answer for, of the retention and the holds.
+Spans Copier::own_spans() const {
+  const Instant end = std::max(copy_->whole_through, holdings_.settled);
+  return common(common(holdings_.base->kept, {{beginning_of_time, end}}),
+                retention_.spans_in_force(*copy_->offer));
 }
 
-// E4. If every peer lacks the span, no hold of it was ever confirmed, and catching up comes first.
-bool Copier::would_lose_a_hold(const Base& offer) {
-  const Spans here = common(holdings_.base->kept, {{beginning_of_time, holdings_.settled}});
-  if (without(common(here, retention_.holds()), offer.kept).empty()) return false;
-  RARE_PATH("a peer's base lacks a held span");
-  if (!contains(lack_a_hold_, copy_->peer)) lack_a_hold_.push_back(copy_->peer);
-  return !copy_->needed ||
-         !std::ranges::all_of(peers_, [this](NodeId peer) { return contains(lack_a_hold_, peer); });
+bool Copier::would_lose(const Base& next, const Losses& unavoidable) const {
+  const Spans records = without(own_spans(), unavoidable.records);
+  const Spans late_view =
+      without(records, either(holdings_.base->late.incomplete, unavoidable.late_view));
+  return !without(records, next.kept).empty() ||
+         !without(late_view, next.kept_with_late_view()).empty();
+}
+
+// E4. Every base but the compactor's own comes this way. Since the copy began, a hold may have been
+// added, or more of the log have become final.
+void Copier::adopt(Base next, const Losses& unavoidable) {
+  if (would_lose(next, unavoidable)) return stop_copy();
+  if (!copy_->repairs || !copy_->plan) retention_.heed(*copy_->offer);
+  copy_->adopting = true;
+  compactor_.adopt(std::move(next));
 }
 
 // Horizons stay apart once a retention has been lengthened. A repair can wait for the best peer.
-bool Copier::may_find_a_longer_history(const Base& offer) {
-  horizons_[copy_->peer] = offer.horizon;
-  const Instant wanted =
-      std::max(holdings_.base->horizon, retention_.youngest_expiry(holdings_.settled));
-  return offer.horizon > wanted && std::ranges::any_of(peers_, [&](NodeId peer) {
-           const auto known = horizons_.find(peer);
-           return !contains(lack_a_hold_, peer) &&
-                  (known == horizons_.end() || known->second < offer.horizon);
-         });
+bool Copier::may_find_a_better_peer(const MergePlan& plan) {
+  const Spans& missing = missing_with_[copy_->peer] = common(plan.better_elsewhere, own_spans());
+  return !missing.empty() && std::ranges::any_of(peers_, [&](NodeId peer) {
+    const auto known = missing_with_.find(peer);
+    return known == missing_with_.end() ||
+           (known->second != missing && without(known->second, missing).empty());
+  });
+}
+
+std::vector<BatchRef> Copier::rejections_beneath_offer() const {
+  if (copy_->repairs) return {};
+  std::vector<BatchRef> batches = holdings_.index.with_rejections(copy_->offer->at());
+  std::erase_if(batches, [&streams = copy_->offer->streams](const BatchRef& batch) {
+    const auto beneath = std::ranges::find(streams, batch.stream, &StreamPrefix::stream);
+    return beneath == streams.end() || batch.number > beneath->prefix.count;
+  });
+  return batches;
+}
+
+void Copier::plan_a_merge() {
+  copy_->goal = {.peers = copy_->offer,
+                 .rises = !copy_->repairs,
+                 .own = own_spans(),
+                 .logged_through = std::max(holdings_.base->at(), holdings_.below_late_frontier()),
+                 .log_has_entries = !rejections_beneath_offer().empty()};
+  if (copy_->repairs) copy_->goal.damaged.assign(damaged_.begin(), damaged_.end());
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep, [own = holdings_.tree(), goal = copy_->goal] { return plan_merge(own, goal); },
+      [this](Result<MergePlan> plan) {
+        job_ = false;
+        if (!plan && plan.error().code == ErrorCode::invalid) {
+          copy_->must_be_whole = true;
+          return choose_a_way();
+        }
+        if (!plan || (copy_->repairs && may_find_a_better_peer(*plan))) return stop_copy();
+        // The log stays, so the offer does not age.
+        if (copy_->repairs) copy_->offered = never;
+        for (const FileRef& file : plan->damaged) copy_->unsound.insert(file.name);
+        copy_->complete->clear();
+        copy_->plan = std::make_shared<const MergePlan>(std::move(*plan));
+      });
 }
 
 void Copier::find_lacking() {
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [tree = Tree(holdings_.tree_folder, copy_->part ? copy_->part : copy_->offer),
-       complete = copy_->complete]() mutable {
+      [tree = Tree(holdings_.tree_folder, copy_->plan ? copy_->plan->from_peer : copy_->offer),
+       complete = copy_->complete, unsound = copy_->unsound]() mutable {
         std::vector<FileRef> lacking;
-        list_lacking(tree, tree.base().roots, *complete, lacking);
-        list_lacking(tree, tree.base().late.refs(), *complete, lacking);
+        list_lacking(tree, tree.base().roots, *complete, unsound, lacking);
+        list_lacking(tree, tree.base().late.refs(), *complete, unsound, lacking);
         return lacking;
       },
       [this](std::vector<FileRef> lacking) {
@@ -276,71 +308,52 @@ void Copier::find_lacking() {
         const auto is_here = [this](const FileRef& ref) {
           return !ref.is_late() && ref.to <= holdings_.base->at();
         };
-        if (copy_->mends.empty() && std::ranges::any_of(lacking, is_here) &&
-            !std::exchange(copy_->joins, true)) {
-          choose_part();
-          if (copy_->part) return;
+        if (!copy_->merges && !copy_->must_be_whole && std::ranges::any_of(lacking, is_here)) {
+          copy_->merges = true;
+          return;
         }
         copy_->lacking = std::move(lacking);
-        if (!copy_->lacking.empty()) return;
-        if (copy_->part) return join_part();
-        copy_->mends.empty() ? adopt() : mend_files();
+        if (copy_->lacking.empty()) copy_->plan ? merge_offer() : take_whole_offer();
       });
 }
 
-void Copier::join_part() {
+void Copier::merge_offer() {
+  MergeInputs inputs{holdings_.shape,          copy_->goal, copy_->plan,
+                     holdings_.sources_of({}), {},          rejections_beneath_offer(),
+                     compactor_.lapses()};
+  for (const Hold span : copy_->plan->from_log) {
+    Sources& log = inputs.log.emplace_back(holdings_.sources_of({}));
+    log.before = holdings_.checkpoint_before(span.from);
+    log.batches = holdings_.index.overlapping(log.before.at, span.to);
+  }
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [own = holdings_.base, peers = copy_->offer, part = Tree(holdings_.tree_folder, copy_->part),
-       shape = holdings_.shape] { return join(*own, *peers, part, shape); },
-      [this](Result<Base> joined) {
-        job_ = false;
-        if (!joined) return on_mending_failed(joined.error(), true);
-        RARE_PATH("a peer's blocks are joined to this replica's");
-        copy_->offer = std::make_shared<Base>(std::move(*joined));
-        adopt();
-      });
-}
-
-void Copier::on_mending_failed(const Error& error, bool counts) {
-  if (error.code == ErrorCode::no_space) return on_file(fail(error));
-  if (error.code != ErrorCode::damaged && error.code != ErrorCode::unavailable)
-    return holdings_.on_failed(error);
-  if (counts) ++failed_mendings_;
-  stop_copy();
-}
-
-void Copier::mend_files() {
-  using Mended = std::pair<Result<Base>, std::vector<FileRef>>;
-  job_ = true;
-  holdings_.jobs.run(
-      Lane::upkeep,
-      [own = holdings_.tree(), peers = Tree(holdings_.tree_folder, copy_->offer),
-       files = copy_->mends, shape = holdings_.shape]() {
-        std::vector<FileRef> damaged = files;
-        add_damaged_siblings(own, damaged);
-        const auto run = [&]() -> Result<Base> {
-          if (damaged.size() > files.size()) return fail({ErrorCode::damaged, {}});
-          TRY(check_room(own.folder(), shape.reserve_bytes / 2 + files.front().size));
-          return mend(own, peers, files, shape);
-        };
-        return Mended(run(), damaged);
+      [inputs = std::move(inputs)]() mutable {
+        Result<Base> next = merge(inputs);
+        return std::pair(std::move(next), inputs.sources.tree.damaged());
       },
-      [this](Mended mended) {
+      [this](std::pair<Result<Base>, std::optional<FileRef>> merged) {
         job_ = false;
-        for (const FileRef& file : mended.second) repair(file);
-        if (mended.first) {
-          RARE_PATH("damaged files are written again from a peer's records");
-          for (const FileRef& file : copy_->mends) copy_->outdated.insert(file.name);
-          copy_->adopting = true;
-          return compactor_.adopt(std::move(*mended.first));
+        auto& [next, damaged] = merged;
+        if (damaged) repair(*damaged);
+        if (next) {
+          RARE_PATH("a peer's history is merged with this replica's");
+          for (const FileRef& file : copy_->plan->damaged) copy_->outdated.insert(file.name);
+          return adopt(std::move(*next), copy_->plan->losses);
         }
-        on_mending_failed(mended.first.error(), mended.second.size() == copy_->mends.size());
+        const ErrorCode code = next.error().code;
+        if (code == ErrorCode::no_space) return on_file(fail(next.error()));
+        if (code != ErrorCode::damaged && code != ErrorCode::unavailable &&
+            code != ErrorCode::not_found) {
+          return holdings_.on_failed(next.error());
+        }
+        ++failed_merges_;
+        stop_copy();
       });
 }
 
-void Copier::adopt() {
+void Copier::take_whole_offer() {
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
@@ -349,19 +362,15 @@ void Copier::adopt() {
       },
       [this](std::set<FileName> outdated) {
         job_ = false;
-        if (would_lose_a_hold(*copy_->offer)) return stop_copy();
         RARE_PATH("a peer's base is adopted");
-        retention_.heed(*copy_->offer);
         copy_->outdated = std::move(outdated);
-        copy_->adopting = true;
-        compactor_.adopt(*copy_->offer);
+        adopt(*copy_->offer, {});
       });
 }
 
 void Copier::save(const FileRef& file, Bytes bytes) {
   // A whole base may be as large as all that is here, and must not cost the group a sound member.
-  const bool can_wait =
-      copy_ && copy_->repairs && copy_->mends.empty() && copy_->joins && !copy_->part;
+  const bool can_wait = copy_ && copy_->repairs && !copy_->plan;
   const std::uint64_t reserve = holdings_.shape.reserve_bytes;
   const std::uint64_t floor = can_wait ? 2 * reserve : reserve / 2;
   job_ = true;
@@ -390,7 +399,8 @@ void Copier::on_file(const Result<>& saved) {
     peers_asked_ = 0;
     repair_pause_ = timing::repair_pause;
   } else if (saved) {
-    if (copy_->repairs) copy_->added.push_back(copy_->lacking.back());
+    const bool was_here = copy_->unsound.erase(copy_->lacking.back().name) > 0;
+    if (copy_->repairs && !was_here) copy_->added.push_back(copy_->lacking.back());
     copy_->lacking.pop_back();
     copy_->setbacks = 0;
   } else if (saved.error().code == ErrorCode::no_space) {

@@ -1,8 +1,9 @@
-// Brings files from peers: a whole base with the files that we lack, or one file to repair ours.
+// Brings files from peers: one file to repair ours, or those of a base that we lack.
 #pragma once
 
 #include "history/copy_source.h"
 #include "history/download.h"
+#include "history/merge_plan.h"
 #include "history/timing.h"
 
 namespace freezeframe::storage {
@@ -15,8 +16,8 @@ class Copier {
 
   void set_peers(Nodes peers) { peers_ = std::move(peers); }
 
-  // Unless it is `needed` to catch up, no base is taken that lacks a held span which is here.
-  void copy_base(NodeId from, bool needed);
+  // It is `needed` to catch up, or else it is for a hold. The log is final up to `whole_through`.
+  void copy_base(NodeId from, bool needed, Instant whole_through);
   bool copying() const { return copy_.has_value(); }
 
   // The copy waits for the disk to have room, so the compactor should go on.
@@ -26,8 +27,7 @@ class Copier {
   void on_installed();
 
   // Asks each peer in turn for the same file. Replicas nearly always write the same ones; if no
-  // peer has it, it is written again from a peer's records. Failing that, a peer's whole base takes
-  // the place of ours.
+  // peer has it, a peer's history is merged into ours.
   void repair(const FileRef& file);
   std::string trouble() const;
 
@@ -39,11 +39,15 @@ class Copier {
     NodeId peer{};
     bool needed = false;
     bool repairs = false;
-    std::vector<FileRef> mends;  // If there are any, the offer is only the part that they need.
+    Instant whole_through;
     std::shared_ptr<Base> offer;
-    // Set once the peer is seen to have other files for what is here. Then only `part` is copied.
-    bool joins = false;
-    std::shared_ptr<Base> part;
+    // The offer is taken whole only if it lacks nothing that is here, and either has the same files
+    // or cannot be merged. Otherwise only what a plan needs is copied.
+    bool merges = false;
+    bool must_be_whole = false;
+    MergeGoal goal;
+    std::shared_ptr<const MergePlan> plan;
+    std::set<FileName> unsound;  // Files that are here, but must be fetched all the same.
     Uptime offered;
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
     std::vector<FileRef> lacking;
@@ -60,16 +64,17 @@ class Copier {
   void download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause);
   void finish_download(Now now);
   void take_offer(const Bytes& bytes, Now now);
-  bool would_lose_a_hold(const Base& offer);
-  bool may_find_a_longer_history(const Base& offer);
+  Spans own_spans() const;
+  bool would_lose(const Base& next, const Losses& unavoidable) const;
+  bool may_find_a_better_peer(const MergePlan& plan);
+  void choose_a_way();
+  void plan_a_merge();
   void find_lacking();
-  bool take_part(const Base& offer);
   void take_only_own_files_for_complete();
-  void choose_part();
-  void join_part();
-  void adopt();
-  void mend_files();
-  void on_mending_failed(const Error& error, bool counts);
+  std::vector<BatchRef> rejections_beneath_offer() const;
+  void merge_offer();
+  void take_whole_offer();
+  void adopt(Base next, const Losses& unavoidable);
   void save(const FileRef& file, Bytes bytes);
   void on_file(const Result<>& saved);
   void wait_for_room(Now now);
@@ -83,14 +88,13 @@ class Copier {
   Nodes peers_;
 
   std::optional<Copy> copy_;
-  Nodes lack_a_hold_;                   // Peers whose bases were refused for that.
-  std::map<NodeId, Instant> horizons_;  // Of the bases that were offered for a repair.
+  std::map<NodeId, Spans> missing_with_;  // What a repair from each peer would leave missing.
   bool out_of_room_ = false;
   Uptime room_at_ = long_ago;
   std::deque<FileRef> damaged_;
   std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
   std::size_t whole_copies_ = 0;
-  std::size_t failed_mendings_ = 0;  // Or joins.
+  std::size_t failed_merges_ = 0;
   Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;
   Uptime next_copy_ = long_ago;  // For a repair.

@@ -68,6 +68,26 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
   }
 }
 
+Instant Holdings::whole_through(const Config* committed) const {
+  const Instant known = log.damaged() ? settled : std::max(settled, edge->at);
+  if (committed == nullptr || committed->forgotten > base->at() || index.weight() == 0)
+    return known;
+  for (const auto& [stream, state] : index.streams()) {
+    // They lie past an end that this replica never heard of.
+    if (!state.batches.empty() && committed->find(stream) == nullptr &&
+        raw(stream) <= committed->streams_opened) {
+      return known;
+    }
+  }
+  Instant whole = committed->bound;
+  for (const Stream& stream : committed->streams) {
+    const Prefix held = index[stream.id].held;
+    if (stream.side || stream.slot == clock_slot || held.count >= stream.cut.count) continue;
+    whole = std::min(whole, std::max(stream.floor, held.seal));
+  }
+  return std::max(known, whole);
+}
+
 Result<> Holdings::append(const Batch& batch) {
   bool in_ring = false;
   const std::deque<BatchRef>& earlier = index[batch.stream].batches;

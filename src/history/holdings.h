@@ -56,6 +56,10 @@ class Holdings {
     return late_frontier == end_of_time ? late_frontier : late_frontier - 1ns;
   }
 
+  // Every record up to here is held and final. After a restart that is more than `settled`, as the
+  // log's checkpoints show, and the cuts of a committed config if one is given.
+  Instant whole_through(const Config* committed) const;
+
   // The batch is the next of its stream. Fails, and stores nothing, if it does not decode.
   Result<> append(const Batch& batch);
   void discard(const EndEntry& entry);

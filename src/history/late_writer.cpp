@@ -1,6 +1,7 @@
 #include "history/late_writer.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "base/check.h"
 #include "history/page.h"
@@ -75,6 +76,17 @@ Result<> LateWriter::add(std::vector<BatchRef> batches) {
   return add_new(std::move(entries));
 }
 
+Result<> LateWriter::add(const LateRef& file) {
+  LateEntries entries;
+  TRY(LateFile(sources_.tree, file, sources_.caches->late)
+          .scan(beginning_of_time, end_of_time, {}, [&](const LateEntries& some) {
+            entries.append(some);
+            return true;
+          }));
+  entries.keep_where([&](std::size_t row) { return entries.logged[row] <= next_.late.through; });
+  return add_new(std::move(entries));
+}
+
 Result<> LateWriter::add_from_blocks() {
   RARE_PATH("late: entries move out of the blocks");
   const auto wanted = [this](const FileRef& ref) {
@@ -113,9 +125,14 @@ Result<> LateWriter::add_new(LateEntries entries) {
 Result<> LateWriter::drop_repeats(LateEntries& entries) {
   const KeySet keys = KeySet::of(entries.records);
   std::vector<bool> seen(keys.size());
+  std::set<std::tuple<std::size_t, Instant, Instant>> conflicts;
   const auto note = [&](const LateEntries& stored) {
     keys.match(stored.records, [&](std::size_t row, std::size_t place) {
-      if (stored.reasons[row] != Verdict::conflict) seen[place] = true;
+      if (stored.reasons[row] != Verdict::conflict) {
+        seen[place] = true;
+      } else if (overlaps_) {
+        conflicts.emplace(place, stored.logged[row], stored.records.stamp[row]);
+      }
     });
     return true;
   };
@@ -125,8 +142,11 @@ Result<> LateWriter::drop_repeats(LateEntries& entries) {
     if (!sensors->empty()) TRY(file.scan(beginning_of_time, end_of_time, sensors, note));
   }
   entries.keep_where([&](std::size_t row) {
-    if (entries.reasons[row] == Verdict::conflict) return true;
     const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
+    if (entries.reasons[row] == Verdict::conflict) {
+      const Instant time = nearest_stampable(entries.records.stamp[row]);
+      return !conflicts.contains({place, entries.logged[row], time});
+    }
     const bool is_repeat = seen[place];
     seen[place] = true;
     if (is_repeat) RARE_PATH("late: a repeat is dropped");

@@ -21,11 +21,20 @@ class LateWriter {
   // Adds the rejected records of batches that are going beneath the base.
   Result<> add(std::vector<BatchRef> batches);
 
+  // Adds the entries of another history's file that were logged by `next.late.through`.
+  Result<> add(const LateRef& file);
+
+  // What is added may be in the files already, so even a conflict can be a repeat.
+  void expect_overlap() { overlaps_ = true; }
+
   // Adds those of the next few blocks that were written before the group had revisions.
   Result<> add_from_blocks();
 
   // Rewrites or drops the files whose entries may have expired. Call it last.
   Result<> sift();
+
+  // The end of `sift`, which alone is enough while the horizon does not rise.
+  Result<> store_carried();
 
   // Files that `next` no longer lists, some of which no base ever did.
   std::vector<FileRef> dropped() const;
@@ -35,7 +44,6 @@ class LateWriter {
   Result<> drop_repeats(LateEntries& entries);
   Result<> store(LateEntries entries, bool shown);
   Result<> take_file(std::size_t place, LateEntries& into);
-  Result<> store_carried();
   Result<> write(const LateEntries& sorted, bool carried);
   void sort_and_thin(LateEntries& entries);
 
@@ -45,6 +53,7 @@ class LateWriter {
   const OnExpired on_expired_;
   std::vector<FileRef> dropped_;
   LateEntries carried_;
+  bool overlaps_ = false;
 };
 
 }  // namespace freezeframe::storage

@@ -50,9 +50,12 @@ Instant Retention::expiry(Instant stable) const {
   return pressed_ || stable - aged >= *rules().span ? aged : stable - *rules().span;
 }
 
-Instant Retention::youngest_expiry(Instant stable) const {
-  return rules().span && stable > beginning_of_time + *rules().span ? stable - *rules().span
-                                                                    : beginning_of_time;
+Spans Retention::spans_in_force(const Base& peers) const {
+  const Ages theirs = peers.ages.value_or(Ages::of_base_at(peers.at()));
+  if (!rules().span || is_outdated() || rules().version < theirs.settings_version)
+    return {{beginning_of_time, end_of_time}};
+  const Instant aged = std::max(ages_.older_than(*rules().span), theirs.older_than(*rules().span));
+  return either(holds(), {{std::max(aged, beginning_of_time), end_of_time}});
 }
 
 // The retention may have grown since the horizon passed a hold that is now dropped.

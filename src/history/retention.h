@@ -27,8 +27,8 @@ class Retention {
   // Everything before this has outlived the retention, with the frontier at `stable`.
   Instant expiry(Instant stable) const;
 
-  // Nothing from here on has outlived it, whatever a replica has counted, unless its disk is full.
-  Instant youngest_expiry(Instant stable) const;
+  // What has not outlived it, by this replica's count or by that of a peer's base, or is held.
+  Spans spans_in_force(const Base& peers) const;
 
   // The horizon moves in steps, so data outlives its retention by up to this.
   Duration stride() const;

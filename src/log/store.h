@@ -120,7 +120,8 @@ class Store {
 
   // Copies a peer's base and the history beneath it, by CopyMessages, then raises `held` to that
   // base. It gives up if the peer falls silent. It never lowers `held`, `base` or `settled`.
-  virtual void copy_base(NodeId from) = 0;
+  // What is here and the peer has let go stays. `committed` shows how much of the log is final.
+  virtual void copy_base(NodeId from, const Config* committed = nullptr) = 0;
   virtual bool copying() const = 0;
 
   // The same, for a held span that the peer keeps and this replica lacks.

@@ -134,7 +134,8 @@ class StoredHistory final : public History {
 
   Keeping keeping() const override {
     const Instant expiry = retention_.expiry(std::max(holdings_.below_frontier(), base()));
-    return {compactor_.settings_in_force(), without(retention_.holds(), holdings_.base->kept),
+    return {compactor_.settings_in_force(),
+            without(retention_.holds(), holdings_.base->kept_with_late_view()),
             horizon() > expiry ? horizon() : beginning_of_time};
   }
 
@@ -168,8 +169,10 @@ class StoredHistory final : public History {
   std::uint64_t beneath_base(StreamId stream) const override {
     return holdings_.index[stream].base.count;
   }
-  void copy_base(NodeId from) override { copier_.copy_base(from, true); }
-  void copy_holds(NodeId from) override { copier_.copy_base(from, false); }
+  void copy_base(NodeId from, const Config* committed) override {
+    copier_.copy_base(from, true, holdings_.whole_through(committed));
+  }
+  void copy_holds(NodeId from) override { copier_.copy_base(from, false, settled()); }
   bool copying() const override { return copier_.copying(); }
 
   void query(Query query, Done<QueryAnswer> done) override {

@@ -27,9 +27,13 @@ class Damage : public testing::Test {
     return files;
   }
 
-  std::map<std::string, FileRef> refs_by_path() {
+  Base stored_base() {
     const Bytes bytes = TwinFile({&rig.disk, "group"}, base_name).recover().value();
-    Tree tree(tree_folder(), std::make_shared<Base>(codec::Reader(bytes).next<Base>()));
+    return codec::Reader(bytes).next<Base>();
+  }
+
+  std::map<std::string, FileRef> refs_by_path() {
+    Tree tree(tree_folder(), std::make_shared<Base>(stored_base()));
     const std::vector<FileRef> all = tree.list([](const FileRef&) { return true; }).value();
     std::map<std::string, FileRef> refs;
     for (const FileRef& ref : all) refs[tree_folder().path_of(file_name(ref.name))] = ref;
@@ -53,18 +57,20 @@ class Damage : public testing::Test {
     return files;
   }
 
-  void expect_a_whole_base_for(bool (*is_hit)(const FileRef&)) {
+  // Of a file that only this replica has. Returns the files that it had.
+  Files lose_the_contents_of(bool (*is_hit)(const FileRef&)) {
     peer.shape.slice_records = 50;
     peer.restart();
     fill(100);
     Files files = only_here();
     const std::map<std::string, FileRef> refs = refs_by_path();
     std::erase_if(files, [&](const auto& file) { return !is_hit(refs.at(file.first)); });
-    ASSERT_FALSE(files.empty());
-    flip(files.begin()->first, files.begin()->second.size() - 1);
+    const Files before = tree_of(rig);
+    EXPECT_FALSE(files.empty());
+    if (!files.empty()) flip(files.begin()->first, files.begin()->second.size() - 1);
     rig.run_with({&peer}, 10s);
-    EXPECT_EQ(tree_of(rig), tree_of(peer));
     traffic.check_all(rig);
+    return before;
   }
 
   // Between them these read every byte of every file of the tree.
@@ -150,13 +156,15 @@ TEST_F(Damage, ThatNobodyReadsIsFoundByTheScrubber) {
   traffic.check_all(rig);
 }
 
-TEST_F(Damage, InAnIndexThatNoPeerHasIsRepairedByTakingAPeersBase) {
-  expect_a_whole_base_for([](const FileRef& ref) { return ref.level > 0; });
+TEST_F(Damage, InAnIndexThatNoPeerHasIsRepairedFromItsChildren) {
+  const Files before = lose_the_contents_of([](const FileRef& ref) { return ref.level > 0; });
+  EXPECT_EQ(tree_of(rig), before);
 }
 
 TEST_F(Damage, InABlockWithRejectionsThatNoPeerHasIsRepairedByTakingAPeersBase) {
-  expect_a_whole_base_for(
+  lose_the_contents_of(
       [](const FileRef& ref) { return ref.level == 0 && ref.rejected != TimeSpan(); });
+  EXPECT_EQ(tree_of(rig), tree_of(peer));
 }
 
 TEST_F(Damage, ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk) {
@@ -166,7 +174,7 @@ TEST_F(Damage, ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk) {
   const std::uint64_t room = 3 * rig.shape.reserve_bytes;
   constexpr std::uint64_t capacity = std::uint64_t{1} << 40;
   for (const auto& [path, ref] : refs_by_path()) {
-    if (ref.level > 0) ASSERT_TRUE(rig.disk.remove(path));
+    if (ref.level == 0 && ref.rejected != TimeSpan()) flip(path, 0);
   }
   rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + room);
   for (int step = 0; step < 20; ++step) {
@@ -207,7 +215,7 @@ TEST_F(OtherCuts, ARepairOfTheLateLogCopiesNoOldBlock) {
 struct MoreDamage : OtherCuts, testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(AtStep, MoreDamage, testing::Values(20, 48, 64));
 
-TEST_P(MoreDamage, ThatNeedsAWholeBaseLeavesNoFileOfItOut) {
+TEST_P(MoreDamage, InMidRepairLeavesNoFileOut) {
   rig.disk.set_capacity(std::uint64_t{1} << 40);
   const std::map<std::string, FileRef> refs = refs_by_path();
   const auto block = std::ranges::find_if(refs, [&](const auto& each) {
@@ -219,9 +227,8 @@ TEST_P(MoreDamage, ThatNeedsAWholeBaseLeavesNoFileOfItOut) {
     if (!refs.contains(path)) flip(path, 0);
   }
   ASSERT_FALSE(rig.ask(LateQuery{{beginning_of_time, end_of_time}}));
-  const Instant before = rig->base();
   rig.loses_message = [count = 0]() mutable { return ++count % 11 == 0; };
-  for (int step = 0; step < 3000 && rig->base() == before; ++step) {
+  for (int step = 0; step < 3000 && (step < 80 || !rig->usage().trouble.empty()); ++step) {
     if (step == GetParam()) {
       flip(block->first, 0);
       std::ignore = rig.ask(RangeQuery{block->second.from, block->second.to});
@@ -230,8 +237,11 @@ TEST_P(MoreDamage, ThatNeedsAWholeBaseLeavesNoFileOfItOut) {
     traffic.feed(peer);
     rig.run_with({&peer}, 300ms);
   }
-  ASSERT_GT(rig->base(), before);
-  for (const auto& [path, ref] : refs_by_path()) EXPECT_TRUE(tree_of(rig).contains(path)) << path;
+  ASSERT_EQ(rig->usage().trouble, "");
+  for (const auto& [path, ref] : refs_by_path())
+    EXPECT_TRUE(TreeFile::check(tree_folder(), ref)) << path;
+  traffic.feed(rig);
+  traffic.check_all(rig);
 }
 
 TEST_F(OtherCuts, AReplicaThatWasAwayCopiesOnlyWhatItMissed) {
@@ -251,7 +261,6 @@ TEST_F(Damage, InFilesThatNoPeerHasIsMendedFromItsRecords) {
   peer.shape.block_bytes = peer.shape.block_bytes_max = 5 << 10;
   peer.restart();
   fill(100);
-  const Files files = tree_of(rig);
   const Files own = only_here();
   ASSERT_TRUE(std::ranges::any_of(refs_by_path(), [&](const auto& each) {
     return each.second.level == 0 && own.contains(each.first);
@@ -259,7 +268,7 @@ TEST_F(Damage, InFilesThatNoPeerHasIsMendedFromItsRecords) {
   for (const auto& [path, ref] : refs_by_path()) flip(path, 0);
   rig.run_with({&peer}, 20s);
   EXPECT_EQ(rig->usage().trouble, "");
-  EXPECT_EQ(tree_of(rig).size(), files.size());
+  EXPECT_EQ(tree_of(rig).size(), refs_by_path().size() + stored_base().late.files.size());
   for (const auto& [path, ref] : refs_by_path()) EXPECT_TRUE(TreeFile::check(tree_folder(), ref));
   traffic.check_all(rig);
 }

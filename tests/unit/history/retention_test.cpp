@@ -215,7 +215,7 @@ void remove(Rig& rig, const FileRef& file) {
 }
 
 // The retention was lifted when each replica had deleted so much. Their blocks are cut apart, so
-// the last one must take a whole base when its files are lost.
+// the last one needs their records when its files are lost.
 void repair_beside(Rig& rig, Duration first_deleted, Duration second_deleted,
                    const std::function<bool(const FileRef&)>& is_lost = {}) {
   Rig first(NodeId{0});
@@ -265,10 +265,7 @@ void expect_a_repair_to_keep_the_event(int lost_level) {
 
 TEST(Retention, ARepairKeepsWhatNoPeerHas) { expect_a_repair_to_keep_the_event(0); }
 
-TEST(Retention, ARepairOfAnIndexKeepsWhatNoPeerHas) {
-  const ExpectedToFail open;
-  expect_a_repair_to_keep_the_event(1);
-}
+TEST(Retention, ARepairOfAnIndexKeepsWhatNoPeerHas) { expect_a_repair_to_keep_the_event(1); }
 
 TEST(Retention, ARepairOfABlockWithTwoHoldsKeepsWhatNoPeerHas) {
   const Hold first{start + 3000ms, start + 3020ms};
@@ -319,7 +316,7 @@ TEST_F(LostHold, DoesNotSpreadToAReplicaThatCatchesUp) {
   EXPECT_TRUE(has_event(keeper));
 }
 
-// The newcomer has copied the keeper's base, so each waits for a peer that cannot help.
+// The newcomer has copied the keeper's base, so no peer that has the hold can help either.
 TEST_F(LostHold, StrandsNoReplicaWhoseNewcomerIsAsFarBehind) {
   Rig leaver(NodeId{2});
   Rig newcomer(NodeId{3});
@@ -341,9 +338,10 @@ TEST_F(LostHold, StrandsNoReplicaWhoseNewcomerIsAsFarBehind) {
     for (Rig* peer : {&loser, &leaver, &newcomer}) copy(keeper, *peer);
     for (Rig* peer : {&loser, &leaver, &keeper}) copy(newcomer, *peer);
   }
-  const ExpectedToFail known;
-  EXPECT_GE(keeper->settled(), leaver->horizon());
-  EXPECT_GE(newcomer->settled(), leaver->horizon());
+  for (Rig* rig : {&keeper, &newcomer}) {
+    EXPECT_GE((*rig)->settled(), leaver->horizon());
+    EXPECT_TRUE(has_event(*rig));
+  }
 }
 
 TEST_F(LostHold, ComesBackFromAPeer) {

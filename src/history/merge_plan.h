@@ -1,0 +1,46 @@
+// Which part of a merged history comes from where. A replica keeps all that is sound in its own,
+// and takes the rest from a peer, whose blocks may be cut elsewhere.
+#pragma once
+
+#include "history/tree.h"
+
+namespace freezeframe::storage {
+
+struct MergeGoal {
+  std::shared_ptr<const Base> peers;
+  // The merged base is at the peer's instant, as for catching up. In a repair it stays where it is.
+  bool rises = false;
+  Spans own;  // What is to stay of this replica's history. Above its base, the log has that.
+  std::vector<FileRef> damaged;
+  Instant logged_through;        // It has every entry that was logged up to here.
+  bool log_has_entries = false;  // Rejected records, in batches that are beneath the peer's base.
+};
+
+// What no source has any more, in sound form.
+struct Losses {
+  Spans records;
+  Spans late_view;
+};
+
+struct MergePlan {
+  Spans kept;
+  std::vector<FileRef> sound;    // Of this replica, oldest first. They stay as they are.
+  std::vector<FileRef> damaged;  // Those of the goal, and any that were found beside them.
+  std::vector<std::pair<FileRef, Spans>> from_damaged_blocks;
+  Spans from_log;
+  std::shared_ptr<const Base> from_peer;  // Its base, cut down to the files that are needed.
+
+  // The late log is the peer's if the base rises, and otherwise this replica's.
+  LateFiles late;
+  std::vector<LateRef> late_sources;  // The other's files, which may have entries that it lacks.
+  std::optional<Instant> late_from;   // Set if entries that were logged up to here may be missing.
+
+  Losses losses;
+  Spans better_elsewhere;  // Another peer that keeps some of this would leave less missing.
+};
+
+// Blocks. Fails as `invalid` if rejected records would have to change blocks, since they lie in no
+// span of time. Fails as `unavailable` if an error of the disk, which may pass, would cause a loss.
+Result<MergePlan> plan_merge(const Tree& own, const MergeGoal& goal);
+
+}  // namespace freezeframe::storage
