@@ -51,19 +51,26 @@ class Silences {
   std::optional<ClusterStatus> status_;
 };
 
+Result<std::uint64_t> compare_with_store(const BundleCheck& check,
+                                         const bundle::Verified& verified) {
+  const auto reader = TRY(Reader::connect(check.cluster_file, verified.head.dataset));
+  Silences silences(check.cluster_file, reader->dataset()->sensors.size());
+  return bundle::verify_against(*reader, check.wait, check.folder, verified,
+                                std::bind_front(&Silences::may_have_forgotten, &silences));
+}
+
 // Gives the number of gaps that it could not check.
 Result<std::uint64_t> check_against_store(const BundleCheck& check,
                                           const bundle::Verified& verified) {
   if (check.cluster_file.empty()) return fail(ErrorCode::usage, "no cluster is given");
   const std::string id = TRY(read_cluster_file(check.cluster_file)).id;
-  if (id != verified.head.cluster) {
-    return fail(ErrorCode::not_found, "it is from the cluster {}, not {}",
-                printable(verified.head.cluster), id);
-  }
-  const auto reader = TRY(Reader::connect(check.cluster_file, verified.head.dataset));
-  Silences silences(check.cluster_file, reader->dataset()->sensors.size());
-  return bundle::verify_against(*reader, check.wait, check.folder, verified,
-                                std::bind_front(&Silences::may_have_forgotten, &silences));
+  Result<std::uint64_t> unconfirmed = compare_with_store(check, verified);
+  if (unconfirmed || id == verified.head.cluster) return unconfirmed;
+  // A restored cluster has another id, and so has one whose answers say nothing of the bundle.
+  const ErrorCode code = unconfirmed.error().code;
+  return fail(code == ErrorCode::mismatch ? ErrorCode::not_found : code,
+              "it is from the cluster {}, not {}, which does not confirm it: {}",
+              printable(verified.head.cluster), id, unconfirmed.error().message);
 }
 
 std::string describe(const Result<std::uint64_t>& unconfirmed) {

@@ -26,8 +26,8 @@ Result<Instant> settle(DatasetReads& reads, const Dataset& dataset, Instant from
     if (needed == reached) return reached;
     GapFinder later(dataset, sensors_of(silences), needed - 1ns, needed);
     const Result<> found = reads.find_stretches(later, options, deadline);
-    // The span is under a hold, and what followed it is gone.
-    if (!found && found.error().code == ErrorCode::expired) return reached;
+    // The span is under a hold. What followed it is gone, so it was settled long ago.
+    if (!found && found.error().code == ErrorCode::expired) return needed;
     TRY(found);
     silences = later.silences(from, to);
     reached = needed;
@@ -40,6 +40,19 @@ void start_after(const Records& picture, std::span<Silence> silences) {
     if (row == picture.sensor.end() || *row != silence.sensor) continue;
     silence.from = std::max(silence.from, picture.stamp[row - picture.sensor.begin()]);
   }
+}
+
+// A hold keeps the picture at the end of each silence that outlasts it, and the group knows the
+// last record in one that has not ended. But an earlier release may have let that picture expire.
+Result<> start_without_picture(DatasetReads& reads, Instant to, ReadOptions options,
+                               std::span<Silence> silences) {
+  for (Silence& silence : silences) {
+    if (silence.latest <= silence.to) silence.from = std::max(silence.from, silence.latest);
+  }
+  options.sensors = sensors_of(silences);
+  auto picture = launch<Picture>([&](auto done) { reads.read_at(to, options, true, done); });
+  start_after(*TRY(picture.get()).records, silences);
+  return {};
 }
 
 Result<> find_starts(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
@@ -60,7 +73,14 @@ Result<> find_starts(DatasetReads& reads, const Dataset& dataset, Instant from, 
           alike, launch<Picture>([&](auto done) { reads.read_at(at, options, true, done); }));
       next += std::ssize(alike);
     }
-    for (auto& [alike, picture] : asked) start_after(*TRY(picture.get()).records, alike);
+    for (auto& [alike, answer] : asked) {
+      const Result<Picture> picture = answer.get();
+      if (!picture && picture.error().code == ErrorCode::expired && alike.front().to > to) {
+        TRY(start_without_picture(reads, to, options, alike));
+      } else {
+        start_after(*TRY(picture).records, alike);
+      }
+    }
   }
   return {};
 }

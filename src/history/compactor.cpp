@@ -24,6 +24,7 @@ void Compactor::configure(const Config& config) {
   configured_ = true;
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
+  retention_.note_absences(config.absences);
   closed_seals_.clear();
   for (const Stream& stream : config.streams) {
     if (stream.closed && settings.kind == DatasetKind::live)
@@ -50,7 +51,7 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   // What is beneath the base goes first, since that needs no room, and makes some for the rest.
   if (base.horizon < base.at()) return BaseStep{base.at(), false, std::min(expiry, base.at())};
 
-  const Spans& holds = retention_.holds();
+  const Spans holds = retention_.spans_for_holds();
   const auto hold = std::ranges::upper_bound(holds, base.at(), {}, &Hold::to);
   if (hold != holds.end() && hold->from <= base.at()) {
     RARE_PATH("a hold is rewritten as it expires");

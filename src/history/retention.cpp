@@ -1,5 +1,6 @@
 #include "history/retention.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "history/timing.h"
@@ -14,6 +15,13 @@ Retention::Rules Retention::rules_of(const Settings& settings) {
 
 void Retention::set(const Settings& settings) {
   if (settings.version >= version()) committed_ = rules_of(settings);
+}
+
+void Retention::note_absences(const std::vector<Absence>& absences) {
+  ended_absences_.clear();
+  for (const Absence& absence : absences) {
+    if (absence.to != end_of_time) ended_absences_.push_back({absence.from, absence.to});
+  }
 }
 
 void Retention::press(const Settings* latest) {
@@ -58,10 +66,19 @@ Spans Retention::spans_in_force(const Base& peers) const {
   return either(holds(), {{std::max(aged, beginning_of_time), end_of_time}});
 }
 
+Spans Retention::spans_for_holds() const {
+  std::vector<Hold> spans = holds();
+  for (const Hold& absence : ended_absences_) {
+    const auto hold = std::ranges::upper_bound(holds(), absence.from, {}, &Hold::to);
+    if (hold != holds().end() && hold->to < absence.to) spans.push_back({absence.to, absence.to});
+  }
+  return merged(std::move(spans));
+}
+
 // The retention may have grown since the horizon passed a hold that is now dropped.
 Spans Retention::spans_to_keep(const Base& base) const {
   if (is_outdated()) return base.kept;
-  Spans spans = holds();
+  Spans spans = spans_for_holds();
   spans.push_back({std::max(expiry(stable_), beginning_of_time), end_of_time});
   return spans;
 }

@@ -12,6 +12,8 @@ class Retention {
   // Older ones than it has are ignored.
   void set(const Settings& settings);
 
+  void note_absences(const std::vector<Absence>& absences);
+
   // The disk is short of room, and a quorum knows of no settings later than these; or null. They
   // may not have committed, so they count only while they are given.
   void press(const Settings* latest);
@@ -32,6 +34,10 @@ class Retention {
 
   // The horizon moves in steps, so data outlives its retention by up to this.
   Duration stride() const;
+
+  // The holds, and the end of each absence that outlasts one. The picture there says where the gaps
+  // of the held span begin. A replica that lacks it does not count as lacking the hold.
+  Spans spans_for_holds() const;
 
   // What the next base must keep beneath its horizon.
   Spans spans_to_keep(const Base& base) const;
@@ -62,6 +68,7 @@ class Retention {
   Ages ages_;
   Rules committed_;
   std::optional<Rules> pressed_;
+  std::vector<Hold> ended_absences_;
   Instant stable_ = beginning_of_time;
   Uptime counted_to_ = long_ago;
 };

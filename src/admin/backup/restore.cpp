@@ -197,6 +197,8 @@ class Restore {
     std::vector<Hold> held{{recent.from, end_of_time}};
     for (const EventHold& hold : dataset.holds) held.push_back({hold.from, hold.to});
     storage::Spans spans = storage::without(storage::merged(kept), storage::merged(held));
+    // The end of a silence is kept for the sake of a hold, and needs none of its own.
+    std::erase_if(spans, [](const Hold& span) { return span.to - span.from == 1ns; });
     spans.insert(spans.begin(), recent);
     return spans;
   }

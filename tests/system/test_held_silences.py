@@ -1,0 +1,45 @@
+"""The gaps of a held span stay the same once what followed it has expired."""
+
+from pathlib import Path
+
+import pytest
+from harness import Cluster, eventually
+from usage import EXPIRED, MS, MakeCluster, Script, digests, now, record, rows, save, shifted
+
+
+@pytest.mark.parametrize("returns", [False, True], ids=["still silent", "back again"])
+def test_a_held_span_keeps_its_gaps(
+        trio: Cluster, make_cluster: MakeCluster, tmp_path: Path, returns: bool) -> None:
+    """`relay` has records past the hold that its killed script had not sealed. `door` has none."""
+    trio("dataset", "set", "live", "--lateness", "2s")
+    script = Script(trio)
+    for sensor in "door", "relay":
+        script.save(sensor)
+    start = now()
+    trio("at", start, "--wait", "60s")
+    times = [now(tenths / 10 - 0.8) for tenths in range(8)]
+    for each in times:
+        script.send(record("door" if each == times[0] else "relay", time=each))
+    assert [script.answer()["status"] for _ in times] == ["saved"] * len(times)
+    script.process.kill()
+    span = start, shifted(times[3], 50 * MS)
+    trio("hold", "add", *span, "--why", "a fault")
+    trio("at", "now", "--wait", "60s")
+    if returns:
+        for sensor in "door", "relay":
+            save(trio, sensor)
+    gaps = rows(trio, "gaps", *span)
+    assert [gap["sensor"] for gap in gaps] == ["door"]
+    trio("export", *span, "--bundle", bundle := tmp_path / "bundle")
+
+    last = now()
+    trio("dataset", "set", "live", "--retention", "1s", "--lateness", "2ms", "--yes")
+    eventually(lambda: digests(trio, last) == [EXPIRED] * 3)
+    trio("backup", "--to", tmp_path / "vault")
+    restored = make_cluster(groups=1)
+    report = restored.json("restore", "--from", tmp_path / "vault", "--json")
+    assert len(report["datasets"][0]["holds"]) == 1
+    for cluster in trio, restored:
+        assert rows(cluster, "gaps", *span) == gaps
+        assert cluster.json("verify", "--bundle", bundle, "--cluster", cluster.file,
+                            "--json")["store_checked"]
