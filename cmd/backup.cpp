@@ -145,6 +145,7 @@ Result<> prune(const Options& options) {
   backup::Pruning pruning{options.choice};
   if (options.older_than)
     pruning.older_than = TRY(parse_limit("--older-than", *options.older_than));
+  TRY(check_not_months("--older-than", options.older_than.value_or("")));
   if (pruning.older_than && *pruning.older_than < 0ns)
     return fail(ErrorCode::usage, "--older-than cannot be negative");
   if (!pruning.older_than && options.choice.datasets.empty() && options.choice.copies.empty())

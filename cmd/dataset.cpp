@@ -78,6 +78,7 @@ Result<> show(const Options& options, const Admin& admin) {
 }
 
 Result<> create(const Options& options) {
+  TRY(check_not_months("--retention", options.retention.value_or("")));
   const DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin =
       TRY(options.common.connect(options.archive ? Role::writer : Role::admin));
@@ -159,10 +160,10 @@ Result<> confirm_retention(const Options& options, Admin& admin, Duration retent
   const Dataset& dataset = *TRY(catalog->dataset(options.name));
   if (dataset.archive || retention <= 0ns || retention > end_of_time.time_since_epoch() ||
       retention >= dataset.retention.value_or(Duration::max())) {
-    return {};
+    return check_not_months("--retention", *options.retention);
   }
   const Result<std::uint64_t> count = records_past(options, dataset, retention);
-  if (count == 0) return {};
+  if (count == 0) return check_not_months("--retention", *options.retention);
   return confirm_deletion(fmt::format(
       "{} records of '{}' that are older than {}{}",
       count && dataset.holds.empty() ? fmt::format("the {}", *count) : "any", dataset.name,
@@ -229,7 +230,7 @@ void add_settings(CLI::App& app, Options& options) {
                  "How far ahead of the clock a record may be; 100ms at first")
       ->type_name("D");
   app.add_option("--retention", options.retention,
-                 "How long history is kept, or `forever`, as it is at first")
+                 "How long history is kept, such as 12h or 90d; or `forever`, as it is at first")
       ->type_name("D");
   app.add_option(
          "--frontier", options.frontier,

@@ -74,6 +74,18 @@ Result<std::optional<Duration>> parse_limit(std::string_view option, const std::
   return std::optional(*duration);
 }
 
+Result<> check_not_months(std::string_view option, const std::string& text) {
+  const Result<Duration> duration = parse_duration(text);
+  if (!duration || *duration <= 0ns || !text.ends_with('m') ||
+      text.find_first_not_of("+0123456789.") != text.size() - 1) {
+    return {};
+  }
+  const double minutes = std::chrono::duration<double, std::ratio<60>>(*duration).count();
+  return fail(ErrorCode::unsafe,
+              "{} {} means minutes, not months: write {}0s for that, or {:.0f}d for months", option,
+              text, text, minutes * 31);
+}
+
 std::string describe_bytes(std::uint64_t bytes) {
   constexpr std::array units{"B", "kB", "MB", "GB", "TB", "PB", "EB"};
   auto amount = static_cast<double>(bytes);

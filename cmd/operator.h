@@ -56,6 +56,10 @@ Result<CatalogPtr> fetch_catalog(Admin& admin);
 Result<std::optional<Duration>> parse_limit(std::string_view option, const std::string& text,
                                             std::string_view endless = {});
 
+// Fails with `unsafe` for a duration such as "6m", which could be meant as months, and deletes all
+// but minutes. The message says how to write either.
+Result<> check_not_months(std::string_view option, const std::string& text);
+
 // Such as "1.5 GB".
 std::string describe_bytes(std::uint64_t bytes);
 

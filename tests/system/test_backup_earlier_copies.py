@@ -204,3 +204,27 @@ def test_a_damaged_earlier_copy_is_named_and_harms_nothing_else(
     assert values(archived(new, "b")) == [1, 2]
     trio("backup", "--prune", dropped, "--copy", 1, "--yes")
     assert kept(trio, dropped) == ["b"]
+
+
+def test_minutes_are_never_taken_where_months_may_be_meant(trio: Cluster, dropped: Path) -> None:
+    for command in (("dataset", "set", "live", "--retention"),
+                    ("dataset", "create", "west", "--retention"),
+                    ("backup", "--prune", dropped, "--yes", "--older-than")):
+        assert "write 6m0s for that, or 186d" in trio(*command, "6m", expect=8).stderr
+        for duration in ("6m0s",) if "create" in command else ("6m0s", "1h6m"):
+            trio(*command, duration)
+    trio("dataset", "set", "live", "--retention", "6m", "--yes")
+    assert kept(trio, dropped) == ["a", "b"]
+
+
+def test_a_bundle_is_verified_against_a_restored_cluster_and_not_against_another(
+        trio: Cluster, make_cluster: MakeCluster, vault: Path, tmp_path: Path) -> None:
+    other, restored = make_cluster(groups=1), make_cluster(groups=1)
+    make_archive(trio, "event", 1, 2)
+    make_archive(other, "event", 1, 3)
+    trio("export", "@0", "now", "--dataset", "event", "--bundle", bundle := tmp_path / "bundle")
+    back_up(trio, vault)
+    restored("restore", "--from", vault)
+    verify = "verify", "--bundle", bundle, "--json", "--cluster"
+    assert restored.json(*verify, restored.file)["store_checked"]
+    assert "does not confirm it" in other(*verify, other.file, expect=1).stderr
