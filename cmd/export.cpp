@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "export/bundle.h"
+#include "frontend/span_start.h"
 #include "operator.h"
 #include "reading.h"
 #include "runtime/cluster_file.h"
@@ -110,9 +111,11 @@ Result<> run(Reading& reading, const Arguments& arguments) {
   Owned<EVP_PKEY> key;
   if (!arguments.key.empty()) key = TRY(read_private_key(arguments.key));
   if (!arguments.bundle.empty()) TRY(bundle::check_free(arguments.bundle));
-  const std::vector<Instant> span = TRY(reading.open());
+  std::vector<Instant> span = TRY(reading.open());
+  span[0] = TRY(start_to_export(reading.reader(), span[0], span[1], reading.options()));
   TRY(arguments.bundle.empty() ? write_files(reading, span, arguments)
                                : write_bundle(reading, span, arguments, key.get()));
+  reading.print_start_notice(span[0]);
   reading.print_late_notice(span);
   return {};
 }
@@ -121,7 +124,7 @@ Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   const auto arguments = std::make_shared<Arguments>();
   for (const char* flag : {"--json", "--format"}) app.remove_option(app.get_option(flag));
-  reading->add_span(app);
+  reading->add_span(app, "The start, which is left out unless an archive's sensor begins there");
   app.add_option("--out", arguments->folder, "The folder for a .cfg and a .dat of each sensor")
       ->type_name("DIR");
   CLI::Option* bundle =

@@ -1,3 +1,4 @@
+#include "frontend/span_start.h"
 #include "operator.h"
 #include "text/table.h"
 #include "text/time_text.h"
@@ -50,6 +51,8 @@ Result<> add(const Options& options) {
   }
   const EventHold hold{id, span[0], span[1], options.why};
   options.common.print(json_of(hold), table_of({hold}));
+  if (const std::string text = find_start_notice(*reader, span[0], {.wait = 0s}); !text.empty())
+    fmt::print(stderr, "in a read of the held span, {}\n", text);
   return {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "frontend/late_notice.h"
+#include "frontend/span_start.h"
 #include "operator.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -77,8 +78,8 @@ CLI::Option* Reading::add_instant(CLI::App& app, const std::string& name,
   return option;
 }
 
-void Reading::add_span(CLI::App& app) {
-  add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
+void Reading::add_span(CLI::App& app, const std::string& start) {
+  add_instant(app, "T0", start + "; written as for `at`")->required();
   add_instant(app, "T1", "The end, which is included")->required();
 }
 
@@ -155,7 +156,13 @@ void Reading::print_late_notice(std::span<const Instant> instants) {
   if (!text.empty()) fmt::print(stderr, "{}\n", text);
 }
 
+void Reading::print_start_notice(Instant from) {
+  const std::string text = find_start_notice(*reader_, from, options_);
+  if (!text.empty()) fmt::print(stderr, "{}\n", text);
+}
+
 void Reading::print_notices(Instant from, Instant to) {
+  print_start_notice(from);
   print_notice(find_gap_notice(*reader_, from, to, options_));
   print_late_notice(std::array{from, to});
 }

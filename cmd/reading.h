@@ -21,7 +21,7 @@ class Reading {
   CLI::Option* add_instant(CLI::App& app, const std::string& name, const std::string& meaning);
 
   // Adds T0 and T1, which are both required.
-  void add_span(CLI::App& app);
+  void add_span(CLI::App& app, const std::string& start = "The start, which is left out");
 
   // Checks the arguments but the instants.
   Result<> check();
@@ -39,7 +39,10 @@ class Reading {
   // exist.
   void print_late_notice(std::span<const Instant> instants);
 
-  // That of a span, after the gaps in it.
+  // Likewise, that a first record is stamped at a span's start, and so is left out.
+  void print_start_notice(Instant from);
+
+  // Those two for a span, and between them the gaps in it.
   void print_notices(Instant from, Instant to);
 
   Result<RecordPrinter> printer_for(const Picture& picture);

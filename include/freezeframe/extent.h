@@ -9,6 +9,11 @@ struct Extent {
   std::optional<Instant> first;  // The stamp of the earliest record that has not expired.
   std::optional<Instant> last;   // And of the latest that is stable.
   Instant stable;                // The frontier when they were found.
+
+  // A span leaves out its start, so (from(), last] is the one that has every record.
+  std::optional<Instant> from() const {
+    return first ? std::optional(*first - Duration(1)) : std::nullopt;
+  }
 };
 
 // Fails as a read does. A caller that asks again and again saves a search by giving the last

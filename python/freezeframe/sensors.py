@@ -20,6 +20,13 @@ class Extent(NamedTuple):
     last: np.datetime64 | None
     stable: np.datetime64
 
+    @property
+    def span(self) -> tuple[np.datetime64, np.datetime64]:
+        """The `t0` and `t1` that give every record, since a read leaves out its start."""
+        if self.first is None or self.last is None:
+            return self.stable, self.stable
+        return self.first - np.timedelta64(1, "ns"), self.last
+
     @classmethod
     def of(cls, first: int | None, last: int | None, stable: int) -> Extent:
         ends = [None if at is None else np.datetime64(at, "ns") for at in (first, last)]

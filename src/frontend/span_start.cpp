@@ -1,0 +1,69 @@
+#include "frontend/span_start.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/fail.h"
+#include "base/host.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+template <class T>
+bool has_expired(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::expired;
+}
+
+Result<std::set<SensorId>> sensors_at(Reader& reader, Instant at, const ReadOptions& options) {
+  std::set<SensorId> sensors;
+  TRY(reader.range(at - 1ns, at, options, [&](const Records& page) -> Result<> {
+    sensors.insert(page.sensor.begin(), page.sensor.end());
+    return {};
+  }));
+  return sensors;
+}
+
+// Whether one of the selected sensors has no earlier record that can still be read.
+bool begins_a_history(Reader& reader, Instant at, const ReadOptions& options) {
+  const Result<Picture> before = reader.at(at - 1ns, options);
+  if (!before) return has_expired(before);
+  if (before->records->size() < options.sensors->size()) return true;
+  return has_expired(sensors_at(reader, std::ranges::min(before->records->stamp), options));
+}
+
+}  // namespace
+
+Result<Instant> start_to_export(Reader& reader, Instant from, Instant to, ReadOptions options) {
+  if (!reader.dataset()->archive || from <= beginning_of_time || from > to) return from;
+  options.sensors = TRY(reader.catalog_at(to, options)).sensors;  // By their names at the end.
+  options.filter = {};
+  options.channels.clear();
+  if (options.sensors->empty()) return from;
+  const std::set<SensorId> there = TRY(sensors_at(reader, from, options));
+  options.sensors.emplace(there.begin(), there.end());
+  if (there.empty()) return from;
+  return TRY(reader.at(from - 1ns, options)).records->size() < there.size() ? from - 1ns : from;
+}
+
+std::string find_start_notice(Reader& reader, Instant from, const ReadOptions& options) {
+  const Result<Picture> picture = reader.at(from, options);
+  if (!picture || from <= beginning_of_time) return "";
+  ReadOptions those = options;
+  those.filter = {};
+  those.sensors.emplace();
+  const Records& records = *picture->records;
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    if (records.stamp[row] == from) those.sensors->push_back(records.sensor[row]);
+  }
+  if (those.sensors->empty()) return "";
+  if (!reader.dataset()->archive && !begins_a_history(reader, from, those)) return "";
+  const std::size_t count = those.sensors->size();
+  return fmt::format("{} a record exactly at the start, which is left out; {}",
+                     count == 1 ? "1 sensor has" : fmt::format("{} sensors have", count),
+                     has_expired(sensors_at(reader, from, those))
+                         ? "only `at` still shows it"
+                         : fmt::format("start at {} to include it", format_instant(from - 1ns)));
+}
+
+}  // namespace freezeframe
