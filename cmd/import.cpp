@@ -8,6 +8,7 @@
 #include "formats/files.h"
 #include "import/amend.h"
 #include "import/namesakes.h"
+#include "import/stranded_spool.h"
 #include "operator.h"
 #include "runtime/clock.h"
 #include "text/json_line.h"
@@ -164,6 +165,14 @@ Result<ImportReport> import_files(const Arguments& arguments) {
   std::vector<ImportSource> sources;
   sources.reserve(paths.size());
   for (std::size_t i = 0; i < paths.size(); ++i) {
+    if (is_spool(paths[i])) {
+      if (!arguments.file.sensor.empty())
+        return fail(ErrorCode::usage, "a spool names its own sensors, so leave out --sensor");
+      std::ranges::move(
+          TRY(sources_in_spool(paths[i], arguments.cluster, arguments.import.dataset)),
+          std::back_inserter(sources));
+      continue;
+    }
     sources.emplace_back([&, i] {
       progress.show("reading file", i + 1, paths.size());
       return formats::read_file(paths[i], *options);
@@ -207,7 +216,8 @@ void add_csv_options(CLI::App& app, Arguments& arguments) {
 Action define(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   take_as_typed(
-      app.add_option("FILE", arguments->files, "CSV, COMTRADE (.cfg or .cff) or a C37.118 capture"))
+      app.add_option("FILE", arguments->files,
+                     "CSV, COMTRADE (.cfg or .cff), a C37.118 capture or a gateway's spool"))
       ->required();
   add_cluster_option(app, arguments->cluster);
   std::string& dataset = arguments->import.dataset;

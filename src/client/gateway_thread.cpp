@@ -19,8 +19,8 @@ std::string describe_unsent(const Core& core) {
   const std::vector<std::string>& files = core.spool()->unsent_files();
   return fmt::format(
       "its spool holds {} records of an earlier dataset or cluster of the same name, which are not "
-      "sent: remove {} once they are not wanted",
-      core.status().unsent, fmt::join(files, ", "));
+      "sent: `freezeframe import SPOOL --amend {}` keeps them, and {} can then be removed",
+      core.status().unsent, core.report().dataset, fmt::join(files, ", "));
 }
 
 std::unique_ptr<Interposer> network_hook_of(const GatewayOptions& options) {

@@ -135,7 +135,7 @@ std::vector<std::string> FormerRuns::describe_unsent() const {
     for (const fs::path& folder : folders) {
       sentences.push_back(fmt::format(
           "{} holds records that no gateway is sending: run one with the cluster, dataset, slot "
-          "and spool that they were heard under, or remove it",
+          "and spool that they were heard under; or `import` any *.spool files, and remove it",
           folder.string()));
     }
   }

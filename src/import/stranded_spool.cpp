@@ -1,0 +1,276 @@
+#include "import/stranded_spool.h"
+
+#include <numeric>
+#include <set>
+
+#include "admin/admin.h"
+#include "base/codec.h"
+#include "client/catalog_copy.h"
+#include "client/gateway_spool.h"
+#include "devices/sensor_choice.h"
+#include "directory/edit.h"
+#include "formats/c37/capture.h"
+#include "formats/characters.h"
+#include "gateway/records/held.h"
+#include "gateway/spool/entry.h"
+#include "runtime/data_folder.h"
+
+namespace freezeframe {
+namespace {
+
+namespace fs = std::filesystem;
+
+using formats::Recording;
+
+// The others are a gateway's own, or say how a record was stamped in its dataset.
+constexpr std::uint32_t kept_flags = flag::corrected | flag::unlocked | flag::leap_second |
+                                     flag::bad_data | flag::trigger | flag::untimed |
+                                     flag::clock_quality_mask | ~0U << flag::device_shift;
+
+bool is_file_of_records(const fs::path& path) {
+  return (path.extension() == ".damaged" ? path.stem() : path).extension() == ".spool";
+}
+
+std::set<fs::path> files_in(const fs::path& path) {
+  if (is_file_of_records(path)) return {path};
+  std::set<fs::path> files;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(path, error)) {
+    if (is_file_of_records(entry)) files.insert(entry);
+    for (const auto& inner : fs::directory_iterator(entry, error)) {
+      if (is_file_of_records(inner)) files.insert(inner);
+    }
+  }
+  return files;
+}
+
+// Calls `each` with the offset and label of every entry until it gives false. Counts the damaged
+// places that it passes over.
+Result<std::size_t> walk(
+    const fs::path& path,
+    const std::function<Result<bool>(File&, std::uint64_t, const gateway::SpoolLabel&)>& each) {
+  const std::shared_ptr<File> file = TRY(read_only_disk(path.parent_path())->open(path.filename()));
+  const std::uint64_t size = TRY(file->size());
+  std::size_t damaged = 0;
+  for (std::uint64_t offset = 0; offset < size;) {
+    const std::uint64_t start = offset;
+    const Result<gateway::SpoolLabel> label = gateway::read_label(*file, offset);
+    const Result<bool> more = label ? each(*file, start, *label) : fail(label.error());
+    if (more && !*more) break;
+    if (!more && more.error().code != ErrorCode::damaged) return fail(more.error());
+    damaged += more ? 0 : 1;
+    offset = more ? offset + label->body_size : TRY(gateway::find_entry(*file, start + 1, size));
+  }
+  return damaged;
+}
+
+Result<Life> life_of(const fs::path& path) {
+  Life life{};
+  TRY(walk(path, [&](File&, std::uint64_t, const gateway::SpoolLabel& label) -> Result<bool> {
+    life = label.life;
+    return false;
+  }));
+  return life;
+}
+
+using Lives = std::map<Life, Dataset>;
+
+// Each dataset that a directory's log has had, as it last was.
+void add_lives(Lives& lives, const std::vector<SharedBytes>& log) {
+  Catalog catalog;
+  const auto note = [&](const Dataset& dataset) {
+    Dataset& known = lives[dataset.life];
+    if (dataset.sensors.size() >= known.sensors.size()) known = dataset;
+  };
+  for (const SharedBytes& bytes : log) {
+    const Result<directory::Entry> entry = deserialize<directory::Entry>(bytes.span());
+    if (!entry) break;
+    for (const directory::Edit& edit : entry->edits) {
+      const auto* put = std::get_if<directory::PutDataset>(&edit);
+      const bool drops = put != nullptr && put->head.state == Dataset::State::dropped;
+      if (const Dataset* dropped = drops ? catalog.find(put->head.name) : nullptr) note(*dropped);
+    }
+    if (!apply_entry(*entry, catalog)) break;
+  }
+  for (const auto& [name, dataset] : catalog.datasets) note(dataset);
+}
+
+// Names are given in the order in which devices answer, so in another dataset a name may be a
+// twin's.
+std::string name_in(const Dataset& target, const Sensor& former) {
+  const auto is_same = [&](const Sensor& sensor) {
+    return devices::same_source(sensor.tags, former.tags) &&
+           sensor.installation == former.installation &&
+           sensor.schema->layout == former.schema->layout &&
+           std::ranges::equal(sensor.schema->channels, former.schema->channels,
+                              &Channel::agrees_with);
+  };
+  const Sensor* namesake = target.find(former.name);
+  if (devices::origin_of(former.tags).empty() || (namesake != nullptr && is_same(*namesake)))
+    return former.name;
+  for (const Sensor& sensor : target.sensors) {
+    if (is_same(sensor)) return sensor.name;
+  }
+  std::size_t number = 1;
+  while (target.find(formats::c37::numbered_name(former.name, number)) != nullptr) ++number;
+  return formats::c37::numbered_name(former.name, number);
+}
+
+// A spool may have a record more than once.
+Recording without_repeats(const Recording& all, const std::vector<Key>& keys) {
+  const auto order = [&](std::uint32_t row) {
+    return std::tuple(all.times[row], keys[row], formats::as_text(all.values_of(row)));
+  };
+  std::vector<std::uint32_t> rows(all.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  std::ranges::sort(rows, {}, order);
+  const auto is_repeat = [&](std::uint32_t one, std::uint32_t next) {
+    return order(one) == order(next);
+  };
+  rows.erase(std::unique(rows.begin(), rows.end(), is_repeat), rows.end());
+  return all.select(rows);
+}
+
+// The files of one life of one dataset.
+class StrandedFiles {
+ public:
+  StrandedFiles(std::string origin, Life life, std::optional<Dataset> former, Dataset target)
+      : origin_(std::move(origin)),
+        life_(life),
+        former_(std::move(former)),
+        target_(std::move(target)) {}
+
+  void add(fs::path file) { files_.push_back(std::move(file)); }
+
+  Result<formats::Contents> operator()() const {
+    Rows rows;
+    std::size_t damaged = 0;
+    for (const fs::path& path : files_) {
+      damaged += TRY(walk(path, [&](File& file, std::uint64_t offset, const auto&) -> Result<bool> {
+        take(TRY(gateway::read_entry(file, offset)).records, rows);
+        return true;
+      }));
+    }
+    formats::Contents contents;
+    for (const auto& [sensor, read] : rows.sensors)
+      contents.recordings.push_back(without_repeats(read.recording, read.keys));
+    const auto note = [&](std::size_t count, std::string_view what) {
+      if (count > 0) contents.notes.push_back(fmt::format("{}: {} {}", origin_, count, what));
+    };
+    note(damaged, "damaged or unfinished entries are left out");
+    note(rows.early, "records came before their own times, and are left out");
+    note(rows.unnamed,
+         "sensors are in no catalogue that is left, so they and their channels are numbered");
+    return contents;
+  }
+
+ private:
+  struct OfSensor {
+    Recording recording;
+    std::vector<Key> keys;
+  };
+
+  struct Rows {
+    std::map<std::pair<SensorId, Layout>, OfSensor> sensors;
+    std::size_t early = 0;
+    std::size_t unnamed = 0;
+  };
+
+  SensorSpec describe(SensorId id, const Layout& layout, Rows& rows) const {
+    const Sensor* sensor = former_ ? former_->find(id) : nullptr;
+    if (sensor != nullptr && sensor->schema->layout == layout) {
+      SensorSpec spec{name_in(target_, *sensor), sensor->schema->channels, sensor->tags};
+      spec.timing.rate = sensor->timing.rate;
+      spec.installation = sensor->installation;
+      return spec;
+    }
+    ++rows.unnamed;
+    SensorSpec spec{fmt::format("stranded-{:x}-{}", raw(life_), raw(id))};
+    for (const Field& field : layout) spec.channels.push_back({.field = field});
+    formats::make_names_distinct(spec.channels);
+    return spec;
+  }
+
+  void take(const Records& records, Rows& rows) const {
+    for (std::size_t row = 0; row < records.size(); ++row) {
+      const Record record = records[row];
+      if ((record.flags & gateway::came_early) != 0) {
+        ++rows.early;
+        continue;
+      }
+      const Layout& layout = records.layouts[records.layout[row]];
+      auto& [recording, keys] = rows.sensors[{record.key.sensor, layout}];
+      if (keys.empty()) recording = {describe(record.key.sensor, layout, rows), origin_};
+      keys.push_back(record.key);
+      recording.times.push_back(record.time);
+      recording.flags.push_back(record.flags & kept_flags);
+      recording.stamps.push_back((record.flags & flag::corrected) != 0
+                                     ? record.stamp.instant
+                                     : formats::stamp_for(record.time, record.flags));
+      recording.values.insert(recording.values.end(), record.values.begin(), record.values.end());
+    }
+  }
+
+  std::string origin_;
+  Life life_;
+  std::optional<Dataset> former_;
+  Dataset target_;
+  std::vector<fs::path> files_;
+};
+
+}  // namespace
+
+bool is_spool(const fs::path& path) {
+  std::error_code error;
+  return is_file_of_records(path) || (fs::is_directory(path, error) && !files_in(path).empty());
+}
+
+Result<std::vector<ImportSource>> sources_in_spool(const fs::path& path,
+                                                   const std::string& cluster_file,
+                                                   const std::string& dataset) {
+  const auto admin = TRY(Admin::connect(cluster_file, Role::writer));
+  admin->keep_entries();
+  const CatalogPtr catalog = TRY(admin->catalog(Admin::default_patience));
+  const Dataset target = catalog->find(dataset) != nullptr ? *catalog->find(dataset) : Dataset();
+  const auto is_alive = [&](Life life) {
+    return std::ranges::any_of(catalog->datasets,
+                               [&](const auto& each) { return each.second.life == life; });
+  };
+  Lives lives;
+  std::set<fs::path> spools;
+  std::set<fs::path> unused;
+  const std::set<fs::path> files = files_in(fs::absolute(path).lexically_normal());
+  for (const fs::path& file : files) {
+    const fs::path spool = file.parent_path().parent_path();
+    if (!spools.insert(spool).second) continue;
+    for (const fs::path& folder : gateway::unused_spools(spool)) unused.insert(folder);
+    for (const fs::path& copy : gateway::catalog_copies_in(spool)) {
+      if (const auto log = gateway::read_catalog_copy(copy)) add_lives(lives, *log);
+    }
+  }
+  add_lives(lives, admin->entries());
+
+  std::map<Life, StrandedFiles> stranded;
+  for (const fs::path& file : files) {
+    const Result<Life> life = life_of(file);
+    std::error_code error;
+    if (!life && file != path && !fs::exists(file, error)) continue;  // A gateway has just sent it.
+    if (!life) return fail(life.error());
+    if (is_alive(*life) && file.extension() == ".spool" && !unused.contains(file.parent_path()))
+      continue;
+    const auto former = lives.find(*life);
+    stranded
+        .try_emplace(*life, path.string(), *life,
+                     former != lives.end() ? std::optional(former->second) : std::nullopt, target)
+        .first->second.add(file);
+  }
+  if (stranded.empty())
+    return fail(ErrorCode::invalid, "{} has no records but those that its gateway is sending",
+                path.string());
+  std::vector<ImportSource> sources;
+  sources.reserve(stranded.size());
+  for (auto& [life, each] : stranded) sources.emplace_back(std::move(each));
+  return sources;
+}
+
+}  // namespace freezeframe
