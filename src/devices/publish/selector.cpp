@@ -14,6 +14,7 @@ const Sensor& sensor_of(const Station& station, const Dataset& dataset) {
 
 std::vector<SensorId> sensors_of(const Station& station) {
   std::vector<SensorId> ids;
+  ids.reserve(station.sources.size());
   for (const Station::Source& source : station.sources) ids.push_back(source.mapping.sensor());
   return ids;
 }
