@@ -11,6 +11,7 @@ A name now means its own address, except for a node or collector. Their address 
 `simulate`, the benchmark's coordinator and a gateway's UDP inputs serve no cluster's data, and are as they were.
 
 **Also.** Answers lacked `Date`, a whole URL as the target was refused, and a monitoring page ended without `close_notify`. The host of a whole URL outranks the `Host` header, so the check against rebinding looks at it.
+The first version gave the whole URL to Boost.URL. Fuzzing found within seconds that version 1.81 fails an assertion on `a:>`, which would have stopped a node, so the host is taken off first.
 No connection changed its TLS key, though AES-GCM allows 2^24.5 full records for one. Each end now changes its own by a count of bytes and writes, which needs no clock. Once `SSL_key_update` is called, OpenSSL reports a handshake
 until the next write, so a session that waited for that to end before writing would have stopped for good.
 

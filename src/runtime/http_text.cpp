@@ -2,10 +2,12 @@
 
 #include <absl/time/time.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/url.hpp>
 #include <boost/url/src.hpp>
 
 #include "base/fail.h"
+#include "runtime/address.h"
 
 namespace freezeframe::runtime {
 
@@ -22,20 +24,23 @@ std::string http_date(Instant instant) {
                      time.second());
 }
 
+// The host is taken off here, since Boost 1.81 aborts on some malformed whole URLs, such as "a:>".
 Result<HttpTarget> parse_http_target(std::string_view text) {
   namespace urls = boost::urls;
-  const bool whole = !text.starts_with('/');
-  const auto url = whole ? urls::parse_absolute_uri(text) : urls::parse_origin_form(text);
-  if (!url) return fail(ErrorCode::usage, "the URL is malformed: {}", url.error().message());
-  HttpTarget target{.path = url->path()};
-  if (whole) {
-    const bool is_http =
-        url->scheme_id() == urls::scheme::http || url->scheme_id() == urls::scheme::https;
-    if (!is_http || url->encoded_host().empty() || url->has_userinfo())
+  HttpTarget target;
+  std::string rest(text);
+  if (boost::istarts_with(rest, "http://") || boost::istarts_with(rest, "https://")) {
+    const std::size_t start = rest.find("//") + 2;
+    const std::size_t end = std::min(rest.find_first_of("/?", start), rest.size());
+    target.host = rest.substr(start, end - start);
+    if (!parse_address(target.host, 1))
       return fail(ErrorCode::usage, "the URL is malformed: it is not http://HOST/PATH");
-    target.host = std::string_view(url->encoded_host_and_port());
-    if (target.path.empty()) target.path = "/";
+    rest.erase(0, end);
+    if (!rest.starts_with('/')) rest.insert(0, "/");
   }
+  const auto url = urls::parse_origin_form(rest);
+  if (!url) return fail(ErrorCode::usage, "the URL is malformed: {}", url.error().message());
+  target.path = url->path();
   urls::encoding_opts as_forms_do;
   as_forms_do.space_as_plus = true;
   for (const auto& parameter : url->params(as_forms_do)) {

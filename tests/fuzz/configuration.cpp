@@ -3,6 +3,7 @@
 #include "bench/load/scenario.h"
 #include "freezeframe/token.h"
 #include "runtime/cluster_file.h"
+#include "runtime/http_text.h"
 #include "runtime/serial_numbers.h"
 #include "text/time_text.h"
 
@@ -22,6 +23,7 @@ bool understood(const Result<T>& result) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string text(data, data + size);
   understood(parse_cluster_file(text, "/cluster.toml"));
+  understood(runtime::parse_http_target(text));
   understood(check_revocation(text));
   for (const std::string& serial : serials_spelled_by(text))
     CHECK(serials_spelled_by("0x" + serial) == std::vector{serial}, "a serial number round-trips");

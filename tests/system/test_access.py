@@ -120,7 +120,8 @@ def test_answers_have_a_date_and_an_end_and_take_a_whole_url(secured: Cluster) -
     context.options &= ~getattr(ssl, "OP_IGNORE_UNEXPECTED_EOF", 0)
     for port in PORT, secured.PORT:
         for target, status in (("/metrics", 200), (f"https://{secured.host}:{port}/metrics", 200),
-                               ("ftp://elsewhere/metrics", 400), ("metrics", 400)):
+                               ("ftp://elsewhere/metrics", 400), ("metrics", 400), ("a:>", 400),
+                               ("http://>", 400), ("http://", 400)):
             with context.wrap_socket(socket.create_connection((secured.host, port), PATIENCE_S),
                                      suppress_ragged_eofs=False) as link:
                 link.sendall(f"GET {target} HTTP/1.1\r\nConnection: close\r\n\r\n".encode())
