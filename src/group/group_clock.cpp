@@ -264,6 +264,13 @@ Now GroupClock::steadied(Now now) const {
   return jumped ? vouched(now) : now;
 }
 
+// A time service may have stepped every clock, the writer's too. Its batches then wait for the
+// ceiling. To close its stream would make its records late until the ceiling has followed.
+Now GroupClock::tolerated(Now now) const {
+  const Now steady = steadied(now);
+  return now.wall - timing::jump_waited_out <= steady.wall ? now : steady;
+}
+
 Now GroupClock::shown(Now now) const { return lacks_a_ceiling() ? vouched(now) : steadied(now); }
 
 Now GroupClock::middle(Now now) const {

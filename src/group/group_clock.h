@@ -35,7 +35,11 @@ class GroupClock {
   // What others are told: the ceiling if this wall clock has jumped past it, and else that clock.
   Now steadied(Now now) const;
 
-  // The same for gateways to set their clocks by: the beginning of time while it is unknown.
+  // What a writer may be as far ahead as without blame: this wall clock, unless it has jumped far.
+  Now tolerated(Now now) const;
+
+  // The same as `steadied`, for gateways to set their clocks by: the beginning of time while it is
+  // unknown.
   Now shown(Now now) const;
 
   // With the middle one of the three wall clocks, for a group that has no ceiling.

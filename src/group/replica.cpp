@@ -153,7 +153,7 @@ bool Replica::refuse_if_ahead(Peer from, const Batch& batch, Now now) const {
   }
   if (clock_.shown(now).wall == beginning_of_time) return false;
   const Instant peers = peers_.latest_clock(now);
-  const Instant clock = std::max(clock_.steadied(now).wall, peers);
+  const Instant clock = std::max(clock_.tolerated(now).wall, peers);
   if (peers == beginning_of_time || !intake_.is_too_far_ahead(batch, clock)) return false;
   const std::chrono::duration<double> lead = std::max(batch.seal, batch.greatest) - clock;
   refuse(

@@ -103,6 +103,9 @@ constexpr Duration long_wait = 1min;
 constexpr Duration jump_min = 20ms;
 constexpr int jump_outlasted = 10;
 
+// A writer that has jumped with the replicas may hold the frontier for as long as this, once.
+constexpr Duration jump_waited_out = 2s;
+
 // Between two tries to copy a held span from a peer.
 constexpr Duration copy_holds_every = 2s;
 
