@@ -23,6 +23,14 @@ endif()
 if(FREEZEFRAME_SANITIZE)
   add_compile_options(-fsanitize=${FREEZEFRAME_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FREEZEFRAME_SANITIZE})
+  # Most of a file's cost is in the headers that it shares with its neighbours, so these builds
+  # compile several files at once. The ordinary build does not, so that one edit stays cheap.
+  set(CMAKE_UNITY_BUILD ON)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 10)
+  list(PREPEND CMAKE_CXX_COMPILER_LAUNCHER ${PROJECT_SOURCE_DIR}/cmake/compile-batch)
+  if(FREEZEFRAME_SANITIZE MATCHES undefined)
+    add_compile_options(-O1)
+  endif()
 endif()
 
 include(cmake/dependencies.cmake)
@@ -50,10 +58,13 @@ add_parts(core ${core_parts})
 add_parts(outer ${outer_parts})
 target_link_libraries(outer PUBLIC core)
 target_sources(outer PRIVATE src/base/check.cpp)
+set_source_files_properties(src/base/check.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 file(GLOB command_sources CONFIGURE_DEPENDS cmd/*.cpp)
 add_executable(freezeframe ${command_sources})
 target_link_libraries(freezeframe PRIVATE outer)
+# The commands all use the same few names for their own parts.
+set_target_properties(freezeframe PROPERTIES UNITY_BUILD OFF)
 target_precompile_headers(freezeframe PRIVATE <CLI/App.hpp> <fmt/format.h> <nlohmann/json.hpp>)
 
 # The same program as one file to copy anywhere. It takes 15% less CPU when many nodes share a

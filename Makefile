@@ -20,9 +20,7 @@ demo: all
 
 test: $(BUILD)/build.ninja
 	@scripts/install-packages test
-	@$(NINJA) all unit-tests
-	ctest --test-dir $(BUILD) --output-on-failure -j $(CORES)
-	$(PYTHON) -m pytest -q -n $$(( ($(CORES) + 3) / 4 )) tests/system
+	@PYTHON=$(PYTHON) scripts/test $(BUILD)
 
 lint: all
 	@scripts/install-packages lint

@@ -14,6 +14,12 @@ from pmu import Device
 from scripted_pmu import Counting
 
 
+@pytest.hookimpl(optionalhook=True)  # type: ignore[misc]
+def pytest_xdist_make_scheduler(config: pytest.Config, log: object) -> object:
+    from longest_first import LongestFirst  # Without workers, pytest-xdist need not be there.
+    return LongestFirst(config, log)
+
+
 @pytest.fixture
 def tmp_path(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
     """Kept only if the test fails: the nodes of a whole run would leave 20 GB."""
