@@ -19,6 +19,7 @@ from audit.drills import run_drills
 from audit.lag import check_waits, describe_lags
 from audit.power import PoweredSite
 from audit.record import Record
+from audit.shifted_clock import own_clock_file, shifted_clock_env
 from audit.site import Client, Site
 from audit.trial import NODES, SCRIPT_HOSTS, Trial, visit
 
@@ -51,12 +52,16 @@ def parse_options() -> argparse.Namespace:
                         help="draw all but these")
     parser.add_argument("--clocks-apart", action="store_true",
                         help="let no two faults of clocks overlap")
+    parser.add_argument("--corrections", action="store_true",
+                        help="also correct every clock at once, the auditor's too")
     parser.add_argument("--drills", action="store_true",
                         help="play the fixed sequences instead of drawn faults; needs root")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.cluster and options.timed:
         parser.error("with --cluster the outages are not known, so judge the printed waits")
+    if options.cluster and options.corrections:
+        parser.error("with --cluster the nodes' clocks are not ours to correct")
     return options
 
 
@@ -83,6 +88,10 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
 
 def main() -> int:
     options = parse_options()
+    if options.corrections and not own_clock_file():
+        with tempfile.NamedTemporaryFile(suffix=".clock", dir=options.dir) as file:
+            env = os.environ | shifted_clock_env(options.program, Path(file.name))
+            return subprocess.run([sys.executable, *sys.argv], env=env).returncode
     if not options.cluster and not options.isolated:
         if subprocess.run([*UNSHARE, "true"]).returncode == 0:
             os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv, "--isolated"])

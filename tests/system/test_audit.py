@@ -55,6 +55,11 @@ def test_a_group_that_starts_with_one_wrong_time_saves_nothing_ahead(tmp_path: P
     audit(tmp_path, "--seed", "1", "--only", NO_RIGHT_CLOCK[1])
 
 
+def test_every_promise_holds_while_a_time_service_corrects_the_machine(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "1", "--seconds", "15", "--corrections",
+          "--only", "slew_every_clock", "nudge_every_clock")
+
+
 class Example(Record):
     """A small record in which every promise holds."""
 

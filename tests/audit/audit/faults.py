@@ -8,11 +8,12 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from . import backups, clock_faults, pair_faults, retention_faults
+from . import backups, clock_faults, corrections, pair_faults, retention_faults
 from .frames import ARRAYS, PMUS
 from .jobs import wait_for
 from .record import Ill
 from .scene import ClientScene, Scene, dead, fill, paused
+from .shifted_clock import own_clock_file
 from .site import GATEWAYS, HUB, Site, is_release_one, release_of
 
 
@@ -254,7 +255,7 @@ OUTAGES: list[Fault] = [
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
     clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
     clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time,
-    pair_faults.start_gateway_with_wrong_clock]
+    pair_faults.start_gateway_with_wrong_clock, corrections.step_every_clock]
 
 KEEPING: list[Callable[[ClientScene], None]] = [
     retention_faults.add_hold, retention_faults.hold_what_is_expiring, retention_faults.drop_hold,
@@ -280,6 +281,9 @@ CLOCK_FAULTS: list[Fault] = [
     clock_faults.step_two_clocks, clock_faults.step_clocks_in_turn, pair_faults.step_gateway_clock,
     clock_faults.start_group_with_wrong_clocks, pair_faults.start_gateway_with_wrong_clock,
     clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time]
+
+CORRECTIONS: list[Fault] = [
+    corrections.slew_every_clock, corrections.nudge_every_clock, corrections.step_every_clock]
 
 # By the last release to which each does what the changelog lists as fixed.
 HARMFUL_TO: dict[tuple[int, ...], list[Fault]] = {
@@ -308,6 +312,7 @@ def possible_faults(site: Site) -> list[Fault]:
         retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage]
     faults += COLLECTOR_FAULTS if site.collectors else []
     faults += CLOCK_FAULTS if site.steps_clocks(site.nodes[0]) else []
+    faults += CORRECTIONS if own_clock_file() else []
     if site.isolated and site.fills_disks:
         faults += [fill_disk, fill_disks, pair_faults.fill_spools]
     if site.isolated and shutil.which("nft"):

@@ -5,6 +5,7 @@ Instants are nanoseconds since 1970. The floats are seconds by the monotonic clo
 
 import pickle
 import time
+from bisect import bisect_right
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -135,6 +136,11 @@ class Ill(NamedTuple):
     ended: float
 
 
+class Correction(NamedTuple):
+    moment: float
+    total: int  # By which the auditor's wall clock has gone forward since the start.
+
+
 class Backup(NamedTuple):
     began: float
     cut: int
@@ -159,6 +165,7 @@ class Record:
     holds: list[Hold] = field(default_factory=list)
     backups: list[Backup] = field(default_factory=list)
     wrong_clocks: list[Ill] = field(default_factory=list)
+    corrections: list[Correction] = field(default_factory=list)
     deaths: list[Ill] = field(default_factory=list)  # Of nodes.
     cuts: list[Ill] = field(default_factory=list)  # Of its links to the nodes.
     upgrades: list[tuple[float, float]] = field(default_factory=list)  # Steps with no other fault.
@@ -172,11 +179,14 @@ class Record:
     def beside(self, dataset: str) -> "Record":
         """A record of another dataset, which the same faults meet."""
         self.others.append(Record(dataset, self.timed, self.origin, self.wall_at_zero,
-                                  wrong_clocks=self.wrong_clocks, cuts=self.cuts))
+                                  wrong_clocks=self.wrong_clocks, cuts=self.cuts,
+                                  corrections=self.corrections))
         return self.others[-1]
 
     def wall(self, moment: float) -> int:
-        return self.wall_at_zero + round(moment * 1e9)
+        made = bisect_right(self.corrections, (moment, NEVER))
+        corrected = self.corrections[made - 1].total if made else 0
+        return self.wall_at_zero + corrected + round(moment * 1e9)
 
     def asked(self, read: Read) -> float:
         """A restored cluster owes the verdicts that came before its backup began."""

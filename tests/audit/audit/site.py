@@ -229,7 +229,8 @@ class Site(Client):
     def launcher(self, host: str) -> list[str]:
         if host == HUB:
             return super().launcher(host)
-        clock = ["env", f"LD_PRELOAD={FAKETIME}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        preloaded = f"{self.env.get('LD_PRELOAD', '')} {FAKETIME}".strip()
+        clock = ["env", f"LD_PRELOAD={preloaded}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
                  "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1",
                  "FAKETIME_CACHE_DURATION=1", f"FAKETIME_TIMESTAMP_FILE={self.folder}/{host}.clock"]
         program = Path(self.programs[host])
