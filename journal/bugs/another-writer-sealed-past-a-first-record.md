@@ -18,7 +18,7 @@ The rule only delays a batch, as the network may, so the models cover it as they
 
 **Tests.** `FirstRecordInAnOutage.IsNotPassedByAnotherWriter`, and `test_first_records.py` on real processes. With 0.6.0 that fails when all three nodes are paused and when two are killed.
 
-**Cost.** A group answers 40 ms later after it starts or has been out for long. While all three replicas are cut from each other, a stream advances 20 ms for each round trip.
+**Cost.** A group answers 40 ms later after it restarts or has been out for long. While all three replicas are cut from each other, a stream advances 20 ms for each round trip.
 
 **What no rule can do.** A group cannot know of a writer that it has not heard, so any wait ends too soon for some writer (`IsLoggedAsLateIfItsWriterStaysUnheard`).
 The records are also still `late` after an outage shorter than 250 ms, and in the first 350 ms of one in which two nodes fall silent without closing their connections.

@@ -121,7 +121,7 @@ class Replica final : public Standing {
   Terms terms_{state_, peers_, silence_, proposer_};
   Lives lives_{state_, terms_};
   Farewells farewells_{state_};
-  Resumption resumption_;
+  Resumption resumption_{state_.store.blank()};
   Intake intake_{state_, resumption_};
   Fetcher fetcher_{state_, peers_, intake_};
   Delivery delivery_{state_};

@@ -8,6 +8,7 @@
 namespace freezeframe::protocol {
 
 void Resumption::on_out(Uptime since, Uptime now) {
+  if (since == long_ago && starts_blank_) return;
   if (since <= now - timing::long_outage) shut_until_ = now + timing::writers_heard_after;
 }
 

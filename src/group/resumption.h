@@ -16,7 +16,11 @@ class Resumption {
     shut,
   };
 
-  // The replica's group, or this process, has been out since then. `never` if neither is.
+  // A replica that starts blank is of a new group, or has to copy first. It resumes nothing.
+  explicit Resumption(bool starts_blank) : starts_blank_(starts_blank) {}
+
+  // The replica's group, or this process, has been out since then: `long_ago` if it has yet to
+  // work, and `never` if neither is out.
   void on_out(Uptime since, Uptime now);
 
   // Call it on each turn. A replica is alone while it hears no majority.
@@ -28,6 +32,7 @@ class Resumption {
   Uptime opens_at(Uptime now) const { return now < shut_until_ ? shut_until_ : never; }
 
  private:
+  bool starts_blank_;
   Uptime alone_since_ = never;
   Uptime shut_until_ = long_ago;
 };
