@@ -11,4 +11,4 @@
 **Not fixed.** With two of them down, the third may lack an acked record whose effect another group has. So nothing past the frontier can be kept, and a restore would have to
 rebuild a base as of an earlier instant: its blocks, late log, sensors' last keys and streams. A mistake there would give wrong verdicts that no digest shows, so the command refuses instead.
 
-**Tests.** `test_a_group_that_has_gone_far_past_a_stalled_one_is_backed_up`. `test_a_dataset_is_backed_up_while_one_of_its_groups_is_stalled` is expected to fail.
+**Tests.** `test_a_group_that_has_gone_far_past_a_stalled_one_is_backed_up`. `test_a_backup_far_past_a_group_with_no_majority_is_refused_and_the_last_stands` holds it to the refusal.

@@ -12,7 +12,7 @@ retention or a dropped hold did the same to history. `backup` and `restore` also
 | Keep whole old manifests | Simple | Each repeats every archive, and a prune by name must rewrite them |
 | **Keep the last backup's copy of each dataset of which the next has less** | Files are shared by name, and a restore is the same code on a shorter catalogue | Under a retention most backups leave a copy |
 
-**Fix.** Before a commit, each group of the last backup is compared with the new one by the spans that its base keeps. If the group is gone or any span is, its dataset becomes an
+**Fix.** Before a commit, each group of the last backup is compared with the new one by the spans that its base keeps, with and without their late records. If the group is gone or any span is, its dataset becomes an
 `EarlierCopy` in the same manifest. Files are deleted in one place, `Inventory`, after the manifest is replaced. The count of records is the digest's, less the differences of the digests
 at the edges of the kept spans. It is read from the files, so it is right for old backups too.
 
@@ -20,7 +20,8 @@ No attempt is made to tell a mistake from ordinary expiry: a backup cannot know.
 or a rare backup followed by a scheduled prune would delete a dropped dataset at once.
 
 **Found on the way.** A backup that was taken between `hold drop` and the deletion has the span and no hold, so a restore deleted it at once. A restore now holds every span that it has.
-Also, a restore that another had taken over could look up a dataset that the other had dropped, and crash. That is from reading the code; it now checks that the catalogue is still its own.
+Also, a restore that another had taken over could look up a dataset that the other had dropped, and crash. Pausing one restore at random while another ran crashed it in 8 of 145 tries.
+It now checks that the catalogue is still its own (`test_rival_restores.py`).
 
 **Wrong guess.** A first version read the log to see whether the expired span had any record, for a horizon that moves through the time before a dataset began. It does not move there, so that was deleted.
 

@@ -5,6 +5,11 @@
 namespace freezeframe::backup {
 namespace {
 
+// One that cannot be read is taken to keep everything.
+storage::Base base_of(const BackupFolder& folder, const GroupCopy& copy) {
+  return folder.load<storage::Base>(copy.id, copy.base).value_or(storage::Base());
+}
+
 // How many were ever saved beneath the base by an instant that it keeps.
 Result<std::uint64_t> saved_by(storage::Tree& tree, Instant at) {
   if (at <= beginning_of_time) return 0;
@@ -42,17 +47,20 @@ std::optional<std::uint64_t> count_records(const BackupFolder& folder, const Man
 }
 
 storage::Spans spans_of(const BackupFolder& folder, const GroupCopy& copy, Instant reach) {
-  const storage::Base base =
-      folder.load<storage::Base>(copy.id, copy.base).value_or(storage::Base());
-  return storage::common(base.kept, {{beginning_of_time, reach}});
+  return storage::common(base_of(folder, copy).kept, {{beginning_of_time, reach}});
 }
 
 bool may_have_more(const BackupFolder& folder, const GroupCopy& copy, Instant reach,
                    const GroupCopy& later) {
   if (copy.base.name == later.base.name) return false;
-  const Result<storage::Base> base = folder.load<storage::Base>(later.id, later.base);
-  if (!base) return true;
-  return !storage::without(spans_of(folder, copy, reach), base->kept).empty();
+  const Result<storage::Base> next = folder.load<storage::Base>(later.id, later.base);
+  if (!next) return true;
+  const storage::Base base = base_of(folder, copy);
+  const auto exceeds = [reach](const storage::Spans& own, const storage::Spans& others) {
+    return !storage::without(storage::common(own, {{beginning_of_time, reach}}), others).empty();
+  };
+  return exceeds(base.kept, next->kept) ||
+         exceeds(base.kept_with_late_view(), next->kept_with_late_view());
 }
 
 }  // namespace freezeframe::backup
