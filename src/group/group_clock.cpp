@@ -23,6 +23,7 @@ bool is_an_uptime(Duration uptime) {
 void GroupClock::on_hello(NodeId from, const Hello& hello) {
   Reading& reading = readings_[from];
   reading.in_hellos = hello.wall.has_value();
+  reading.committed = hello.committed;
   if (hello.wall) hear(from, *hello.wall);
   if (std::exchange(reading.incarnation, hello.incarnation) != hello.incarnation) {
     reading.ceiling.reset();
@@ -126,14 +127,24 @@ std::vector<Duration> GroupClock::offsets_at_a_start(Now now) const {
   return offsets;
 }
 
-// Only from a run that shares a term with this one: a dead one's last Hello may be of any age.
+// Only from a run that shares a term with this one: a dead one's last Hello may be of any age. That
+// Hello is enough to get it a name, so it must also have reported to the term, or have heard of it.
 void GroupClock::inherit() {
   const std::optional<Config>& config = state_.committed;
   if (!config || !has_name(config->names, state_.self, state_.incarnation)) return;
   for (const auto& [node, reading] : readings_) {
-    if (has_name(config->names, node, reading.incarnation))
+    if (has_name(config->names, node, reading.incarnation) &&
+        (contains(config->first_members, node) || reading.committed >= config->term)) {
       ceiling_ = std::max(ceiling_, reading.ceiling);
+    }
   }
+}
+
+bool GroupClock::may_yet_inherit() const {
+  return std::ranges::any_of(readings_, [this](const auto& each) {
+    return each.second.ceiling &&
+           has_name(state_.current->names, each.first, each.second.incarnation);
+  });
 }
 
 // C2. No replica has been running, so only the clocks can say for how long. One that is behind the
@@ -144,6 +155,7 @@ void GroupClock::begin(Now now) {
   const std::vector<Duration> offsets = offsets_at_a_start(now);
   const bool awaits_more = now.steady < working_since_ + timing::all_clocks_heard;
   if (offsets.size() < (awaits_more ? config.roster.size() : 2)) return;
+  if (awaits_more && may_yet_inherit()) return;
   const Duration middle = offsets[offsets.size() - 2];
   if (middle_since_ == never || std::chrono::abs(middle - middle_) > skew_allowed()) {
     std::tie(middle_, middle_since_) = std::pair(middle, now.steady);

@@ -62,6 +62,7 @@ class GroupClock {
     Uptime at = long_ago;
     bool in_hellos = false;
     Incarnation incarnation{};
+    Term committed;
     std::optional<Instant> ceiling_just_heard;
     std::optional<Duration> ceiling;
     std::optional<Duration> uptime_just_heard;
@@ -78,6 +79,7 @@ class GroupClock {
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
   std::vector<Duration> offsets_at_a_start(Now now) const;           // Likewise.
   void inherit();
+  bool may_yet_inherit() const;
   void begin(Now now);
   std::optional<Witnesses::Word> witness() const;
   bool is_disputed(Duration middle, Duration least, Now now) const;
