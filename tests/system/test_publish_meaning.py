@@ -214,6 +214,32 @@ def test_a_connected_client_follows_a_pmu_whose_channels_change(trio: Cluster) -
                                                                      (2000, None)}
 
 
+def test_a_pmu_that_changes_only_its_rate_goes_on_unannounced(trio: Cluster) -> None:
+    def describe() -> bytes:
+        return frame(3, config(Pmu())[14:-4] + struct.pack(">h", RATE // 2 if slowed else RATE))
+
+    def report(number: int, _: int) -> bytes:
+        nonlocal slowed
+        if slow_from is None or number < slow_from:
+            return data(number, (0 if slow_from is None else CHANGING, 1000))
+        slowed = True
+        return data(number, (0, 2000)) if number % 2 == 0 else b""
+
+    slowed = False
+    slow_from: int | None = None
+    trio("dataset", "set", "live", "--lateness", "2s")
+    with Scripted(report, describe) as device:
+        start(trio, f'devices = ["{device.address}"]')
+        trio("at", "now", "--sensors", "North", "--wait", "60s")
+        with publishing(trio, "--rate", RATE // 2) as address:
+            client = Estimator(address)
+            before = client.pmus
+            slow_from = int(time.time() * RATE) + RATE
+            assert any(north.phasors[0] == 2000 for north, in client.parts())
+    assert "North~2" in trio("sensors").stdout
+    assert client.announcements == 0 and described(trio) == before
+
+
 def test_two_pmus_of_one_name_and_idcode_are_not_taken_for_one(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "2s")
     twins = config(Pmu(), Pmu())
