@@ -2,7 +2,7 @@
 
 import { byId, counted, say } from "./page.js";
 import { probe } from "./server.js";
-import { describe, parseInstant, toMs } from "./time.js";
+import { describe, noteServerTime, parseInstant, readable, toMs } from "./time.js";
 import { view } from "./view.js";
 
 const POLL_MS = 1000;
@@ -12,7 +12,18 @@ const TRUSTED_MS = 4000;
 
 // A frontier this far beyond the lateness has stalled, and a dataset this long without records is silent.
 const STALLED_MS = 1000;
-const SILENT_MS = 3000;
+export const SILENT_MS = 3000;
+
+const NODES_NAMED_MAX = 3;
+
+// What is wrong with a node, by its state. A paused one is "down".
+const AILMENTS = { down: "does not answer", learner: "is behind", recovering: "is recovering", failed: "has failed", full: "has a full disk" };
+
+function ailing(nodes) {
+  const all = nodes.filter(({ state }) => Object.hasOwn(AILMENTS, state));
+  const named = all.slice(0, NODES_NAMED_MAX).map(({ id, state }) => `node ${id} ${AILMENTS[state]}`);
+  return all.length > named.length ? [...named, `and ${counted(all.length - named.length, "other node")}`] : named;
+}
 
 // The latest answer to one question, asked again and again.
 class Poll {
@@ -57,7 +68,10 @@ export class Health {
   #dataset;
 
   constructor(render) {
-    this.status = new Poll("status", render);
+    this.status = new Poll("status", () => {
+      if (this.status.current) noteServerTime(parseInstant(this.status.current.now));
+      render();
+    });
     this.extent = new Poll("extent", render);
     setInterval(() => {
       this.status.ask();
@@ -100,7 +114,7 @@ export class Health {
     const stalled = !this.archive && (lag === null || lag > lateness + STALLED_MS);
     if (stalled || ["replica", "lost", "disk"].includes(held?.kind)) {
       const by = lag === null ? "" : ` by ${describe(lag)}`;
-      return [`Held back${by}: ${held?.why ?? "the frontier has stopped"}`, stalled || this.archive || held.kind !== "replica" ? "bad" : "warn"];
+      return [`Held back${by}: ${readable(held?.why ?? "the frontier has stopped")}`, stalled || this.archive || held.kind !== "replica" ? "bad" : "warn"];
     }
     if (held?.kind === "archive") return [held.why, "warn"];
     if (!this.extent.current) {
@@ -109,7 +123,7 @@ export class Health {
       return [`Records cannot be read: ${error?.message ?? "there is no answer"}`, "bad"];
     }
     const doubts = warnings.length + (held ? 1 : 0);
-    const also = doubts ? ` · ${counted(doubts, "warning")}` : "";
+    const also = [...ailing(status.nodes), ...(doubts ? [counted(doubts, "warning")] : [])].map((each) => ` · ${each}`).join("");
     if (this.archive) return [`A finished archive${also}`, also ? "warn" : ""];
     const { last, stable } = this.bounds;
     if (last === null) return [`No sensor has reported yet${also}`, "warn"];

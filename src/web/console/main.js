@@ -10,7 +10,7 @@ import { Picture } from "./picture.js";
 import { Plots } from "./plots.js";
 import { newestRevisions } from "./server.js";
 import { floorTo, fromMs, greatest, least, roundStep, SECOND } from "./time.js";
-import { change, openDataset, view, watchView } from "./view.js";
+import { change, damage, openDataset, view, watchView } from "./view.js";
 import { chooseWindow, EARLIEST, Window } from "./window.js";
 
 // The catalogue and the late log may change at any time, and are read again this often.
@@ -112,6 +112,8 @@ function render() {
   if (status && view.dataset === null) return change({ dataset: status.dataset }, { minor: true });
   datasets = status?.datasets ?? datasets;
   showChoices(datasets);
+  byId("damage").hidden = damage.length === 0;
+  byId("damage").textContent = `This link is damaged, so the view may not be the one that was sent. Not used: ${damage.join(", ")}`;
   document.title = `${view.dataset ?? ""} · freezeframe`;
   showCluster(health.status.current);
   if (view.tab === "records" && view.dataset !== null && (status || health.status.error)) showRecords();

@@ -9,9 +9,32 @@ export const floorTo = (instant, step) => instant - (((instant % step) + step) %
 export const fromMs = (ms) => BigInt(Math.round(ms * 1e6));
 export const toMs = (nanoseconds) => Number(nanoseconds) / 1e6;
 
-// A date and time, with any fraction and offset. A time of day is taken on the date of `near`.
-// Gives null for anything else.
+const UNITS = { ns: 1n, us: 1000n, µs: 1000n, ms: MS, s: SECOND, m: 60n * SECOND, min: 60n * SECOND, h: 3600n * SECOND, d: 86_400n * SECOND };
+
+// How far the server's clock is ahead of the browser's, once it has said.
+let serverAhead = 0n;
+const browserNow = () => BigInt(Date.now()) * MS;
+
+export function noteServerTime(instant) {
+  serverAhead = instant - browserNow();
+}
+
+// As the commands read "now", "now-5s" or "now+1m30s".
+function parseFromNow(text) {
+  const [whole, sign, span = ""] = /^now(?:([+-])((?:\d{1,12}(?:\.\d{1,9})? ?[a-zµ]+)+))?$/.exec(text) ?? [];
+  if (!whole) return null;
+  let shift = 0n;
+  for (const [, count, fraction = "", unit] of span.matchAll(/(\d+)(?:\.(\d+))? ?([a-zµ]+)/g)) {
+    if (!Object.hasOwn(UNITS, unit)) return null;
+    shift += BigInt(count + fraction) * UNITS[unit] / 10n ** BigInt(fraction.length);
+  }
+  return shift > 100n * 365n * UNITS.d ? null : browserNow() + serverAhead + (sign === "-" ? -shift : shift);
+}
+
+// A date and time, with any fraction and offset, or a time from now. A time of day is taken on the
+// date of `near`. Gives null for anything else.
 export function parseInstant(text, near = 0n) {
+  if (text?.startsWith("now")) return parseFromNow(text);
   const parts = /^(?:(\d{4}-\d\d-\d\d)[T ])?(\d\d:\d\d)(?:(:\d\d)(?:\.(\d{1,9}))?)? ?(Z|[+-]\d\d:\d\d)?$/
     .exec(text ?? "");
   if (!parts) return null;
@@ -30,6 +53,12 @@ export function formatInstant(instant) {
 // The same, without the zeros that say nothing.
 export const showInstant = (instant) =>
   formatInstant(instant).replace("T", " ").replace(/(\.000000000|(000)*)Z$/, "");
+
+// The server's messages give some instants as "@" and nanoseconds, and long spans in milliseconds.
+export const readable = (message) => message
+  .replace(/(?<=^|\s)@(-?\d{1,19})\b/g, (_, nanoseconds) => showInstant(BigInt(nanoseconds)))
+  .replace(/\b\d{4}-\d\d-\d\dT[\d:.]+Z/g, (text) => (parseInstant(text) === null ? text : showInstant(parseInstant(text))))
+  .replace(/\b(\d{4,}(?:\.\d+)?) ms\b/g, (_, ms) => describe(Number(ms)));
 
 export function describe(ms) {
   const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"], [1000, "s"], [1, "ms"]];

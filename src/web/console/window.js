@@ -1,5 +1,6 @@
 // The span of time that is shown: its fields, its buttons and keys, and its place in the dataset.
 
+import { SILENT_MS } from "./health.js";
 import { byId, fill } from "./page.js";
 import { floorTo, fromMs, greatest, least, parseInstant, roundStep, SECOND, showInstant, toMs } from "./time.js";
 import { change, view } from "./view.js";
@@ -47,7 +48,7 @@ export function chooseWindow({ first, last, stable }, archive) {
 export function typedInstant(input, near) {
   const at = parseInstant(input.value.trim(), near);
   const fits = at !== null && at >= EARLIEST && at <= LATEST;
-  input.setCustomValidity(fits ? "" : "Give a time in UTC, such as 2027-01-04 14:02:07.000350 or 14:02:07");
+  input.setCustomValidity(fits ? "" : "Give a time in UTC, such as 2027-01-04 14:02:07.000350, 14:02:07 or now-5s");
   input.oninput = input.onblur = () => input.setCustomValidity("");
   return input.reportValidity() ? at : null;
 }
@@ -119,9 +120,12 @@ export class Window {
 
   update(scene) {
     this.#scene = scene;
-    const { first, last } = scene?.bounds ?? {};
+    const { first, last, stable } = scene?.bounds ?? {};
     byId("first").textContent = !scene ? "" : first === null ? "No records" : `First ${showInstant(first)}`;
-    byId("last").textContent = scene && last !== null ? `Last ${showInstant(last)}` : "";
+    // A live dataset's track ends at the frontier, however long ago its last record was.
+    const quiet = scene && !scene.archive && last !== null && toMs(stable - last) > SILENT_MS;
+    byId("last").textContent = !scene || last === null ? ""
+      : quiet ? `Now ${showInstant(floorTo(stable, SECOND))} (last record ${showInstant(last)})` : `Last ${showInstant(last)}`;
     byId("thumb").hidden = !scene;
     if (!scene) return;
     // While one end is being typed, the other must not move on.
