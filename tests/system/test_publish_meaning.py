@@ -215,6 +215,9 @@ def test_a_connected_client_follows_a_pmu_whose_channels_change(trio: Cluster) -
 
 
 def test_a_pmu_that_changes_only_its_rate_goes_on_unannounced(trio: Cluster) -> None:
+    slowed = False
+    slow_from: int | None = None
+
     def describe() -> bytes:
         return frame(3, config(Pmu())[14:-4] + struct.pack(">h", RATE // 2 if slowed else RATE))
 
@@ -225,8 +228,6 @@ def test_a_pmu_that_changes_only_its_rate_goes_on_unannounced(trio: Cluster) -> 
         slowed = True
         return data(number, (0, 2000)) if number % 2 == 0 else b""
 
-    slowed = False
-    slow_from: int | None = None
     trio("dataset", "set", "live", "--lateness", "2s")
     with Scripted(report, describe) as device:
         start(trio, f'devices = ["{device.address}"]')
