@@ -2,13 +2,14 @@
 
 import contextlib
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from disks import small_disks
 from harness import Cluster, Program, private_host
+from known_bugs import refuse_other_failures
 from namespaces import own_network
 from pmu import Device
 from scripted_pmu import Counting
@@ -18,6 +19,13 @@ from scripted_pmu import Counting
 def pytest_xdist_make_scheduler(config: pytest.Config, log: object) -> object:
     from longest_first import LongestFirst  # Without workers, pytest-xdist need not be there.
     return LongestFirst(config, log)
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)  # type: ignore[misc]
+def pytest_runtest_makereport(item: pytest.Item,
+                              call: pytest.CallInfo[Any]) -> Generator[None, Any, None]:
+    outcome = yield
+    refuse_other_failures(item, call, outcome.get_result())
 
 
 @pytest.fixture

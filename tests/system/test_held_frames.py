@@ -138,7 +138,8 @@ def change_with_no_sign(site: Site) -> Gateway:
     return gateway
 
 
-@known_bug("a change of scale with no sign is read by the old scale until the next configuration")
+@known_bug("a change of scale with no sign is read by the old scale until the next configuration",
+           fails_at="== {VOLTS}")
 def test_a_change_with_no_sign_makes_no_value_wrong(site: Site) -> None:
     change_with_no_sign(site)
     assert set(site.records().values()) == {VOLTS}

@@ -247,7 +247,8 @@ def test_clocks_that_are_behind_take_no_retired_sensor_out_of_pictures_early(tri
     assert [each["sensor"] for each in picture(trio, save(trio, "relay"))] == ["old", "relay"]
 
 
-@known_bug("if all nodes and every client start with one wrong time, the frontier moves there")
+@known_bug("if all nodes and every client start with one wrong time, the frontier moves there",
+           fails_at="assert_open_to_the_present")
 def test_a_start_with_no_right_clock_anywhere_seals_no_future(trio: Cluster) -> None:
     save(trio, "relay")
     clock = Clock(trio.dir, DAY)

@@ -176,7 +176,7 @@ TEST_F(CatchingUp, AReplicaThatWasPausedGivesAGatewayThatKeptUpNoLonger) {
 
 // On a full machine a restart takes so long, though the gateway had nearly kept up.
 TEST_F(CatchingUp, AGatewayThatIsSlowToRestartHasNoRecordLate) {
-  const ExpectedToFail known_issue;
+  const ExpectedToFail known_issue("count(Verdict::saved)");
   expect_all_saved_after(300, 800);
 }
 
@@ -233,7 +233,7 @@ TEST_F(CatchingUp, ABacklogWithNoChainsIsClearedOnAFullMachine) {
 
 // A sensor's effects wait in turn, and each link takes six messages.
 TEST_F(CatchingUp, ABacklogWithChainsShrinksOnAFullMachine) {
-  const ExpectedToFail known_issue;
+  const ExpectedToFail known_issue("gain_after_an_outage");
   EXPECT_GT(gain_after_an_outage(hop_on_a_full_machine, true), 1s);
 }
 

@@ -92,7 +92,7 @@ TEST_F(CutOffInAMove, AGatewayThatHasJustNotedOneHoldsTheNewGroupOnlyForItsGrace
   };
   rig.move_sensor(relay, 1);
   const Duration lag = lag_of_the_new_group_after(1s);
-  const ExpectedToFail known;
+  const ExpectedToFail known("(lag) < (200ms)");
   EXPECT_LT(lag, 200ms);
 }
 

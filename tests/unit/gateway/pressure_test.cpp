@@ -147,7 +147,7 @@ TEST_F(Pressure, ABurstOfLateRecordsThatIsSlowToReadHoldsNoSeal) {
   station.per_poll = 100;
   for (std::uint64_t seq = 1; seq <= 60'000; ++seq) station.send({slow, seq, rig.now() - 50ms});
   rig.run_for(25ms);
-  const ExpectedToFail known;
+  const ExpectedToFail known("rig.frontier()");
   EXPECT_GT(rig.frontier(), rig.now() - 20ms);
 }
 

@@ -247,7 +247,7 @@ TEST(FullScript, HoldsNoFrontierForItsLateRecords) {
   rig.run_for(100ms);
   script.core().remove_source(inbox);
   ASSERT_GT(script.core().status().rejected, 5000U);
-  const ExpectedToFail known;
+  const ExpectedToFail known("rig.frontier()");
   EXPECT_GT(rig.frontier(), rig.now() - 50ms);
 }
 
@@ -303,7 +303,7 @@ TEST(BackfillingScript, SavesAKeptRecordThoughItsInboxIsEmptiedFirst) {
   ASSERT_EQ(inbox.left, 0);
   script.core().remove_source(inbox);
   const Verdict verdict = script.write(kept).verdict;
-  const ExpectedToFail known;
+  const ExpectedToFail known("Which is: \"late\"");
   EXPECT_EQ(name_of(verdict), "saved");
 }
 

@@ -90,7 +90,7 @@ TEST_F(SlowNodes, ThatAnswerBeforeTheThirdDoNotEither) {
 }
 
 TEST_F(SlowNodes, WhoseThirdIsDownDoNotEither) {
-  const ExpectedToFail known_fault;
+  const ExpectedToFail known_fault("count(Verdict::future)");
   step_nodes(-500ms);
   rig.node(2).paused = true;
   rig.run_for(1s);

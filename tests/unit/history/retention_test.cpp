@@ -177,7 +177,7 @@ TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
 }
 
 TEST_F(NoRoomForABlock, ExpiredLogBehindAHeldPartIsFreed) {
-  const ExpectedToFail open;
+  const ExpectedToFail open("free_bytes()");
   rig.shape.block_bytes = 4 * ballast;
   rig.shape.log_bytes = 100 * ballast;
   rig.restart();
