@@ -109,6 +109,7 @@ SensorSpec sensor_of(const Pmu& pmu, const StreamConfig& config) {
         {std::move(name), field_of(verbatim ? ChannelType::float32 : ChannelType::float64), unit});
   };
   std::vector<Channel> stems;
+  stems.reserve(pmu.phasors.size());
   for (const Pmu::Phasor& phasor : pmu.phasors) stems.push_back({phasor.name});
   make_names_distinct(stems);
   for (std::size_t i = 0; i < stems.size(); ++i) {
