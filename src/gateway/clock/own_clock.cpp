@@ -33,6 +33,9 @@ constexpr int drift_parts = 2000;
 // What trusted sensors have shown stands for this long, since few hearings hear a slow one.
 constexpr Duration sensors_remembered = 2s;
 
+// Sensors that step forward within this of the wall clock have the same time service.
+constexpr Duration stepped_together = 500ms;
+
 constexpr Duration third_vote_awaited = 500ms;
 
 constexpr Duration leap_slack = 50ms;
@@ -45,6 +48,7 @@ Duration offset_of(Instant instant, Uptime now) {
 
 OwnClock::OwnClock(Now now)
     : offset_(offset_of(now.wall, now.steady)),
+      wall_offset_(offset_),
       hearing_length_(hearing_first),
       hearing_end_(now.steady + hearing_first),
       agreed_at_(now.steady) {}
@@ -56,6 +60,8 @@ OwnClock::Reading OwnClock::read(Now now) {
   const Duration wall_offset = offset_of(now.wall, now.steady);
   const bool differs = abs(wall_offset - offset_) >= step_min;
   if (!differs) offset_ = wall_offset;
+  if (wall_offset > std::exchange(wall_offset_, wall_offset) + nodes_alone_min)
+    wall_rose_at_ = now.steady;
   Reading reading{Instant{now.steady.time_since_epoch() + offset_}};
   // One reading proves nothing: the process may have been paused between its two clocks.
   const bool stepped = std::exchange(differed_, differs) && differs;
@@ -67,8 +73,13 @@ OwnClock::Reading OwnClock::read(Now now) {
     reading.moved = wall_offset - offset_;
     heard_ = {};
     sensors_.reset();
-  } else if (stepped && do_first_sensors_side_with(wall_offset, now.steady)) {
+  } else if (stepped && do_sensors_side_with(wall_offset) &&
+             now.steady < first_sensor_at_ + sensors_remembered) {
     RARE_PATH("gateway: its first sensors undo the nodes' vote");
+    reading.moved = wall_offset - offset_;
+    proposed_ = 0ns;
+  } else if (now.steady < wall_rose_at_ + stepped_together && do_sensors_side_with(wall_offset)) {
+    RARE_PATH("gateway: its sensors step with its wall clock");
     reading.moved = wall_offset - offset_;
     proposed_ = 0ns;
   } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
@@ -109,11 +120,12 @@ bool OwnClock::is_narrow(Duration width) const {
   return narrow >= 2 && 2 * narrow > heard_.nodes.size();
 }
 
-// The nodes may have put it back before any sensor had spoken. It cannot wait for a hearing to undo
-// that, since the sensors' records would be `future` meanwhile.
-bool OwnClock::do_first_sensors_side_with(Duration wall_offset, Uptime now) const {
-  return heard_.sensors && now < first_sensor_at_ + sensors_remembered &&
-         wall_offset > offset_ + nodes_alone_min && *heard_.sensors > offset_ + nodes_alone_min &&
+// The nodes may have put it back before any sensor had spoken, or a time service may have stepped
+// the machine and its sensors. It cannot wait for a hearing then, since their records would be
+// `future` meanwhile, and the other of a pair might save the same ones.
+bool OwnClock::do_sensors_side_with(Duration wall_offset) const {
+  return heard_.sensors && wall_offset > offset_ + nodes_alone_min &&
+         *heard_.sensors > offset_ + nodes_alone_min &&
          *heard_.sensors < wall_offset + nodes_alone_min &&
          wall_offset - *heard_.sensors < *heard_.sensors - offset_;
 }

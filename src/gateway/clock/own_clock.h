@@ -71,7 +71,7 @@ class OwnClock {
     Uptime at;
   };
 
-  bool do_first_sensors_side_with(Duration wall_offset, Uptime now) const;
+  bool do_sensors_side_with(Duration wall_offset) const;
   Duration verdict(Duration wall_offset) const;
   bool awaits_a_vote(Uptime now) const;
   void count_vote(GroupId group, NodeId node, bool agrees, bool is_behind);
@@ -80,7 +80,9 @@ class OwnClock {
 
   Duration offset_;  // This clock minus the monotonic one.
   Duration wall_error_{};
-  Duration proposed_{};  // The move that the last hearing called for.
+  Duration wall_offset_;            // At the last reading.
+  Uptime wall_rose_at_ = long_ago;  // By a step.
+  Duration proposed_{};             // The move that the last hearing called for.
   bool differed_ = false;
   bool confirmed_ = false;
   int hearings_ = 0;  // Before that.
