@@ -55,7 +55,10 @@ void Cluster::add_node(NodeId id, const HistoryShape& shape) {
     const std::uint64_t seed = world_.random().next();
     auto opened =
         Node::open(id, self, self.drive(), self, seed, {seed, raw(id)}, self.now(), shape);
-    return opened ? std::move(*opened) : nullptr;
+    if (!opened) return nullptr;
+    // It claims room that it may lack, as when another program fills the disk later.
+    (*opened)->set_free_bytes(std::uint64_t{1} << 40);
+    return std::move(*opened);
   };
   Process& process = processes_.emplace_back(world_, fabric_, show(id), id, program);
   process.after_turn = [this, id] { check_turn_of(id); };

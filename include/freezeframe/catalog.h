@@ -249,6 +249,9 @@ struct Dataset : DatasetHead {
   SharedVector<LabelChange> label_changes;                // Oldest first.
   std::vector<std::size_t> unfixed_changes;    // The places of those that have no instant yet.
   Instant labels_changed = beginning_of_time;  // The latest instant of the others.
+  // Nodes that took a second group of it, or more, for want of a spare in the right place; and how
+  // many such each has.
+  std::map<NodeId, std::uint32_t> doubled_up;
 
   // With each sensor's labels as they were at that instant. To be final, the catalogue must know of
   // every change that a read of the instant tells of; `Reader::catalog_at` sees to that.
@@ -278,8 +281,15 @@ struct Group {
   };
 
   struct Replacement {
+    enum class Cause : std::uint8_t {
+      death,   // The replica that leaves has stayed dead. Up to 0.6.0, any cause.
+      asked,   // An operator wants its node emptied.
+      spread,  // The copies are to be further apart, or a node that was doubled up is relieved.
+    };
+
     NodeId leaving{};
     NodeId joining{};
+    Cause cause = Cause::death;
     bool operator==(const Replacement&) const = default;
   };
 
@@ -304,6 +314,9 @@ struct Catalog {
   std::uint64_t restoring = 0;  // Names a restore that has not ended. Nothing is whole meanwhile.
   Life life{};
   std::map<GroupId, Life> dropped_lives;
+  std::map<NodeId, std::string> hosts;  // The machine of each node, where it is known.
+
+  std::string_view host_of(NodeId node) const;  // Empty if it is unknown.
 
   // That of its dataset, dropped or not; or the cluster's, for the directory.
   Life life_of(GroupId id) const;

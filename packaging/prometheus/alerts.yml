@@ -42,6 +42,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} of its replicas."
 
+      - alert: FreezeframeCopiesTogether
+        expr: max by (shared, better_nodes) (freezeframe_crowded_groups) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            Copies of {{ $value }} groups share a {{ $labels.shared }}.
+            The nodes that are further apart are {{ $labels.better_nodes }}.
+
       - alert: FreezeframeReplicaFailed
         expr: freezeframe_replica_state{state="failed"} == 1
         for: 1m

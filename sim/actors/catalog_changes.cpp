@@ -4,6 +4,7 @@
 
 #include "directory/directory_client.h"
 #include "directory/placement.h"
+#include "directory/topology.h"
 
 namespace freezeframe::sim {
 namespace {
@@ -76,7 +77,12 @@ CatalogChanges::CatalogChanges(Cluster& cluster)
 CatalogChanges::Request CatalogChanges::next_request(const Catalog& catalog) {
   if (catalog.racks.empty()) {
     PutNodes put;
-    for (const NodeId node : ids_of(cluster_.nodes())) put.nodes.push_back({node, ""});
+    const bool placed = random_.one_in(2);
+    const std::uint64_t racks = 1 + random_.below(3);
+    for (const NodeId node : ids_of(cluster_.nodes())) {
+      const std::uint64_t host = placed ? random_.below(5) : 0;
+      put.nodes.push_back({node, std::to_string(host % racks), std::to_string(host)});
+    }
     return {put};
   }
   if (catalog.replace_after > 1s) return {SetReplaceAfter{random_.pick<Duration>({100ms, 1s})}};
@@ -106,6 +112,22 @@ void CatalogChanges::check(const Catalog& catalog, std::size_t confirmed_before)
   if (catalog.version > latest_.version) latest_ = catalog;
 }
 
+// By one move, to a node that is running.
+bool CatalogChanges::may_be_spread(const Group& group) const {
+  const auto stopped = [this](NodeId node) { return cluster_.node(node).paused(); };
+  if (std::ranges::any_of(group.roster, stopped)) return false;
+  const directory::Topology topology(latest_);
+  for (const NodeId joining : directory::nodes_of(latest_)) {
+    if (stopped(joining) || std::ranges::count(group.roster, joining) != 0) continue;
+    for (const NodeId leaving : group.roster) {
+      std::vector<NodeId> roster = group.roster;
+      std::ranges::replace(roster, leaving, joining);
+      if (topology.crowding(roster) < topology.crowding(group.roster)) return true;
+    }
+  }
+  return false;
+}
+
 std::string CatalogChanges::unsettled() const {
   for (const auto& entry : latest_.groups) {
     const Group& group = entry.second;
@@ -118,6 +140,7 @@ std::string CatalogChanges::unsettled() const {
         !std::ranges::equal(group.roster, cluster_.checker(id).latest().replicas())) {
       return fmt::format("group {} to be as the catalogue says", raw(id));
     }
+    if (may_be_spread(group)) return fmt::format("group {} to be spread", raw(id));
     const auto can_join = [&](NodeId node) {
       return !stopped(node) && std::ranges::count(group.roster, node) == 0;
     };

@@ -25,6 +25,7 @@ class CatalogChanges final : public Workload {
   Request next_request(const Catalog& catalog);
   Nodes draw_roster();
   void check(const Catalog& catalog, std::size_t confirmed_before);
+  bool may_be_spread(const Group& group) const;
   std::string unsettled() const;
 
   Cluster& cluster_;

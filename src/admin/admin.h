@@ -35,8 +35,8 @@ class Admin {
   // Hears what a call that deletes history is waiting for, or has left for the cluster to finish.
   void set_notices(std::function<void(const std::string&)> notice);
 
-  // Makes the directory on the first three nodes, and `live` with `groups` groups on the first
-  // 3 x `groups` nodes: group g has nodes 3g, 3g+1 and 3g+2 if racks allow. The rest are spares.
+  // Makes the directory, and `live` with `groups` groups. If hosts and racks allow, the directory
+  // has the first three nodes, and group g has nodes 3g, 3g+1 and 3g+2. The rest are spares.
   // On a cluster that has them already it changes nothing. Returns once `live` is open.
   Result<> bootstrap(std::size_t groups, const DatasetOptions& live = {});
 
@@ -142,7 +142,8 @@ class Admin {
   Error explain_silence(Error error);
   Result<> make_directory();
   Error explain_no_catalog(Error error);
-  Result<std::vector<Nodes>> pick_rosters(std::set<NodeId> candidates, std::size_t count);
+  Result<PutNodes> nodes_unknown_to(const Catalog& known);
+  Result<std::vector<Nodes>> pick_rosters(std::size_t count, const std::set<NodeId>& preferred);
   Result<> await_catalog(const std::string& what, const std::function<bool(const Catalog&)>& done);
   Result<> await_state(const std::string& dataset, Dataset::State state);
   Result<> await_settings(const std::string& dataset,

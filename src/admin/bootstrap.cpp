@@ -5,6 +5,7 @@
 
 #include "admin/admin.h"
 #include "admin/directory_link.h"
+#include "admin/survey.h"
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
@@ -56,6 +57,20 @@ bool shows_data(const ClusterStatus::value_type& group) {
   return has_formed(group.second) || std::ranges::any_of(group.second, was_used);
 }
 
+// A client with no catalogue asks the first three nodes first. Everyone who makes the cluster at
+// the same time must choose alike, so this goes only by the file and by what every node has said.
+Nodes first_directory_roster(const ClusterFile& cluster, const GroupStatus& answers) {
+  Catalog places;
+  for (const NodeEntry& node : cluster.nodes) {
+    places.racks[node.id] = node.rack;
+    places.hosts[node.id] = host_of(node, answers);
+  }
+  const std::set<NodeId> nodes = nodes_in(cluster);
+  Nodes roster = choose_rosters(places, nodes, 1, first_of(nodes, roster_size)).front();
+  std::ranges::sort(roster);
+  return roster;
+}
+
 Error silence_of(const Nodes& nodes, const GroupStatus& status) {
   std::vector<std::uint32_t> silent;
   for (const NodeId node : nodes) {
@@ -80,9 +95,8 @@ Result<> Admin::bootstrap(std::size_t groups, const DatasetOptions& live) {
     std::ignore = replace_whole_file(birth_record_of(cluster()), cluster().id + "\n");
   }
   if (cached()->find("live") == nullptr) {
-    const std::set<NodeId> first = first_of(nodes, groups * roster_size);
     Result<> made =
-        change(CreateDataset{"live", false, live, choose_rosters(*cached(), first, groups)});
+        change(CreateDataset{"live", false, live, choose_rosters(*cached(), nodes, groups)});
     // Someone else may be doing the same.
     if (!made && cached()->find("live") == nullptr) return made;
   }
@@ -110,7 +124,7 @@ Result<> Admin::make_directory() {
       if (was_created(cluster()) || std::ranges::any_of(status, shows_data)) {
         return fail(directory_lost(cluster()));
       }
-      const Nodes roster(nodes.begin(), nodes.begin() + roster_size);
+      const Nodes roster = first_directory_roster(cluster(), status[directory_group]);
       const Create create{first_config(roster, {.version = 1, .kind = DatasetKind::archive})};
       const ClusterStatus made =
           link_->poll({{directory_group, roster}}, create, timing::answer_wait);

@@ -139,9 +139,10 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
           fmt::format("node {}, in {}: {}", raw(node), describe_group(id), replica.trouble));
     }
     if (group.replacement) {
-      diagnosis.warnings.push_back(fmt::format("{} is replacing node {} with node {}",
-                                               describe_group(id), raw(group.replacement->leaving),
-                                               raw(group.replacement->joining)));
+      const auto& [leaving, joining, cause] = *group.replacement;
+      diagnosis.warnings.push_back(fmt::format(
+          "{} is replacing node {} with node {}{}", describe_group(id), raw(leaving), raw(joining),
+          cause == Group::Replacement::Cause::spread ? ", to spread the copies" : ""));
     }
   }
 }
@@ -341,6 +342,8 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
         "the directory is down: running gateways and readers go on, but the catalogue cannot "
         "change");
   }
+  diagnosis.crowded = crowded_groups(survey);
+  std::ranges::move(warnings_of(diagnosis.crowded), std::back_inserter(diagnosis.warnings));
   warn_of_groups(survey, diagnosis);
   warn_of_missing_replicas(survey, diagnosis);
   warn_of_nodes(survey, diagnosis);

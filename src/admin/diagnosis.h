@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "admin/holdup.h"
+#include "admin/spread_report.h"
 
 namespace freezeframe {
 
@@ -56,6 +57,7 @@ struct Diagnosis {
   std::size_t clocks_tracked = 0;
   std::vector<TrackedClock> worst_clocks;  // A few of those, the furthest off first.
   std::vector<std::string> warnings;
+  std::vector<CrowdedGroup> crowded;  // Of every dataset, and the directory.
 };
 
 // Fails if the directory is up and has no such dataset.

@@ -59,6 +59,15 @@ Json group_json(const GroupDiagnosis& group) {
           {"replacing", replacing}};
 }
 
+Json crowded_json(const CrowdedGroup& crowded) {
+  return {{"group", group_id_json(crowded.group)},
+          {"dataset", crowded.dataset.empty() ? Json() : Json(crowded.dataset)},
+          {"shared", name_of(crowded.crowd.domain)},
+          {"name", crowded.crowd.name},
+          {"nodes", nodes_json(crowded.crowd.nodes)},
+          {"remedy", crowded.remedy}};
+}
+
 Json node_json(const NodeDiagnosis& node) {
   return {{"id", node.id},
           {"pid", or_null(node.machine.pid)},
@@ -125,6 +134,7 @@ Json to_json(const Diagnosis& diagnosis) {
            {{"tracked", diagnosis.clocks_tracked},
             {"worst", list_json(diagnosis.worst_clocks, clock_json)}}},
           {"datasets", diagnosis.datasets},
+          {"crowded", list_json(diagnosis.crowded, crowded_json)},
           {"warnings", diagnosis.warnings},
           {"collectors", collectors_json(diagnosis.collectors)}};
 }

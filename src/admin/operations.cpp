@@ -3,6 +3,7 @@
 
 #include "admin/admin.h"
 #include "admin/directory_link.h"
+#include "admin/survey.h"
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
@@ -43,24 +44,39 @@ std::optional<NodeId> given_up_for(const Catalog& catalog, NodeId leaving) {
 
 }  // namespace
 
-// The cluster file is where an operator adds nodes.
-Result<> Admin::learn_nodes() {
-  const CatalogPtr known = TRY(catalog(patience_));
-  PutNodes news;
+// The cluster file is where an operator adds nodes. Each knows its own host best, and the directory
+// keeps asking, so the file's word for that stands in only until the node has spoken.
+Result<PutNodes> Admin::nodes_unknown_to(const Catalog& known) {
   const ClusterFile file = TRY(read_cluster_file(cluster().path));
+  Nodes unplaced;
   for (const NodeEntry& node : file.nodes) {
-    const auto rack = known->racks.find(node.id);
-    if (rack == known->racks.end() || rack->second != node.rack) {
-      news.nodes.push_back({node.id, node.rack});
-    }
+    if (known.host_of(node.id).empty()) unplaced.push_back(node.id);
   }
+  GroupStatus answers;
+  if (!unplaced.empty()) {
+    answers = ask_replicas({{directory_group, unplaced}}, AskStatus{},
+                           timing::answer_wait)[directory_group];
+  }
+  PutNodes news;
+  for (const NodeEntry& node : file.nodes) {
+    PutNodes::Node put{node.id, node.rack};
+    if (contains(unplaced, node.id)) put.host = host_of(node, answers);
+    if (directory::is_news(known, put)) news.nodes.push_back(std::move(put));
+  }
+  return news;
+}
+
+Result<> Admin::learn_nodes() {
+  PutNodes news = TRY(nodes_unknown_to(*TRY(catalog(patience_))));
   return news.nodes.empty() ? Result<>() : change(std::move(news));
 }
 
 // A group's first term needs its whole roster, so only nodes that answer are chosen.
-Result<std::vector<Nodes>> Admin::pick_rosters(std::set<NodeId> candidates, std::size_t count) {
+Result<std::vector<Nodes>> Admin::pick_rosters(std::size_t count,
+                                               const std::set<NodeId>& preferred) {
+  std::set<NodeId> candidates = directory::nodes_of(*cached());
   while (candidates.size() >= roster_size) {
-    std::vector<Nodes> rosters = choose_rosters(*cached(), candidates, count);
+    std::vector<Nodes> rosters = choose_rosters(*cached(), candidates, count, preferred);
     std::set<NodeId> chosen;
     for (const Nodes& roster : rosters) chosen.insert(roster.begin(), roster.end());
     const std::set<NodeId> answered = running(chosen, timing::answer_wait);
@@ -82,15 +98,9 @@ Result<> Admin::create_dataset(const std::string& name, bool archive, const Data
     return fail(ErrorCode::usage, "this cluster can give a dataset from 1 to {} groups",
                 known->racks.size());
   }
-  // Spares stay spare while there are other nodes.
-  std::set<NodeId> all;
-  for (const auto& [node, rack] : known->racks) all.insert(node);
-  std::set<NodeId> in_use = all;
-  for (const NodeId spare : spares_of(*known)) in_use.erase(spare);
-  Result<std::vector<Nodes>> rosters = pick_rosters(in_use, groups);
-  if (!rosters) rosters = pick_rosters(all, groups);
-  if (!rosters) return fail(rosters.error());
-  TRY(change(CreateDataset{name, archive, options, *rosters, free_group_id(*this)}));
+  // Spares stay spare while other nodes are as far apart.
+  const std::vector<Nodes> rosters = TRY(pick_rosters(groups, directory::nodes_in_use(*known)));
+  TRY(change(CreateDataset{name, archive, options, rosters, free_group_id(*this)}));
   return await_made(name);
 }
 
@@ -119,13 +129,15 @@ bool Admin::show_clock_to(const Catalog& catalog, const std::vector<GroupId>& gr
 
 Result<GroupId> Admin::add_group(const std::string& dataset) {
   TRY(learn_nodes());
-  const Result<std::vector<Nodes>> rosters = pick_rosters(spares_of(*cached()), 1);
-  if (!rosters) {
+  const std::set<NodeId> spares = running(spares_of(*cached()), timing::answer_wait);
+  if (spares.size() < roster_size) {
     return fail(ErrorCode::unavailable,
                 "a new group needs three running spares; add nodes to the cluster file and start "
                 "them");
   }
-  const Nodes& roster = rosters->front();
+  // Where the spares are close together, it borrows nodes in use. The directory then moves their
+  // other groups to the spares that are left, if those can take them.
+  const Nodes roster = TRY(pick_rosters(1, spares)).front();
   TRY(change(AddGroup{dataset, roster, free_group_id(*this)}));
   GroupId added{};
   const CatalogPtr catalog = cached();
@@ -166,6 +178,12 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
   std::map<GroupId, Nodes> affected;
   for (const auto& [id, group] : known->groups) {
     if (std::ranges::count(group.roster, leaving) != 0) affected[id] = replicas_of(group);
+    if (group.replacement && group.replacement->joining == leaving &&
+        group.replacement->cause == Group::Replacement::Cause::spread) {
+      return fail(ErrorCode::unsafe,
+                  "node {} is taking a replica of {}; wait until `status` shows it done",
+                  raw(leaving), describe_group(id));
+    }
   }
   if (affected.empty()) {
     return fail(ErrorCode::not_found, "node {} has no replica to replace", raw(leaving));
@@ -175,17 +193,19 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     if (!safe && TRY(catalog())->find(id) != nullptr) return fail(safe.error());
   }
   TRY(learn_nodes());
-  std::set<NodeId> candidates = joining ? std::set{*joining} : spares_of(*cached());
-  if (known->successors.contains(leaving)) candidates.insert(known->successors.at(leaving));
+  std::set<NodeId> candidates = joining ? std::set{*joining} : directory::nodes_of(*cached());
   candidates.erase(leaving);
   candidates = running(candidates, timing::answer_wait);
   if (joining && !candidates.contains(*joining)) {
     return fail(ErrorCode::unsafe, "node {} cannot take its place: it is not another running node",
                 raw(*joining));
   }
-  if (const auto failed = given_up_for(*known, leaving);
-      failed && !joining && candidates.size() > 1)
-    candidates.erase(*failed);
+  if (const auto failed = given_up_for(*known, leaving); failed && !joining) {
+    const auto is_another = [&](NodeId node) {
+      return node != failed && candidates.contains(node);
+    };
+    if (std::ranges::any_of(spares_of(*cached()), is_another)) candidates.erase(*failed);
+  }
   // Groups of live datasets come first, so theirs are the racks that decide.
   for (const auto& [id, replicas] : affected) {
     const CatalogPtr latest = cached();

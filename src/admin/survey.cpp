@@ -39,6 +39,12 @@ void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
 
 }  // namespace
 
+std::string host_of(const NodeEntry& node, const GroupStatus& answers) {
+  const auto answer = answers.find(node.id);
+  return answer != answers.end() && answer->second.node ? answer->second.node->host
+                                                        : node.address.host;
+}
+
 std::string version_of(const ReplicaStatus& status) {
   return status.version.empty() ? "0.1.0" : status.version;
 }
@@ -90,6 +96,7 @@ Result<Survey> take_survey(Admin& admin) {
     if (!machine.running) continue;
     machine.version = version_of(answers.at(server.id));
     machine.warnings = answers.at(server.id).warnings;
+    machine.facts = answers.at(server.id).node;
   }
   if (survey.catalog->find(directory_group) == nullptr) {
     survey.catalog = directory_alone(answers, nodes);

@@ -14,6 +14,7 @@ struct Survey {
     std::optional<int> pid;
     std::string version;  // Empty if it does not answer.
     std::vector<std::string> warnings;
+    std::optional<NodeFacts> facts;
   };
 
   CatalogPtr catalog;
@@ -24,6 +25,10 @@ struct Survey {
   Instant taken_at;
   std::map<NodeId, Machine> collectors;
 };
+
+// As the node itself says, if it is among the `answers` about the directory; or else as it is
+// listed.
+std::string host_of(const NodeEntry& node, const GroupStatus& answers);
 
 // Of the program that answered.
 std::string version_of(const ReplicaStatus& status);

@@ -161,6 +161,11 @@ const Dataset* Catalog::find(const std::string& dataset) const {
   return found == datasets.end() ? nullptr : &found->second;
 }
 
+std::string_view Catalog::host_of(NodeId node) const {
+  const auto found = hosts.find(node);
+  return found == hosts.end() ? std::string_view() : found->second;
+}
+
 Life Catalog::life_of(GroupId id) const {
   if (id == directory_group) return life;
   if (const auto dropped = dropped_lives.find(id); dropped != dropped_lives.end()) {

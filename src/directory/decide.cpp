@@ -103,8 +103,8 @@ Result<Edits> edits_for(const Catalog& catalog, const PutNodes& change) {
   PutNodes news;
   for (const PutNodes::Node& node : change.nodes) {
     if (!node.rack.empty()) TRY(check_text("a rack's name", node.rack));
-    const auto known = catalog.racks.find(node.id);
-    if (known == catalog.racks.end() || known->second != node.rack) news.nodes.push_back(node);
+    if (!node.host.empty()) TRY(check_text("a host's name", node.host));
+    if (is_news(catalog, node)) news.nodes.push_back(node);
   }
   return news.nodes.empty() ? Edits() : Edits{news};
 }
@@ -283,7 +283,7 @@ Result<Edits> edits_for(const Catalog& catalog, const ReplaceReplica& change) {
                 raw(change.group));
   }
   Group group = *found;
-  group.replacement = {change.leaving, change.joining};
+  group.replacement = {change.leaving, change.joining, Group::Replacement::Cause::asked};
   return Edits{PutGroup{std::move(group)}};
 }
 

@@ -30,7 +30,10 @@ void set_facts(Dataset& dataset, Sensor& sensor, const SensorFacts& facts) {
 }
 
 Result<> apply_edit(const PutNodes& edit, Catalog& catalog) {
-  for (const PutNodes::Node& node : edit.nodes) catalog.racks[node.id] = node.rack;
+  for (const PutNodes::Node& node : edit.nodes) {
+    catalog.racks[node.id] = node.rack;
+    if (!node.host.empty()) catalog.hosts[node.id] = node.host;
+  }
   return {};
 }
 
@@ -69,8 +72,31 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
   return {};
 }
 
+// The groups that a dataset is made with, and an operator's choice of node, are meant to share.
+void note_doubling(const Group& group, Catalog& catalog) {
+  const auto found = catalog.datasets.find(group.dataset);
+  if (found == catalog.datasets.end() || found->second.archive) return;
+  Dataset& dataset = found->second;
+  const Group before = catalog.find(group.id) != nullptr ? *catalog.find(group.id) : Group();
+  const auto has = [](const Group* of, NodeId node) {
+    return of != nullptr && std::ranges::count(of->roster, node) != 0;
+  };
+  for (const NodeId node : before.roster) {
+    const auto doubled = dataset.doubled_up.find(node);
+    if (!has(&group, node) && doubled != dataset.doubled_up.end() && --doubled->second == 0)
+      dataset.doubled_up.erase(doubled);
+  }
+  if (before.replacement && before.replacement->cause == Group::Replacement::Cause::asked) return;
+  for (const NodeId node : group.roster) {
+    const auto has_it = [&](GroupId id) { return has(catalog.find(id), node); };
+    if (!has(&before, node) && std::ranges::any_of(dataset.groups, has_it))
+      ++dataset.doubled_up[node];
+  }
+}
+
 Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
   if (catalog.dropped_groups.contains(edit.group.id)) return {};  // From a writer of 0.1.
+  note_doubling(edit.group, catalog);
   const Group& group = catalog.groups[edit.group.id] = edit.group;
   // A node that is put to use again starts afresh.
   if (group.state == Group::State::forming) {
@@ -78,7 +104,8 @@ Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
   }
   if (group.replacement) {
     catalog.successors.erase(group.replacement->joining);
-    catalog.successors[group.replacement->leaving] = group.replacement->joining;
+    if (group.replacement->cause != Group::Replacement::Cause::spread)
+      catalog.successors[group.replacement->leaving] = group.replacement->joining;
   }
   return {};
 }

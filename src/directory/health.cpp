@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "directory/topology.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -68,8 +69,9 @@ std::string describe_group(GroupId group) {
 
 Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId leaving) {
   // A replacement under way cannot end while a replica that stays is silent, so that one goes
-  // first.
-  if (group.replacement && group.replacement->leaving != leaving && status.contains(leaving)) {
+  // first. One that only spreads the copies gives way to any.
+  if (group.replacement && group.replacement->cause != Group::Replacement::Cause::spread &&
+      group.replacement->leaving != leaving && status.contains(leaving)) {
     return fail(ErrorCode::unsafe,
                 "{} is still replacing node {}; wait until `status` shows it done",
                 describe_group(group.id), raw(group.replacement->leaving));
@@ -89,21 +91,31 @@ Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId
 
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
                                   const std::set<NodeId>& running) {
-  const auto usable = [&](NodeId node) {
-    return running.contains(node) && std::ranges::count(group.roster, node) == 0;
-  };
-  const auto successor = catalog.successors.find(leaving);
-  if (successor != catalog.successors.end() && usable(successor->second)) return successor->second;
+  std::set<NodeId> usable = running;
+  for (const NodeId node : group.roster) usable.erase(node);
   std::set<NodeId> spares = directory::spares_of(catalog);
-  std::erase_if(spares, std::not_fn(usable));
+  std::set<NodeId> successor;
+  if (const auto found = catalog.successors.find(leaving); found != catalog.successors.end()) {
+    successor.insert(found->second);
+    spares.insert(found->second);
+  }
+  std::erase_if(spares, [&](NodeId node) { return !usable.contains(node); });
   Nodes staying;
   std::ranges::remove_copy(group.roster, std::back_inserter(staying), leaving);
-  if (const std::optional<NodeId> spare = directory::choose_node(catalog, spares, staying))
-    return *spare;
-  return fail(ErrorCode::unsafe,
-              "no spare node is running, so {} would be left with two copies; add a node to the "
-              "cluster file and start it",
-              describe_group(group.id));
+  const std::optional<NodeId> spare = directory::choose_node(catalog, spares, staying, successor);
+  if (!spare) {
+    return fail(ErrorCode::unsafe,
+                "no spare node is running, so {} would be left with two copies; add a node to the "
+                "cluster file and start it",
+                describe_group(group.id));
+  }
+  const directory::Topology topology(catalog);
+  const auto on_its_host = [&](NodeId node) {
+    return topology.crowding_beside(node, directory::span_of(staying))
+        .at(raw(directory::Domain::host));
+  };
+  const NodeId any = directory::choose_node(catalog, usable, staying).value_or(*spare);
+  return on_its_host(any) < on_its_host(*spare) ? any : *spare;
 }
 
 }  // namespace freezeframe

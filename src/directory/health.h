@@ -36,8 +36,9 @@ std::string describe_group(GroupId group);
 // Fails with `unsafe` unless the group can do without `leaving` while a newcomer copies.
 Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId leaving);
 
-// A node to take the place of `leaving`, from those that are `running`: the one that takes its
-// other replicas, or else a spare, in a rack apart from the rest of the roster if there is one.
+// A node to take the place of `leaving`, from those that are `running`: the spare that is furthest
+// from the rest of the roster, or the node that takes its other replicas if that is as far. A node
+// in use is taken only where each of those would put two copies on one host.
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
                                   const std::set<NodeId>& running);
 

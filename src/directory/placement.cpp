@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "directory/topology.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -76,23 +77,48 @@ ReplicaCounts count_replicas(const Catalog& catalog) {
   return counts;
 }
 
-std::string_view rack_of(const Catalog& catalog, NodeId node) {
-  const auto found = catalog.racks.find(node);
-  return found == catalog.racks.end() ? std::string_view() : found->second;
+// The nodes that are in a group with any of these.
+std::set<NodeId> partners_of(const Catalog& catalog, const Nodes& nodes) {
+  std::set<NodeId> partners;
+  for (const auto& [id, group] : catalog.groups) {
+    if (id != directory_group &&
+        std::ranges::find_first_of(group.roster, nodes) != group.roster.end())
+      partners.insert(group.roster.begin(), group.roster.end());
+  }
+  return partners;
 }
 
-std::optional<NodeId> best_to_join(const Catalog& catalog, const std::set<NodeId>& candidates,
-                                   const Nodes& others, ReplicaCounts& counts) {
-  std::optional<std::tuple<std::ptrdiff_t, std::size_t, NodeId>> best;
+std::optional<NodeId> best_to_join(const Catalog& catalog, const Topology& topology,
+                                   const std::set<NodeId>& candidates,
+                                   const std::set<NodeId>& preferred, const Nodes& others,
+                                   ReplicaCounts& counts) {
+  // Nodes that stand in for preferred ones come from different groups, each of which can then move
+  // to a preferred one that was left out.
+  const std::set<NodeId> partners = preferred.empty() ? preferred : partners_of(catalog, others);
+  using Cost = std::tuple<Crowding, bool, std::size_t, bool>;
+  std::optional<Cost> least;
+  std::vector<NodeId> equals;
   for (const NodeId node : candidates) {
     if (contains(others, node)) continue;
-    const std::string_view rack = rack_of(catalog, node);
-    const auto neighbours = std::ranges::count_if(
-        others, [&](NodeId other) { return !rack.empty() && rack_of(catalog, other) == rack; });
-    const std::tuple cost(neighbours, counts[node], node);
-    if (!best || cost < *best) best = cost;
+    const bool stands_in = !preferred.contains(node);
+    const Cost cost(topology.crowding_beside(node, span_of(others)), stands_in, counts[node],
+                    stands_in && partners.contains(node));
+    if (!least || cost < *least) {
+      least = cost;
+      equals.clear();
+    }
+    if (cost == *least) equals.push_back(node);
   }
-  return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
+  // Take from the rack, and then the host, that has most left. Otherwise the last groups would find
+  // all the free nodes in one place.
+  for (const Domain domain : {Domain::rack, Domain::host}) {
+    std::map<std::uint64_t, std::size_t> left;
+    std::size_t most = 0;
+    for (const NodeId node : equals) most = std::max(most, ++left[topology.place_of(node, domain)]);
+    std::erase_if(equals,
+                  [&](NodeId node) { return left[topology.place_of(node, domain)] < most; });
+  }
+  return equals.empty() ? std::nullopt : std::optional(equals.front());
 }
 
 }  // namespace
@@ -182,9 +208,14 @@ Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
   return moves;
 }
 
+std::set<NodeId> nodes_of(const Catalog& catalog) {
+  std::set<NodeId> nodes;
+  for (const auto& [node, rack] : catalog.racks) nodes.insert(nodes.end(), node);
+  return nodes;
+}
+
 std::set<NodeId> spares_of(const Catalog& catalog) {
-  std::set<NodeId> spares;
-  for (const auto& [node, rack] : catalog.racks) spares.insert(node);
+  std::set<NodeId> spares = nodes_of(catalog);
   for (const auto& [id, group] : catalog.groups) {
     const Dataset* dataset = catalog.find(group.dataset);
     if (dataset == nullptr || dataset->archive) continue;
@@ -194,14 +225,27 @@ std::set<NodeId> spares_of(const Catalog& catalog) {
   return spares;
 }
 
+std::set<NodeId> nodes_in_use(const Catalog& catalog) {
+  std::set<NodeId> nodes = nodes_of(catalog);
+  for (const NodeId spare : spares_of(catalog)) nodes.erase(spare);
+  return nodes;
+}
+
+bool is_news(const Catalog& catalog, const PutNodes::Node& node) {
+  const auto known = catalog.racks.find(node.id);
+  return known == catalog.racks.end() || known->second != node.rack ||
+         (!node.host.empty() && node.host != catalog.host_of(node.id));
+}
+
 std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>& candidates,
-                                  std::size_t count) {
+                                  std::size_t count, const std::set<NodeId>& preferred) {
   CHECK(candidates.size() >= roster_size, "too few nodes for a roster");
   ReplicaCounts counts = count_replicas(catalog);
+  const Topology topology(catalog);
   std::vector<Nodes> rosters(count);
   for (Nodes& roster : rosters) {
     while (roster.size() < roster_size) {
-      roster.push_back(*best_to_join(catalog, candidates, roster, counts));
+      roster.push_back(*best_to_join(catalog, topology, candidates, preferred, roster, counts));
       ++counts[roster.back()];
     }
   }
@@ -209,9 +253,9 @@ std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>
 }
 
 std::optional<NodeId> choose_node(const Catalog& catalog, const std::set<NodeId>& candidates,
-                                  const Nodes& others) {
+                                  const Nodes& others, const std::set<NodeId>& preferred) {
   ReplicaCounts counts = count_replicas(catalog);
-  return best_to_join(catalog, candidates, others, counts);
+  return best_to_join(catalog, Topology(catalog), candidates, preferred, others, counts);
 }
 
 }  // namespace freezeframe::directory

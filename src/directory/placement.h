@@ -27,16 +27,25 @@ Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured);
 Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
                                                       const Dataset& dataset);
 
+std::set<NodeId> nodes_of(const Catalog& catalog);
+
 // The nodes that have no replica of a live dataset, and are not about to get one.
 std::set<NodeId> spares_of(const Catalog& catalog);
 
-// Rosters for `count` new groups from `candidates`: the nodes with the fewest replicas first, and
-// in three racks where there are three. There must be at least three candidates.
-std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>& candidates,
-                                  std::size_t count);
+// All the others.
+std::set<NodeId> nodes_in_use(const Catalog& catalog);
 
-// The candidate that best joins `others`: in a rack of its own, then with the fewest replicas.
+// Whether the catalogue lacks the node, or has it in another place.
+bool is_news(const Catalog& catalog, const PutNodes::Node& node);
+
+// Rosters for `count` new groups, each as far apart as `candidates` allow. Among nodes that are as
+// far, it takes the `preferred`, and then those with the fewest replicas. There must be at least
+// three candidates.
+std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>& candidates,
+                                  std::size_t count, const std::set<NodeId>& preferred = {});
+
+// The candidate that best joins `others`, by the same rule.
 std::optional<NodeId> choose_node(const Catalog& catalog, const std::set<NodeId>& candidates,
-                                  const Nodes& others);
+                                  const Nodes& others, const std::set<NodeId>& preferred = {});
 
 }  // namespace freezeframe::directory

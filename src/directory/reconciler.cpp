@@ -17,10 +17,6 @@ namespace {
 constexpr std::size_t archives_replaced_at_once = 8;
 constexpr std::size_t drops_per_round = 64;
 
-Duration quiet_interval(const Catalog& catalog) {
-  return std::min(timing::quiet_interval_max, catalog.replace_after.value_or(1h) / 4);
-}
-
 const Config* config_of(const GroupStatus& status) {
   const ReplicaStatus* best = best_informed(status);
   return best == nullptr ? nullptr : &*best->config;
@@ -91,7 +87,8 @@ std::optional<Group> with_roster_of(const Config& config, Group group) {
 }
 
 void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& status, Now now) {
-  if (status.role != ReplicaStatus::Role::failed) heard_at_[from] = now.steady;
+  if (group == directory_group && status.role != ReplicaStatus::Role::failed)
+    nodes_.on_status(from, status, now);
   if (status.dropped) deleted_.emplace(group, from);
   const auto found = watches_.find(group);
   if (found == watches_.end()) return losses_.on_stray(group, status);
@@ -110,7 +107,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   losses_.on_status(from, group, kept);
   // One that joins with a full disk would never catch up, and its group would stay at two.
   const bool joins_in_vain = kept.full && watch.joining == from;
-  if (joins_in_vain) found_full_.insert(from);
+  if (joins_in_vain) failed_to_join_.insert(from);
   if (kept.role != ReplicaStatus::Role::failed && !joins_in_vain) watch.dead_for[from] = {};
   watch.news = true;
   awake_.insert(group);
@@ -131,12 +128,16 @@ void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
     if (std::holds_alternative<PutNodes>(edit)) {
-      due_ = place_at_ = long_ago;
+      due_ = place_at_ = ask_nodes_at_ = long_ago;
       for (auto& [id, watch] : watches_) {
         if (watch.seek_at != never) watch.seek_at = long_ago;
       }
     }
-    if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
+    if (std::holds_alternative<SetReplaceAfter>(edit)) due_ = ask_nodes_at_ = spread_at_ = long_ago;
+    if (const auto* put = std::get_if<PutGroup>(&edit)) {
+      hasten(put->group.id);
+      if (!put->group.replacement && spreading_.erase(put->group.id) != 0) spread_at_ = long_ago;
+    }
     if (const auto* added = std::get_if<AddSensors>(&edit)) {
       for (const SensorFacts& facts : added->sensors) hasten(facts.group);
     }
@@ -189,7 +190,11 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
   Edits edits;
   if (now.steady >= drop_at_) send_drops(catalog, now);
   if (now.steady >= place_at_) send_placements(catalog, now);
-  due_ = std::min(drop_at_, place_at_);
+  if (now.steady >= ask_nodes_at_) {
+    nodes_.ask_all(network_, catalog);
+    ask_nodes_at_ = now.steady + quiet_interval(catalog);
+  }
+  due_ = std::min({drop_at_, place_at_, ask_nodes_at_});
   std::size_t archives_replaced = 0;
   for (const GroupId id : take_awake(catalog, now)) {
     const Group& group = catalog.groups.at(id);
@@ -213,6 +218,8 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
       alarms_.emplace(watch.ask_at, id);
     }
   }
+  if (edits.empty() && now.steady >= spread_at_) edits = review_spread(catalog, now);
+  due_ = std::min(due_, spread_at_);
   if (!alarms_.empty()) due_ = std::min(due_, alarms_.begin()->first);
   if (!edits.empty()) due_ = long_ago;
   return edits;
@@ -304,6 +311,10 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, c
         !is_dead(group.replacement->leaving) && std::ranges::any_of(group.roster, is_dead);
     if (!stayer_died && !is_dead(group.replacement->joining)) return {};
     RARE_PATH("directory: a replacement is given up");
+    if (is_dead(group.replacement->joining)) {
+      failed_to_join_.insert(group.replacement->joining);
+      spreader_.on_given_up(group.replacement->joining, now);
+    }
     Group without = group;
     without.replacement.reset();
     return {PutGroup{std::move(without)}};
@@ -315,36 +326,44 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, c
   // here.
   const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
   if (evicts && contains(best.view.members, *dead)) return {};
-  const std::set<NodeId> spares = running_spares(catalog, now);
-  std::set<NodeId> roomy = spares;
-  std::erase_if(roomy, [&](NodeId node) { return found_full_.contains(node); });
-  Result<NodeId> joining = choose_replacement(catalog, group, *dead, roomy);
-  if (!joining && (joining = choose_replacement(catalog, group, *dead, spares))) {
-    found_full_.clear();  // Any may have room by now, so each is tried again in turn.
+  const std::set<NodeId> running = nodes_.running(now);
+  std::set<NodeId> untried = running;
+  std::erase_if(untried, [&](NodeId node) { return failed_to_join_.contains(node); });
+  Result<NodeId> joining = choose_replacement(catalog, group, *dead, untried);
+  if (!joining && (joining = choose_replacement(catalog, group, *dead, running))) {
+    failed_to_join_.clear();  // Any may have room by now, so each is tried again in turn.
   }
   if (!joining) return {};
   RARE_PATH("directory: a dead replica is replaced");
+  nodes_.unsettle(*joining, now);  // The dead node may be back before this one is moved on.
   Group with = group;
   with.replacement = {*dead, *joining};
   return {PutGroup{std::move(with)}};
 }
 
-// Spares are asked only while one is wanted, and none is chosen until all have had time to answer.
-std::set<NodeId> Reconciler::running_spares(const Catalog& catalog, Now now) {
-  const Duration interval = quiet_interval(catalog);
-  if (now.steady >= ask_spares_at_ + 2 * interval) spares_known_at_ = now.steady + interval / 2;
-  if (now.steady >= ask_spares_at_) {
-    ask_spares_at_ = now.steady + interval / 2;
-    for (const NodeId node : spares_of(catalog)) {
-      network_.send(peer_of(node), {directory_group, AskStatus{}});
-    }
-  }
-  std::set<NodeId> running;
-  if (now.steady < spares_known_at_) return running;
-  for (const auto& [node, heard_at] : heard_at_) {
-    if (now.steady - heard_at < 2 * interval) running.insert(node);
-  }
-  return running;
+// A step must be judged by where the nodes are now.
+Edits Reconciler::review_spread(const Catalog& catalog, Now now) {
+  if (PutNodes news = nodes_.news_for(catalog, now); !news.nodes.empty()) return {std::move(news)};
+  const auto size_of = [&](const Group& group) { return size_if_idle(catalog, group); };
+  spread_at_ = now.steady + quiet_interval(catalog);
+  const std::optional<Group> moving = spreader_.next_step(catalog, nodes_, size_of, now);
+  if (!moving) return {};
+  spreading_.insert(moving->id);
+  spread_at_ = now.steady;
+  return {PutGroup{*moving}};
+}
+
+// A group that is short of a replica, or has anything else to do, is not given more.
+std::optional<std::uint64_t> Reconciler::size_if_idle(const Catalog& catalog,
+                                                      const Group& group) const {
+  const auto watch = watches_.find(group.id);
+  if (watch == watches_.end()) return std::nullopt;
+  const GroupStatus& status = watch->second.status;
+  const Config* config = config_of(status);
+  if (config == nullptr || !std::ranges::equal(config->roster, group.roster) ||
+      !is_one_of<AskStatus>(request_for(catalog, group, config)))
+    return std::nullopt;
+  return size_if_well(group, status);
 }
 
 // A node that has lost its disk cannot know what it lacks.
@@ -354,8 +373,10 @@ void Reconciler::send_placements(const Catalog& catalog, Now now) {
     if (group.state == Group::State::forming || catalog.restoring != 0) continue;
     for (const NodeId node : group.roster) placed[node].push_back({id, catalog.life_of(id)});
   }
+  const std::vector<CrowdedGroups> crowded = count_crowded(catalog, nodes_.running(now));
   for (const auto& [node, rack] : catalog.racks) {
-    network_.send(peer_of(node), {directory_group, AskStatus{std::move(placed[node])}});
+    network_.send(peer_of(node), {directory_group, AskStatus{.placed = std::move(placed[node]),
+                                                             .crowded = crowded}});
   }
   place_at_ = now.steady + timing::quiet_interval_max;
 }
@@ -456,13 +477,16 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
   const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;
   for (const NodeId node : replicas) {
-    AskStatus telling;
+    AskStatus telling{.stand_aside = group.replacement && group.replacement->leaving == node &&
+                                     group.replacement->cause == Group::Replacement::Cause::asked};
+    if (telling.stand_aside) nodes_.unsettle(node, now);
     if (dataset != nullptr) telling.listed = listings_.next_for(node, watch.status, *dataset);
     network_.send(peer_of(node), {group.id, telling, watch.life});
     if (!is_one_of<AskStatus>(request))
       network_.send(peer_of(node), {group.id, request, watch.life});
     watch.silent_for[node] += round;
-    watch.dead_for[node] += round;
+    // It is counted before the answer comes, and `replace_after` may just have been shortened.
+    watch.dead_for[node] += std::min(round, quiet_interval(catalog));
   }
   if (dataset != nullptr && dataset->groups.front() == group.id) seek_lost_group(catalog, *dataset);
   if (dataset != nullptr) seek_replicas(catalog, group, watch, now);

@@ -1,12 +1,13 @@
 // Keeps the groups as the catalogue says, and the catalogue as the groups are. It makes new groups,
-// hands out settings, finishes archives, deletes dropped groups, and replaces replicas that stay
-// dead.
+// hands out settings, finishes archives, deletes dropped groups, replaces replicas that stay
+// dead, and moves those that are too close together.
 #pragma once
 
 #include "base/host.h"
 #include "directory/edit.h"
 #include "directory/listings.h"
 #include "directory/losses.h"
+#include "directory/spreading.h"
 
 namespace freezeframe::directory {
 
@@ -62,7 +63,8 @@ class Reconciler {
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
   Edits replace_the_dead(const Catalog& catalog, const Group& group, const Watch& watch, Now now);
-  std::set<NodeId> running_spares(const Catalog& catalog, Now now);
+  Edits review_spread(const Catalog& catalog, Now now);
+  std::optional<std::uint64_t> size_if_idle(const Catalog& catalog, const Group& group) const;
   static Uptime rests_until(const Catalog& catalog, const Group& group, const Watch& watch);
   GroupMessage next_request(const Catalog& catalog, const Group& group, const Watch& watch) const;
   void ask(const Catalog& catalog, const Group& group, Watch& watch, Now now);
@@ -75,16 +77,18 @@ class Reconciler {
   Network& network_;
   Losses losses_;
   Listings listings_;
+  NodeWatch nodes_;
+  Spreader spreader_;
   std::map<GroupId, Watch> watches_;
   // Only these groups are looked at, so that a thousand archives do not slow each turn.
   std::set<GroupId> awake_;
   std::set<std::pair<Uptime, GroupId>> alarms_;  // When each of the others is to be asked.
   bool catalog_changed_ = true;
   Uptime due_ = long_ago;
-  std::map<NodeId, Uptime> heard_at_;
-  std::set<NodeId> found_full_;  // As they joined a group.
-  Uptime ask_spares_at_ = long_ago;
-  Uptime spares_known_at_ = never;
+  std::set<NodeId> failed_to_join_;
+  Uptime ask_nodes_at_ = long_ago;
+  Uptime spread_at_ = long_ago;
+  std::set<GroupId> spreading_;  // When the step of one ends, the next may begin at once.
   std::set<std::pair<GroupId, NodeId>> deleted_;  // Replicas of dropped groups that have said so.
   Uptime seek_at_ = long_ago;
   Uptime drop_at_ = long_ago;

@@ -62,6 +62,18 @@ constexpr Duration seek_interval_min = status_life;
 constexpr Duration seek_interval_max = 20s;
 constexpr Duration between_seeks = 20ms;
 
+// --- spreading.cpp
+
+// A replica is moved only among nodes that have answered for this long, or for `replace_after` if
+// that is less. So a rack's machines have time to come back together, and one that flaps gets none.
+constexpr Duration settled_after_max = 10 * quiet_interval_max;
+
+// Before a node is doubled up for the sake of racks, a free one has so many of those to come back.
+constexpr int last_resort_waits = 3;
+
+// A node that failed to take a replica is left alone for one of them, then for two, and so on.
+constexpr Duration rest_max = 1h;
+
 // --- report_board.cpp
 
 constexpr Duration report_life = 60s;

@@ -76,9 +76,14 @@ void Node::on_message(Peer from, Message&& message, Now now) {
 void Node::on_group_message(Peer from, Message&& whole, Now now) {
   const GroupId group = whole.group;
   auto& message = std::get<GroupMessage>(whole.body);
-  if (auto* ask = std::get_if<AskStatus>(&message); ask != nullptr && ask->placed) {
+  auto* ask = std::get_if<AskStatus>(&message);
+  if (ask != nullptr && ask->stand_aside && is_node(from)) facts_.stands_aside = true;
+  if (ask != nullptr && ask->placed) {
     if (!is_node(from)) return;
+    if (std::exchange(was_emptied_, ask->placed->empty()) && !ask->placed->empty())
+      facts_.stands_aside = false;
     placed_ = std::move(*ask->placed);
+    crowded_ = std::move(ask->crowded);
     placement_due_ = long_ago;
     return;
   }
@@ -115,6 +120,7 @@ void Node::send_status(Peer to, GroupId group, Now now) {
   if (!is_node(to)) status.listed.reset();
   if (group == directory_group) {
     status.warnings = warnings_;
+    status.node = facts_;
     const auto past = groups_.lower_bound(directory_group);
     status.free_group_id = past == groups_.begin() ? 0 : raw(std::prev(past)->first) + 1;
     if (!former_folders_.empty()) status.warnings.push_back(warning_of(former_folders_));

@@ -53,6 +53,12 @@ class Node final : public Machine {
   void set_warnings(std::vector<std::string> warnings) { warnings_ = std::move(warnings); }
   void set_former_folders(std::vector<std::string> names) { former_folders_ = std::move(names); }
 
+  void set_host(std::string host) { facts_.host = std::move(host); }
+  void set_free_bytes(std::uint64_t bytes) { facts_.free_bytes = bytes; }
+
+  // Of the whole cluster, as the directory last told this node.
+  const std::vector<CrowdedGroups>& crowded_groups() const { return crowded_; }
+
   // Null if the group is not hosted here.
   HostedGroup* find(GroupId group);
 
@@ -68,6 +74,9 @@ class Node final : public Machine {
   Schedule schedule_{groups_};
   std::vector<AskStatus::Placed> placed_;
   Uptime placement_due_ = long_ago;
+  std::vector<CrowdedGroups> crowded_;
+  NodeFacts facts_;
+  bool was_emptied_ = false;  // The directory last said that it should have no replica.
   std::vector<std::string> warnings_;
   std::vector<std::string> former_folders_;
 };

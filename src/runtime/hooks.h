@@ -30,6 +30,7 @@ struct Hooks {
   bool directory_is_silent = false;  // Likewise. The source has just waited for it.
   // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.
   std::function<void(Uptime, bool)> on_spool_safe;
+  std::optional<std::string> host;  // Nodes only: the machine that it stands for.
 };
 
 }  // namespace freezeframe

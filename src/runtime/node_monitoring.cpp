@@ -52,6 +52,8 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
   if (follows_the_clock(replica)) {
     gauge("frontier_lag_seconds", "This node's clock minus the replica's frontier.",
           seconds(replica.clock - replica.frontier));
+    gauge("lateness_seconds", "How far the dataset lets its frontier trail, by design.",
+          seconds(replica.config->settings.lateness));
   }
   gauge("group_members", "Members of the replica's epoch.", replica.view.members.size());
   gauge("open_streams", "Open streams, the clock stream included.", replica.streams.size());
@@ -83,6 +85,16 @@ void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
   }
   metrics.gauge("finished_archives", "Sound replicas of finished archives.", archives);
   metrics.gauge("finished_archives_bytes", "Size of their files.", archive_bytes);
+}
+
+void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded) {
+  for (const CrowdedGroups& each : crowded) {
+    for (const auto& [better, count] : {std::pair("up", each.movable), {"down", each.waiting}}) {
+      metrics.gauge("crowded_groups",
+                    "The cluster's groups whose copies share a host or a rack, and need not.",
+                    count, {{"shared", each.shared}, {"better_nodes", better}});
+    }
+  }
 }
 
 Result<> node_health(const NodeStatus& status) {

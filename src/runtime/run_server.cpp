@@ -12,6 +12,7 @@
 #include "runtime/clock.h"
 #include "runtime/data_folder.h"
 #include "runtime/event_loop.h"
+#include "runtime/host_name.h"
 #include "runtime/log.h"
 #include "runtime/node_monitoring.h"
 #include "runtime/scheduling.h"
@@ -54,14 +55,18 @@ std::vector<std::string> folders_set_aside(Disk& disk) {
   return names;
 }
 
-void keep_listing_former_folders(EventLoop& loop, Node& node, Disk& disk) {
-  const auto names = std::make_shared<std::vector<std::string>>();
+void keep_looking_at_disk(EventLoop& loop, Node& node, Disk& disk) {
+  const auto seen = std::make_shared<std::pair<std::vector<std::string>, std::uint64_t>>();
   loop.workers().run(
-      Lane::upkeep, [&disk, names] { *names = folders_set_aside(disk); },
-      [&loop, &node, &disk, names] {
-        node.set_former_folders(std::move(*names));
+      Lane::upkeep,
+      [&disk, seen] {
+        *seen = {folders_set_aside(disk), disk.free_bytes().value_or(0)};
+      },
+      [&loop, &node, &disk, seen] {
+        node.set_former_folders(std::move(seen->first));
+        node.set_free_bytes(seen->second);
         loop.at(steady_now() + timing::tend_ballast_every,
-                [&loop, &node, &disk] { keep_listing_former_folders(loop, node, disk); });
+                [&loop, &node, &disk] { keep_looking_at_disk(loop, node, disk); });
       });
 }
 
@@ -84,14 +89,17 @@ void keep_tending_ballast(EventLoop& loop, const std::filesystem::path& folder) 
 }
 
 void monitor(EventLoop& loop, Node& node) {
-  loop.monitor(
-      {.metrics = [&](Metrics& metrics) { add_node_metrics(metrics, node.status(loop.now())); },
-       .health = [&]() -> Result<> {
-         TRY(node_health(node.notable_status(loop.now())));
-         if (!node.awaits_placement(loop.now())) return {};
-         return fail(ErrorCode::unavailable,
-                     "it started empty, and has yet to hear which replicas it lacks");
-       }});
+  loop.monitor({.metrics =
+                    [&](Metrics& metrics) {
+                      add_node_metrics(metrics, node.status(loop.now()));
+                      add_spread_metrics(metrics, node.crowded_groups());
+                    },
+                .health = [&]() -> Result<> {
+                  TRY(node_health(node.notable_status(loop.now())));
+                  if (!node.awaits_placement(loop.now())) return {};
+                  return fail(ErrorCode::unavailable,
+                              "it started empty, and has yet to hear which replicas it lacks");
+                }});
   keep_logging_changes(loop, node, {});
 }
 
@@ -149,6 +157,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
                                       .node = id,
                                       .disk_in_memory = in_memory,
                                       .hooks = with_core(hooks, cluster, *self)}));
+  std::string host = hooks.host ? *hooks.host : own_host_at(self->address);
   std::unique_ptr<Node> node;
   TRY(loop->watch(stop_signals.get(), EventLoop::Interest::readable, [&] {
     node->take_leave(loop->now());
@@ -156,13 +165,14 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   }));
   node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
                         {random_seed(), random_seed()}, loop->now()));
+  node->set_host(std::move(host));
 
   // Only now, so that peers are refused at once while the log is being checked.
   Result<> listening = loop->listen(self->address);
   if (listening) {
     monitor(*loop, *node);
     keep_tending_ballast(*loop, folder);
-    keep_listing_former_folders(*loop, *node, *disk);
+    keep_looking_at_disk(*loop, *node, *disk);
     log_event(Level::info, "node_started",
               {{"node", std::to_string(raw(id))},
                {"address", self->address.text()},

@@ -10,11 +10,12 @@ namespace freezeframe {
 
 // ---- Changes that a client may ask for ----
 
-// Adds nodes, or changes their racks.
+// Adds nodes, or changes their racks or hosts.
 struct PutNodes {
   struct Node {
     NodeId id{};
     std::string rack;
+    std::string host;  // If empty, it stays as it is.
   };
 
   std::vector<Node> nodes;

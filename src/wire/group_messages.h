@@ -245,6 +245,22 @@ struct Amend {
   bool trust_disks = false;              // Counts undamaged disks as verified, for a few seconds.
 };
 
+// How many of the cluster's groups have copies closer together than its nodes allow.
+struct CrowdedGroups {
+  std::string shared;         // "host" or "rack".
+  std::uint32_t movable = 0;  // The nodes that are running could do better.
+  std::uint32_t waiting = 0;  // Only nodes that are down could.
+};
+
+// What a node says of itself, apart from any group.
+struct NodeFacts {
+  std::string host;
+  std::uint64_t free_bytes = 0;
+  // An operator has emptied it, and may be about to switch it off. So until it restarts, or is
+  // given a replica for another reason, none is moved to it only to spread copies.
+  bool stands_aside = false;
+};
+
 struct AskStatus {
   struct Placed {
     GroupId group{};
@@ -253,8 +269,10 @@ struct AskStatus {
 
   // From the directory's writer, which then wants no answer: the replicas that the node must have.
   std::optional<std::vector<Placed>> placed;
-  std::optional<Instant> clock;  // The asker's (C2).
-  std::optional<Listed> listed;  // From the directory's writer.
+  std::optional<Instant> clock;        // The asker's (C2).
+  std::optional<Listed> listed;        // From the directory's writer.
+  std::vector<CrowdedGroups> crowded;  // With `placed`, for the node's metrics.
+  bool stand_aside = false;  // From the directory's writer: an operator is emptying this node.
 };
 
 // To the directory's writer, from a replica that has met an id which it was not told of (D1).
@@ -319,6 +337,7 @@ struct ReplicaStatus {
       false;  // It is live and has no ceiling, whether in doubt or for want of a client.
   std::uint32_t free_group_id = 0;  // When asked about the directory: above all that the node has.
   Nodes know_wide_rows;  // Itself, and its peers by their last Hellos, even if they are down.
+  std::optional<NodeFacts> node;  // When asked about the directory.
 };
 
 using GroupMessage =

@@ -164,3 +164,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: "The disk of a takes no more records."}
+
+  - name: copies share a host until they are moved
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_crowded_groups{job="freezeframe",instance="a",shared="host",better_nodes="up"}', values: 4x40 0x40}
+      - {series: 'freezeframe_crowded_groups{job="freezeframe",instance="b",shared="host",better_nodes="up"}', values: 4x40 0x40}
+      - {series: 'freezeframe_crowded_groups{job="freezeframe",instance="a",shared="rack",better_nodes="up"}', values: 0x80}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: FreezeframeCopiesTogether
+        exp_alerts:
+          - exp_labels: {severity: ticket, shared: host, better_nodes: up}
+            exp_annotations: {summary: "Copies of 4 groups share a host. The nodes that are further apart are up."}
+      - eval_time: 12m
+        alertname: FreezeframeCopiesTogether

@@ -105,29 +105,23 @@ class Restore {
     return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present->version});
   }
 
-  // Spares stay spare, and live groups choose first.
+  // Spares stay spare while other nodes are as far apart, and live groups choose first.
   Result<> choose_rosters(const Catalog& present) {
-    std::set<NodeId> nodes;
-    for (const auto& [node, rack] : present.racks) nodes.insert(node);
-    const std::set<NodeId> running = admin_.running(nodes);
+    const std::set<NodeId> running = admin_.running(directory::nodes_of(present));
     for (const NodeId node : running) TRY(calls_.status(node, directory_group));  // Its release.
-    const std::set<NodeId> spares = directory::spares_of(present);
-    if (present.restoring == 0 && nodes.size() - spares.size() >= directory::roster_size) {
-      for (const NodeId spare : spares) nodes.erase(spare);
-    }
-    std::erase_if(nodes, [&](NodeId node) { return !running.contains(node); });
-    if (nodes.size() < directory::roster_size) nodes = running;
-    if (nodes.size() < directory::roster_size) {
+    if (running.size() < directory::roster_size) {
       return fail(ErrorCode::unavailable, "a restore needs three running nodes");
     }
+    const std::set<NodeId> in_use =
+        present.restoring == 0 ? directory::nodes_in_use(present) : running;
     std::vector<GroupId> groups;
     for (const auto& [id, group] : backup_.catalog.groups) {
       if (id != directory_group) groups.push_back(id);
     }
     std::stable_partition(groups.begin(), groups.end(),
                           [&](GroupId id) { return !dataset_of(id).archive; });
-    const std::vector<Nodes> rosters =
-        directory::choose_rosters({.racks = present.racks}, nodes, groups.size());
+    const std::vector<Nodes> rosters = directory::choose_rosters(
+        {.racks = present.racks, .hosts = present.hosts}, running, groups.size(), in_use);
     for (std::size_t i = 0; i < groups.size(); ++i) rosters_[groups[i]] = rosters[i];
     return {};
   }

@@ -66,14 +66,12 @@ class Host {
 
 Result<ClusterFile> write_cluster_file_of(const Assignment& assignment, const Fleet& fleet,
                                           const std::filesystem::path& folder) {
-  constexpr std::uint32_t racks = 3;
   const std::vector<std::uint32_t> hosts = deal_to_hosts(fleet, assignment.addresses.size());
   ClusterFile cluster{.path = folder / "cluster.toml", .id = assignment.cluster, .insecure = true};
   for (ProcessIndex node = 0; node < fleet.scenario().cluster.nodes(); ++node) {
     const auto port = static_cast<std::uint16_t>(assignment.first_port + node);
-    cluster.nodes.push_back({NodeId{node},
-                             {assignment.addresses[hosts[node]], port},
-                             fmt::format("rack-{}", node % racks)});
+    // With no racks, no replica moves unless the scenario has a fault for it.
+    cluster.nodes.push_back({NodeId{node}, {assignment.addresses[hosts[node]], port}});
   }
   const ProcessIndex nodes = fleet.scenario().cluster.nodes();
   for (std::uint32_t index = 0; index < fleet.scenario().cluster.collectors.value_or(0); ++index) {

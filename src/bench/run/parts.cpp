@@ -155,6 +155,8 @@ Result<> run_bench_node(const std::string& cluster_file, NodeId node,
       return disk;
     };
   }
+  // A run puts many machines' worth of nodes on a few, and means each group to share one.
+  hooks.host = name_of(node, '-');
   return run_node(cluster, node, folder, hooks);
 }
 

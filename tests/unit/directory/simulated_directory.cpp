@@ -19,7 +19,9 @@ SimulatedDirectory::SimulatedDirectory(std::uint64_t seed, std::uint32_t groups,
     const auto program = [this, id](sim::Process& self) -> std::unique_ptr<Machine> {
       auto opened =
           Node::open(id, self, self.drive(), self, world_.random().next(), {raw(id)}, self.now());
-      return opened ? std::move(*opened) : nullptr;
+      if (!opened) return nullptr;
+      (*opened)->set_free_bytes(std::uint64_t{1} << 40);
+      return std::move(*opened);
     };
     processes_.emplace_back(world_, fabric_, fmt::format("node-{}", i), id, program).start();
   }

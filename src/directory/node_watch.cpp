@@ -1,0 +1,52 @@
+#include "directory/node_watch.h"
+
+#include "directory/names.h"
+#include "directory/timing.h"
+#include "wire/message.h"
+
+namespace freezeframe::directory {
+
+Duration quiet_interval(const Catalog& catalog) {
+  return std::min(timing::quiet_interval_max, catalog.replace_after.value_or(1h) / 4);
+}
+
+void NodeWatch::ask_all(Network& network, const Catalog& catalog) {
+  gone_after_ = quiet_interval(catalog) * 5 / 2;  // One answer may be lost.
+  for (const auto& [node, rack] : catalog.racks) {
+    network.send(peer_of(node), {directory_group, AskStatus{}});
+  }
+}
+
+void NodeWatch::on_status(NodeId from, const ReplicaStatus& status, Now now) {
+  const bool was_running = find(from, now) != nullptr;
+  Heard& heard = heard_[from];
+  heard = {was_running ? heard.since : now.steady, now.steady, status.node};
+}
+
+const NodeWatch::Heard* NodeWatch::find(NodeId node, Now now) const {
+  const auto found = heard_.find(node);
+  if (found == heard_.end() || now.steady >= found->second.last + gone_after_) return nullptr;
+  return &found->second;
+}
+
+std::set<NodeId> NodeWatch::running(Now now) const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, heard] : heard_) {
+    if (find(node, now) != nullptr) nodes.insert(node);
+  }
+  return nodes;
+}
+
+PutNodes NodeWatch::news_for(const Catalog& catalog, Now now) const {
+  PutNodes news;
+  for (const auto& [node, rack] : catalog.racks) {
+    const Heard* heard = find(node, now);
+    if (heard == nullptr || !heard->facts || heard->facts->host.empty()) continue;
+    const std::string& host = heard->facts->host;
+    if (host != catalog.host_of(node) && check_text("a host's name", host))
+      news.nodes.push_back({node, rack, host});
+  }
+  return news;
+}
+
+}  // namespace freezeframe::directory

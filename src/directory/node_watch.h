@@ -1,0 +1,41 @@
+// Which nodes are running, as the directory's writer hears it, and what each says of itself.
+#pragma once
+
+#include <set>
+
+#include "base/host.h"
+#include "wire/directory_messages.h"
+#include "wire/group_messages.h"
+
+namespace freezeframe::directory {
+
+// How often nodes, and groups that have nothing to do, are asked how they are.
+Duration quiet_interval(const Catalog& catalog);
+
+class NodeWatch {
+ public:
+  struct Heard {
+    Uptime since = never;  // It has answered without a break from then on.
+    Uptime last = long_ago;
+    std::optional<NodeFacts> facts;  // A release up to 0.6.0 gives none.
+  };
+
+  void ask_all(Network& network, const Catalog& catalog);
+  void on_status(NodeId from, const ReplicaStatus& status, Now now);
+
+  // It counts as having only just come.
+  void unsettle(NodeId node, Now now) { heard_[node].since = now.steady; }
+
+  // Null unless it is running.
+  const Heard* find(NodeId node, Now now) const;
+  std::set<NodeId> running(Now now) const;
+
+  // The nodes that are on another host than the catalogue says.
+  PutNodes news_for(const Catalog& catalog, Now now) const;
+
+ private:
+  std::map<NodeId, Heard> heard_;
+  Duration gone_after_{};
+};
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,58 @@
+// Where the nodes are, and the one measure of how far apart a group's copies are.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "wire/directory_messages.h"
+
+namespace freezeframe::directory {
+
+// What several nodes may share, and lose together. The narrowest comes first.
+enum class Domain : std::uint8_t { host, rack };
+inline constexpr std::array all_domains{Domain::host, Domain::rack};
+
+std::string_view name_of(Domain domain);
+
+// For each Domain, the pairs of nodes that share one. Less is further apart. It compares in that
+// order, so no spread over racks is bought with a shared host.
+using Crowding = std::array<std::uint8_t, all_domains.size()>;
+
+// Copies that are closer together than they need be.
+struct Crowd {
+  Domain domain{};
+  std::string name;  // Of the host or the rack.
+  Nodes nodes;
+};
+
+class Topology {
+ public:
+  explicit Topology(const Catalog& catalog);
+
+  // A number for the node's host or rack. A node shares none that is unknown.
+  std::uint64_t place_of(NodeId node, Domain domain) const;
+
+  Crowding crowding(std::span<const NodeId> nodes) const;
+
+  // What `node` would add to the crowding of `others`.
+  Crowding crowding_beside(NodeId node, std::span<const NodeId> others) const;
+
+  // Of the best roster that these nodes can make. Empty if they are too few.
+  std::optional<Crowding> least_crowding(const std::set<NodeId>& nodes) const;
+
+  // Empty unless the roster is more crowded than `least`.
+  std::optional<Crowd> crowd_in(std::span<const NodeId> roster,
+                                const std::optional<Crowding>& least) const;
+
+ private:
+  using Places = std::array<std::uint64_t, all_domains.size()>;
+
+  Places places_of(NodeId node) const;
+
+  std::map<NodeId, Places> places_;
+  std::vector<std::string> names_;  // By place.
+};
+
+inline std::span<const NodeId> span_of(const Nodes& nodes) { return {nodes.data(), nodes.size()}; }
+
+}  // namespace freezeframe::directory
