@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import tempfile
@@ -65,6 +66,20 @@ def test_systemd_accepts_the_units(root: Path, tmp_path: Path) -> None:
     checked = subprocess.run(["systemd-analyze", "verify", "--man=no", *units.glob("*.service")],
                              capture_output=True, text=True)
     assert checked.returncode == 0 and "freezeframe" not in checked.stderr, checked.stderr
+
+
+def test_a_node_s_unit_waits_until_the_clock_is_synchronised(tmp_path: Path) -> None:
+    units = ROOT / "packaging/systemd"
+    for order in "Wants", "After":
+        assert re.search(rf"^{order}=.*freezeframe_clock.service",
+                         (units / "freezeframe-node@.service").read_text(), re.M)
+    command = (units / "freezeframe_clock.service").read_text().partition("ExecStart=-")[2]
+    calls = tmp_path / "calls"
+    (mock := tmp_path / "timedatectl").write_text(
+        f"#!/bin/sh\n[ -e {calls} ] && echo yes || echo no\necho >> {calls}\n")
+    mock.chmod(0o755)
+    subprocess.run(shlex.split(command), env={"PATH": f"{tmp_path}:/usr/bin:/bin"}, check=True)
+    assert calls.read_text() == "\n\n"
 
 
 def test_the_program_gets_the_system_s_fixes(root: Path) -> None:
