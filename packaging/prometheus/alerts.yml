@@ -12,6 +12,12 @@ groups:
       - record: freezeframe:device_up
         expr: freezeframe_device_up or 0 * freezeframe:device_up and on (job, instance) up == 0
 
+      # A node of 0.6.0 gives no lateness.
+      - record: freezeframe:frontier_overdue_seconds
+        expr: |
+          (freezeframe_frontier_lag_seconds >= -1)
+          - (freezeframe_lateness_seconds or 0 * freezeframe_frontier_lag_seconds)
+
       - alert: FreezeframeClusterDown
         expr: absent(freezeframe_replica_state)
         for: 1m
@@ -19,17 +25,38 @@ groups:
         annotations:
           summary: No node reports a replica.
 
+      # A node whose clock is far behind cannot tell, and must not hide what the others say.
       - alert: FreezeframeFrontierStalled
-        expr: min by (group) (freezeframe_frontier_lag_seconds) > 1
+        expr: min by (group) (freezeframe:frontier_overdue_seconds) > 1
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No replica of group {{ $labels.group }} can answer for the last second.
+          summary: Group {{ $labels.group }} is over a second behind what its lateness allows.
 
+      - alert: FreezeframeGroupClocksBehind
+        expr: max by (group) (freezeframe_frontier_lag_seconds) < -1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Group {{ $labels.group }} takes no records, as its clocks are behind its frontier.
+
+      - alert: FreezeframeClockBehind
+        expr: max by (instance) (freezeframe_frontier_lag_seconds) < -1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: The clock of {{ $labels.instance }} is behind the frontier of its groups.
+
+      # A sound replica of a finished archive has no series, and nor has a dropped group. So one
+      # series that is not working proves nothing, unless the group is live or is the directory.
       - alert: FreezeframeGroupDown
         expr: |
-          sum by (group) (freezeframe:replica_working) < 2
-          or sum by (group) (freezeframe_replica_missing) >= 2
+          (
+            count by (group) (freezeframe:replica_working == 0 or freezeframe_replica_missing == 1) >= 2
+            or count by (group) (
+              freezeframe_frontier_lag_seconds or freezeframe:replica_working{group="directory"})
+          )
+          unless sum by (group) (freezeframe:replica_working) >= 2
         for: 1m
         labels: {severity: page}
         annotations:
@@ -65,12 +92,13 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} takes no more records.
 
+      # Substations often use the same addresses. Only the two gateways of a pair share a slot.
       - alert: FreezeframeDeviceDown
-        expr: max by (device) (freezeframe:device_up) == 0
+        expr: max by (dataset, slot, device) (freezeframe:device_up) == 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No gateway records device {{ $labels.device }}.
+          summary: No gateway{{ with $labels.slot }} of slot {{ . }}{{ end }} records device {{ $labels.device }}.
 
       - alert: FreezeframeSpoolFailing
         expr: freezeframe_gateway_spool_ok == 0
@@ -96,19 +124,19 @@ groups:
 
       - alert: FreezeframeFramesMissing
         expr: |
-          sum by (device) (increase(freezeframe_device_missing_frames_total[10m])) > 0
-          or sum by (device) (increase(freezeframe_device_damaged_frames_total[10m])) > 0
-          or sum by (device) (increase(freezeframe_device_dropped_frames_total[10m])) > 0
+          sum by (dataset, slot, device) (increase(freezeframe_device_missing_frames_total[10m])) > 0
+          or sum by (dataset, slot, device) (increase(freezeframe_device_damaged_frames_total[10m])) > 0
+          or sum by (dataset, slot, device) (increase(freezeframe_device_dropped_frames_total[10m])) > 0
         labels: {severity: ticket}
         annotations:
-          summary: Frames of device {{ $labels.device }} are missing, damaged or dropped.
+          summary: Frames of device {{ $labels.device }}{{ with $labels.slot }} in slot {{ . }}{{ end }} are missing, damaged or dropped.
 
       - alert: FreezeframeDeviceRefused
-        expr: max by (device) (freezeframe_device_refused) == 1
+        expr: max by (dataset, slot, device) (freezeframe_device_refused) == 1
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Some PMU of device {{ $labels.device }} is not being recorded.
+          summary: Some PMU of device {{ $labels.device }}{{ with $labels.slot }} in slot {{ . }}{{ end }} is not being recorded.
 
       - alert: FreezeframeSpoolFilling
         expr: freezeframe_gateway_spool_bytes / freezeframe_gateway_spool_limit_bytes > 0.5
@@ -136,10 +164,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} keeps falling behind group {{ $labels.group }}."
+          summary: "{{ $labels.instance }} is mostly behind group {{ $labels.group }}: it is slow, or still copying."
 
+      # A replica that has not measured its disk gives zero.
       - alert: FreezeframeDiskFilling
-        expr: predict_linear(min by (instance) (freezeframe_disk_free_bytes)[1h:1m], 24 * 3600) < 0
+        expr: predict_linear(min by (instance) (freezeframe_disk_free_bytes > 0)[1h:1m], 24 * 3600) < 0
         for: 30m
         labels: {severity: ticket}
         annotations:

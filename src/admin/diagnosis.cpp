@@ -8,6 +8,7 @@
 #include "admin/sensor_listing.h"
 #include "admin/timing.h"
 #include "base/fail.h"
+#include "directory/placement.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -32,7 +33,7 @@ GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
     roster = best->config->replicas();
     if (best->config->settings.kind == DatasetKind::live &&
         diagnosis.frontier > beginning_of_time) {
-      diagnosis.lag = std::max(best->clock - diagnosis.frontier, 0ns);
+      diagnosis.lag = lag_of(status);
     }
   }
   for (const NodeId node : roster) {
@@ -165,23 +166,60 @@ void warn_of_missing_replicas(const Survey& survey, Diagnosis& diagnosis) {
   }
 }
 
-void warn_of_nodes(const Survey& survey, Diagnosis& diagnosis) {
+std::string fate_of_dead_replicas(const Survey& survey) {
+  const std::optional<Duration>& after = survey.catalog->replace_after;
+  const auto is_running = [&](NodeId node) {
+    return survey.nodes.contains(node) && survey.nodes.at(node).running;
+  };
+  if (!survey.has_writer) return "no replica is replaced while the directory is down";
+  if (!after)
+    return "no spare will take a dead replica's place, because of `replace --after never`";
+  if (std::ranges::none_of(directory::spares_of(*survey.catalog), is_running))
+    return "no spare will take a dead replica's place, because none is running";
+  return fmt::format("a spare takes a dead replica's place after {}, if its group has two others",
+                     format_duration(*after));
+}
+
+void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
+  std::set<NodeId> holders;
+  for (const auto& [id, group] : survey.catalog->groups) {
+    for (const NodeId node : replicas_of(group)) holders.insert(node);
+  }
   Nodes down;
-  const NodeDiagnosis* first_full = nullptr;
-  bool has_spare = false;
+  Nodes down_and_empty;
   for (const NodeDiagnosis& node : diagnosis.nodes) {
-    if (node.state == "down") down.push_back(node.id);
-    has_spare = has_spare || node.state == "spare";
+    if (node.state != "down") continue;
+    (holders.contains(node.id) || !survey.has_writer ? down : down_and_empty).push_back(node.id);
+  }
+  if (!down.empty()) {
+    diagnosis.warnings.push_back(
+        fmt::format("no answer from {}; {}", describe_nodes(down), fate_of_dead_replicas(survey)));
+  }
+  if (!down_and_empty.empty()) {
+    diagnosis.warnings.push_back(
+        fmt::format("no answer from {}; no replica is there", describe_nodes(down_and_empty)));
+  }
+}
+
+// It looks like a spare, but would never be used.
+void warn_of_strange_nodes(const Survey& survey, Diagnosis& diagnosis) {
+  Nodes strange;
+  for (const NodeDiagnosis& node : diagnosis.nodes) {
+    if (node.state == "spare" && !survey.catalog->racks.contains(node.id))
+      strange.push_back(node.id);
+  }
+  if (strange.empty() || !survey.has_writer) return;
+  diagnosis.warnings.push_back(
+      fmt::format("the directory does not know of {}; run `freezeframe init HOSTS --create`",
+                  describe_nodes(strange)));
+}
+
+void warn_of_filling_disks(Diagnosis& diagnosis) {
+  const NodeDiagnosis* first_full = nullptr;
+  for (const NodeDiagnosis& node : diagnosis.nodes) {
     if (node.full_in && (first_full == nullptr || node.full_in < first_full->full_in)) {
       first_full = &node;
     }
-  }
-  if (!down.empty()) {
-    const std::optional<Duration>& after = survey.catalog->replace_after;
-    diagnosis.warnings.push_back(fmt::format(
-        "no answer from {}; {}", describe_nodes(down),
-        after && has_spare ? "a spare takes a dead replica's place after " + format_duration(*after)
-                           : "no spare will take a dead replica's place"));
   }
   if (first_full != nullptr && first_full->full_in < warn_of_full_disk) {
     diagnosis.warnings.push_back(
@@ -346,7 +384,9 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   std::ranges::move(warnings_of(diagnosis.crowded), std::back_inserter(diagnosis.warnings));
   warn_of_groups(survey, diagnosis);
   warn_of_missing_replicas(survey, diagnosis);
-  warn_of_nodes(survey, diagnosis);
+  warn_of_silent_nodes(survey, diagnosis);
+  warn_of_strange_nodes(survey, diagnosis);
+  warn_of_filling_disks(diagnosis);
   warn_of_processes(survey, diagnosis);
   std::ranges::move(clock_warnings(survey), std::back_inserter(diagnosis.warnings));
   warn_of_versions(diagnosis);

@@ -80,8 +80,11 @@ Holdup without_majority(const Group& group, const GroupStatus& status) {
 // The others can go on without one full disk, unless they are too few.
 std::optional<Holdup> held_by_disks(const Group& group, const GroupStatus& status) {
   const auto is_full = [](const ReplicaStatus* replica) { return replica && replica->full; };
-  const auto can_store = [](const ReplicaStatus* replica) { return replica && !replica->full; };
+  const auto can_store = [](const ReplicaStatus* replica) {
+    return !is_out(replica) && !replica->full;
+  };
   const Nodes full = replicas_where(group, status, is_full);
+  if (replicas_where(group, status, is_out).size() >= majority) return {};  // Room would not help.
   if (full.empty() || replicas_where(group, status, can_store).size() >= majority) return {};
   return Holdup{
       .group = group.id,
@@ -168,11 +171,7 @@ std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
   }
   const Stream* stream = last ? best.config->find(last->stream) : nullptr;
   if (stream == nullptr) return std::nullopt;
-  // The least lag that any replica sees, so that one wrong clock blames nobody.
-  Duration lag = Duration::max();
-  for (const auto& [node, replica] : status) {
-    if (is_verified(replica)) lag = std::min(lag, replica.clock - frontier_of(status));
-  }
+  const Duration lag = lag_of(status);
   const bool idle = stream->slot == clock_slot;
   const Duration expected = best.config->settings.lateness + lag_allowed +
                             (idle ? 2 * protocol::timing::idle_clock_step : 0ms);
@@ -193,6 +192,20 @@ std::string_view name_of(Holdup::Kind kind) {
   constexpr std::array names{"replica", "gateway", "sensor", "archive",
                              "lost",    "empty",   "disk",   "clock"};
   return names.at(static_cast<std::size_t>(kind));
+}
+
+// One wrong clock must neither blame anybody nor hide a stall. So it goes by the middle one, or by
+// the earlier of two unless that is behind the frontier.
+Duration lag_of(const GroupStatus& status) {
+  const Instant frontier = frontier_of(status);
+  std::vector<Instant> clocks;
+  for (const auto& [node, replica] : status) {
+    if (is_verified(replica)) clocks.push_back(replica.clock);
+  }
+  if (clocks.empty()) return {};
+  std::ranges::sort(clocks);
+  const bool first_is_wrong = clocks.size() == 2 && clocks.front() + timing::answer_wait < frontier;
+  return std::max(clocks.at(first_is_wrong ? 1 : (clocks.size() - 1) / 2) - frontier, 0ns);
 }
 
 std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {

@@ -30,6 +30,9 @@ struct Holdup {
 
 std::string_view name_of(Holdup::Kind kind);
 
+// How far a live group's frontier is behind its clocks.
+Duration lag_of(const GroupStatus& status);
+
 // Empty if the group is as far on as its dataset's lateness lets it be.
 std::optional<Holdup> holdup_of(const Survey& survey, const Group& group);
 

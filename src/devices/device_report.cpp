@@ -63,13 +63,18 @@ std::vector<DeviceReport> report_devices(Feed& feed, const GatewaySettings& sett
   feed.visit([&](Feed::State& state) {
     for (const auto& device : state.devices) reports.push_back(report_of(*device));
   });
+  for (DeviceReport& report : reports) {
+    report.slot = settings.slot;
+    report.dataset = settings.dataset;
+  }
   return reports;
 }
 
 void add_metrics(Metrics& metrics, const std::vector<DeviceReport>& devices) {
   const auto seconds = [](Duration span) { return std::chrono::duration<double>(span).count(); };
   for (const DeviceReport& device : devices) {
-    const Metrics::Labels labels{{"device", device.device}};
+    const Metrics::Labels labels{
+        {"device", device.device}, {"slot", device.slot}, {"dataset", device.dataset}};
     const auto state = [&](std::string_view name, std::string_view help, bool value) {
       metrics.gauge(name, help, value ? 1 : 0, labels);
     };

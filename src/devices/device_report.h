@@ -19,6 +19,9 @@ struct DeviceReport {
   RouteLosses records;
   std::string refusal;                // Why some PMU of it is not recorded.
   std::vector<std::string> troubles;  // All else that is wrong with it now.
+  // Of its gateway. Substations often use the same addresses, and only a pair shares these two.
+  std::string slot;
+  std::string dataset;
 };
 
 std::vector<DeviceReport> report_devices(Feed& feed, const GatewaySettings& settings);

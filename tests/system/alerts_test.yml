@@ -179,3 +179,89 @@ tests:
             exp_annotations: {summary: "Copies of 4 groups share a host. The nodes that are further apart are up."}
       - eval_time: 12m
         alertname: FreezeframeCopiesTogether
+
+  - name: a long lateness is no stall, until the frontier passes it
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_frontier_lag_seconds{job="freezeframe",instance="a",group="0"}', values: 5.1x20 7x20}
+      - {series: 'freezeframe_lateness_seconds{job="freezeframe",instance="a",group="0"}', values: 5x41}
+      - {series: 'freezeframe_frontier_lag_seconds{job="freezeframe",instance="old",group="1"}', values: 0x20 2x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: FreezeframeFrontierStalled
+      - eval_time: 8m
+        alertname: FreezeframeFrontierStalled
+        exp_alerts:
+          - exp_labels: {severity: page, group: 0}
+            exp_annotations: {summary: "Group 0 is over a second behind what its lateness allows."}
+          - exp_labels: {severity: page, group: 1}
+            exp_annotations: {summary: "Group 1 is over a second behind what its lateness allows."}
+
+  - name: a clock that is behind hides no stall, and is named
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_frontier_lag_seconds{job="freezeframe",instance="a",group="0"}', values: -3600x20}
+      - {series: 'freezeframe_frontier_lag_seconds{job="freezeframe",instance="b",group="0"}', values: 9x20}
+      - {series: 'freezeframe_frontier_lag_seconds{job="freezeframe",instance="a",group="1"}', values: -3600x20}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: FreezeframeFrontierStalled
+        exp_alerts:
+          - exp_labels: {severity: page, group: 0}
+            exp_annotations: {summary: "Group 0 is over a second behind what its lateness allows."}
+      - eval_time: 3m
+        alertname: FreezeframeGroupClocksBehind
+        exp_alerts:
+          - exp_labels: {severity: page, group: 1}
+            exp_annotations: {summary: "Group 1 takes no records, as its clocks are behind its frontier."}
+      - eval_time: 3m
+        alertname: FreezeframeClockBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "The clock of a is behind the frontier of its groups."}
+
+  - name: two substations have a device at one address, and one of them has a pair
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_device_up{job="freezeframe",instance="a",device="10.0.0.5",slot="alder",dataset="live"}', values: 1x20}
+      - {series: 'freezeframe_device_up{job="freezeframe",instance="a2",device="10.0.0.5",slot="alder",dataset="live"}', values: 0x20}
+      - {series: 'freezeframe_device_up{job="freezeframe",instance="b",device="10.0.0.5",slot="birch",dataset="live"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: FreezeframeDeviceDown
+        exp_alerts:
+          - exp_labels: {severity: page, device: 10.0.0.5, slot: birch, dataset: live}
+            exp_annotations: {summary: "No gateway of slot birch records device 10.0.0.5."}
+
+  - name: a dataset is dropped while a node is down, and one copy of an archive fails
+    interval: 15s
+    input_series:
+      - {series: 'up{job="freezeframe",instance="a"}', values: 1x7 0x60}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="a",group="5",state="member"}', values: 1x7 stale}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="b",group="5",state="member"}', values: 1x12 stale}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="c",group="5",state="member"}', values: 1x12 stale}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="b",group="6",state="member"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: FreezeframeGroupDown
+
+  - name: a live group has one replica, and the others were never scraped
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="a",group="0",state="member"}', values: 1x20}
+      - {series: 'freezeframe_frontier_lag_seconds{job="freezeframe",instance="a",group="0"}', values: 9x20}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: FreezeframeGroupDown
+        exp_alerts:
+          - exp_labels: {severity: page, group: 0}
+            exp_annotations: {summary: "Group 0 has fewer than two working replicas."}
+
+  - name: a replica that fails does not make its disk seem to fill
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_disk_free_bytes{job="freezeframe",instance="a",group="0"}', values: 1000000x400}
+      - {series: 'freezeframe_disk_free_bytes{job="freezeframe",instance="a",group="1"}', values: 1000000x200 0x200}
+    alert_rule_test:
+      - eval_time: 90m
+        alertname: FreezeframeDiskFilling

@@ -98,6 +98,8 @@ def test_under_tls_the_pages_need_a_certificate(make_cluster: Callable[..., Clus
 def test_the_alerts_use_only_metrics_that_exist(every_page: list[str]) -> None:
     offered = set(re.findall(r"\w+", " ".join(every_page)))
     assert set(re.findall(r"freezeframe_\w+", ALERTS.read_text())) <= offered
+    assert re.search(r'^freezeframe_device_up{device=".+",slot=".+",dataset="live"}', every_page[1],
+                     re.M)
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")

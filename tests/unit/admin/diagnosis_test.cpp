@@ -162,6 +162,37 @@ TEST_F(Diagnose, BlamesFullDisksAndNotTheGateway) {
   EXPECT_EQ(diagnosis().nodes[2].state, "full");
 }
 
+TEST_F(Diagnose, OneSlowClockHidesNoStall) {
+  set_lag(5s, 5s);
+  replica(0).clock -= 1h;
+  EXPECT_EQ(diagnosis().held_by.value().gateway, "north");
+  EXPECT_EQ(diagnosis().lag, 5s);
+  survey.status[group].erase(NodeId{2});
+  EXPECT_EQ(diagnosis().held_by.value().gateway, "north");
+}
+
+TEST_F(Diagnose, BlamesAFullDiskOnlyWhereRoomWouldHelp) {
+  set_lag(5s, 5s);
+  replica(0).full = true;
+  replica(1) = {.role = ReplicaStatus::Role::failed};
+  EXPECT_EQ(diagnosis().held_by.value().kind, Holdup::Kind::disk);
+  survey.status[group].erase(NodeId{2});
+  EXPECT_THAT(diagnosis().held_by.value().nodes, ElementsAre(NodeId{1}, NodeId{2}));
+}
+
+TEST_F(Diagnose, PromisesOnlyASpareThatTheDirectoryWouldTake) {
+  survey.status[group].erase(NodeId{2});
+  survey.nodes[NodeId{3}] = {.running = true};
+  survey.nodes[NodeId{4}] = {};
+  EXPECT_THAT(diagnosis().warnings, ElementsAre(HasSubstr("node 2; no spare will take"),
+                                                HasSubstr("node 4; no replica is there"),
+                                                HasSubstr("does not know of node 3")));
+  Catalog catalog = *survey.catalog;
+  catalog.racks[NodeId{3}] = "";
+  survey.catalog = std::make_shared<Catalog>(catalog);
+  EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("node 2; a spare takes")));
+}
+
 TEST_F(Diagnose, WarnsOfMixedVersions) {
   for (auto& [node, machine] : survey.nodes) machine.version = raw(node) == 0 ? "0.1.0" : "0.2.0";
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("0.1.0 on 1, 0.2.0 on 2")));
