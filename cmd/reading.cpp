@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "frontend/doubt_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/span_start.h"
 #include "operator.h"
@@ -150,6 +151,8 @@ void Reading::print_later_names(Instant at) const {
 
 void Reading::print_late_notice(std::span<const Instant> instants) {
   print_later_names(instants.back());
+  const std::string doubt = find_doubt_notice(*reader_, instants, options_).text();
+  if (!doubt.empty()) fmt::print(stderr, "{}\n", doubt);
   const std::string text =
       options_.revision ? "with late records, at revision " + format_instant(*options_.revision)
                         : find_late_notice(*reader_, instants, options_).text();

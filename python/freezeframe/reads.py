@@ -80,7 +80,7 @@ def _unrounded(is_integer: Array, **columns: Array) -> dict[str, Column]:
 
 
 class Answer:
-    """What a read knows of late records."""
+    """What a read knows of late records, and of values that may be wrong."""
 
     def _answers(
         self, source: Source, instants: Sequence[int], options: _native.ReadOptions
@@ -98,6 +98,12 @@ class Answer:
         """Those for which `with_late` would show more. None if that could not be found out."""
         source, instants, options = self._read
         return source.reader.sensors_with_late_records(instants, options)
+
+    @functools.cached_property
+    def sensors_in_doubt(self) -> list[str] | None:
+        """Those that a gateway may have read by the wrong scale. None if that is not known."""
+        source, instants, options = self._read
+        return source.reader.sensors_in_doubt(instants, options)
 
 
 class Picture(Table, Answer):

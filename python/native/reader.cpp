@@ -4,6 +4,7 @@
 #include "binding.h"
 #include "chunk.h"
 #include "freezeframe/extent.h"
+#include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/report_stream.h"
@@ -147,12 +148,22 @@ auto sensors_with_gaps(Reader& reader, std::int64_t from, std::int64_t to,
   return find_gap_notice(reader, instant(from), instant(to), options).sensors;
 }
 
+std::vector<Instant> instants_of(const std::vector<std::int64_t>& nanos) {
+  std::vector<Instant> instants;
+  std::ranges::transform(nanos, std::back_inserter(instants), instant);
+  return instants;
+}
+
 auto sensors_with_late_records(Reader& reader, const std::vector<std::int64_t>& nanos,
                                const ReadOptions& options) {
   const py::gil_scoped_release released;
-  std::vector<Instant> instants;
-  std::ranges::transform(nanos, std::back_inserter(instants), instant);
-  return find_late_notice(reader, instants, options).sensors;
+  return find_late_notice(reader, instants_of(nanos), options).sensors;
+}
+
+auto sensors_in_doubt(Reader& reader, const std::vector<std::int64_t>& nanos,
+                      const ReadOptions& options) {
+  const py::gil_scoped_release released;
+  return find_doubt_notice(reader, instants_of(nanos), options).sensors;
 }
 
 ReadOptions with_revision(Reader& reader, std::int64_t to, ReadOptions options,
@@ -260,6 +271,7 @@ void bind_reader(py::module_& module) {
       .def("gaps", read_gaps)
       .def("sensors_with_gaps", sensors_with_gaps)
       .def("sensors_with_late_records", sensors_with_late_records)
+      .def("sensors_in_doubt", sensors_in_doubt)
       .def("with_revision", with_revision)
       .def("catalog_at", catalog_at)
       .def("dataset_of", dataset_of)

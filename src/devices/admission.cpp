@@ -50,13 +50,14 @@ void log_wild_clock(const std::string& device, const Measurement& measured) {
 
 Admission::Admission(const GatewaySettings& settings, std::set<std::string> names,
                      std::string cluster_file, Feed& feed, Admin& admin, Gateway& gateway,
-                     SensorDelays& delays)
+                     SensorDelays& delays, DoubtedValues& doubts)
     : settings_(settings),
       names_(std::move(names)),
       feed_(feed),
       admin_(admin),
       gateway_(gateway),
       delays_(delays),
+      doubts_(doubts),
       comparison_(std::move(cluster_file), settings.dataset, feed),
       fits_(settings.devices.size()) {}
 
@@ -71,21 +72,25 @@ void Admission::step() {
   // A sensor may have been retired or restored, or the lateness set.
   const std::uint64_t version = gateway_.catalog()->version;
   if (std::exchange(catalog_version_, version) == version && !news &&
-      steady_now() < std::min(retry_at_, look_at_))
+      steady_now() < std::min({retry_at_, look_at_, tell_at_}))
     return;
   retry_at_ = never;
   reconcile();
+  tell_at_ = doubts_.any() ? steady_now() + timing::tell_of_doubts_every : never;
 }
 
 void Admission::reconcile() {
   // The gateway keeps asking a silent directory, and so shows when that is worth a wait again.
   const bool is_silent = admin_.stale() && admin_.cached()->version >= catalog_version_;
-  const Result<CatalogPtr> catalog = admin_.catalog(is_silent ? 0s : directory::timing::brief_wait);
+  Result<CatalogPtr> catalog = admin_.catalog(is_silent ? 0s : directory::timing::brief_wait);
   if (!catalog) return try_again(catalog.error());
   catalog_version_ = std::min(catalog_version_, (*catalog)->version);  // The next step asks again.
-  const Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
+  Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
   if (!dataset) return try_again(dataset.error());
-  std::vector<Request> requests = decide(**catalog, **dataset, survey(**dataset));
+  const std::vector<Seen> routes = survey(**dataset);
+  catalog = tell_of_doubts(*catalog);
+  dataset = (*catalog)->dataset(settings_.dataset);
+  std::vector<Request> requests = decide(**catalog, **dataset, routes);
   // Sensors that it knows do not wait for a silent directory to raise the lateness.
   const bool fits_first = !admin_.stale();
   if (fits_first) fit_lateness(**dataset, requests);
@@ -95,6 +100,19 @@ void Admission::reconcile() {
   register_new(**dataset, requests);
   // Until now an old sensor has held the seal, so that the first records of a new one are on time.
   release_unused(**dataset);
+}
+
+// Gives the catalogue that has them.
+CatalogPtr Admission::tell_of_doubts(CatalogPtr catalog) {
+  if (!doubts_.any()) return catalog;
+  const Dataset& dataset = *catalog->find(settings_.dataset);
+  const std::vector<SensorSpec> specs =
+      doubts_.lacking_in(dataset, !admin_.stale(), SensorChooser(dataset, settings_, names_));
+  // The first step takes on the sensors that it knows, and they do not wait for a silent directory.
+  if (specs.empty() || (admin_.stale() && adopted_.empty())) return catalog;
+  const auto told = admin_.register_sensors(dataset.name, specs);
+  if (!told) log_event(Level::warning, "admission_delayed", {{"why", told.error().message}});
+  return admin_.cached();
 }
 
 // Also forgets the routes that have no more to give, and shuts those of retired sensors.

@@ -4,6 +4,7 @@
 
 #include "admin/admin.h"
 #include "devices/comparison.h"
+#include "devices/doubted_values.h"
 #include "devices/feed.h"
 #include "devices/sensor_choice.h"
 #include "freezeframe/gateway.h"
@@ -14,7 +15,8 @@ class Admission {
  public:
   // `names` are those that this gateway has had. The references must outlive it.
   Admission(const GatewaySettings& settings, std::set<std::string> names, std::string cluster_file,
-            Feed& feed, Admin& admin, Gateway& gateway, SensorDelays& delays);
+            Feed& feed, Admin& admin, Gateway& gateway, SensorDelays& delays,
+            DoubtedValues& doubts);
 
   // Call every few milliseconds. It may block on the directory.
   void step();
@@ -53,6 +55,7 @@ class Admission {
   enum class Fit { nothing, first_frames, whole };
 
   void reconcile();
+  CatalogPtr tell_of_doubts(CatalogPtr catalog);
   std::vector<Seen> survey(const Dataset& dataset);
   std::vector<Request> decide(const Catalog& catalog, const Dataset& dataset,
                               const std::vector<Seen>& routes);
@@ -75,6 +78,7 @@ class Admission {
   Admin& admin_;
   Gateway& gateway_;
   SensorDelays& delays_;
+  DoubtedValues& doubts_;
   Comparison comparison_;
   std::map<RoutePtr, std::set<SensorId>>
       others_;                   // Sensors that a comparison showed not to be its.
@@ -89,6 +93,7 @@ class Admission {
   std::map<std::string, Uptime> awaiting_sender_since_;  // By device.
   std::uint64_t catalog_version_ = 0;
   Uptime retry_at_ = never;
+  Uptime tell_at_ = never;  // Of the doubts that are left.
   Uptime on_time_from_ = long_ago;
 };
 

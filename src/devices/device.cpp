@@ -5,14 +5,11 @@
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
-namespace {
 
 bool is_same(const SensorSpec& one, const SensorSpec& other) {
   return one.name == other.name && one.channels == other.channels && one.tags == other.tags &&
          one.timing == other.timing && one.installation == other.installation;
 }
-
-}  // namespace
 
 Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time)
     : settings(std::move(given)),
@@ -58,6 +55,19 @@ void Device::on_config(const c37::ConfigPtr& changed) {
   routed_ = false;
 }
 
+// If its CFG-3 gives other values than its CFG-2, any that were read by the latter were wrong.
+void Device::doubt_config2(Instant until) {
+  const c37::ConfigPtr second = link.retold_config();
+  const bool had_config3 = routed_config_ ? routed_config_->kind == c37::FrameKind::config3
+                                          : link.last_run_had_config3();
+  if (had_config3 || !second || !retells(*second, *config)) return;
+  for (std::size_t place = 0; place < config->pmus.size(); ++place) {
+    if (give_same_values(config->pmus[place], second->pmus[place])) continue;
+    misread_spans.push_back(
+        {{spec_of(*second, place), label, config->data_rate}, {beginning_of_time, until}});
+  }
+}
+
 // A PMU that is described as before keeps its route, so it never waits for another's new sensor.
 void Device::find_routes() {
   std::vector<RoutePtr> routes;
@@ -70,6 +80,7 @@ void Device::find_routes() {
   }
   leave_routes();
   routes_ = std::move(routes);
+  routed_config_ = config;
 }
 
 void Device::leave_routes() {
@@ -78,7 +89,10 @@ void Device::leave_routes() {
 }
 
 void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
-  if (!std::exchange(routed_, true)) find_routes();
+  if (!std::exchange(routed_, true)) {
+    doubt_config2(router_.retimed(read_arrival));
+    find_routes();
+  }
   const c37::FrameTime when = time_of(frame, config->time_base);
   const Instant as_given{when.time.time_since_epoch()};
   const Duration delay = read_arrival - as_given;
@@ -113,9 +127,19 @@ void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
 }
 
 void Device::on_unannounced_change(Instant from, Instant to) {
-  const std::string first =
-      format_instant(router_.retimed(from) - std::max<Duration>(last_delay, 0s));
-  const std::string last = format_instant(router_.retimed(to));
+  const DoubtedSpan span{router_.retimed(from) - std::max<Duration>(last_delay, 0s),
+                         router_.retimed(to)};
+  // The routes are still those of the former configuration, whose frames had the same layout.
+  for (std::size_t place = 0; place < routes_.size(); ++place) {
+    c37::Pmu former = routed_config_->pmus[place];
+    if (place < config->pmus.size()) former.change_count = config->pmus[place].change_count;
+    if (place >= config->pmus.size() || former != config->pmus[place] ||
+        routed_config_->time_base != config->time_base)
+      misread_spans.push_back({routes_[place]->pmu, span});
+  }
+  router_.note_news();
+  const std::string first = format_instant(span.from);
+  const std::string last = format_instant(span.to);
   misread =
       fmt::format("its configuration changed unannounced, so its values from {} to {} may be wrong",
                   first, last);

@@ -6,6 +6,7 @@
 #include "devices/missing_frames.h"
 #include "devices/read_plan.h"
 #include "devices/route.h"
+#include "frontend/doubt_tag.h"
 
 namespace freezeframe::devices {
 
@@ -13,6 +14,14 @@ namespace freezeframe::devices {
 // give the first a value of their own.
 constexpr std::string_view origin_tag = "device";
 constexpr std::string_view spare_origin_tag = "heard_from";
+
+// Of the sensor that a PMU had as it was then described. It is stored, so new fields go at the end.
+struct MisreadSpan {
+  PmuFacts pmu;
+  DoubtedSpan span;
+};
+
+bool is_same(const SensorSpec& one, const SensorSpec& other);
 
 class Device : public c37::StreamDecoder::Listener {
  public:
@@ -47,16 +56,19 @@ class Device : public c37::StreamDecoder::Listener {
   bool locked = false;    // As every PMU in the last frame said.
   std::string too_slow;   // Why the lateness cannot take its records, with the remedy.
   std::string misread;    // Which of its values may be wrong, by its latest unannounced change.
+  std::vector<MisreadSpan> misread_spans;  // Until they are collected.
 
  private:
   SensorSpec spec_of(const c37::StreamConfig& told, std::size_t place) const;
   PmuFacts describe(std::size_t place) const;
+  void doubt_config2(Instant until);
   void find_routes();
   void leave_routes();
 
   Router& router_;
   std::vector<RoutePtr> routes_;  // One for each PMU.
   bool routed_ = false;           // They are those of `config`.
+  c37::ConfigPtr routed_config_;  // The last that they were of.
   Duration measuring_time_;
   bool measuring_ = true;
   Duration least_delay_ = Duration::max();  // Since the last `take_pace`.

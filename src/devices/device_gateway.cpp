@@ -65,6 +65,7 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
                {"why", "it found no spool, so it cannot tell what any earlier run left unsent"}});
   }
   self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_);
+  self->doubts_ = std::make_unique<DoubtedValues>(self->former_->waiting_folders(), *self->feed_);
   self->opened_ = steady_now();
   self->keeper_ =
       std::jthread([gateway = self.get()](const std::stop_token& stop) { gateway->keep(stop); });
@@ -173,19 +174,20 @@ Result<> DeviceGateway::connect() {
   for (const std::string& why : former_->describe_unsent())
     log_event(Level::error, "records_unsent", {{"why", why}});
   admission_ = std::make_unique<Admission>(settings_, former_->gateways(), cluster_file_, *feed_,
-                                           *admin_, *gateway_, delays_);
+                                           *admin_, *gateway_, delays_, *doubts_);
   connected_ = steady_now();
   return {};
 }
 
-// A dataset that it has had may be made again or restored, so meanwhile it listens. One that it has
-// never had is more likely a mistake in its file.
+// A dataset that it has had may be made again or restored, and a credential renewed, so meanwhile
+// it listens. One that it has never had is more likely a mistake in its file.
 Result<> DeviceGateway::try_to_connect() {
   if (steady_now() < connect_at_) return {};
   Result<> connected = connect();
   if (connected || gateway_) return connected;
   const ErrorCode code = connected.error().code;
-  const bool is_gone = code == ErrorCode::not_found || code == ErrorCode::lost;
+  const bool is_gone =
+      code == ErrorCode::not_found || code == ErrorCode::lost || code == ErrorCode::denied;
   if (is_gone ? !had_dataset_ : code != ErrorCode::unavailable) return connected;
   log_event(Level::error, "cluster_unreachable", {{"why", connected.error().message}});
   if (!is_gone && admin_->cached()->restoring == 0) return {};
@@ -313,6 +315,9 @@ void DeviceGateway::keep(const std::stop_token& stop) {
 }
 
 void DeviceGateway::store_waiting(Duration waited) {
+  // The doubts come first, since the configuration that is stored next would not raise them again.
+  if (const Result<> noted = doubts_->store(); !noted)
+    log_event(Level::error, "spool_failed", {{"why", noted.error().message}});
   const Result<> stored = files_->store(waited);
   if (!std::exchange(storing_fails_, !stored) && !stored)
     log_event(Level::error, "spool_failed", {{"why", stored.error().message}});

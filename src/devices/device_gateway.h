@@ -66,6 +66,7 @@ class DeviceGateway {
   SensorDelays delays_;
   std::unique_ptr<WaitingFiles> files_;  // The keeper's, while it runs.
   bool storing_fails_ = false;           // Likewise.
+  std::unique_ptr<DoubtedValues> doubts_;
   Hooks hooks_;
   std::mutex metrics_mutex_;
   Metrics metrics_;  // Of the devices.

@@ -93,6 +93,8 @@ class Link {
     return decoder_->deferred() && may_give_config3() && !decoder_->needs_config3();
   }
 
+  bool last_run_had_config3() const { return last_run_had_config3_; }
+
   // Whether it has hung up so often at a request for a CFG-3 that it is asked no more.
   bool refuses_config3() const;
 
@@ -202,6 +204,7 @@ class Link {
   c37::ConfigPtr deferred_;  // The decoder's, at the last tick.
   Uptime deferred_since_;
   bool had_config3_ = false;  // In an earlier run.
+  bool last_run_had_config3_ = false;
   bool lacks_config3_ = false;
   int config3_hang_ups_ = 0;          // In a row.
   Uptime config3_due_at_ = long_ago;  // The answer to the last request, until it comes.

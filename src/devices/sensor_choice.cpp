@@ -186,17 +186,30 @@ void SensorChooser::reserve(const std::string& name, const std::string& device, 
   if (current) holder = {device, true};
 }
 
+SensorChooser::Choice SensorChooser::find_by_either_frame(const PmuFacts& pmu,
+                                                          const std::set<SensorId>& others) const {
+  Choice choice = find(pmu, others);
+  if (choice.known != nullptr || !pmu.by_config2) return choice;
+  Choice earlier = find({*pmu.by_config2, pmu.device, pmu.data_rate}, others);
+  return earlier.known != nullptr || earlier.retired ? earlier : choice;
+}
+
+const Sensor* SensorChooser::sensor_of(const PmuFacts& pmu) const {
+  const Choice choice = find_by_either_frame(pmu, {});
+  return choice.foreign ? nullptr : choice.known;
+}
+
 SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, bool current,
                                             const std::set<SensorId>& others) {
-  Choice choice = find(pmu, others);
-  if (choice.known == nullptr && pmu.by_config2) {
-    Choice earlier = find({*pmu.by_config2, pmu.device, pmu.data_rate}, others);
-    if (earlier.known != nullptr || earlier.retired) choice = std::move(earlier);
-  }
+  Choice choice = find_by_either_frame(pmu, others);
   if (choice.retired) return choice;
   if (value_of(choice.spec.tags, gateway_tag).empty())
     choice.spec.tags.push_back({std::string(gateway_tag), gateway_});
   note_sharers(choice);
+  if (choice.known != nullptr) {
+    for (const DoubtedSpan& span : doubted_spans(choice.known->tags))
+      add_doubt(choice.spec.tags, span);
+  }
   if (const std::string rival = rival_of(pmu, choice, current); !rival.empty()) {
     choice.refusal = fmt::format(
         "its PMU '{}' has the name, id and channels of one at {}, and is not recorded: {}",

@@ -52,6 +52,9 @@ class SensorChooser {
   // Notes that a route of this device writes the sensor. A `current` one shares it with no other.
   void reserve(const std::string& name, const std::string& device, bool current);
 
+  // The one that it is known to have, or null.
+  const Sensor* sensor_of(const PmuFacts& pmu) const;
+
   // Reserves the sensor that it chooses. `others` have been seen to be another source's.
   Choice choose(const PmuFacts& pmu, bool regular, bool current,
                 const std::set<SensorId>& others = {});
@@ -77,6 +80,7 @@ class SensorChooser {
 
   Match match(const PmuFacts& pmu, const Sensor& sensor) const;
   Choice find(const PmuFacts& pmu, const std::set<SensorId>& others) const;
+  Choice find_by_either_frame(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
   bool is_own(const Sensor& sensor) const;

@@ -10,6 +10,8 @@ namespace freezeframe::devices::timing {
 
 constexpr Duration retry_admission_after = directory::timing::brief_wait;
 
+constexpr Duration tell_of_doubts_every = 1s;
+
 // How long a new sender's frames wait, in case the host that its sensor came from still sends.
 constexpr Duration former_sender_wait = 2s;
 

@@ -1,4 +1,5 @@
 // The pages that give the same bytes as the commands of their names.
+#include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "text/digest_printer.h"
@@ -55,11 +56,14 @@ Result<> add_gap_header(const Read& read, Response& response) {
   return {};
 }
 
-void add_late_header(const Read& read, Response& response) {
+void add_notice_headers(const Read& read, Response& response) {
   const LateNotice notice = find_late_notice(*read.reader, read.instants, read.options);
   response.headers.emplace_back(
       "Freezeframe-Sensors-With-Late-Records",
       notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
+  const DoubtNotice doubt = find_doubt_notice(*read.reader, read.instants, read.options);
+  response.headers.emplace_back("Freezeframe-Sensors-In-Doubt",
+                                doubt.sensors ? std::to_string(doubt.sensors->size()) : "unknown");
 }
 
 }  // namespace
@@ -67,7 +71,7 @@ void add_late_header(const Read& read, Response& response) {
 Result<> serve_at(Call& call) {
   const Read read = TRY(call.take_read(Shape::picture, {"t"}));
   const Picture picture = TRY(read.reader->at(read.instants[0], read.options));
-  add_late_header(read, call.response);
+  add_notice_headers(read, call.response);
   const Records& records = *picture.records;
   if (read.raw) {
     Bytes bytes;
@@ -84,7 +88,7 @@ Result<> serve_at(Call& call) {
 Result<> serve_range(Call& call) {
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_gap_header(read, call.response));
-  add_late_header(read, call.response);
+  add_notice_headers(read, call.response);
   RowWriter rows(read, RecordPrinter::Kind::range, call.response);
   TRY(read.reader->range(read.instants[0], read.instants[1], read.options,
                          [&](const Records& records) { return rows.add(records); }));
@@ -108,7 +112,7 @@ Result<> serve_summary(Call& call) {
   const unsigned points = TRY(call.query.take_number("points")).value_or(1);
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_gap_header(read, call.response));
-  add_late_header(read, call.response);
+  add_notice_headers(read, call.response);
   SummaryPrinter printer(read.notation);
   const auto send = [&](const Summary& summary) -> Result<> {
     printer.add(summary);
@@ -128,7 +132,7 @@ Result<> serve_events(Call& call) {
   const std::vector<std::string> conditions = call.query.take_all("where");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_gap_header(read, call.response));
-  add_late_header(read, call.response);
+  add_notice_headers(read, call.response);
   EventPrinter printer(read.notation);
   const auto send = [&](std::span<const Event> events) {
     printer.add(events);

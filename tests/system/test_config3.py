@@ -159,6 +159,9 @@ def test_longer_names_do_not_split_a_sensor(trio: Cluster,
     assert list(sensors(trio)) == ["Elm Street Subst"]
 
 
-def test_unscaled_values_stay_apart(trio: Cluster, make_scaled: Callable[..., Scaled]) -> None:
+def test_unscaled_values_stay_apart_and_are_in_doubt(
+        trio: Cluster, make_scaled: Callable[..., Scaled]) -> None:
     record_by_cfg2_and_then_by_default(trio, make_scaled())
     assert (volts(trio, "ELM"), volts(trio, "ELM~2")) == ({66}, {KILOVOLTS_132})
+    assert "may have wrong values" in trio("at", "now", "--sensors", "ELM").stderr
+    assert "may have wrong values" not in trio("at", "now", "--sensors", "ELM~2").stderr

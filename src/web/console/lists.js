@@ -42,7 +42,7 @@ class List {
         this.#rows = rows;
         this.#fill(scene);
         const among = view.search ? "among the sensors found" : "among all sensors";
-        const flaws = [rows.more && "there are more: zoom in, or download them", !view.late && rows.lacksLate].filter(Boolean);
+        const flaws = [rows.more && "there are more: zoom in, or download them", !view.late && rows.lacksLate, rows.inDoubt].filter(Boolean);
         say(this.panel.note, [`${counted(rows.length, noun)} ${among}`, ...flaws].join(" · "), flaws.length ? "warn" : "");
       },
       clear: () => {

@@ -72,7 +72,7 @@ export class Picture {
         const stale = picture.records.filter(({ state }) => state !== "ok").length;
         const part = matching.pastThePage ? `${sensors.length} of ${counted(matching.count, "sensor")}: those plotted, and this page of the list`
           : counted(sensors.length, "sensor");
-        const flaws = [stale && `${stale} not reporting`, !view.late && picture.lacksLate].filter(Boolean);
+        const flaws = [stale && `${stale} not reporting`, !view.late && picture.lacksLate, picture.inDoubt].filter(Boolean);
         say(this.panel.note, [part, ...flaws].join(" · "), flaws.length ? "warn" : "");
       },
       clear: () => {

@@ -113,7 +113,7 @@ export class Plots {
     this.#resize();
   }
 
-  #show({ sensors, gaps, unshaded, lacksLate }, { from, to, t0, t1 }) {
+  #show({ sensors, gaps, unshaded, lacksLate, inDoubt }, { from, to, t0, t1 }) {
     Object.assign(this.#shared, { origin: floorTo(from, SECOND), t0, t1, gaps }, !this.#held && { from, to });
     const layouts = arrange(sensors);
     this.#build(layouts);
@@ -128,6 +128,7 @@ export class Plots {
       silent.length && `no records of ${named(silent.map(({ name }) => name))}`,
       unshaded || (gaps.length && `${counted(gaps.length, "gap")} in ${named(gaps.map(({ sensor }) => sensor))}`),
       lacksLate,
+      inDoubt,
       sensors.some(({ samples }) => samples.some((sample) => sample.bad && inWindow(sample))) && "bad data left out",
     ].filter(Boolean);
     const detail = sensors.length === 0 ? "choose channels to plot"

@@ -91,10 +91,12 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
     channels: chosen && [...new Set(some.flatMap((sensor) => namesOf(sensor.channels)))].map(literally),
   });
   let lacksLate = false;
+  let inDoubt = false;
   const rowsOf = async (page, some, more) => {
     const revive = page === "range" ? keepDigits : keepExtremes;
     const rows = some.length ? await readRows(page, { ...read, t0, t1, ...choiceOf(some), ...more }, signal, { revive }) : [];
     lacksLate ||= !late.with_late && rows.lacksLate;
+    inDoubt ||= rows.inDoubt;
     return groupBy(rows, "sensor");
   };
   if (sensors.length === 0) return { sensors, gaps: [] };
@@ -126,7 +128,7 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
   }
   const unshaded = gapRows.more ? "there are more gaps than are shaded" : gapRows.failure && `gaps are not shaded: ${gapRows.failure}`;
   const query = { ...read, ...late, t0, t1, ...choiceOf(sensors) };
-  return { sensors, gaps, unshaded, lacksLate, query, points };
+  return { sensors, gaps, unshaded, lacksLate, inDoubt, query, points };
 }
 
 // The sample that a sensor shows near an instant, if it has one within its period or `reach`.

@@ -1,0 +1,91 @@
+#include "devices/doubted_values.h"
+
+#include "base/codec.h"
+#include "formats/characters.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe::devices {
+
+namespace fs = std::filesystem;
+
+DoubtedValues::DoubtedValues(const std::vector<fs::path>& folders, Feed& feed) : feed_(feed) {
+  for (const fs::path& folder : folders) {
+    const Result<std::string> text = read_whole_file(paths_.emplace_back(folder / "doubts"));
+    if (!text) continue;
+    if (auto left = deserialize<std::vector<Pending>>(formats::as_bytes(*text)))
+      std::ranges::move(*left, std::back_inserter(pending_));
+    changed_ = true;
+  }
+}
+
+void DoubtedValues::collect() {
+  feed_.visit([this](Feed::State& state) {
+    for (const auto& device : state.devices) {
+      for (MisreadSpan& misread : std::exchange(device->misread_spans, {})) {
+        pending_.push_back({std::move(misread)});
+        changed_ = true;
+      }
+    }
+  });
+}
+
+Result<> DoubtedValues::store() {
+  const std::lock_guard lock(mutex_);
+  collect();
+  if (!changed_) return {};
+  if (!pending_.empty())
+    TRY(replace_whole_file(paths_.back(), formats::as_text(serialize(pending_))));
+  std::error_code error;
+  for (const fs::path& path : paths_) {
+    if (pending_.empty() || path != paths_.back()) fs::remove(path, error);
+  }
+  changed_ = false;
+  return {};
+}
+
+bool DoubtedValues::any() {
+  const std::lock_guard lock(mutex_);
+  collect();
+  return !pending_.empty();
+}
+
+bool DoubtedValues::awaits_a_sensor(const PmuFacts& pmu) {
+  return feed_.visit([&](Feed::State& state) {
+    return std::ranges::any_of(state.router.routes(), [&](const RoutePtr& route) {
+      return route->state == Route::State::waiting && is_same(route->pmu.spec, pmu.spec);
+    });
+  });
+}
+
+std::vector<SensorSpec> DoubtedValues::lacking_in(const Dataset& dataset, bool is_latest,
+                                                  const SensorChooser& chooser) {
+  std::map<SensorId, SensorSpec> specs;
+  const std::lock_guard lock(mutex_);
+  const auto is_done = [&](Pending& each) {
+    if (!each.sensor || each.life != dataset.life) {
+      const Sensor* found = chooser.sensor_of(each.misread.pmu);
+      if (found == nullptr) return is_latest && !awaits_a_sensor(each.misread.pmu);
+      each = {each.misread, found->id, dataset.life};
+      changed_ = true;
+    }
+    const Sensor* sensor = dataset.find(*each.sensor);
+    if (sensor == nullptr) return false;
+    if (sensor->retired || doubts_all_of(sensor->tags, each.misread.span)) return true;
+    const SensorSpec as_it_is{sensor->name, sensor->schema->channels, sensor->tags};
+    add_doubt(specs.try_emplace(sensor->id, as_it_is).first->second.tags, each.misread.span);
+    return false;
+  };
+  for (Pending& each : std::exchange(pending_, {})) {
+    if (is_done(each)) {
+      changed_ = true;
+    } else {
+      pending_.push_back(std::move(each));
+    }
+  }
+  std::vector<SensorSpec> all;
+  all.reserve(specs.size());
+  for (auto& [sensor, spec] : specs) all.push_back(std::move(spec));
+  return all;
+}
+
+}  // namespace freezeframe::devices

@@ -1,0 +1,63 @@
+#include "frontend/doubt_notice.h"
+
+#include "base/fail.h"
+#include "frontend/doubt_tag.h"
+#include "frontend/gap_notice.h"
+
+namespace freezeframe {
+namespace {
+
+// A picture may show a record of any age, so only the record tells.
+Result<std::vector<SensorId>> in_picture(Reader& reader, const Dataset& dataset, Instant at,
+                                         ReadOptions options, std::vector<SensorId> suspects) {
+  options.filter = {};
+  options.sensors = std::move(suspects);
+  const Picture picture = TRY(reader.at(at, options));
+  std::vector<SensorId> found;
+  for (std::size_t row = 0; row < picture.records->size(); ++row) {
+    const Instant stamp = picture.records->stamp[row];
+    if (doubts_all_of(dataset.find(picture.records->sensor[row])->tags, {stamp, stamp}))
+      found.push_back(picture.records->sensor[row]);
+  }
+  return found;
+}
+
+Result<std::vector<std::string>> names_in_doubt(Reader& reader, std::span<const Instant> instants,
+                                                const ReadOptions& options) {
+  const auto dataset = reader.dataset();
+  const bool is_picture = instants.size() == 1;
+  const auto may_show = [&](const DoubtedSpan& span) {
+    return span.from <= instants.back() && (is_picture || span.to > instants.front());
+  };
+  std::vector<SensorId> suspects;
+  for (const Sensor& sensor : dataset->sensors) {
+    if (std::ranges::any_of(doubted_spans(sensor.tags), may_show)) suspects.push_back(sensor.id);
+  }
+  if (suspects.empty()) return {};
+  const CatalogView view = TRY(reader.catalog_at(instants.back(), options));
+  std::erase_if(suspects,
+                [&](SensorId id) { return !std::ranges::binary_search(view.sensors, id); });
+  if (is_picture && !suspects.empty())
+    suspects = TRY(in_picture(reader, *dataset, instants.front(), options, std::move(suspects)));
+  std::vector<std::string> names;
+  names.reserve(suspects.size());
+  for (const SensorId id : suspects) names.push_back(view.dataset->find(id)->name);
+  return names;
+}
+
+}  // namespace
+
+std::string DoubtNotice::text() const {
+  if (!sensors)
+    return "it was not checked for values in doubt, which `sensors` lists: " + why_not.message;
+  return sentence_naming(*sensors,
+                         "may have wrong values, in spans that `sensors` lists as in_doubt");
+}
+
+DoubtNotice find_doubt_notice(Reader& reader, std::span<const Instant> instants,
+                              const ReadOptions& options) {
+  Result<std::vector<std::string>> names = names_in_doubt(reader, instants, options);
+  return names ? DoubtNotice{std::move(*names)} : DoubtNotice{.why_not = names.error()};
+}
+
+}  // namespace freezeframe

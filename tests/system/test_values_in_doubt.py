@@ -1,0 +1,90 @@
+"""Whoever reads values that may have the wrong scale is told so."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from gateways import listing, sensors
+from harness import Cluster, eventually
+from nodes import paused
+from python_package import freezeframe as ff
+from scripted_pmu import PERIOD_NS, Pmu, Scripted, config, data
+from served import Site
+from site_gateway import Gateway
+
+HEADER = "Freezeframe-Sensors-In-Doubt"
+NOTICE = "1 sensor may have wrong values"
+
+
+class Quiet(Scripted):
+    """Of its two PMUs, North changes its scale with no sign, and it says so only when told to."""
+
+    def __init__(self) -> None:
+        self.scale = 2
+        self.tells = False
+        super().__init__(self._frames, lambda: config(Pmu("North", 1, self.scale), Pmu("South", 2)))
+
+    def _frames(self, number: int, _: int) -> bytes:
+        told, self.tells = self.describe() if self.tells else b"", False
+        return told + data(number, (0, 240 // self.scale), (0, 240))
+
+    def pass_some(self) -> int:
+        """Gives the time of a report that had others before and after it."""
+        count = len(self.sent_on[-1])
+        eventually(lambda: len(self.sent_on[-1]) > count + 20)
+        return self.sent_on[-1][count + 10] * PERIOD_NS
+
+    def change(self) -> int:
+        """Gives the time of a report that is misread."""
+        self.scale = 4
+        misread = self.pass_some()
+        self.tells = True
+        self.pass_some()
+        return misread
+
+
+@pytest.fixture
+def quiet() -> Iterator[Quiet]:
+    with Quiet() as device:
+        yield device
+
+
+def test_every_way_of_reading_gives_a_notice(trio: Cluster, quiet: Quiet, tmp_path: Path) -> None:
+    trio("dataset", "set", "live", "--lateness", "1s")
+    Gateway(trio, listing(quiet))
+    store, site = ff.connect(trio.file), Site(trio)  # They have the catalogue from before.
+    assert store.at(time.time_ns(), wait="30s").sensors_in_doubt == []
+    site.get("at", t="now", wait="30s")
+    wrong = quiet.change()
+    eventually(lambda: "in_doubt" in sensors(trio)["North"]["tags"])
+    sound = quiet.pass_some()
+    trio("at", f"@{sound}", "--wait", "30s")
+
+    for at, count in ((wrong, 1), (sound, 0)):
+        names = ["North"] * count
+        t0, t1 = f"@{at - PERIOD_NS}", f"@{at}"
+        assert site.headers("range", t0=t0, t1=t1)[HEADER] == str(count)
+        assert site.headers("at", t=t1)[HEADER] == str(count)
+        assert store.range(at - PERIOD_NS, at).sensors_in_doubt == names
+        assert store.at(at).sensors_in_doubt == names
+        for command in (["at", t1], ["range", t0, t1], ["summary", t0, t1],
+                        ["export", t0, t1, "--out", f"{tmp_path}/files-{at}"],
+                        ["export", t0, t1, "--bundle", f"{tmp_path}/bundle-{at}"]):
+            assert (NOTICE in trio(*command).stderr) == bool(names), command
+    assert NOTICE not in trio("at", f"@{wrong}", "--sensors", "South").stderr
+
+
+def test_a_doubt_outlasts_an_outage_and_restarts(trio: Cluster, quiet: Quiet) -> None:
+    trio("dataset", "set", "live", "--lateness", "1s")
+    gateway = Gateway(trio, listing(quiet))
+    with paused(trio):
+        wrong = quiet.change()
+        eventually(lambda: any(gateway.folder.rglob("doubts")))
+        gateway.kill()
+    for tags in ("", ', tags = { bay = "7" }'):
+        gateway = Gateway(trio, f'devices = [{{ address = "{quiet.address}"{tags} }}]')
+        eventually(lambda: not any(gateway.folder.rglob("doubts")))
+        gateway.stop()
+    assert sensors(trio)["North"]["tags"]["bay"] == "7"
+    assert NOTICE in trio("range", f"@{wrong - PERIOD_NS}", f"@{wrong}", "--with-late").stderr
