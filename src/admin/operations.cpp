@@ -158,7 +158,7 @@ Result<GroupId> Admin::add_group(const std::string& dataset) {
 Result<std::vector<MoveSensors::Move>> Admin::rebalance(const std::string& dataset) {
   TRY(learn_nodes());
   const CatalogPtr known = cached();
-  const std::vector<MoveSensors::Move> moves =
+  std::vector<MoveSensors::Move> moves =
       TRY(directory::plan_rebalance(*known, *TRY(known->dataset(dataset))));
   TRY(move_sensors(dataset, moves));
   return moves;
