@@ -9,9 +9,33 @@ import test_console
 from browser import Console
 from harness import eventually
 from served import Site, write_some
-from test_console import at, load, ramp
+from test_console import LEFT, RIGHT, at, load, ramp
 
 browser, console, site = test_console.browser, test_console.console, test_console.site
+
+
+def test_a_step_stops_at_a_record_of_any_sensor_in_the_picture(
+        site: Site, console: Console) -> None:
+    load(site.cluster, ramp("ticked", [0, 100, 200]) + ramp("listed", [30, 130]))
+    for key, end in (RIGHT, 130), (LEFT, 30):
+        console.open(site.url, dataset="event", plot="ticked", at=at(100))
+        eventually(lambda: console.texts("#picture .value") == ["100", "30"] and console.plots())
+        console.find("body").send_keys(key)
+        eventually(lambda: console.view()["at"] != [at(100)])
+        assert console.view()["at"] == [at(end)]
+
+
+def test_the_image_of_one_sensor_names_it(site: Site, console: Console) -> None:
+    load(site.cluster, ramp("north/relay", [0, 100, 200]))
+    console.open(site.url, dataset="event")
+    eventually(console.plots)
+    written = console.driver.execute_script("""
+        const written = [];
+        CanvasRenderingContext2D.prototype.fillText = (text) => written.push(text);
+        HTMLAnchorElement.prototype.click = () => {};
+        document.querySelector("#save-image").click();
+        return written;""")
+    assert any("north/relay" in text for text in written)
 
 
 def test_the_timeline_of_a_quiet_dataset_says_that_it_ends_now(
@@ -44,6 +68,15 @@ def test_long_names_are_shown_whole(site: Site, console: Console) -> None:
     assert console.driver.execute_script(
         "return [...document.querySelectorAll('#sensors .list, #sensors .list span')]"
         ".every(each => each.scrollWidth <= each.clientWidth)")
+
+
+def test_an_error_gives_its_times_as_the_page_does(site: Site, console: Console) -> None:
+    old = write_some(site.cluster)
+    site.cluster.run("dataset", "set", "live", "--retention", "2s", "--yes")
+    eventually(lambda: site.cluster.run("at", old, expect=None).returncode == 4)
+    console.open(site.url, follow=600, at=at(0))
+    said = eventually(lambda: console.text("#picture .note.bad"))
+    assert "2020-01-01 00:00:00 is past the retention" in said and "@" not in said
 
 
 def test_a_damaged_link_is_explained(site: Site, console: Console) -> None:

@@ -54,7 +54,7 @@ async function stampBeside({ read, late, at, from, to, bounds }, sensors, direct
 
 export class Picture {
   #scene = null;
-  #plotted = [];
+  #sensors = []; // Those in the picture.
   #shown = null; // The instant that was last put in the box.
   #stepping = Promise.resolve();
 
@@ -100,12 +100,12 @@ export class Picture {
     if (!typed && box.value !== showInstant(at)) box.value = showInstant(at);
   }
 
-  // To the next record of any plotted sensor. Each step begins where the one before it ended.
+  // To the next record of any sensor in the picture. Each step begins where the one before it ended.
   step(direction) {
     this.#stepping = this.#stepping.then(async () => {
       const [scene, before] = [this.#scene, view.at];
       if (!scene) return;
-      const at = this.#plotted.length ? await stampBeside(scene, this.#plotted, direction)
+      const at = this.#sensors.length ? await stampBeside(scene, this.#sensors, direction)
         : scene.at + direction * greatest((scene.to - scene.from) / 100n, 1n);
       if (view.at === before && view.dataset === scene.read.dataset) showInstantIn(scene, at, { minor: true });
     }).catch(({ message }) => say(this.panel.note, message, "bad"));
@@ -114,13 +114,13 @@ export class Picture {
   update(scene, { page, matching, plotted }, shown) {
     this.#scene = scene;
     const unknown = (view.plot ?? []).filter((name) => plotted && !plotted.some((each) => each.name === name));
-    this.#plotted = (view.plot ?? []).filter((name) => !unknown.includes(name));
+    const names = [...new Set([...(view.plot ?? []), ...(page ?? []).map(({ name }) => name)])];
+    const sensors = names.filter((name) => !unknown.includes(name));
+    this.#sensors = sensors;
     if (!shown) return this.panel.rest("");
     // The box stands still while it has the focus, so the picture does too.
     const held = view.at === null && document.activeElement === byId("instant") ? this.#shown : null;
     const at = held ?? scene.at;
-    const names = [...new Set([...(view.plot ?? []), ...(page ?? []).map(({ name }) => name)])];
-    const sensors = names.filter((name) => !unknown.includes(name));
     if (!view.follow) this.#showInstant(at);
     if (sensors.length === 0) return this.panel.rest("No sensors");
     const rows = { names, unknown, matching: { count: matching, pastThePage: matching > page?.length } };

@@ -253,7 +253,9 @@ export class Plots {
         context.fillText(text, x, y);
         x += size;
       };
-      write(`${view.dataset}${view.late ? " with late records" : ""}, from ${showInstant(this.#shared.from)}: ${this.panel.note.textContent}`, themed("ink"));
+      // With several sensors, each trace's label has its own.
+      const source = this.sensors.length === 1 ? `${this.sensors[0].name} of ${view.dataset}` : view.dataset;
+      write(`${source}${view.late ? " with late records" : ""}, from ${showInstant(this.#shared.from)}: ${this.panel.note.textContent}`, themed("ink"));
       for (const { title, lanes, traces, chart } of this.#plots) {
         [x, y] = [4, y + line];
         write(title, themed("ink"));

@@ -1,7 +1,7 @@
 // Reads this server's /v1 pages, and keeps a panel up to date with one.
 
 import { say } from "./page.js";
-import { formatInstant } from "./time.js";
+import { formatInstant, readable } from "./time.js";
 
 // A browser opens six connections to a server. Two are left for asking how it is.
 const READS_MAX = 4;
@@ -29,7 +29,7 @@ async function open(page, parameters, signal) {
   if (response.ok) return response;
   const { error, message } = await response.json();
   if (error === "expired") dispatchEvent(new CustomEvent("expired", { detail: { page, ...parameters } }));
-  throw new Error(message);
+  throw new Error(readable(message));
 }
 
 export const probe = async (page, parameters, signal) => (await open(page, parameters, signal)).json();
