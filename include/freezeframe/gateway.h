@@ -83,7 +83,8 @@ struct GatewayOptions {
 
   // For keys that follow from their records' times: the session that a record is offered in. One
   // that is `future` by a trusted clock is then logged in session 0, and leaves its key to the
-  // true record of that time. A `conflict` counts as lost.
+  // true record of that time. One whose key stands for another record is kept under a key that
+  // follows from its time and values, and is logged as a `conflict` if it has that one's instant.
   std::function<std::uint32_t(const Offer&, const Timing&)> session_of;
 };
 

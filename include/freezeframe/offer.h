@@ -22,7 +22,8 @@ struct Offer {
   ByteSpan values;          // In the sensor's layout.
   std::span<const Token> causes;
   std::uint64_t ticket = 0;  // Any number; it comes back with the verdict.
-  // How long before this poll it arrived, if known. `future` and corrections go by its arrival.
+  // How long before this poll it arrived, by the monotonic clock, if known. `future` and
+  // corrections go by its arrival.
   Duration waited{};
   // An archive judges no clock: it stamps a record this long after its time, and keeps its flags.
   Duration stamp_offset{};

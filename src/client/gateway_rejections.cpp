@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "text/time_text.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -83,6 +84,12 @@ std::string explain(const Rejection& rejection, const Dataset& dataset) {
           "under its own key, and if that is rejected write it anew and name its new token",
           record(), dataset.name);
     case Verdict::conflict:
+      if (is_content_key(rejection.key)) {
+        return fmt::format(
+            "{} has the time of an earlier frame with other values, which stand: `late --all` "
+            "shows it; check the device's clock",
+            record());
+      }
       return fmt::format(
           "{} was written before with another time or other values, which stand: give a new record "
           "a new seq or session",

@@ -7,7 +7,7 @@ using CauseState = Causes::Outcome::State;
 void ArchiveWriter::take(std::uint32_t index, Offer offer) {
   touched_ = true;
   if (!group_.sensors.check_size(index, offer)) return;
-  offer.flags &= ~came_early;
+  offer.flags &= ~own_flags;
   if (is_untimed(offer.flags) && offer.time == SensorTime()) {
     offer.flags &= ~(flag::corrected | flag::lifted);
     offer.time = SensorTime{context_.clock.time_since_epoch()};

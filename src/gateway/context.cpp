@@ -31,12 +31,6 @@ void Context::log(const Event& event) const {
   if (setup.on_event) setup.on_event(event);
 }
 
-Instant Context::came_at(const Offer& offer) const {
-  const Instant came = clock - offer.waited;
-  if (clock_read_at - offer.waited >= raised.at) return came;
-  return std::max(came, std::min(came + raised.by, raised.to));
-}
-
 // A token of an earlier release has only its group to go by.
 bool Context::is_foreign(const Token& token) const {
   if (!token.key) return false;
@@ -79,12 +73,10 @@ void Context::give_back(std::unique_ptr<RunTable> table) {
 
 void Context::report(const Verdicts& verdicts) {
   answered += verdicts.size();
-  if (verdicts.repeats) {
-    const auto conflicts = std::ranges::count(verdicts.verdicts, Verdict::conflict);
-    counts.rejected += conflicts;
-    if (setup.options.session_of) counts.lost += conflicts;
-  } else {
+  if (!verdicts.repeats) {
     (verdicts.verdicts[0] == Verdict::saved ? counts.saved : counts.rejected) += verdicts.size();
+  } else if (!setup.options.session_of) {  // A device's `conflict` was counted as it was logged.
+    counts.rejected += std::ranges::count(verdicts.verdicts, Verdict::conflict);
   }
   if (verdicts.verdicts[0] == Verdict::overloaded || verdicts.verdicts[0] == Verdict::unknown) {
     counts.lost += verdicts.size();
@@ -97,7 +89,7 @@ void Context::report(const Verdicts& verdicts) {
 void Context::refuse(const Offer& offer, Verdict verdict, std::string_view why) {
   const Layout no_channels;
   Records records;
-  records.push_back({offer.key, {clock}, offer.time, offer.flags & ~came_early, &no_channels});
+  records.push_back({offer.key, {clock}, offer.time, offer.flags & ~own_flags, &no_channels});
   report({records, {&verdict, 1}, {&offer.ticket, 1}, GroupId{}, beginning_of_time, false, why});
 }
 

@@ -63,18 +63,6 @@ inline Uptime next_multiple(Uptime time, Duration period) {
 }
 
 struct Context {
-  struct Early {
-    Held held;
-    Duration waited{};
-  };
-
-  // Moves of the clock by which sound records that came before them may seem early.
-  struct Raised {
-    Uptime at = long_ago;            // The last.
-    Duration by{};                   // In all.
-    Instant to = beginning_of_time;  // No such record came later than this.
-  };
-
   Context(Network& host_network, Setup given, CatalogPtr first_catalog, Now start = {});
 
   void set_catalog(CatalogPtr latest);
@@ -100,17 +88,16 @@ struct Context {
            (!leap_midnight || base > *leap_midnight);
   }
 
-  // Whether a record that is being offered was ahead when it reached its source.
-  bool came_ahead(const Offer& offer, Instant base) const {
-    return is_ahead(offer.flags, base, clock - offer.waited) &&
-           is_ahead(offer.flags, base, came_at(offer));
+  // The same, but as it really stood before a leap second set it back.
+  Instant shown_at(Uptime then) const { return clock_at(then) + (then < leapt_at ? 1s : 0s); }
+
+  // When an offer reached its source: one that is being made, or one that is kept `unjudged`.
+  Uptime came(const Offer& offer) const {
+    return (offer.flags & unjudged) != 0 ? came_of(offer) : clock_read_at - offer.waited;
   }
-
-  // A source may have timed its wait by this clock, and so have counted a move of it.
-  Instant came_at(const Offer& offer) const;
-
-  // Whether they came while the clock was ahead, so that none was seen to be `future`.
-  bool is_misjudged(const Arrival& came) const { return came.earliest < clock_lowered_at; }
+  bool came_ahead(const Offer& offer, Instant base) const {
+    return is_ahead(offer.flags, base, shown_at(came(offer)));
+  }
 
   // Whether it names a record of another dataset, or of another life of this one.
   bool is_foreign(const Token& token) const;
@@ -153,8 +140,7 @@ struct Context {
   Instant clock;  // The gateway's own, as of the last turn.
   Uptime clock_read_at;
   bool clock_confirmed = false;  // By the nodes. Until then nothing is stamped or sealed.
-  Raised raised;
-  Uptime clock_lowered_at = long_ago;   // As it was confirmed.
+  Uptime leapt_at = long_ago;
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
   bool sources_go_first = false;        // In this turn, no backlog is replayed.
   bool input_ended = false;
@@ -167,7 +153,7 @@ struct Context {
 
   // Records that seem `future`, until the next turn. The process may have been paused between
   // reading its clock and taking them.
-  std::vector<Early> early;
+  std::vector<Held> early;
 
   // Takes a record that was kept for one group, whose sensor has since gone to another.
   std::function<void(Held)> reroute;

@@ -289,7 +289,8 @@ void Core::hear(const Offer& offer) {
   const Place* place = place_of(offer.key.sensor);
   if (place != nullptr && place->writer->sensors().hot(place->index).trusted &&
       is_in_span(offer.time) &&
-      (offer.flags & (flag::unlocked | flag::untimed | flag::leap_second)) == 0) {
+      (offer.flags & (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) ==
+          0) {
     clock_.hear_sensor(Instant{offer.time.time_since_epoch()} + offer.waited, context_.now.steady);
   }
 }
@@ -342,13 +343,8 @@ bool Core::read_clock(Now now) {
 }
 
 void Core::note_clock_moved(Duration by) {
-  const Uptime now = context_.now.steady;
   context_.log({.kind = Event::Kind::own_clock_moved, .by = by});
-  if (by > context_.dataset->max_skew / 2 || (by < 0ns && context_.leap_midnight)) {
-    context_.raised = {now, context_.raised.by + std::chrono::abs(by),
-                       std::max(context_.clock, context_.clock - by)};
-  }
-  if (by < 0ns) context_.clock_lowered_at = context_.clock_confirmed ? long_ago : now;
+  if (by < 0ns && context_.leap_midnight) context_.leapt_at = context_.now.steady;
   context_.drained = std::min(context_.drained, context_.clock);
   for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
   if (by < 0ns && by > -drained_move_max) return;
@@ -410,7 +406,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 }
 
 Uptime Core::on_turn(Now now) {
-  for (const Context::Early& early : context_.early) hear(early.held.offer());
+  for (const Held& early : context_.early) hear(early.offer());
   // Sealing by a clock that was read after the sources would make late what came in between.
   const bool clock_moved = read_clock(now);
   judge_early();
@@ -442,8 +438,8 @@ Uptime Core::on_turn(Now now) {
 }
 
 void Core::judge_early() {
-  for (const Context::Early& early : std::exchange(context_.early, {})) {
-    const Place* place = place_of(early.held.key.sensor);
+  for (const Held& early : std::exchange(context_.early, {})) {
+    const Place* place = place_of(early.key.sensor);
     place->live().take_early(place->index, early);
   }
 }
@@ -558,7 +554,7 @@ bool Core::finished() const {
 }
 
 Uptime Core::oldest_pending() const {
-  Uptime oldest = context_.early.empty() ? never : context_.early.front().held.arrival.earliest;
+  Uptime oldest = context_.early.empty() ? never : context_.early.front().arrival.earliest;
   if (spool_ && spool_->has_remains()) oldest = long_ago;
   for (const auto& [group, writer] : all_writers_)
     oldest = std::min(oldest, writer->oldest_pending());

@@ -32,7 +32,9 @@ GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
 
 std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
   const Offer& first = frame.front();
-  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0) return 0;
+  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0 ||
+      !context_.clock_confirmed)
+    return 0;
   frame = {frame.begin(), std::ranges::find_if(frame, [&](const Offer& each) {
              return context_.came_ahead(each, instant_of(first.time));
            })};
@@ -81,22 +83,24 @@ void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t fl
     offer.flags |= flag::leap_second;
     base = *context_.leap_midnight;
   }
-  if (!is_untimed(flags) && context_.came_ahead(offer, base)) {
-    context_.early.push_back({Held(offer, base, context_.arrival()), offer.waited});
+  if ((flags & (flag::untimed | came_in_another_boot)) == 0 && context_.came_ahead(offer, base)) {
+    context_.early.emplace_back(offer, base, context_.arrival());
   } else {
-    take_observed(index, offer, base, context_.arrival());
+    take_judging(index, offer, base, context_.arrival());
   }
 }
 
-// Here, and for every way in, a record is found to be `future`.
-void GroupWriter::take_early(std::uint32_t index, const Context::Early& early) {
-  const Held& held = early.held;
-  Offer offer = held.offer();
-  offer.waited = early.waited;
-  if (context_.came_ahead(offer, held.base)) group_.sensors.set_came_early(index, offer, true);
-  Arrival arrival = held.arrival;
+void GroupWriter::take_early(std::uint32_t index, const Held& early) {
+  Arrival arrival = early.arrival;
   arrival.latest = context_.now.steady;
-  take_observed(index, offer, held.base, arrival);
+  take_judging(index, early.offer(), early.base, arrival);
+}
+
+void GroupWriter::take_judging(std::uint32_t index, Offer offer, Instant base,
+                               const Arrival& arrival) {
+  if (!is_untimed(offer.flags)) group_.sensors.judge_arrival(index, offer, base);
+  offer.flags &= ~came_in_another_boot;
+  take_observed(index, offer, base, arrival);
 }
 
 void GroupWriter::take_handed(std::uint32_t index, const Offer& offer) {
@@ -178,8 +182,7 @@ bool GroupWriter::replay() {
 // Were a backlog much dearer than the present, a busy gateway would never catch up.
 std::size_t GroupWriter::replay_plain(Frame frame, Instant stamp, const Arrival& arrival) {
   const Offer& first = frame.front();
-  if (frame.size() == 1 || stamp != instant_of(first.time) || context_.is_misjudged(arrival))
-    return 0;
+  if (frame.size() == 1 || stamp != instant_of(first.time)) return 0;
   const std::optional<std::uint32_t> index = group_.sensors.find_here(first.key.sensor);
   if (!index || !door_.is_usual(*index, first)) return 0;
   frame = frame.first(group_.sensors.count_trusted(*index, frame));
@@ -193,8 +196,8 @@ void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
   const std::optional<std::uint32_t> index = group_.sensors.find_here(offer.key.sensor);
   if (!index) return context_.reroute(Held(offer, stamp, arrival));
   if (!group_.sensors.check_size(*index, offer)) return;
-  const Instant base = group_.sensors.base_again(*index, offer, stamp, arrival);
-  if ((offer.flags & (flag::untimed | flag::leap_second | came_early)) != 0 ||
+  const Instant base = group_.sensors.base_again(*index, offer, stamp);
+  if ((offer.flags & (flag::untimed | flag::leap_second | own_flags)) != 0 ||
       !live_.save_if_plain(*index, offer, offer.flags, base)) {
     return let_in(*index, offer, base, arrival);
   }

@@ -62,7 +62,7 @@ class GroupWriter final : public Writer {
   void take_handed(std::uint32_t index, const Offer& offer);
 
   // One that seemed `future` by a clock that may have been stale.
-  void take_early(std::uint32_t index, const Context::Early& early);
+  void take_early(std::uint32_t index, const Held& early);
 
   // Call it for each of a script's records.
   void note_time(const Offer& offer);
@@ -133,6 +133,7 @@ class GroupWriter final : public Writer {
 
   void take_unusual(std::uint32_t index, Offer offer);
   void take_slowly(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base);
+  void take_judging(std::uint32_t index, Offer offer, Instant base, const Arrival& arrival);
   void take_observed(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   void let_in(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   void cut_if_full() {

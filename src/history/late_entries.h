@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/batch.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::storage {
 
@@ -20,6 +21,10 @@ struct LateEntries {
   std::size_t size() const { return records.size(); }
   bool empty() const { return records.empty(); }
   bool shows(std::size_t row) const { return is_shown(reasons[row], records.stamp[row]); }
+
+  bool stands_for_its_key(std::size_t row) const {
+    return freezeframe::stands_for_its_key(reasons[row], records[row].key);
+  }
 
   void append(const Records& rejected, std::span<const Verdict> why, Instant logged_at);
   void append(const LateEntries& from, std::span<const std::uint32_t> rows);

@@ -219,7 +219,7 @@ Result<std::shared_ptr<const FirstEntries>> LateLog::first_entries(const Section
                         std::span<const std::uint32_t> rows) -> Result<> {
     std::vector<std::uint32_t> fresh;
     for (const std::uint32_t row : rows) {
-      if (entries.reasons[row] != Verdict::conflict) {
+      if (entries.stands_for_its_key(row)) {
         const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
         if (found[place]) continue;
         found[place] = true;

@@ -168,10 +168,11 @@ void KeyService::answer(RequestKey request, const AskKeys& ask) {
   const auto done = [this, request, frontier = context_.replica.frontier(),
                      term = context_.replica.current()->term](Result<FoundRuns> found) {
     if (!found) return void(requests_.erase(request));
-    reply(request, KnownKeys{request.second, std::move(found->known), std::move(found->expired),
-                             frontier, term, std::move(found->retained)});
+    reply(request,
+          KnownKeys{request.second, std::move(found->known), std::move(found->expired), frontier,
+                    term, std::move(found->retained), std::move(found->fingerprints)});
   };
-  context_.history.find_runs({ask.keys, ask.since, ask.until, true}, done);
+  context_.history.find_runs({ask.keys, ask.since, ask.until, true, ask.with_fingerprints}, done);
 }
 
 void KeyService::answer(RequestKey request, const AskTails& ask) {

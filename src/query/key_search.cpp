@@ -6,6 +6,7 @@
 #include "history/index.h"
 #include "history/late_log.h"
 #include "query/answers.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -116,6 +117,7 @@ class KeySearch {
         paced_(sought.paced),
         verdicts_(verdicts),
         found_(keys_.size()),
+        fingerprints_(sought.with_fingerprints ? keys_.size() : 0),
         left_(keys_.size()) {}
 
   Result<FoundRuns> run() {
@@ -134,6 +136,9 @@ class KeySearch {
       for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
         if (found_[place++]) {
           append_key(runs.known, key);
+          if (fingerprints_.empty()) continue;
+          runs.fingerprints.resize(runs.known.size());
+          runs.fingerprints.back() += fingerprints_[place - 1];
         } else if (contains(base.lapsed_runs, key)) {
           append_key(runs.expired, key);
           append_key(runs.retained.lapsed, key);
@@ -150,8 +155,12 @@ class KeySearch {
   }
 
  private:
-  bool tick_off(std::size_t place) {
+  bool tick_off(std::size_t place, const Records& records, std::size_t row, Verdict verdict) {
     if (found_[place]) return false;
+    if (!fingerprints_.empty()) {
+      fingerprints_[place] =
+          fingerprint_of(records.time[row], records.values_of(row), verdict == Verdict::future);
+    }
     found_[place] = true;
     --left_;
     return true;
@@ -160,7 +169,7 @@ class KeySearch {
   bool take_saved(const Records& records) {
     rows_.clear();
     keys_.match(records, [&](std::uint32_t row, std::size_t place) {
-      if (tick_off(place)) rows_.push_back(row);
+      if (tick_off(place, records, row, Verdict::saved)) rows_.push_back(row);
     });
     if (verdicts_ != nullptr) verdicts_->saved.append(records, rows_);
     return left_ > 0;
@@ -260,9 +269,10 @@ class KeySearch {
     const auto take = [&](const LateEntries& entries, std::span<const std::uint32_t> rows) {
       rows_.clear();
       for (const std::uint32_t row : rows) {
-        if (entries.reasons[row] == Verdict::conflict && &entries != &conflicts) {
+        const Key key = position_of(entries.records, row).key;
+        if (!stands_for_its_key(entries.reasons[row], key) && &entries != &conflicts) {
           conflicts.append(entries, std::span(&row, 1));
-        } else if (tick_off(*keys_.place_of(position_of(entries.records, row).key))) {
+        } else if (tick_off(*keys_.place_of(key), entries.records, row, entries.reasons[row])) {
           rows_.push_back(row);
         }
       }
@@ -360,7 +370,8 @@ class KeySearch {
   const Instant after_;
   const bool paced_;
   FoundKeys* const verdicts_;
-  std::vector<bool> found_;  // By place in `keys_`.
+  std::vector<bool> found_;                  // By place in `keys_`.
+  std::vector<std::uint64_t> fingerprints_;  // Likewise, if they are wanted.
   std::size_t left_;
   std::vector<std::uint32_t> rows_;
 };

@@ -81,6 +81,7 @@ struct AskKeys {
   Instant until = end_of_time;
   StreamId side_stream{};
   std::uint64_t side_count = 0;
+  bool with_fingerprints = false;
 };
 
 struct KnownKeys {
@@ -90,6 +91,7 @@ struct KnownKeys {
   Instant frontier;  // The search covered every batch up to a seal at this instant.
   Term term;         // No stream opened after this has raised that frontier.
   Retained retained;
+  std::vector<std::uint64_t> fingerprints;  // If asked for, as in `FoundRuns`.
 };
 
 // Asks to be told when these records are delivered.

@@ -36,6 +36,7 @@ struct KeySought {
   Instant since = beginning_of_time;
   Instant until = end_of_time;
   bool paced = false;  // Nothing live waits for it.
+  bool with_fingerprints = false;
 };
 
 // Covers some of a sensor's rejections that have expired before their own times, as `future` does.
@@ -66,6 +67,8 @@ struct FoundRuns {
   KeyRuns known;
   KeyRuns expired;  // Not found, but they may have had a verdict past retention.
   Retained retained;
+  // If asked for: for each known run, the sum of `fingerprint_of` its records.
+  std::vector<std::uint64_t> fingerprints;
 };
 
 // `key` must not be below any that `runs` has.

@@ -277,11 +277,6 @@ void ClockTracker::forget_windows(SensorTime time, Instant arrival) {
   count_ = 0;
 }
 
-bool ClockTracker::falls_from_ahead(SensorTime time, const ClockLimits& limits) const {
-  return time <= last_time_ &&
-         (risen_ || delay_of(last_time_, last_arrival_) < -limits.max_skew / 2);
-}
-
 void ClockTracker::turn_window(SensorTime time, ClockClaim claim, Instant arrival,
                                const ClockLimits& limits) {
   // In the middle of a backlog, the quickest record is still to come.

@@ -76,9 +76,6 @@ class ClockTracker {
   // The base time that such a record would get now.
   Instant base_of(SensorTime time, ClockClaim claim) const;
 
-  // Whether a next record with this time goes back on ones that came too soon.
-  bool falls_from_ahead(SensorTime time, const ClockLimits& limits) const;
-
   const Timing& timing() const { return past_->timing; }
   bool corrects() const { return corrects_; }
   Instant last_arrival() const { return last_arrival_; }

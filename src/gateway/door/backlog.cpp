@@ -101,7 +101,9 @@ std::vector<Parcel> Backlog::take_sensors(std::set<SensorId> sensors) {
                 .drained = parcel.drained,
                 .greatest_base = parcel.greatest_base,
                 .has_untimed = parcel.has_untimed,
-                .all_untimed = parcel.all_untimed};
+                .all_untimed = parcel.all_untimed,
+                .left_at = parcel.left_at,
+                .left_drained = parcel.left_drained};
     if (!parcel.records) {
       const auto those = [&](bool that_leave) {
         return [had = parcel.has, leaving, that_leave](SensorId sensor) {

@@ -3,7 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
-#include "gateway/door/spare_key.h"
+#include "gateway/door/repeated_time.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -18,7 +18,7 @@ constexpr Duration repeats_remembered = 60s;
 }  // namespace
 
 Instant Door::observe_unusual(std::uint32_t index, Offer& offer) {
-  offer.flags &= ~(flag::corrected | flag::lifted | came_early);
+  offer.flags &= ~(flag::corrected | flag::lifted | (own_flags & ~came_in_another_boot));
   if (is_untimed(offer.flags)) return context_.clock;
   if ((offer.flags & flag::leap_second) != 0) return end_of_leap_second(instant_of(offer.time));
   return group_.sensors.observe(index, offer, offer.flags);
@@ -44,9 +44,10 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
     group_.drafts.open().include(arrival);
     return true;
   }
-  // Its key may yet prove to be new, or to be a false frame's.
+  // Its key may yet prove to be new, or to stand for another of a device's frames.
   if (!late && (sensors.fits(index, offer.key, group_.drafts.seal()) ||
-                sensors.false_times().covers(offer.time))) {
+                (context_.setup.options.session_of && (offer.flags & came_early) == 0 &&
+                 base > sensors.latest_stamp(index)))) {
     return false;
   }
   RARE_PATH("gateway: a record takes the late lane");
@@ -100,9 +101,8 @@ bool Door::repeat_at_once(std::uint32_t index, const Offer& offer, Instant base,
   repeated_at_ = context_.now.steady;
   const Hot& hot = group_.sensors.hot(index);
   const auto first = has_room() ? group_.drafts.find(hot.latest, offer.key) : std::nullopt;
-  // Only what the group has may send a frame to a spare key, since a draft may yet be lost.
-  if (!first || spare_key(context_, group_.sensors.false_times(), offer, base, arrival, *first))
-    return false;
+  // Only what the group has may make a frame give way, since a draft may yet be lost.
+  if (!first || is_another_frame(context_, offer, base, arrival, *first)) return false;
   group_.drafts.open().repeat(offer, *first, hot.layout);
   return true;
 }

@@ -14,7 +14,7 @@ class Door {
   // Whether the record's flags can stay as they are, and its values are of the right size.
   bool is_usual(std::uint32_t index, const Offer& offer) {
     constexpr std::uint32_t unusual =
-        flag::corrected | flag::lifted | flag::untimed | flag::leap_second | came_early;
+        flag::corrected | flag::lifted | flag::untimed | flag::leap_second | own_flags;
     return (offer.flags & unusual) == 0 && group_.sensors.has_right_size(index, offer);
   }
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/vectorised.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -156,11 +157,8 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
   ClockTracker& clock = clocks_[index];
   const bool unlocked = (flags & flag::unlocked) != 0;
   std::optional<std::uint32_t> content;
-  if (context_.setup.options.session_of && (clock.corrects() || !clock.steady())) {
+  if (context_.setup.options.session_of && (clock.corrects() || !clock.steady()))
     content = static_cast<std::uint32_t>(checksum(offer.values));
-    if (clock.falls_from_ahead(offer.time, context_.limits))
-      false_times_.add(offer.time, offer.time + context_.limits.step_max() + 1s);
-  }
   const Instant base = clock.observe(offer.time, offer.key.seq, ClockClaim(flags),
                                      context_.clock - offer.waited, context_.limits, content);
   Hot& hot = hot_[index];
@@ -202,11 +200,13 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
   const bool corrected = (offer.flags & flag::corrected) != 0;
   if (corrected && !lifted) return stamp;
   const ClockTracker& clock = clocks_[index];
-  const bool tracked =
-      clock.timing().clock == ClockKind::tracked || (offer.flags & flag::unlocked) != 0;
-  if (!corrected && !(tracked && clock.corrects())) return instant_of(offer.time);
+  if (!corrected && !(is_tracked(index, offer) && clock.corrects())) return instant_of(offer.time);
   offer.flags |= flag::corrected;
   return nearest_stampable(clock.base_of(offer.time, ClockClaim(offer.flags)));
+}
+
+bool Sensors::is_tracked(std::uint32_t index, const Offer& offer) const {
+  return clocks_[index].timing().clock == ClockKind::tracked || (offer.flags & flag::unlocked) != 0;
 }
 
 // Two gateways may differ on a tracked clock, and must still agree on keys: a later run until it
@@ -214,8 +214,7 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
 // no correction would bring back.
 bool Sensors::is_early_to_all(std::uint32_t index, const Offer& offer) const {
   const ClockTracker& clock = clocks_[index];
-  if (clock.timing().clock == ClockKind::trusted && (offer.flags & flag::unlocked) == 0)
-    return true;
+  if (!is_tracked(index, offer)) return true;
   const Instant time = instant_of(offer.time);
   if (!context_.setup.options.standby)
     return clock.steady() || context_.came_ahead(offer, time - context_.limits.correction_max);
@@ -223,23 +222,27 @@ bool Sensors::is_early_to_all(std::uint32_t index, const Offer& offer) const {
   return context_.came_ahead(offer, std::min(time, base) - context_.limits.step_max());
 }
 
-void Sensors::set_came_early(std::uint32_t index, Offer& offer, bool early) const {
-  offer.flags = early ? offer.flags | came_early : offer.flags & ~came_early;
+// A clock that nobody has confirmed may be anything. And a tracked one that seems ahead may have a
+// correction in the tail that an earlier writer left: until that is loaded, the mark may yet go.
+void Sensors::judge_arrival(std::uint32_t index, Offer& offer, Instant base) const {
+  const bool can_tell = context_.clock_confirmed || (offer.flags & came_in_another_boot) != 0;
+  const bool early = can_tell && context_.came_ahead(offer, base);
   const auto& session_of = context_.setup.options.session_of;
-  if (!session_of || has_last_spare_key(offer)) return;
-  offer.key.session =
-      early && is_early_to_all(index, offer) ? 0 : session_of(offer, clocks_[index].timing());
-}
-
-// Only its own clock, or the gateway's, having since been set right changes how it came.
-void Sensors::review_early(std::uint32_t index, Offer& offer, Instant base, bool base_fell,
-                           const Arrival& arrival) const {
-  const bool marked = (offer.flags & came_early) != 0;
-  // What an earlier run spooled by a confirmed clock owes nothing to this run's.
-  const bool clock_was_sound = arrival.earliest >= context_.raised.at || arrival.sooner_by > 0ms;
-  if (is_untimed(offer.flags) || (marked && !base_fell && clock_was_sound)) return;
-  const bool early = context_.is_ahead(offer.flags, base, context_.clock_at(arrival.came_by()));
-  if (early != marked) set_came_early(index, offer, early);
+  if (early != ((offer.flags & came_early) != 0)) {
+    offer.flags ^= came_early;
+    if (session_of && !is_content_key(offer.key)) {
+      offer.key.session =
+          early && is_early_to_all(index, offer) ? 0 : session_of(offer, clocks_[index].timing());
+    }
+  }
+  const bool may_be_corrected =
+      early && is_tracked(index, offer) && (offer.flags & flag::corrected) == 0 && !holds(index);
+  if (can_tell && !may_be_corrected) {
+    offer.flags &= ~unjudged;
+  } else {
+    set_came(offer, context_.came(offer));
+    offer.flags |= unjudged;
+  }
 }
 
 std::size_t Sensors::save(std::uint32_t index, Frame frame) {

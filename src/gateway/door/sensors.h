@@ -7,7 +7,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "gateway/door/sensor_state.h"
-#include "gateway/door/spare_key.h"
 #include "gateway/door/window.h"
 #include "gateway/records/draft.h"
 
@@ -90,6 +89,12 @@ class Sensors {
   // Whether the key, were it new, could be given a stamp above the seal.
   bool fits(std::uint32_t index, const Key& key, Instant seal) const;
 
+  // Of its saved records.
+  Instant latest_stamp(std::uint32_t index) const {
+    const Window& window = hot_[index].window;
+    return window.is_saving() ? window.through() : stampers_[index].latest_stamp();
+  }
+
   // Whether a key before this one is still to come, with no saved record between the two.
   bool follows_gap(std::uint32_t index, const Key& key, Instant seal) const;
 
@@ -170,19 +175,17 @@ class Sensors {
   // The same number, for a frame that has been observed already.
   std::size_t count_trusted(std::uint32_t index, Frame frame) const;
 
-  // Marks the record as `future` by the clock as it came, or takes that back.
-  void set_came_early(std::uint32_t index, Offer& offer, bool early) const;
-
-  const FalseTimes& false_times() const { return false_times_; }
+  // The one place where a timed record is found to have come early, which may change its key. If
+  // that cannot be told yet, it is marked `unjudged` and given the uptime at which it came.
+  void judge_arrival(std::uint32_t index, Offer& offer, Instant base) const;
 
   // The base time of a record that was kept with this stamp: less any lift, and with any correction
-  // that has been inherited since. That may change whether it came early, and so its key.
-  Instant base_again(std::uint32_t index, Offer& offer, Instant stamp,
-                     const Arrival& arrival) const {
+  // that has been inherited since. One that is `unjudged` is judged, if it now can be.
+  Instant base_again(std::uint32_t index, Offer& offer, Instant stamp) const {
     const bool stands = hot_[index].trusted && (offer.flags & flag::lifted) == 0;
     const Instant base = stands ? stamp : work_out_base(index, offer, stamp);
-    if ((offer.flags & came_early) != 0 || context_.is_misjudged(arrival)) [[unlikely]]
-      review_early(index, offer, base, base < stamp, arrival);
+    if ((offer.flags & unjudged) != 0) [[unlikely]]
+      judge_arrival(index, offer, base);
     return base;
   }
 
@@ -220,6 +223,7 @@ class Sensors {
   void check_rising(std::uint32_t index, const Key& key, Instant base);
 
  private:
+  bool is_tracked(std::uint32_t index, const Offer& offer) const;
   bool is_early_to_all(std::uint32_t index, const Offer& offer) const;
 
   // A trusted clock is only watched, so one record in each spell of 34 ms is enough: it is all that
@@ -242,8 +246,6 @@ class Sensors {
   }
 
   void note_rate(double rate);
-  void review_early(std::uint32_t index, Offer& offer, Instant base, bool base_fell,
-                    const Arrival& arrival) const;
   Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
   Instant work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const;
 
@@ -252,7 +254,6 @@ class Sensors {
   std::vector<SensorId> ids_;
   std::vector<Instant> reported_;
   std::vector<ClockTracker> clocks_;
-  FalseTimes false_times_;
   std::optional<Instant> least_reported_;
   Duration spacing_ = std::chrono::seconds(1);  // Half the least period of any sensor, at most.
   bool writable_ = false;

@@ -46,6 +46,7 @@ class Window {
   bool has_passed(const Key& key) const {
     return mode_ != Mode::closed && key.session == session_ && key.seq <= seq_;
   }
+  Instant through() const { return through_; }  // The latest stamp, while it is saving.
   bool is_saving() const { return mode_ >= Mode::saving; }
 
   // Whether the key is further on in the count, which has all been saved so far.

@@ -79,10 +79,8 @@ std::size_t Confirmer::step() {
     Record record = part.parcel.records->record(row);
     const Verdict given = part.verdicts[row++];
     Verdict verdict = given;
-    if (const std::optional<Key> spare = lookup_.spare_key_of(offer, base, part.parcel.arrival)) {
-      offer.key = *spare;
+    if (lookup_.gives_way(offer, base, part.parcel.arrival))
       return context_.reroute(Held(offer, base, part.parcel.arrival));
-    }
     if (const std::optional<Judged> first = lookup_.first_of(offer.key)) {
       verdict = is_retry_of(offer, first->record) ? first->verdict : Verdict::conflict;
       record.stamp = first->record.stamp;

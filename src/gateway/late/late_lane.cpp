@@ -29,8 +29,9 @@ constexpr Duration writer_ahead_max = 10min;
 // By then a standby that keeps up has logged a record that the frontier has passed.
 constexpr Duration miss_age_max = 1s;
 
-// A standby asks about a sensor's keys as one run, across gaps of up to this many.
-constexpr std::uint64_t run_gap_max = 16;
+// A standby asks about a sensor's keys as one run, across gaps of up to this many. It asks about no
+// more of a device's than it has, or their fingerprints would differ.
+constexpr std::uint64_t run_gap_max = 15;
 
 // A verdict comes with its whole record. So a standby asks for those of its spool's records only
 // once it has this few left, or a long spool would fill its link.
@@ -52,10 +53,10 @@ KeyRuns joined(KeyRuns runs) {
 }
 
 // False if the key is too far from the run.
-bool stretch(KeyRun& run, const Key& key) {
+bool stretch(KeyRun& run, const Key& key, std::uint64_t gap_max) {
   const std::uint64_t first = std::min(run.first.seq, key.seq);
   const std::uint64_t width = std::max(run.last().seq, key.seq) - first;
-  if (key.session != run.first.session || width >= run.count + run_gap_max) return false;
+  if (key.session != run.first.session || width > run.count + gap_max) return false;
   run.first.seq = first;
   run.count = width + 1;
   return true;
@@ -146,8 +147,7 @@ std::size_t LateLane::unpack(Parcel parcel, Take take) {
     const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
     if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
     const Key key = offer.key;
-    const Item item{*index, offer, sensors.base_again(*index, offer, stamp, parcel.arrival),
-                    parcel.arrival};
+    const Item item{*index, offer, sensors.base_again(*index, offer, stamp), parcel.arrival};
     // Nothing has been asked about a key that it has only now been given.
     offer.key == key ? take(item) : defer(item);
   });
@@ -162,33 +162,14 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
   if (!group_.side.is_open() || parcel.records->bytes() < Parcel::bytes_max / 4) return passed;
   const Instant through =
       std::min({watch_.frontier(), group_.drafts.seal(), group_.put_off.least - 1ns});
-  bool stopped = context_.is_misjudged(parcel.arrival);
+  bool stopped = false;
   parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
     stopped = stopped || base > through ||
-              (offer.flags & (own_base | flag::lifted | came_early)) != 0 ||
+              (offer.flags & (own_base | flag::lifted | own_flags)) != 0 ||
               !group_.sensors.pass_if_skipped(offer.key, base);
     passed += stopped ? 0 : 1;
   });
   return passed;
-}
-
-// P11. A device's frame that repeats a time is lost, and is counted only if its values are
-// compared. After a takeover the frame that it repeats may have gone by the live lane, unseen here.
-bool LateLane::may_repeat_a_time(const Parcel& parcel) {
-  const Origin origin = parcel.arrival.origin;
-  const GatewayOptions& options = context_.setup.options;
-  if (!options.session_of || !options.standby || (!is_own(origin) && origin != Origin::overheard))
-    return false;
-  bool any = !group_.stream.standing_by() &&
-             context_.now.steady < parcel.arrival.latest + 2 * context_.grace();
-  parcel.records->for_each([&](const Offer& offer, Instant, std::uint32_t) {
-    const auto [greatest, is_first] = greatest_.try_emplace(offer.key.sensor, offer.key);
-    const bool fell = !is_first && offer.key.session == greatest->second.session &&
-                      offer.key.seq <= greatest->second.seq;
-    if (!fell) greatest->second = offer.key;
-    any = any || fell;
-  });
-  return any;
 }
 
 // The door's memory is as good as a look-up for a key that it knows to be new.
@@ -200,12 +181,10 @@ std::size_t LateLane::sort(Parcel parcel) {
        group_.late.count() + group_.backlog.count() > standby_verdicts_max)) {
     parcel.arrival.origin = Origin::overheard;
   }
-  const bool compares = may_repeat_a_time(parcel);
-  if (compares) parcel.arrival.origin = Origin::own;
   if (group_.stream.standing_by() && !group_.claims.stopped()) {
     // What has waited this long is a backlog of its own, of which the writer may have had none.
     const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady;
-    if (!compares) parcel.arrival.stand_by(old ? Origin::lacking : Origin::overheard);
+    parcel.arrival.stand_by(old ? Origin::lacking : Origin::overheard);
     if (parcel.count > 0) doubtful_.push_back(std::move(parcel));
     return 0;
   }
@@ -239,7 +218,7 @@ std::size_t LateLane::sort(Parcel parcel) {
 
 std::size_t LateLane::resolve(Parcel parcel) {
   const Origin origin = parcel.arrival.origin;
-  if (lookup_.found_all() && !is_owed_a_verdict(origin)) {
+  if (lookup_.found_all() && !lookup_.may_any_differ() && !is_owed_a_verdict(origin)) {
     context_.answered += parcel.count;
     context_.give_back(std::move(parcel.records));
     return 0;
@@ -247,16 +226,13 @@ std::size_t LateLane::resolve(Parcel parcel) {
   const std::size_t count = unpack(std::move(parcel), [&](const Item& item) {
     const Key& key = item.offer.key;
     const std::uint32_t layout = group_.sensors.hot(item.index).layout;
-    if (origin == Origin::recovered && lookup_.found(key)) {
+    if ((origin == Origin::recovered && lookup_.found(key)) || lookup_.may_differ(key)) {
       Arrival arrival = item.arrival;
       arrival.origin = Origin::own;  // So the next look-up asks what its verdict is.
       return doubtful_.add(item.offer, item.base, layout, arrival);
     }
-    if (const std::optional<Key> spare =
-            lookup_.spare_key_of(item.offer, item.base, item.arrival)) {
-      item.offer.key = *spare;
+    if (lookup_.gives_way(item.offer, item.base, item.arrival))
       return group_.late.add(item.offer, item.base, layout, item.arrival);
-    }
     if (lookup_.settle(item.offer, item.base, layout, item.arrival)) return;
     // A short search proves nothing, and the live lane may be about to judge another copy.
     if (origin == Origin::overheard || group_.waiting.has(item.index, key) ||
@@ -311,7 +287,7 @@ void LateLane::hand_to_writer(const Item& item) {
   RARE_PATH("gateway: a standby hands a record to the writer");
   handed_.push_back({offer.key,
                      offer.time,
-                     offer.flags & ~flag::corrected,
+                     offer.flags & ~(flag::corrected | unjudged),
                      {offer.values.begin(), offer.values.end()},
                      {offer.causes.begin(), offer.causes.end()}});
 }
@@ -382,7 +358,9 @@ void LateLane::defer(const Item& item) {
 
 void LateLane::on_message(GroupId from, const KeyMessage& message) {
   if (from == group_.id) group_.side.on_heard();
+  const bool was_answered = lookup_.answered();
   lookup_.on_message(from, message);
+  if (!was_answered && lookup_.answered() && lookup_.may_any_differ()) compare_frames();
   confirmer_.on_message(from, message);
 }
 
@@ -417,7 +395,7 @@ void LateLane::start_lookup() {
     scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
   }
   if (!runs.empty() && group_.stream.writer()->config()->has_side_streams() &&
-      (origin == Origin::overheard || !any_moved) && !may_share_keys(asked_)) {
+      (origin == Origin::overheard || !any_moved)) {
     lookup_.ask(std::move(runs), scope);
   } else {
     asked_ = parcels_within(verdicts_bytes_max);
@@ -434,18 +412,16 @@ void LateLane::start_lookup() {
   ask_at_ = others.empty() ? context_.now.steady + rest : long_ago;
 }
 
-// If so, that a key has a verdict does not show that its frame has.
-bool LateLane::may_share_keys(std::size_t parcels) const {
-  const FalseTimes& times = group_.sensors.false_times();
-  bool any = false;
-  for (std::size_t nth = 0; nth < parcels && !times.empty(); ++nth) {
+// P11. That a key has a verdict does not show that this frame of it has.
+void LateLane::compare_frames() {
+  for (std::size_t nth = 0; nth < asked_; ++nth) {
     doubtful_.parcels()[nth].records->for_each(
-        [&](const Offer& offer, Instant, std::uint32_t) { any |= times.covers(offer.time); });
+        [&](const Offer& frame, Instant, std::uint32_t) { lookup_.compare(frame); });
   }
-  return any;
 }
 
 KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved) {
+  const std::uint64_t gap_max = context_.setup.options.session_of ? 0 : run_gap_max;
   KeyRuns runs;
   boost::unordered_flat_map<SensorId, std::size_t> latest;
   for (std::size_t nth = 0; nth < parcels; ++nth) {
@@ -453,7 +429,7 @@ KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& 
         [&](const Offer& offer, Instant base, std::uint32_t) {
           least_base = std::min(least_base, base);
           const auto [entry, is_first] = latest.try_emplace(offer.key.sensor);
-          if (!is_first && stretch(runs[entry->second], offer.key)) return;
+          if (!is_first && stretch(runs[entry->second], offer.key, gap_max)) return;
           entry->second = runs.size();
           runs.push_back({offer.key});
         });

@@ -63,10 +63,9 @@ class LateLane {
   template <class Take>
   std::size_t unpack(Parcel parcel, Take take);
   std::size_t pass_skipped(const Parcel& parcel);
-  bool may_repeat_a_time(const Parcel& parcel);
   std::size_t sort(Parcel parcel);
   void start_lookup();
-  bool may_share_keys(std::size_t parcels) const;
+  void compare_frames();
   KeyRuns runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved);
   std::size_t resolve(Parcel parcel);
   void place(const Item& item, Held::Search search, Instant frontier);
@@ -89,7 +88,6 @@ class LateLane {
   boost::unordered_flat_set<std::tuple<SensorId, std::uint32_t, std::uint64_t>>
       placed_;               // Of their keys.
   std::size_t retried_ = 0;  // How many of the first parcels were put off.
-  boost::unordered_flat_map<SensorId, Key> greatest_;  // Of the latest session of those sorted.
   std::vector<AskWriter::Handed> handed_;
   Uptime ask_at_ = long_ago;
   Uptime retry_at_ = long_ago;

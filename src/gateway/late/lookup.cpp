@@ -1,7 +1,8 @@
 #include "gateway/late/lookup.h"
 
 #include "base/check.h"
-#include "gateway/door/spare_key.h"
+#include "gateway/door/repeated_time.h"
+#include "wire/frame_keys.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::gateway {
@@ -33,7 +34,9 @@ Ask& Lookup::start(Ask ask, const Scope& scope) {
 }
 
 void Lookup::ask(KeyRuns keys, const Scope& scope) {
-  const AskKeys& ask = start(AskKeys{.keys = std::move(keys)}, scope);
+  const AskKeys& ask = start(AskKeys{.keys = std::move(keys),
+                                     .with_fingerprints = bool(context_.setup.options.session_of)},
+                             scope);
   round_->runs = ask.keys;
 }
 
@@ -99,6 +102,8 @@ void Lookup::on_message(GroupId from, const KeyMessage& message) {
       return !contains(known->retained.unjudged, key);
     };
     round_->known = known->known;
+    if (known->fingerprints.size() == known->known.size())
+      round_->fingerprints = known->fingerprints;
     round_->expired = known->retained.unjudged.empty() ? known->expired
                                                        : keys_where(known->expired, may_be_judged);
     round_->retained = {known->retained};
@@ -215,11 +220,36 @@ std::optional<Judged> Lookup::first_of(const Key& key) const {
   return Judged{table[found.row], found.verdict};
 }
 
-std::optional<Key> Lookup::spare_key_of(const Offer& offer, Instant base,
-                                        const Arrival& arrival) const {
-  const std::optional<Judged> first = first_of(offer.key);
-  return first ? spare_key(context_, group_.sensors.false_times(), offer, base, arrival, *first)
-               : std::nullopt;
+bool Lookup::gives_way(Offer& frame, Instant base, const Arrival& arrival) const {
+  const std::optional<Judged> first = first_of(frame.key);
+  if (!first || !is_another_frame(context_, frame, base, arrival, *first)) return false;
+  RARE_PATH("gateway: a frame gives way to another of its time");
+  give_way(frame, base, *first);
+  return true;
+}
+
+// A node of an earlier release gives no fingerprints.
+std::optional<std::size_t> Lookup::compared_run_of(const Key& key) const {
+  if (round_->fingerprints.empty()) return std::nullopt;
+  const auto after = std::ranges::upper_bound(round_->known, key, {}, &KeyRun::first);
+  if (after == round_->known.begin() || key > after[-1].last()) return std::nullopt;
+  return after - round_->known.begin() - 1;
+}
+
+void Lookup::compare(const Offer& frame) {
+  if (const std::optional<std::size_t> run = compared_run_of(frame.key)) {
+    round_->fingerprints[*run] -=
+        fingerprint_of(frame.time, frame.values, (frame.flags & came_early) != 0);
+  }
+}
+
+bool Lookup::may_differ(const Key& key) const {
+  const std::optional<std::size_t> run = compared_run_of(key);
+  return run && round_->fingerprints[*run] != 0;
+}
+
+bool Lookup::may_any_differ() const {
+  return std::ranges::any_of(round_->fingerprints, [](std::uint64_t rest) { return rest != 0; });
 }
 
 bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
@@ -227,9 +257,7 @@ bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
   const Origin origin = arrival.origin;
   CHECK(answered(), "a look-up is used before its answer");
   const std::optional<Judged> first = first_of(offer.key);
-  // P11. A device's frame is lost if its key stands for another, and that has to be counted.
-  if (first && (is_owed_a_verdict(origin) ||
-                (context_.setup.options.session_of && !is_retry_of(offer, first->record)))) {
+  if (first && is_owed_a_verdict(origin)) {
     repeats_.include(arrival);
     if (origin == Origin::unacked && is_retry_of(offer, first->record)) {
       repeats_.restore(offer, *first, layout);

@@ -43,11 +43,17 @@ class Lookup {
   bool found(const Key& key) const { return contains(round_->known, key); }  // Among runs.
   bool found_all() const { return !round_->runs.empty() && round_->known == round_->runs; }
 
+  // For a device's frames, among runs. Give it each that was asked about. Then `may_differ` tells
+  // whether the group may have another frame under a key, which only a whole verdict can settle.
+  void compare(const Offer& frame);
+  bool may_differ(const Key& key) const;
+  bool may_any_differ() const;
+
   // The record that the key stands for. Only among verdicts.
   std::optional<Judged> first_of(const Key& key) const;
 
-  // The key that a device's frame goes on to, if its own stands for another. Likewise.
-  std::optional<Key> spare_key_of(const Offer& offer, Instant base, const Arrival& arrival) const;
+  // If a device's frame finds another under its key, this gives it a new one. Likewise.
+  bool gives_way(Offer& frame, Instant base, const Arrival& arrival) const;
 
   // False if the key has no verdict. Otherwise the offer is answered, by the next `report`.
   bool settle(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival);
@@ -71,6 +77,7 @@ class Lookup {
 
     KeyRuns runs;
     KeyRuns known;
+    std::vector<std::uint64_t> fingerprints;  // Of those runs, less each frame's that is compared.
     KeyRuns expired;
     std::vector<Retained> retained;  // From each group that has named any of those.
     Records saved;
@@ -81,6 +88,7 @@ class Lookup {
 
   template <class Ask>
   Ask& start(Ask ask, const Scope& scope);
+  std::optional<std::size_t> compared_run_of(const Key& key) const;
   bool take(GroupId from, const FoundVerdicts& found);
   Instant latest_stamp_of(const Key& key, Instant to) const;
   bool is_retained(const Key& key, Instant from, Instant to) const;

@@ -48,9 +48,9 @@ void Doubts::on_message(GroupId from, const KeyMessage& message) {
     const std::uint32_t layout = group_.sensors.hot(line.index).layout;
     group_.waiting.erase_if(line, [&](Held& held) {
       if (held.search != Search::under_way) return false;
-      if (const std::optional<Key> spare =
-              lookup_.spare_key_of(held.offer(), held.base, held.arrival)) {
-        std::tie(held.key, held.search) = std::pair(*spare, Search::none);
+      if (Offer offer = held.offer(); lookup_.gives_way(offer, held.base, held.arrival)) {
+        std::tie(held.key, held.flags) = std::tie(offer.key, offer.flags);
+        held.search = Search::none;
         return false;
       }
       held.search = Search::found_nothing;

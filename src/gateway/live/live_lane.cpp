@@ -97,7 +97,7 @@ void LiveLane::release(Waiting::Line& line) {
   while (!line.empty() && !group_.drafts.open().full()) {
     Held& held = line.front();
     Offer offer = held.offer();
-    held.base = group_.sensors.base_again(index, offer, held.base, held.arrival);
+    held.base = group_.sensors.base_again(index, offer, held.base);
     held.flags = offer.flags;
     if (offer.key != held.key) [[unlikely]] {
       Held rekeyed(offer, held.base, held.arrival);
@@ -135,6 +135,8 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
     reject(index, offer, base, verdict_when_late(offer.flags));
   } else if (!is_untimed(offer.flags) && is_future(offer.flags, base)) {
     reject(index, offer, base, Verdict::future);
+  } else if ((offer.flags & repeats_an_instant) != 0) {
+    reject(index, offer, base, Verdict::conflict);
   } else {
     const Causes::Outcome causes = outcome_of(offer, arrival, true);
     if (follows_gap(index, offer.key) && gap_end(index, base, arrival) > group_.backlog.drained()) {
@@ -176,6 +178,8 @@ Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
 }
 
 void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least) {
+  CHECK((offer.flags & own_flags) == 0,
+        "only a record that is known to have come in time is saved");
   Sensors& sensors = group_.sensors;
   const Instant seal = group_.drafts.seal();
   if (is_untimed(offer.flags)) {

@@ -47,6 +47,7 @@ class Stamper {
   // The base time up to which the sensor has reported without a gap.
   Instant reported() const { return gaps_.empty() ? base_ : gaps_.front().base_below; }
 
+  Instant latest_stamp() const { return stamp_.instant; }
   bool has_gaps() const { return !gaps_.empty(); }
 
   // Nothing if it is an automatic key, since those have no next.

@@ -4,23 +4,9 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/host.h"
-#include "freezeframe/offer.h"
+#include "gateway/records/own_flags.h"
 
 namespace freezeframe::gateway {
-
-// A flag of the gateway's own: the record was `future` by the clock as it came. Waiting does not
-// make a wild time right, so this goes with it, into the spool too. It is in no batch and no
-// verdict.
-constexpr std::uint32_t came_early = 1U << 11;
-
-inline void drop_own_flags(Records& records) {
-  for (std::uint32_t& flags : records.flags) flags &= ~came_early;
-}
-
-// The verdict of a record that is beneath the seal. Its time having passed does not make it true.
-constexpr Verdict verdict_when_late(std::uint32_t flags) {
-  return (flags & came_early) != 0 ? Verdict::future : Verdict::late;
-}
 
 constexpr bool is_untimed(std::uint32_t flags) { return (flags & flag::untimed) != 0; }
 constexpr Instant instant_of(SensorTime time) { return Instant{time.time_since_epoch()}; }
@@ -43,7 +29,8 @@ struct Arrival {
   Uptime latest = long_ago;
   Uptime unspooled = never;  // The earliest of those that the spool lacks.
   Origin origin = Origin::own;
-  // They had all come at least this long before `latest`, as those of an earlier run may have.
+  // They had all come at least this long before `latest`, as those of an earlier run may have. It
+  // shortens waits. Whether one came early is never told from this.
   std::chrono::duration<std::uint32_t, std::milli> sooner_by{};
 
   Uptime came_by() const { return latest - sooner_by; }
@@ -72,6 +59,7 @@ struct Held {
   Uptime oldest;  // The earliest arrival among those.
   std::uint64_t ticket = 0;
   Arrival arrival;
+  Duration waited;  // As in its offer.
   std::uint32_t flags = 0;
   Search search = Search::none;
   boost::container::small_vector<std::uint8_t, 32> values;
@@ -83,11 +71,14 @@ struct Held {
         base(base_time),
         ticket(offer.ticket),
         arrival(arrived),
+        waited(offer.waited),
         flags(offer.flags),
         values(offer.values.begin(), offer.values.end()),
         causes(offer.causes.begin(), offer.causes.end()) {}
 
-  Offer offer() const { return {key, time, flags, {values.data(), values.size()}, causes, ticket}; }
+  Offer offer() const {
+    return {key, time, flags, {values.data(), values.size()}, causes, ticket, waited};
+  }
   std::size_t bytes() const { return sizeof *this + values.size() + causes.size() * sizeof(Token); }
 };
 

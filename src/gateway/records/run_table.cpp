@@ -69,6 +69,7 @@ void RunTable::clear() {
   run_count_ = 0;
   causes_.clear();
   effects_.clear();
+  arrivals_.clear();
   rows_ = bytes_ = 0;
 }
 

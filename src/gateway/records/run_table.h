@@ -9,6 +9,7 @@
 
 #include "gateway/records/frame.h"
 #include "gateway/records/layouts.h"
+#include "gateway/records/own_flags.h"
 
 namespace freezeframe::gateway {
 
@@ -49,6 +50,8 @@ class RunTable {
     if (!lengthen_raggedly(offer, flags, stamp, layout)) add_rows(offer, flags, stamp, layout, 1);
     if (!offer.causes.empty()) [[unlikely]]
       keep_causes(offer.causes);
+    if ((flags & unjudged) != 0) [[unlikely]]
+      keep_arrival(came_of(offer));
     copy(offer.values, room_for(offer.values.size()));
   }
 
@@ -59,7 +62,10 @@ class RunTable {
   std::span<const Run> runs() const { return {runs_.data(), run_count_}; }
 
   // No less than it takes in memory, or encoded.
-  std::size_t bytes() const { return bytes_ + rows_ * row_bytes + causes_.size() * sizeof(Token); }
+  std::size_t bytes() const {
+    return bytes_ + rows_ * row_bytes + causes_.size() * sizeof(Token) +
+           arrivals_.size() * sizeof(Uptime);
+  }
 
   Key key(const Run& run, std::uint32_t nth) const { return key(run, nth, difference(run, nth)); }
 
@@ -80,7 +86,7 @@ class RunTable {
     std::size_t cause = 0;
     for (const Run& run : runs()) {
       const std::size_t size = layouts_->values_size(run.layout);
-      if (run.ragged || !effects_.empty() || size > frame_values_size_max) {
+      if (run.ragged || !effects_.empty() || !arrivals_.empty() || size > frame_values_size_max) {
         for_each_of(run, cause, [&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
           visit(std::span(&offer, 1), stamp);
         });
@@ -103,6 +109,9 @@ class RunTable {
   // Every row's causes, and for each of them the row.
   const std::vector<Token>& causes() const { return causes_; }
   const std::vector<std::uint32_t>& effects() const { return effects_; }
+
+  // When each row came, as far as the last that is `unjudged`. Those of other rows mean nothing.
+  const std::vector<Uptime>& arrivals() const { return arrivals_; }
 
   // Replaces the contents of `records`. The values are not copied but lent, and nothing else may be
   // done with this table until it has taken them back.
@@ -136,6 +145,7 @@ class RunTable {
                   {values_.data() + run.first_byte + nth * size, size},
                   {causes_.data() + first_cause, cause - first_cause},
                   run.ticket + difference.ticket};
+      if (row < arrivals_.size()) set_came(offer, arrivals_[row]);
       visit(offer, run.stamp + Duration{difference.stamp_ns}, run.layout);
     }
   }
@@ -238,6 +248,7 @@ class RunTable {
   void grow();
   void make_ragged(Run& run);
   void keep_causes(std::span<const Token> causes);
+  void keep_arrival(Uptime came) { arrivals_.resize(rows_, came); }
 
   const Layouts* layouts_;
   std::size_t run_count_ = 0;
@@ -248,6 +259,7 @@ class RunTable {
   Bytes values_;
   std::vector<Token> causes_;
   std::vector<std::uint32_t> effects_;
+  std::vector<Uptime> arrivals_;
 };
 
 }  // namespace freezeframe::gateway

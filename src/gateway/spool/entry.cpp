@@ -17,7 +17,15 @@ struct StoredBody {
   std::vector<std::uint32_t> counts;   // which has this many.
   std::vector<Token> causes;
   std::vector<std::uint32_t> effects;
+  std::vector<Uptime> arrivals;
 };
+
+// Far enough inside the span of instants that no sum of two, or difference, can overflow.
+template <class Time>
+bool is_in_span(Time time) {
+  return time > Time{beginning_of_time.time_since_epoch()} &&
+         time < Time{end_of_time.time_since_epoch()};
+}
 
 Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
                            std::optional<std::uint64_t> sum) {
@@ -32,7 +40,8 @@ Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
 }  // namespace
 
 void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& out) {
-  StoredBody stored{.causes = records.causes(), .effects = records.effects()};
+  StoredBody stored{
+      .causes = records.causes(), .effects = records.effects(), .arrivals = records.arrivals()};
   std::vector<std::uint64_t> tickets;
   records.list_tickets(tickets);
   for (const std::uint64_t ticket : tickets) {
@@ -68,11 +77,17 @@ Result<SpoolBody> read_entry(File& file, std::uint64_t& offset) {
   const SpoolLabel label = TRY(read_label(file, offset));
   const Bytes bytes = TRY(read_exactly(file, offset, label.body_size, label.body_checksum));
   StoredBody stored = TRY(deserialize<StoredBody>(bytes));
-  SpoolBody body{.causes = std::move(stored.causes), .effects = std::move(stored.effects)};
+  SpoolBody body{.causes = std::move(stored.causes),
+                 .effects = std::move(stored.effects),
+                 .arrivals = std::move(stored.arrivals),
+                 .boot = label.boot,
+                 .machine_started = label.machine_started};
   TRY(decode_records(stored.records, body.records));
   if (body.records.size() != label.count || stored.tickets.size() != stored.counts.size() ||
       std::reduce(stored.counts.begin(), stored.counts.end(), std::uint64_t{0}) != label.count ||
-      body.causes.size() != body.effects.size()) {
+      body.causes.size() != body.effects.size() || body.arrivals.size() > label.count ||
+      !std::ranges::all_of(body.arrivals, is_in_span<Uptime>) ||
+      !is_in_span(body.machine_started)) {
     return fail(ErrorCode::damaged, "the entry before byte {} is malformed", offset);
   }
   for (std::size_t run = 0; run < stored.tickets.size(); ++run) {
@@ -100,6 +115,13 @@ Result<std::uint64_t> find_entry(File& file, std::uint64_t offset, std::uint64_t
   return end;
 }
 
+void SpoolBody::carry_arrivals_over(Instant possible_from, Now to) {
+  for (Uptime& came : arrivals) {
+    const Instant shown = machine_started + came.time_since_epoch();
+    came = to.steady - (possible_from <= shown && shown < to.wall ? to.wall - shown : 0ns);
+  }
+}
+
 void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets,
                        const std::function<bool(SensorId)>& only) const {
   std::vector<std::uint32_t> numbers;
@@ -111,10 +133,18 @@ void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets,
     while (cause < effects.size() && effects[cause] == row) ++cause;
     const Record record = records[row];
     if (only && !only(record.key.sensor)) continue;
-    table.add({record.key, record.time, record.flags, record.values,
-               std::span(causes).subspan(first_cause, cause - first_cause),
-               with_tickets ? tickets[row] : 0},
-              record.flags, {record.stamp.instant}, numbers[records.layout[row]]);
+    // An earlier release had fewer flags of its own, and kept whatever a writer set in their place.
+    const bool has_own_flags = boot != BootId{} || machine_started != Instant{};
+    std::uint32_t flags = record.flags & ~(has_own_flags ? 0 : own_flags & ~came_early);
+    if (row >= arrivals.size()) flags &= ~unjudged;
+    Offer offer{record.key,
+                record.time,
+                flags,
+                record.values,
+                std::span(causes).subspan(first_cause, cause - first_cause),
+                with_tickets ? tickets[row] : 0};
+    if (row < arrivals.size()) set_came(offer, arrivals[row]);
+    table.add(offer, flags, {record.stamp.instant}, numbers[records.layout[row]]);
   }
 }
 

@@ -24,8 +24,9 @@ struct SpoolLabel {
   // record that was heard before this has its verdict, or is in an earlier file.
   Instant heard_after;
   std::optional<Uptime> unconfirmed_at;  // When it was written, if `written` was not confirmed.
-  // Then too: by how many its trusted records that seemed early outnumber those that did not.
-  std::int64_t early_majority = 0;
+  std::int64_t unused = 0;
+  BootId boot{};            // Of its records' arrivals.
+  Instant machine_started;  // What its run's clock would have shown at the uptime zero.
 };
 
 // An entry's body, decoded.
@@ -34,6 +35,13 @@ struct SpoolBody {
   std::vector<std::uint64_t> tickets;
   std::vector<Token> causes;
   std::vector<std::uint32_t> effects;  // For each cause, its row.
+  std::vector<Uptime> arrivals;        // As in `RunTable`.
+  BootId boot{};                       // As in its label.
+  Instant machine_started;             // Likewise.
+
+  // For another boot than its own, where its uptimes mean nothing. Only its run's clock then bears
+  // witness to when they came, and only if what it showed is possible. Otherwise they came at `to`.
+  void carry_arrivals_over(Instant possible_from, Now to);
 
   void add_to(RunTable& table, Layouts& layouts, bool with_tickets,
               const std::function<bool(SensorId)>& only) const;

@@ -24,12 +24,6 @@ std::optional<std::pair<std::uint64_t, GroupId>> parse_name(std::string_view nam
   return std::pair(serial, GroupId{group});
 }
 
-// Of a clock that was never confirmed. Nothing can be told of one before the machine's restart.
-Duration step_since(const SpoolLabel& label, Now now) {
-  if (!label.unconfirmed_at || *label.unconfirmed_at > now.steady) return {};
-  return (now.wall - label.written) - (now.steady - *label.unconfirmed_at);
-}
-
 // A lost label takes with it the names of sensors that later entries have too.
 void add_sensors_of_entry(File& file, std::uint64_t offset, std::set<SensorId>& sensors) {
   if (const Result<SpoolBody> body = read_entry(file, offset)) {
@@ -80,11 +74,6 @@ void Spool::recover(std::optional<Instant> lost_from) {
   for (const FilePtr& file : files_) unsynced_.insert(file->path);
   start_sync();
   order_what_is_left();
-  // No step of the clock is known across a restart of the machine. But if most trusted sensors were
-  // ahead of it, and no node had confirmed it, then it was slow.
-  std::int64_t early_majority = 0;
-  for (const Left& left : left_) early_majority += left.early_majority;
-  if (early_majority > 0) context_.raised.at = started_at_;
 }
 
 std::optional<Marker> Spool::read_marker(const std::string& path,
@@ -161,10 +150,6 @@ Result<> Spool::read_labels(Left& left, bool killed) {
     const Result<SpoolLabel> label = read_label(*opened, offset);
     if (!label && label.error().code != ErrorCode::damaged) return fail(label.error());
     if (label) {
-      // What seemed early by a clock that has since been set forward is judged again.
-      if (step_since(*label, {started_, started_at_}) > context_.dataset->max_skew / 2)
-        context_.raised.at = started_at_;
-      left.early_majority += label->early_majority;
       left.life = label->life;
       left.written = std::max(left.written, label->written);
       file.heard_after = label->heard_after;

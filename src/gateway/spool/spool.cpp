@@ -95,11 +95,9 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   if (!context_.clock_confirmed) {
     stored.unconfirmed_at = context_.clock_read_at;
     stored.greatest_base = label.greatest_base;
-    for (const RunTable::Run& run : records.runs()) {
-      if ((run.flags & (flag::untimed | flag::unlocked | flag::corrected)) == 0)
-        stored.early_majority += (run.flags & came_early) != 0 ? run.count : -run.count;
-    }
   }
+  stored.boot = boot_;
+  stored.machine_started = context_.clock_at(Uptime{});
   stored.life = context_.dataset->life;
   stored.heard_after = file->heard_after;
   for (const RunTable::Run& run : records.runs()) {
@@ -374,6 +372,7 @@ void Spool::start_read(Parcel& parcel) {
 
 bool Spool::read(Parcel& parcel) {
   CHECK(!parcel.records && parcel.extent, "a parcel is in memory or in the spool");
+  if (!context_.clock_confirmed) return false;  // It may have arrivals to carry over.
   const bool failed = parcel.read && parcel.read->failed && parcel.read->tries < read_tries_max;
   if (failed && context_.now.steady < parcel.read->begun + Spool::review_every) return false;
   if (!parcel.read || failed) start_read(parcel);
@@ -384,7 +383,10 @@ bool Spool::read(Parcel& parcel) {
   parcel.records = context_.new_table();
   const bool of_this_run = parcel.extent->file->begun != long_ago;
   std::size_t lost = parcel.count;
-  for (const SpoolBody& body : parcel.read->bodies) {
+  for (SpoolBody& body : parcel.read->bodies) {
+    if (!of_this_run && !is_same_boot(body.boot, boot_))
+      body.carry_arrivals_over(context_.dataset->created.value_or(any_time),
+                               {context_.clock_at(started_at_), started_at_});
     body.add_to(*parcel.records, context_.layouts, of_this_run, parcel.has);
     lost -= std::min(lost, body.records.size());
   }

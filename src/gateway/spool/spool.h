@@ -137,7 +137,6 @@ class Spool {
     GroupId group{};
     Life life{};
     Instant written;
-    std::int64_t early_majority = 0;  // Of all its labels.
     std::set<SensorId> sensors;
     std::vector<std::pair<Instant, Parcel>> parcels;  // With when they arrived.
   };
@@ -183,6 +182,7 @@ class Spool {
   bool syncing_ = false;
   std::size_t jobs_ = 0;
 
+  BootId boot_ = disk_.boot();
   Instant started_;
   Uptime started_at_;
   std::vector<Left> left_;

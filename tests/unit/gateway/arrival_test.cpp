@@ -58,21 +58,26 @@ TEST_F(Waited, AfterAGap) {
   EXPECT_EQ(verdict(one, 75), Verdict::future);
 }
 
-// A source times arrivals by the gateway's clock, so its waits are too long once that is raised.
-TEST(WaitedAcrossAMoveOfTheClock, IsNotFuture) {
-  Rig rig({});
-  const SensorId sensor = rig.add_sensor(0);
-  rig.gateway_clock_error = -1s;
-  Station& gateway = rig.add_gateway({sensor});
-  ASSERT_TRUE(rig.run_until([&] { return gateway.core().clock() > rig.now() - 10ms; }));
-  const double value = 0;
-  const Offer offer{.key = {sensor, 1, 1},
-                    .time = SensorTime{rig.now().time_since_epoch()},
-                    .values = {reinterpret_cast<const std::uint8_t*>(&value), sizeof value},
-                    .ticket = 1,
-                    .waited = 1s};
-  gateway.core().offer({&offer, 1}, gateway.seat.now());
-  EXPECT_EQ(gateway.answer(1).verdict, Verdict::saved);
+// A wait is by the monotonic clock, so a move of the gateway's does not change it.
+TEST(WaitedAcrossAMoveOfTheClock, IsJudgedByTheClockAsItIsSetRight) {
+  for (const Duration error : {Duration{-1s}, Duration{30s}}) {
+    Rig rig({});
+    const SensorId sensor = rig.add_sensor(0);
+    rig.gateway_clock_error = error;
+    Station& gateway = rig.add_gateway({sensor});
+    ASSERT_TRUE(
+        rig.run_until([&] { return std::chrono::abs(gateway.core().clock() - rig.now()) < 10ms; }));
+    const double value = 0;
+    for (const std::uint64_t seq : {1, 2}) {
+      const Offer offer{.key = {sensor, 1, seq},
+                        .time = SensorTime{rig.now().time_since_epoch()},
+                        .values = {reinterpret_cast<const std::uint8_t*>(&value), sizeof value},
+                        .ticket = seq,
+                        .waited = seq == 1 ? 50ms : 1s};
+      gateway.core().offer({&offer, 1}, gateway.seat.now());
+      EXPECT_EQ(gateway.answer(seq).verdict, seq == 1 ? Verdict::saved : Verdict::future);
+    }
+  }
 }
 
 // `flush` returns once `oldest_pending` is later than the turn in which the record was offered.
@@ -301,15 +306,6 @@ TEST_F(KeyedByTime, NoOrderOfArrivalMovesAFrameWhicheverAreOffTheGrid) {
   EXPECT_EQ(stored.size(), 16U * 24 * 4);
   EXPECT_EQ(
       std::ranges::count_if(stored.flags, [](auto each) { return (each & flag::lifted) != 0; }), 0);
-}
-
-TEST_F(KeyedByTime, AFrameThatIsInNoLogIsCountedAsLost) {
-  Station& gateway = rig.add_gateway({sensor}, options());
-  Reading reading = frame();
-  ASSERT_EQ(gateway.write(reading).verdict, Verdict::saved);
-  ++reading.value;
-  ASSERT_EQ(gateway.write(reading).verdict, Verdict::conflict);
-  EXPECT_EQ(gateway.core().status().lost, 1U);
 }
 
 TEST_F(KeyedByTime, AStandbyWhoseClockIsBehindLogsNothingThatIsSaved) {

@@ -3,7 +3,6 @@
 
 #include <set>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -133,57 +132,6 @@ TEST_F(Deafness, IfEachLacksSomeTheOneThatHearsMoreKeepsTheGroup) {
   EXPECT_LE(run(6s, {0}, {1, 2}), 2);
   EXPECT_EQ(run(6s, {0}, {1, 2}), 0);
   EXPECT_FALSE(standby_writes);
-}
-
-// A device steps back by five reports, which the writer does not get to hear.
-TEST(RepeatedTimes, AreCountedAsLostByAStandby) {
-  for (const bool killed : {false, true}) {
-    Rig rig({.lateness = 50ms});
-    const SensorId sensor = rig.add_sensor(0, {.rate = 500});
-    const GatewayOptions paired{
-        .slot = "north", .standby = true, .session_of = [](auto&&...) { return 1U; }};
-    Station& writer = rig.add_gateway({sensor}, paired);
-    Station& standby = rig.add_gateway({sensor}, paired);
-    const Instant start = rig.now();
-    for (int seq = 1; seq <= 100; ++seq, rig.run_for(2ms)) {
-      if (killed && seq == 98) writer.kill();
-      for (Station* each : {&writer, &standby})
-        each->send({sensor, std::uint64_t(seq), start + (seq - 1) * 2ms});
-    }
-    for (int seq = 96; seq <= 100; ++seq, rig.run_for(2ms))
-      standby.send({sensor, std::uint64_t(seq), start + (seq - 1) * 2ms, 1.0});
-    rig.run_for(2s);
-    EXPECT_EQ(standby.core().status().lost, 5U) << killed;
-    EXPECT_EQ(standby.core().status().pending, 0U);
-  }
-}
-
-// Each hears one of the two frames of those times, so neither sees a key fall.
-TEST(RepeatedTimes, AreCountedThoughEachOfAPairHearsOnlyOneFrameOfATime) {
-  const ExpectedToFail known_fault;
-  for (const bool standby_hears_first : {false, true}) {
-    Rig rig({.lateness = 50ms});
-    const SensorId sensor = rig.add_sensor(0, {.rate = 500});
-    const GatewayOptions paired{
-        .slot = "north", .standby = true, .session_of = [](auto&&...) { return 1U; }};
-    Station& writer = rig.add_gateway({sensor}, paired);
-    Station& standby = rig.add_gateway({sensor}, paired);
-    const Instant start = rig.now();
-    const auto report = [&](int from, int to, double value, const std::vector<Station*>& to_each) {
-      for (int seq = from; seq <= to; ++seq, rig.run_for(2ms)) {
-        for (Station* each : to_each)
-          each->send({sensor, std::uint64_t(seq), start + (seq - 1) * 2ms, value});
-      }
-    };
-    report(1, 95, 0, {&writer, &standby});
-    report(96, 100, 0, {standby_hears_first ? &standby : &writer});
-    report(96, 100, 1, {standby_hears_first ? &writer : &standby});
-    report(101, 150, 1, {&writer, &standby});
-    rig.run_for(500ms);
-    EXPECT_EQ(rig.stored().size(), 150U);
-    EXPECT_EQ(writer.core().status().lost + standby.core().status().lost, 5U);
-    EXPECT_EQ(standby.core().status().pending, 0U);
-  }
 }
 
 // Whole records would flood a slow link, and keep it from taking over.

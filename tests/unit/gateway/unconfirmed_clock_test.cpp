@@ -55,42 +55,91 @@ TEST(UnconfirmedClock, KeepsNoCauseFromAnothersEffect) {
   EXPECT_EQ(name_of(gateway.answer(second).verdict), "saved");
 }
 
+// Its gateway never reaches the group, and is started again after those times have passed.
 class SpoolOfAnUnconfirmedRun : public testing::Test {
  protected:
-  // The gateway never reaches its group. Its machine then restarts, with a right clock.
-  Station& spool_and_reboot(Duration error, const std::function<Duration(std::uint64_t)>& lead) {
+  using Lead = std::function<Duration(std::uint64_t)>;
+
+  SpoolOfAnUnconfirmedRun() {
+    auto catalog = std::make_shared<Catalog>(*rig.catalog());
+    catalog->datasets["live"].created = rig.now() - 1h;
+    catalog->datasets["live"].life = Life{1};
+    rig.first_catalog = catalog;
     rig.spool = &spool;
     rig.pause_group(0, true);
+  }
+
+  Station& start(Duration error) {
     rig.gateway_clock_error = error;
-    Station& first = rig.add_gateway({sensor}, {.slot = "north"}, false);
-    first.seat.cut_off_from = GroupId{0};
-    rig.run_rounds(30, [&](std::uint64_t seq) {
-      first.send({sensor, seq, rig.now() + lead(seq)});
+    Station& gateway = rig.add_gateway({sensor}, {.slot = "north"}, false);
+    gateway.hears_catalog = false;
+    return gateway;
+  }
+
+  void spool_with(Duration error, const Lead& lead = {}) {
+    Station& run = start(error);
+    run.seat.cut_off_from = GroupId{0};
+    rig.run_rounds(lead ? 30 : 0, [&](std::uint64_t seq) {
+      run.send({sensor, seq, rig.now() + lead(seq)});
     });
     rig.run_for(400ms);
-    first.stop();
-    rig.gateway_clock_error = 0ns;
-    rig.gateway_uptime_offset = -1h;
-    Station& second = rig.add_gateway({sensor}, {.slot = "north"}, false);
-    rig.pause_group(0, false);
-    EXPECT_TRUE(rig.run_until([&] { return second.recovered.size() == 30; }));
-    return second;
+    run.stop();
   }
+
+  void reboot(Duration uptime_offset) {
+    spool.reboot();
+    rig.gateway_uptime_offset = uptime_offset;
+  }
+
+  void expect_only_those_future(const Lead& lead, Duration error = {}) {
+    Station& last = start(error);
+    rig.pause_group(0, false);
+    ASSERT_TRUE(rig.run_until([&] { return last.recovered.size() == 30; }));
+    for (const auto& [key, verdict] : last.recovered)
+      EXPECT_EQ(name_of(verdict), lead(key.seq) > 100ms ? "future" : "saved") << key.seq;
+  }
+
+  const Lead sound = [](std::uint64_t) { return 0ms; };
+  const Lead one_early = [](std::uint64_t seq) { return seq == 10 ? 200ms : 0ms; };
+  const Lead most_early = [](std::uint64_t seq) { return seq > 3 ? 200ms : 0ms; };
 
   Rig rig{{.lateness = 5s}};
   MemoryDisk spool;
   SensorId sensor = rig.add_sensor(0);
 };
 
-TEST_F(SpoolOfAnUnconfirmedRun, IsJudgedAgainIfMostOfItSeemedEarly) {
-  for (const auto& [key, verdict] : spool_and_reboot(-24h, [](auto) { return 0ms; }).recovered)
-    EXPECT_EQ(name_of(verdict), "saved") << key.seq;
+TEST_F(SpoolOfAnUnconfirmedRun, IsJudgedByWhenItCameThoughMostOfItWasEarly) {
+  spool_with(0s, most_early);
+  spool_with(0s);
+  expect_only_those_future(most_early);
 }
 
-TEST_F(SpoolOfAnUnconfirmedRun, KeepsTheMarksOfAGlitch) {
-  const auto lead = [](std::uint64_t seq) { return seq == 10 ? 200ms : 0ms; };
-  for (const auto& [key, verdict] : spool_and_reboot(0h, lead).recovered)
-    EXPECT_EQ(name_of(verdict), key.seq == 10 ? "future" : "saved") << key.seq;
+TEST_F(SpoolOfAnUnconfirmedRun, AndThoughItsClockWasSlowAndTheNextIsFast) {
+  spool_with(-24h, one_early);
+  expect_only_those_future(one_early, 30s);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, AndThoughItsClockWasFastAndTheNextIsSlow) {
+  spool_with(30s, one_early);
+  expect_only_those_future(one_early, -90ms);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, GoesByItsOwnClockAfterAReboot) {
+  spool_with(0s, one_early);
+  reboot(-1h);
+  expect_only_those_future(one_early);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, AlsoIfTheNextBootHasRunLongerAndHasAWrongClock) {
+  spool_with(0s, most_early);
+  reboot(1h);
+  expect_only_those_future(most_early, -30s);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, ButNotByOneFromBeforeItsDatasetWasMade) {
+  spool_with(-24h, sound);
+  reboot(-1h);
+  expect_only_those_future(sound);
 }
 
 TEST(AutomaticKey, IsNotSharedByBurstsThatCountTheSameNanoseconds) {

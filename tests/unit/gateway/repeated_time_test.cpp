@@ -1,13 +1,18 @@
-// A tracked device's clock is a little too far ahead for a moment, and then gives those times
-// again.
+// A device gives one time to several frames, and each of them is kept once.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
 namespace {
 
+Key content_key_of(const Reading& frame) {
+  return content_key(frame.sensor, SensorTime{frame.time->time_since_epoch()},
+                     {reinterpret_cast<const std::uint8_t*>(&frame.value), sizeof frame.value});
+}
+
+// A tracked clock is a little too far ahead for a moment, and then gives those times again.
 class NearFalseTime : public testing::Test {
  protected:
   static constexpr Duration period = 10ms;
@@ -35,9 +40,7 @@ class NearFalseTime : public testing::Test {
     std::map<Verdict, std::size_t> entries;
     std::set<Key> keys;
     for (const auto& [frame, ahead] : sent) {
-      const std::uint64_t time = frame.time->time_since_epoch().count();
-      keys.insert({{sensor, 1, frame.seq}, {sensor, 0, frame.seq}});
-      keys.insert({{sensor, 0, time}, {sensor, 0, time + 1}});
+      keys.insert({{sensor, 1, frame.seq}, {sensor, 0, frame.seq}, content_key_of(frame)});
     }
     for (const Key& key : keys) {
       if (const auto verdict = rig.verdict_in_group(key)) ++entries[*verdict];
@@ -117,7 +120,6 @@ TEST_F(NearFalseTime, NorIfItsSuccessorHasNotHeardIt) {
   report(5, pair);
   pair[0]->kill();
   report(100, {pair[1]});
-  const ExpectedToFail known;
   expect_all_kept({pair[1]});
 }
 
@@ -133,7 +135,8 @@ TEST_F(NearFalseTime, ThatComesTwiceIsLoggedOnce) {
   expect_all_kept(pair);
 }
 
-TEST_F(NearFalseTime, IsLoggedOnceThoughOneOfAPairHearsItOnlyWhenItIsDue) {
+// To the one that hears it only when it is due, it is just like a true frame with those values.
+TEST_F(NearFalseTime, IsAlsoKeptAsATrueFrameIfOneOfAPairHearsItOnlyWhenItIsDue) {
   const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
   report(100, pair);
   report(10, {pair[1]}, 400ms);
@@ -142,10 +145,12 @@ TEST_F(NearFalseTime, IsLoggedOnceThoughOneOfAPairHearsItOnlyWhenItIsDue) {
   report(50, pair);
   rig.run_for(1s);
   EXPECT_EQ(rig.verdict_in_group({sensor, 1, sent[105].first.seq}), Verdict::future);
+  EXPECT_EQ(rig.stored().size(), sent.size());
   for (const auto& [frame, ahead] : sent) {
-    const std::uint64_t time = frame.time->time_since_epoch().count();
-    ASSERT_TRUE(rig.verdict_in_group({sensor, 1, frame.seq}));
-    ASSERT_FALSE(rig.verdict_in_group({sensor, 0, time}));
+    const bool is_future = rig.verdict_in_group({sensor, 1, frame.seq}) == Verdict::future;
+    EXPECT_TRUE(ahead > 0ms || !is_future);
+    EXPECT_EQ(rig.verdict_in_group(content_key_of(frame)),
+              is_future ? std::optional(Verdict::saved) : std::nullopt);
   }
 }
 
@@ -206,6 +211,98 @@ TEST_F(NearFalseTime, OfAnUnlockedClockHasOneKeyThoughAPairDiffersOnIt) {
               rig.verdict_in_group({sensor, 1, frame.seq}).has_value());
   }
 }
+
+// A trusted clock steps back by five reports, and gives their times again with other values.
+class SteppedBack : public testing::Test {
+ protected:
+  Station& add_gateway(bool standby) {
+    return rig.add_gateway(
+        {sensor},
+        {.slot = "north", .standby = standby, .session_of = [](auto&&...) { return 1U; }});
+  }
+  Reading frame(int seq, double value) const {
+    return {sensor, static_cast<std::uint64_t>(seq), start + (seq - 1) * 2ms, value};
+  }
+  void report(int from, int to, double value, const std::vector<Station*>& gateways) {
+    if (from == 1) start = rig.now();
+    for (int seq = from; seq <= to; ++seq, rig.run_for(2ms)) {
+      for (Station* each : gateways) each->send(frame(seq, value));
+    }
+  }
+
+  // Reports 96 to 100 were saved with one value, and logged with each other.
+  void expect_all_kept(const std::vector<Station*>& gateways, double saved,
+                       const std::vector<double>& logged) {
+    rig.run_for(2s);
+    const Records stored = rig.stored();
+    ASSERT_EQ(stored.size(), 150U);
+    for (int seq = 96; seq <= 100; ++seq) {
+      EXPECT_EQ(load<double>(stored[seq - 1].values.data()), saved) << seq;
+      EXPECT_FALSE(rig.verdict_in_group(content_key_of(frame(seq, saved)))) << seq;
+      for (const double value : logged)
+        EXPECT_EQ(rig.verdict_in_group(content_key_of(frame(seq, value))), Verdict::conflict)
+            << seq;
+    }
+    for (Station* each : gateways) {
+      EXPECT_EQ(each->core().status().lost, 0U);
+      EXPECT_EQ(each->core().status().pending, 0U);
+    }
+  }
+
+  Rig rig{{.lateness = 50ms}};
+  SensorId sensor = rig.add_sensor(0, {.rate = 500});
+  Instant start;
+};
+
+TEST_F(SteppedBack, TwiceAndWithRepeatsCostsALoneGatewayNoFrame) {
+  const std::vector lone{&add_gateway(false)};
+  report(1, 100, 0, lone);
+  for (const double value : {1, 2, 1}) report(96, 100, value, lone);
+  report(101, 150, 0, lone);
+  expect_all_kept(lone, 0, {1, 2});
+  EXPECT_EQ(lone[0]->core().status().rejected, 10U);
+}
+
+TEST_F(SteppedBack, CostsNoneThatBothOfAPairHear) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true)};
+  report(1, 100, 0, pair);
+  report(96, 100, 1, pair);
+  report(101, 150, 0, pair);
+  expect_all_kept(pair, 0, {1});
+}
+
+TEST_F(SteppedBack, CostsNoneThatOnlyTheStandbyHears) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true)};
+  report(1, 100, 0, pair);
+  report(96, 100, 1, {pair[1]});
+  report(101, 150, 0, pair);
+  expect_all_kept(pair, 0, {1});
+}
+
+TEST_F(SteppedBack, NorIfTheWriterIsKilledJustThen) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true)};
+  report(1, 97, 0, pair);
+  pair[0]->kill();
+  report(98, 100, 0, {pair[1]});
+  report(96, 100, 1, {pair[1]});
+  report(101, 150, 0, {pair[1]});
+  expect_all_kept({pair[1]}, 0, {1});
+}
+
+// Then neither sees a key fall.
+class EachOfAPairHearsOneFrameOfATime : public SteppedBack,
+                                        public testing::WithParamInterface<int> {};
+
+TEST_P(EachOfAPairHearsOneFrameOfATime, AndBothAreKept) {
+  const std::vector pair{&add_gateway(true), &add_gateway(true)};
+  const int writers = GetParam();
+  report(1, 95, 0, pair);
+  for (const int value : {0, 1}) report(96, 100, value, {pair[value == writers ? 0 : 1]});
+  report(101, 150, 1, pair);
+  expect_all_kept(pair, writers, {1.0 - writers});
+}
+
+INSTANTIATE_TEST_SUITE_P(TheWriters, EachOfAPairHearsOneFrameOfATime, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -1,0 +1,39 @@
+// A device's keys follow from its times, and a device may give one time to several frames. So that
+// none is lost, a frame whose key stands for another takes one that follows from all that it holds.
+#pragma once
+
+#include "base/bytes.h"
+#include "freezeframe/records.h"
+#include "wire/counts.h"
+
+namespace freezeframe {
+
+// They are automatic keys, so they promise no order. No clock makes one: they are of 2006 to 2008.
+constexpr std::uint64_t content_keys = std::uint64_t{1} << 56;
+
+constexpr bool is_content_key(const Key& key) {
+  return is_automatic(key) && key.seq - automatic_seq_min < content_keys;
+}
+
+// Keys are made of this, so it must never change.
+inline std::uint64_t content_hash(SensorTime time, ByteSpan values) {
+  return checksum(values, static_cast<std::uint64_t>(time.time_since_epoch().count()));
+}
+
+inline Key content_key(SensorId sensor, SensorTime time, ByteSpan values) {
+  return {sensor, 0, automatic_seq_min + content_hash(time, values) % content_keys};
+}
+
+// The sum of these over a run of keys shows whether two parties have the same frames under them.
+inline std::uint64_t fingerprint_of(SensorTime time, ByteSpan values, bool is_future) {
+  const std::uint64_t hash = content_hash(time, values);
+  return is_future ? ~hash : hash;
+}
+
+// Whether an entry of the late log is the record that its key stands for. The first release also
+// logged a record that clashed with that one, under the same key.
+constexpr bool stands_for_its_key(Verdict reason, const Key& key) {
+  return reason != Verdict::conflict || is_content_key(key);
+}
+
+}  // namespace freezeframe
