@@ -97,6 +97,12 @@ class Counting(Scripted):
         eventually(lambda: len(self.wild) > count)
         return self.wild[count]
 
+    def send_again(self, reports: int) -> None:
+        """Extra frames, which have the times of the last so many."""
+        count = len(self.wild)
+        self._extra.extend([-reports] * reports)
+        eventually(lambda: len(self.wild) == count + reports)
+
     def time_of(self, place: int) -> str:
         return f"@{self.sent[place] * PERIOD_NS}"
 

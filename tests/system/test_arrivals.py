@@ -1,0 +1,117 @@
+"""A frame is judged by when it came, through any number of restarts, and none is thrown away."""
+
+import subprocess
+import time
+from collections import Counter
+
+import pytest
+from clocks import Clock
+from gateways import listing
+from harness import PROGRAM, Cluster, eventually
+from nodes import paused
+from pmu import RATE
+from scripted_pmu import Counting, magnitude
+from site_gateway import Gateway, final_records, late_log
+from usage import sleep_until
+
+
+def send_for(device: Counting, reports: int, ahead: int = 0) -> None:
+    device.ahead, count = ahead, len(device.sent)
+    eventually(lambda: len(device.sent) >= count + reports)
+    device.ahead = 0
+
+
+def entries(cluster: Cluster) -> Counter[tuple[int, str]]:
+    return Counter([*((magnitude(each), "saved") for each in final_records(cluster)),
+                    *((magnitude(each), each["reason"]) for each in late_log(cluster))])
+
+
+def start_in_an_outage(cluster: Cluster, device: Counting, text: str,
+                       env: dict[str, str] | None = None) -> Gateway:
+    device.wait_for_links(0)
+    gateway = Gateway(cluster, text, wait=False, env=env)
+    device.wait_for_links(1)
+    return gateway
+
+
+def boot_again(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Gateways that start from now on have a monotonic clock of their own, an hour ahead."""
+    command = ["unshare", "--time", "--monotonic", "3600", "--boottime", "3600"]
+    if subprocess.run([*command, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs a time namespace")
+    start = subprocess.Popen
+    monkeypatch.setattr(subprocess, "Popen", lambda words, **options: start(
+        [*command, *words] if words[:2] == [str(PROGRAM), "gateway"] else words, **options))
+
+
+@pytest.mark.parametrize("error_s, reboots", [(0, False), (-30, False), (0, True), (30, True)],
+                         ids=["right", "slow", "after-a-reboot", "fast-after-a-reboot"])
+def test_early_frames_stay_future_through_two_restarts_in_an_outage(
+        trio: Cluster, counting: Counting, monkeypatch: pytest.MonkeyPatch, error_s: int,
+        reboots: bool) -> None:
+    """Most frames of the second run are early. The third starts once their times have passed."""
+    trio("dataset", "set", "live", "--lateness", "250ms")
+    text = 'slot = "site"\n' + listing(counting)
+    first = Gateway(trio, text)
+    send_for(counting, RATE // 2)
+    with paused(trio):
+        first.stop()
+        counting.ahead = RATE
+        second = start_in_an_outage(trio, counting, text)
+        eventually(second.spool_files)
+        send_for(counting, RATE, ahead=RATE)
+        counting.hush()
+        second.stop()
+        sleep_until(counting.time_of(counting.wild[-1]), 0.2)
+        if reboots:
+            boot_again(trio, monkeypatch)
+        counting.silent = False
+        third = start_in_an_outage(trio, counting, text, Clock(trio.dir, error_s).env)
+        send_for(counting, RATE // 2)
+    third.wait_until_ready()
+    eventually(lambda: {(place, "future") for place in counting.wild} <= set(entries(trio)))
+    third.stop()
+    assert {entry: count for entry, count in entries(trio).items() if entry[0] in counting.wild} == {
+        (place, "future"): 1 for place in counting.wild}
+    assert [place for place, reason in entries(trio) if reason == "future"] == counting.wild
+
+
+def test_a_future_frame_is_not_late_to_a_successor_with_a_slow_clock(trio: Cluster,
+                                                                     counting: Counting) -> None:
+    trio("dataset", "set", "live", "--lateness", "250ms")
+    text = 'slot = "site"\n' + listing(counting)
+    first = Gateway(trio, text)
+    with paused(trio):
+        send_for(counting, RATE)
+        wild = counting.send_one_ahead(2)
+        send_for(counting, RATE // 4)
+        first.stop()
+    trio("at", counting.time_of(wild), "--wait", "60s")
+    sleep_until(counting.time_of(wild), 1)
+    slow = Clock(trio.dir).env
+    del slow["FAKETIME_TIMESTAMP_FILE"]
+    Gateway(trio, text, env={**slow, "FAKETIME": "-0.09"})
+    eventually(lambda: wild in map(magnitude, late_log(trio)))
+    assert [reason for place, reason in entries(trio) if place == wild] == ["future"]
+
+
+@pytest.mark.parametrize("names", [["site"], ["one", "other"]], ids=["alone", "in-a-pair"])
+def test_frames_that_repeat_a_time_are_logged_once_and_replace_nothing(
+        trio: Cluster, counting: Counting, names: list[str]) -> None:
+    """Each link of the device gets the same frames, which have the times of ten earlier ones."""
+    trio("dataset", "set", "live", "--lateness", "2s")
+    text = f'slot = "site"\nstandby = {str(len(names) > 1).lower()}\n' + listing(counting)
+    gateways = [Gateway(trio, text, name) for name in names]
+    send_for(counting, RATE // 2)
+    counting.send_again(10)
+    send_for(counting, RATE // 2)
+    counting.hush()
+    eventually(lambda: len(late_log(trio, "--wait", "30s")) >= 10)
+    time.sleep(0.2)  # The other of a pair would have logged them by now too.
+    totals = [gateway.stop() for gateway in gateways]
+
+    logged = late_log(trio)
+    assert sorted((magnitude(each), each["reason"]) for each in logged
+                  if each["reason"] != "late") == [(place, "conflict") for place in counting.wild]
+    assert not set(counting.wild) & set(map(magnitude, final_records(trio, "--with-late")))
+    assert [each["lost"] for each in totals] == [0] * len(names)
