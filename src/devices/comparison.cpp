@@ -6,8 +6,9 @@ namespace freezeframe::devices {
 
 Result<Comparison::Finding> Comparison::compare(const Route& route, SensorId sensor,
                                                 Writer writer) {
-  const std::optional<Instant> began = feed_.visit([&](Feed::State&) {
-    return route.queue.empty() ? std::nullopt : std::optional(route.front().arrival);
+  const std::optional<Instant> began = feed_.visit([&](Feed::State& state) {
+    return route.queue.empty() ? std::nullopt
+                               : std::optional(state.router.retimed(route.front().arrival));
   });
   if (!began) return Finding::pending;
   const Finding unproven =

@@ -95,12 +95,12 @@ void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
   }
   const c37::FrameTime when = time_of(frame, config->time_base);
   const Instant as_given{when.time.time_since_epoch()};
-  const Duration delay = read_arrival - as_given;
+  const Duration delay = router_.retimed(read_arrival) - as_given;
   least_delay_ = std::min(least_delay_, delay);
   // The kernel gives only the arrival of a read's last frame. Others that gathered came earlier.
   const bool gathered =
       link.rested() && delay > usual_delay_ && delay < usual_delay_ + 2 * gathering_;
-  const Instant arrival = gathered ? as_given + usual_delay_ : read_arrival;
+  const Instant arrival = gathered ? read_arrival - (delay - usual_delay_) : read_arrival;
   const std::uint8_t* from = frame.body.data();
   auto route = routes_.begin();
   locked = true;
@@ -112,15 +112,15 @@ void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
     from += pmu.data_size();
   }
   ++frames;
-  last_arrival = arrival;
-  last_delay = arrival - as_given;
+  last_arrival = router_.retimed(arrival);
+  last_delay = last_arrival - as_given;
   // The seal cannot pass its later frames before this one is `lateness` old. So they may go unread
   // until then, and still count as offered. A clock that is tracked needs every arrival.
-  link.allow_rest(locked ? gathering_ : 0s, as_given + lateness_ - gathering_);
+  link.allow_rest(locked ? gathering_ : 0s, read_arrival - delay + lateness_ - gathering_);
   if (config->data_rate != 0 && (when.flags & flag::leap_second) == 0)
     missing.add(report_number(when.time, config->data_rate), last_delay, config->period());
   if (measuring_) [[unlikely]] {
-    measurement.add(when.time, arrival, !locked);
+    measurement.add(when.time, last_arrival, !locked);
     measuring_ = measurement.span() + 2 * config->period() < measuring_time_;
     if (!measuring_) router_.note_news();
   }

@@ -81,9 +81,4 @@ void EntryFile::list_in(gateway::Statement& statement, Now now) const {
   if (synced_ > 0) statement.files.push_back({file_.path.filename(), synced_, heard_after(now)});
 }
 
-Duration clock_step_between(Now then, Now now) {
-  if (then.steady > now.steady) return {};
-  return (now.wall - then.wall) - (now.steady - then.steady);
-}
-
 }  // namespace freezeframe::devices

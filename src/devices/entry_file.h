@@ -53,8 +53,4 @@ class EntryFile {
   bool damaged_ = false;
 };
 
-// How far the clock that showed `then` has been set forward. Nothing can be told of one before the
-// machine's restart.
-Duration clock_step_between(Now then, Now now);
-
 }  // namespace freezeframe::devices

@@ -12,7 +12,7 @@ constexpr std::size_t devices_per_wait = 512;
 }  // namespace
 
 Feed::Feed(std::unique_ptr<runtime::Poller> poller, Limits limits)
-    : host_{std::move(poller)}, state_{Router(limits.queued_bytes_max)} {}
+    : host_{std::move(poller)}, state_{Router(host_.clock, limits.queued_bytes_max)} {}
 
 Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& settings,
                                          Limits limits) {
@@ -27,32 +27,25 @@ Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& sett
 
 Source::Progress Feed::poll(Instant now, Intake& intake) {
   const std::lock_guard lock(mutex_);
-  polled_from_ = std::min(polled_from_, now);
-  if (!host_.clock.follow(now)) {
-    host_.swept = offered_through_ = std::min(offered_through_, now);
-    sweep_began_ = std::min(sweep_began_, now);
-    return {.backlog = true, .offered_through = offered_through()};
-  }
+  const bool in_step = host_.clock.follow(now);
+  polled_from_ = std::min(polled_from_, now - host_.clock.setting().gateways_lead);
+  if (!in_step) return {.backlog = true, .offered_through = offered_through()};
   Router& router = state_.router;
-  if (const std::optional<Now> first = std::exchange(first_clock_, std::nullopt)) {
-    const Instant set_to = host_.clock.at(first->steady);
-    router.on_clock_set(now - (set_to - first->wall), now);
-  }
   router.begin(&intake, now);
   if (router.drain()) offered_through_ = host_.swept;
   const bool swept = closed_ || sweep(&intake);
   router.flush();
   state_.offered_at = steady_now();
-  if (router.drained()) offered_through_ = host_.swept = closed_ ? now : host_.swept;
+  if (router.drained()) offered_through_ = host_.swept = closed_ ? host_.clock.now() : host_.swept;
   return {now + timing::poll_period, !swept || !router.drained(), offered_through()};
 }
 
 // P10. Records that have waited for their sensor take many turns to offer, and may still be saved.
 Instant Feed::offered_through() const {
   const Instant waiting_from = state_.router.waiting_from();
-  if (waiting_from == end_of_time) return offered_through_;
-  return std::min(waiting_from - 1ns,
-                  offered_through_ != beginning_of_time ? offered_through_ : polled_from_);
+  if (waiting_from == end_of_time) return host_.clock.retimed(offered_through_);
+  const Instant read = offered_through_ != beginning_of_time ? offered_through_ : polled_from_;
+  return std::min(waiting_from - 1ns, host_.clock.retimed(read));
 }
 
 void Feed::listen() {
@@ -120,9 +113,9 @@ void Feed::plan() {
     state_.devices[index]->gather_for(plan[index], state_.lateness);
 }
 
-Now Feed::both_clocks() {
+ArrivalClock Feed::clock() {
   const std::lock_guard lock(mutex_);
-  return host_.clock.both();
+  return host_.clock;
 }
 
 }  // namespace freezeframe::devices

@@ -43,8 +43,11 @@ class Feed : public Source {
     return task(state_);
   }
 
+  ArrivalClock clock();  // As it is set now.
+
+  // By the gateway's clock. Every other instant here is an arrival's.
   Instant now() { return both_clocks().wall; }
-  Now both_clocks();
+  Now both_clocks() { return clock().gateways_now(); }
 
  private:
   Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);
@@ -62,7 +65,6 @@ class Feed : public Source {
   Instant polled_from_ = end_of_time;
   Uptime tick_at_ = long_ago;
   Uptime plan_at_ = long_ago;
-  std::optional<Now> first_clock_ = host_.clock.both();  // Until the gateway's has replaced it.
   bool closing_ = false;
   bool closed_ = false;
 };

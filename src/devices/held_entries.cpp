@@ -1,7 +1,6 @@
 #include "devices/held_entries.h"
 
 #include "base/codec.h"
-#include "devices/entry_file.h"
 
 namespace freezeframe::devices {
 
@@ -15,25 +14,25 @@ Link::Sender StoredSender::sender() const {
           lacks_config3};
 }
 
-StoredFrame StoredFrame::of(const c37::HeldFrames::Held& held, Instant arrival) {
+StoredFrame StoredFrame::of(const c37::HeldFrames::Held& held) {
   const c37::Frame& frame = held.frame;
   return {frame.version, frame.second, frame.quality,   frame.fraction,
-          held.body,     arrival,      held.interrupted};
+          held.body,     held.arrival, held.interrupted};
 }
 
-std::optional<Instant> HeldRemains::add(ByteSpan bytes, Now now) {
+std::optional<Instant> HeldRemains::add(ByteSpan bytes, const ArrivalClock& clock) {
   Result<HeldEntry> entry = deserialize<HeldEntry>(bytes);
   if (!entry) return std::nullopt;
   Series& series = series_[{entry->device, entry->run}];
   if (entry->sender) series.sender = std::make_shared<const Link::Sender>(entry->sender->sender());
   if (!entry->frames.empty() && !series.sender) return std::nullopt;
-  // That clock may have been wrong, and set right since.
-  const Duration step = clock_step_between(entry->written, now);
+  const ArrivalClock earlier(entry->clock);
   Instant first = end_of_time;
   std::uint64_t number = entry->first;
   for (StoredFrame& frame : entry->frames) {
-    first = std::min({first, frame.arrival, frame.arrival + step});
-    frame.arrival += step;
+    first = std::min(first, earlier.retimed(frame.arrival));
+    frame.arrival = clock.take_over(frame.arrival, earlier);
+    first = std::min(first, clock.retimed(frame.arrival));
     series.frames[number++] = {series.sender, std::move(frame)};
   }
   series.settled = std::max(series.settled, entry->settled);

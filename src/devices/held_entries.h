@@ -28,7 +28,7 @@ struct StoredFrame {
   Instant arrival;
   bool interrupted = false;
 
-  static StoredFrame of(const c37::HeldFrames::Held& held, Instant arrival);
+  static StoredFrame of(const c37::HeldFrames::Held& held);
 };
 
 struct HeldEntry {
@@ -38,7 +38,8 @@ struct HeldEntry {
   std::optional<StoredSender> sender;  // Of these, and of the later ones in the file.
   std::uint64_t first = 0;
   std::vector<StoredFrame> frames;
-  Now written;  // By the clock that timed their arrivals.
+  Now written;
+  ArrivalClock::Setting clock;  // That timed their arrivals.
 };
 
 // The frames that still waited as their runs ended.
@@ -51,7 +52,7 @@ class HeldRemains {
   };
 
   // For `EntryFile::take_up`.
-  std::optional<Instant> add(ByteSpan bytes, Now now);
+  std::optional<Instant> add(ByteSpan bytes, const ArrivalClock& clock);
   void end_file();
 
   // By label.

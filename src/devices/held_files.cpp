@@ -30,11 +30,12 @@ std::map<std::string, Link::Sender> read_configurations(const std::vector<fs::pa
 
 HeldFiles::HeldFiles(const std::vector<fs::path>& folders, Feed& feed)
     : folder_(folders.back()), feed_(feed), run_(wall_now().time_since_epoch().count()) {
-  const Now now = feed_.both_clocks();
+  const ArrivalClock clock = feed_.clock();
+  const Now now = clock.gateways_now();
   HeldRemains read;
   for (const fs::path& path : RunFile::all_in(folders, extension)) {
     std::optional<EntryFile> file =
-        EntryFile::take_up(path, now, [&](ByteSpan entry) { return read.add(entry, now); });
+        EntryFile::take_up(path, now, [&](ByteSpan entry) { return read.add(entry, clock); });
     read.end_file();
     if (!file) continue;
     if (file->damaged()) lost_from_ = std::min(lost_from_, file->heard_after(now));
@@ -94,8 +95,9 @@ Result<> HeldFiles::store(Duration waited) {
     std::vector<StoredFrame> frames;
   };
   std::vector<Due> all;
-  const Now now = feed_.both_clocks();
-  const Instant arrived_by = waited > 0s && inherited_.empty() ? now.wall - waited : end_of_time;
+  const ArrivalClock clock = feed_.clock();
+  const Now now = clock.gateways_now();
+  const Instant arrived_by = waited > 0s && inherited_.empty() ? clock.now() - waited : end_of_time;
   feed_.visit([&](Feed::State& state) {
     for (std::size_t device = 0; device < progress_.size(); ++device) {
       const Link& link = state.devices[device]->link;
@@ -108,7 +110,7 @@ Result<> HeldFiles::store(Duration waited) {
       if (link.held_arrival(first) == end_of_time || link.held_arrival(0) > arrived_by) continue;
       Due& due = all.emplace_back(Due{device, link.last_sender(), first});
       for (const c37::HeldFrames::Held& held : link.held_from(first))
-        due.frames.push_back(StoredFrame::of(held, state.router.retimed(held.arrival)));
+        due.frames.push_back(StoredFrame::of(held));
     }
   });
   Segment* last = all.empty() ? nullptr : &segment();
@@ -119,9 +121,9 @@ Result<> HeldFiles::store(Duration waited) {
     if (std::exchange(progress.described, due.sender) != due.sender)
       sender = StoredSender::of(label, due.sender);
     last->ends[due.device] = progress.stored = due.first + due.frames.size();
-    const Instant arrival = due.frames.front().arrival;
+    const Instant arrival = clock.retimed(due.frames.front().arrival);
     last->file.add(serialize(HeldEntry{run_, label, progress.settled, std::move(sender), due.first,
-                                       std::move(due.frames), now}),
+                                       std::move(due.frames), now, clock.setting()}),
                    arrival, now);
   }
   if (last != nullptr) TRY(last->file.write());

@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "devices/measurement.h"
 #include "devices/timing.h"
+#include "gateway/records/own_flags.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -14,8 +15,6 @@ constexpr std::size_t offers_at_once = 256;
 constexpr std::size_t drained_at_once = 8192;
 
 constexpr std::uint32_t checks_min = 8;
-
-constexpr Duration clock_step_min = 20ms;
 
 // A key follows from the frame's time alone. So a frame that comes twice is stored once, and a
 // restarted or standby gateway gives it the same key.
@@ -112,24 +111,6 @@ void Router::take_off(Route& route, std::size_t bytes) {
   news_ = news_ || !route.current;
 }
 
-void Router::on_clock_set(Instant from, Instant to) {
-  if (std::chrono::abs(to - from) < clock_step_min) return;
-  set_from_ = from;
-  set_by_ = to - from;
-  for (const RoutePtr& route : routes_) {
-    for (std::size_t at = route->first; at < route->queue.size(); at += route->stride()) {
-      std::uint8_t* arrival = &route->queue[at + sizeof(SensorTime)];
-      // A few may have been heard by the new clock already.
-      const auto came = load<Instant>(arrival);
-      store(arrival, set_by_ < 0ns && came > to + clock_step_min ? came + set_by_ : retimed(came));
-    }
-  }
-}
-
-Instant Router::retimed(Instant arrival) const {
-  return set_by_ > 0ns && arrival <= set_from_ ? arrival + set_by_ : arrival;
-}
-
 void Router::begin(Intake* intake, Instant now) {
   intake_ = intake;
   now_ = now;
@@ -151,19 +132,18 @@ bool Router::drain() {
 
 Instant Router::waiting_from() const {
   Instant from = end_of_time;
-  for (const Route* route : draining_) from = std::min(from, route->front().arrival);
+  for (const Route* route : draining_) from = std::min(from, retimed(route->front().arrival));
   for (const RoutePtr& route : expected_) {
-    if (!route->queue.empty()) from = std::min(from, route->front().arrival);
+    if (!route->queue.empty()) from = std::min(from, retimed(route->front().arrival));
   }
   return from;
 }
 
 std::uint8_t* Router::add(Route& route, Reading reading) {
-  reading.arrival = retimed(reading.arrival);
+  const Instant came = retimed(reading.arrival);
   route.check_time(reading.time);
-  route.delay.add(reading.time, reading.arrival);
-  if (route.state == Route::State::admitted && route.queue.empty() && reading.arrival <= horizon_)
-      [[likely]] {
+  route.delay.add(reading.time, came);
+  if (route.state == Route::State::admitted && route.queue.empty() && came <= horizon_) [[likely]] {
     return offer(route, reading);
   }
   if (route.state == Route::State::retired) {
@@ -184,7 +164,12 @@ std::uint8_t* Router::offer(Route& route, const Reading& reading) {
                                  .time = reading.time,
                                  .flags = reading.flags,
                                  .values = {values, route.values_size},
-                                 .waited = std::max<Duration>(now_ - reading.arrival, 0s)});
+                                 .waited = now_ - retimed(reading.arrival)});
+  if (ArrivalClock::is_of_another_boot(reading.arrival)) [[unlikely]] {
+    offer.flags |= gateway::came_in_another_boot;
+  } else {
+    offer.waited = std::max<Duration>(offer.waited, 0s);
+  }
   offer.key.session = session_of(offer, route.counted);
   return values;
 }

@@ -1,6 +1,7 @@
 // The way from one PMU to its sensor. Records that cannot be offered yet wait on it, in order.
 #pragma once
 
+#include "devices/arrival_clock.h"
 #include "devices/recent_delay.h"
 #include "freezeframe/catalog.h"
 #include "freezeframe/offer.h"
@@ -21,7 +22,7 @@ struct Reading {
   static constexpr std::size_t stored_size = 20;
 
   SensorTime time;
-  Instant arrival;
+  Instant arrival;  // By the `ArrivalClock`.
   std::uint32_t flags = 0;
 };
 
@@ -77,7 +78,8 @@ using RoutePtr = std::shared_ptr<Route>;
 // Takes the records of all routes to the gateway.
 class Router {
  public:
-  explicit Router(std::size_t queued_bytes_max) : queued_bytes_max_(queued_bytes_max) {}
+  Router(const ArrivalClock& clock, std::size_t queued_bytes_max)
+      : clock_(clock), queued_bytes_max_(queued_bytes_max) {}
 
   RoutePtr add_route(PmuFacts pmu, RouteLosses& losses, Bytes queue = {});
   const std::vector<RoutePtr>& routes() const { return routes_; }
@@ -100,12 +102,8 @@ class Router {
   bool take_news() { return std::exchange(news_, false); }
   void note_news() { news_ = true; }
 
-  // The clock that times arrivals has become the gateway's. The wall clock may have been set right
-  // in between, and then what has come so far did not wait for that much longer, or shorter.
-  void on_clock_set(Instant from, Instant to);
-
-  // Frames that wait for a configuration still have arrivals by the first clock.
-  Instant retimed(Instant arrival) const;
+  // What the gateway's clock showed at that arrival.
+  Instant retimed(Instant arrival) const { return clock_.retimed(arrival); }
 
   // ---- One turn ----
 
@@ -131,14 +129,13 @@ class Router {
   std::uint8_t* enqueue(Route& route, const Reading& reading);
   void take_off(Route& route, std::size_t bytes);
 
+  const ArrivalClock& clock_;
   std::vector<RoutePtr> routes_;
   std::vector<RoutePtr> expected_;
   std::vector<Route*> draining_;  // Those that are admitted, and have a queue.
   std::size_t queued_bytes_ = 0;
   std::size_t queued_bytes_max_;
   bool news_ = false;
-  Instant set_from_ = beginning_of_time;
-  Duration set_by_{};
 
   Intake* intake_ = nullptr;
   Instant now_;

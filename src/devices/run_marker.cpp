@@ -74,7 +74,8 @@ void RunMarker::add_to_lost_span(Instant from) { lost_from_ = std::min(lost_from
 
 std::optional<Instant> RunMarker::lost_from(Now now) const {
   if (lost_from_ == end_of_time) return std::nullopt;
-  return lost_from_ + std::min(clock_step_between(opened_, now), 0ns);
+  const Duration step = gateway::machine_start_by(now) - gateway::machine_start_by(opened_);
+  return lost_from_ + std::min(step, 0ns);
 }
 
 // A change needs no sync, since an older statement only makes the span longer.

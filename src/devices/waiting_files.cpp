@@ -16,7 +16,8 @@ struct Entry {
   std::uint32_t route = 0;
   std::optional<PmuFacts> pmu;  // In a route's first entry.
   Bytes records;
-  std::optional<Now> written;  // By the clock that timed their arrivals.
+  std::optional<Now> written;
+  ArrivalClock::Setting clock;  // That timed their arrivals.
 };
 
 Instant first_arrival_in(const Bytes& records) {
@@ -24,7 +25,8 @@ Instant first_arrival_in(const Bytes& records) {
 }
 
 // Gives when the first of its records arrived, unless it makes no sense.
-std::optional<Instant> read_entry(ByteSpan bytes, Now now, std::map<std::uint32_t, Entry>& routes) {
+std::optional<Instant> read_entry(ByteSpan bytes, const ArrivalClock& clock,
+                                  std::map<std::uint32_t, Entry>& routes) {
   Result<Entry> entry = deserialize<Entry>(bytes);
   if (!entry) return std::nullopt;
   Entry& route = routes[entry->route];
@@ -33,13 +35,12 @@ std::optional<Instant> read_entry(ByteSpan bytes, Now now, std::map<std::uint32_
   const std::size_t stride = Reading::stored_size + size_of(layout_of(route.pmu->spec.channels));
   Bytes& records = entry->records;
   if (records.size() % stride != 0) return std::nullopt;
-  const Instant as_written = first_arrival_in(records);
-  // That clock may have been wrong, and set right since.
-  const Duration step = clock_step_between(entry->written.value_or(now), now);
+  const ArrivalClock earlier(entry->clock);
+  const Instant as_written = earlier.retimed(first_arrival_in(records));
   for (std::size_t at = sizeof(SensorTime); at < records.size(); at += stride)
-    store(&records[at], load<Instant>(&records[at]) + step);
+    store(&records[at], clock.take_over(load<Instant>(&records[at]), earlier));
   route.records.insert(route.records.end(), records.begin(), records.end());
-  return std::min(as_written, first_arrival_in(records));
+  return std::min(as_written, clock.retimed(first_arrival_in(records)));
 }
 
 gateway::Statement statement_of(Instant safe_through, Now now, bool clock_confirmed) {
@@ -94,10 +95,11 @@ std::vector<std::filesystem::path> WaitingFiles::unused_folders(
 }
 
 void WaitingFiles::take_up(const std::filesystem::path& path) {
-  const Now now = feed_.both_clocks();
+  const ArrivalClock clock = feed_.clock();
+  const Now now = clock.gateways_now();
   std::map<std::uint32_t, Entry> routes;
-  std::optional<EntryFile> file =
-      EntryFile::take_up(path, now, [&](ByteSpan entry) { return read_entry(entry, now, routes); });
+  std::optional<EntryFile> file = EntryFile::take_up(
+      path, now, [&](ByteSpan entry) { return read_entry(entry, clock, routes); });
   if (!file) return;
   if (file->damaged()) marker_.add_to_lost_span(file->heard_after(now));
   feed_.visit([&](Feed::State& state) {
@@ -124,7 +126,8 @@ Result<> WaitingFiles::store(Duration waited) {
 Result<> WaitingFiles::store_due(Duration waited) {
   // What a failed write left comes first, so that memory does not grow while the disk is full.
   TRY(own_.write());
-  const Instant arrived_by = waited > 0s ? feed_.now() - waited : end_of_time;
+  const ArrivalClock clock = feed_.clock();
+  const Instant arrived_by = waited > 0s ? clock.now() - waited : end_of_time;
   std::vector<std::pair<RoutePtr, Bytes>> due;
   feed_.visit([&](Feed::State& state) {
     if (state.router.queued_bytes() == 0) return;
@@ -139,10 +142,10 @@ Result<> WaitingFiles::store_due(Duration waited) {
   for (auto& [route, records] : due) {
     const auto [known, is_new] = numbers_.try_emplace(route, numbers_.size());
     ++entries_;
-    const Instant first = first_arrival_in(records);
-    const Now now = feed_.both_clocks();
+    const Instant first = clock.retimed(first_arrival_in(records));
+    const Now now = clock.gateways_now();
     own_.add(serialize(Entry{known->second, is_new ? std::optional(route->pmu) : std::nullopt,
-                             std::move(records), now}),
+                             std::move(records), now, clock.setting()}),
              first, now);
   }
   return own_.write();
@@ -161,7 +164,7 @@ void WaitingFiles::note_moment(bool stored, HeldFiles::Counts released) {
     // The feed takes on the gateway's clock as it is polled.
     const bool confirmed = state.offered_at > clock_confirmed_at_.load();
     moments_.add(state.offered_at,
-                 {known ? statement_of(heard, now, confirmed) : stated_,
+                 {known ? statement_of(state.router.retimed(heard), now, confirmed) : stated_,
                   spent ? std::optional(entries_) : std::nullopt, std::move(released)});
   });
 }

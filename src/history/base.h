@@ -11,6 +11,10 @@
 
 namespace freezeframe::storage {
 
+// An entry that no view shows is kept for its own time too, unless that was over this far ahead.
+// Otherwise a clock that is years ahead would fill the disk, whatever the retention.
+constexpr Duration hidden_lead_max = std::chrono::minutes(1);
+
 constexpr std::string_view base_name = "base";
 
 // The folder of the files beneath the base. It is apart so that a start need not list them.
@@ -121,7 +125,7 @@ struct Base {
   // Whether an entry of the late log is within retention or a hold.
   bool keeps_entry(Instant logged, Instant base_time, bool shown) const {
     return logged > horizon || keeps(logged - 1ns, logged) ||
-           (shown && keeps(base_time, base_time));
+           ((shown || base_time <= logged + hidden_lead_max) && keeps(base_time, base_time));
   }
 };
 

@@ -20,8 +20,10 @@ constexpr std::size_t blocks_at_once = 16;
 // file was written. Zero while all of them must stay.
 std::uint64_t sieve_for(const LateRef& file, const Base& base) {
   if (file.logged.greatest > base.horizon) return 0;
-  const Instant last =
-      std::max(file.logged.greatest, file.shown ? file.times().greatest + 1ns : beginning_of_time);
+  const Instant kept_for =
+      file.shown ? file.times().greatest
+                 : std::min(file.times().greatest, file.logged.greatest + hidden_lead_max);
+  const Instant last = std::max(file.logged.greatest, kept_for + 1ns);
   return checksum(serialize(common(base.kept, {{beginning_of_time, last}}))) | 1;
 }
 
@@ -128,7 +130,7 @@ Result<> LateWriter::drop_repeats(LateEntries& entries) {
   std::set<std::tuple<std::size_t, Instant, Instant>> conflicts;
   const auto note = [&](const LateEntries& stored) {
     keys.match(stored.records, [&](std::size_t row, std::size_t place) {
-      if (stored.reasons[row] != Verdict::conflict) {
+      if (stored.stands_for_its_key(row)) {
         seen[place] = true;
       } else if (overlaps_) {
         conflicts.emplace(place, stored.logged[row], stored.records.stamp[row]);
@@ -143,7 +145,7 @@ Result<> LateWriter::drop_repeats(LateEntries& entries) {
   }
   entries.keep_where([&](std::size_t row) {
     const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
-    if (entries.reasons[row] == Verdict::conflict) {
+    if (!entries.stands_for_its_key(row)) {
       const Instant time = nearest_stampable(entries.records.stamp[row]);
       return !conflicts.contains({place, entries.logged[row], time});
     }

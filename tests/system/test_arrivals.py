@@ -58,7 +58,6 @@ def test_early_frames_stay_future_through_two_restarts_in_an_outage(
         first.stop()
         counting.ahead = RATE
         second = start_in_an_outage(trio, counting, text)
-        eventually(second.spool_files)
         send_for(counting, RATE, ahead=RATE)
         counting.hush()
         second.stop()

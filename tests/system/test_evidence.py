@@ -14,7 +14,7 @@ import pytest
 from comtrade import Record
 from harness import Cluster, Program, eventually
 from served import Site
-from usage import now, record, save, shifted, sleep_until, verdict
+from usage import EXPIRED, now, record, save, shifted, sleep_until, verdict
 
 START = 1_617_438_600  # 2021-04-03T08:30:00Z
 SPAN = ("2021-04-03T08:30:10Z", "2021-04-03T08:31:40Z")
@@ -214,8 +214,7 @@ def test_an_interrupted_bundle_is_never_taken_for_a_whole_one(
             shutil.rmtree(left)
 
 
-def test_a_held_bundle_verifies_once_a_future_record_has_expired(trio: Cluster,
-                                                                 tmp_path: Path) -> None:
+def test_a_hold_keeps_a_future_record_of_its_span(trio: Cluster, tmp_path: Path) -> None:
     trio("sensors", "relay", "--add", "v", "--rate", 10)
     save(trio, "relay")
     assert verdict(trio, record("relay", time=(ahead := now(8)))) == "future"
@@ -224,5 +223,7 @@ def test_a_held_bundle_verifies_once_a_future_record_has_expired(trio: Cluster,
     trio("export", *span, "--bundle", tmp_path / "bundle", "--wait", "60s")
     trio("hold", "add", *span, "--why", "a trip")
     trio("dataset", "set", "live", "--retention", "2s", "--yes")
-    eventually(lambda: not trio("late", *span, "--all", "--json").stdout)
+    listed = trio("late", *span, "--all", "--json").stdout
+    eventually(lambda: trio("at", shifted(span[1], 10**9), expect=None).returncode == EXPIRED)
+    assert trio("late", *span, "--all", "--json").stdout == listed != ""
     trio("verify", "--bundle", tmp_path / "bundle", "--cluster", trio.file)

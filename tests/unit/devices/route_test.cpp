@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "devices/waiting_files.h"
+#include "gateway/records/own_flags.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe::devices {
@@ -23,6 +24,8 @@ PmuFacts facts() { return {{"North", {{"n", field_of(ChannelType::uint16)}}}, "t
 struct Taken : Intake {
   void offer(std::span<const Offer> offers) override {
     for (const Offer& each : offers) {
+      waits.push_back(each.waited);
+      flags.push_back(each.flags);
       values.push_back(load<std::uint16_t>(each.values.data()));
       keys.push_back(each.key);
     }
@@ -31,6 +34,8 @@ struct Taken : Intake {
 
   std::vector<std::uint16_t> values;
   std::vector<Key> keys;
+  std::vector<Duration> waits;
+  std::vector<std::uint32_t> flags;
 };
 
 void hear(Router& router, Route& route, std::uint16_t report, Duration off = {}) {
@@ -49,7 +54,8 @@ void turn(Router& router, Taken& taken, Instant now) {
 class Routes : public testing::Test {
  protected:
   RouteLosses losses;
-  Router router{3 * (Reading::stored_size + 2)};
+  ArrivalClock clock;
+  Router router{clock, 3 * (Reading::stored_size + 2)};
   RoutePtr route = router.add_route(facts(), losses);
   Taken taken;
 };
@@ -102,7 +108,7 @@ TEST_F(Routes, AnUnevenTimeIsNeverKeyedByItsCount) {
 }
 
 TEST_F(Routes, BothOfAPairGiveAFrameOneKeyWhateverElseEachHasHeard) {
-  Router other{1 << 20};
+  Router other{clock, 1 << 20};
   const RoutePtr its_route = other.add_route(facts(), losses);
   Taken its_taken;
   router.admit(*route, SensorId{7}, true);
@@ -127,6 +133,36 @@ TEST_F(Routes, AKeyDoesNotDependOnTheGatewaysClock) {
   }
   router.flush();
   EXPECT_EQ(taken.keys.at(0), taken.keys.at(1));
+}
+
+TEST_F(Routes, AWaitIsTheSameHoweverTheGatewaysClockIsMoved) {
+  router.admit(*route, SensorId{7}, true);
+  for (const Duration moved : {Duration{-30s}, Duration{24h}}) {
+    router.begin(nullptr, {});
+    router.add(*route, {SensorTime{start.time_since_epoch()}, clock.now() - 1h});
+    const Instant reading = clock.now() + moved;
+    EXPECT_FALSE(clock.follow(reading));
+    turn(router, taken, reading);
+    EXPECT_LT(std::chrono::abs(taken.waits.back() - 1h), 10s);
+  }
+}
+
+TEST_F(Routes, AnEarlierRunsArrivalGoesByTheMonotonicClockOrElseByWhatItsOwnShowed) {
+  router.admit(*route, SensorId{7}, true);
+  const Instant reading = clock.now() - 30s;
+  clock.follow(reading);
+  ArrivalClock::Setting earlier{clock.setting().boot, clock.setting().less_uptime + 24h, 5s};
+  const Instant arrival = ArrivalClock(earlier).now() - 1h;
+  for (const BootId boot : {earlier.boot, BootId{2}}) {
+    earlier.boot = boot;
+    router.begin(nullptr, {});
+    router.add(*route, {SensorTime{start.time_since_epoch()},
+                        clock.take_over(arrival, ArrivalClock(earlier))});
+    turn(router, taken, reading);
+  }
+  EXPECT_THAT(taken.flags, ElementsAre(0, gateway::came_in_another_boot));
+  EXPECT_LT(std::chrono::abs(taken.waits.at(0) - 1h), 10s);
+  EXPECT_EQ(reading - taken.waits.at(1), arrival + 5s);
 }
 
 TEST_F(Routes, WhatFindsNoRoomOrIsRefusedIsCounted) {

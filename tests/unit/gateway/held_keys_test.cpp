@@ -2,11 +2,15 @@
 // expired although its time is kept.
 #include <gtest/gtest.h>
 
+#include "history/base.h"
 #include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
 namespace {
+
+// The entry of a record that is this far ahead expires before its time comes.
+constexpr Duration too_far_to_keep = storage::hidden_lead_max + 4s;
 
 // Only the standby hears a record, and it is cut off for longer than the retention.
 class OnlyTheStandbyHeard : public testing::Test {
@@ -120,7 +124,7 @@ TEST(ExpiredRejections, AreUnknownWhenTheirTimesComeAndShutOutNoOtherTime) {
   const SensorId sensor = rig.add_sensor(0);
   const SensorId other = rig.add_sensor(0);
   Station& gateway = rig.add_gateway({sensor, other});
-  const Instant due = rig.now() + 4s;
+  const Instant due = rig.now() + too_far_to_keep;
   std::vector<Reading> early{{sensor, 1000, due + 24h}};
   for (std::uint64_t nth = 0; nth < 30; ++nth)
     early.push_back({sensor, 2 * nth + 2, due + 1us * static_cast<int>(nth)});
@@ -133,12 +137,27 @@ TEST(ExpiredRejections, AreUnknownWhenTheirTimesComeAndShutOutNoOtherTime) {
   EXPECT_EQ(name_of(gateway.write({sensor, 5, rig.now()}).verdict), "saved");
 }
 
+TEST(ExpiredRejections, IncludeNoFutureOneWhoseOwnTimeIsStillKept) {
+  Rig rig({.retention = 300ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId other = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor, other});
+  const Reading early{sensor, 1, rig.now() + 2s};
+  ASSERT_EQ(gateway.write(early).verdict, Verdict::future);
+  std::uint64_t seq = 0;
+  const auto go_on = [&](std::uint64_t) { gateway.send({other, ++seq, rig.now()}); };
+  rig.run_rounds(2100, go_on);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 1}), Verdict::future);
+  rig.run_rounds(1000, go_on);
+  EXPECT_FALSE(rig.verdict_in_group({sensor, 1, 1}));
+}
+
 TEST(ExpiredRejections, OfTwoSessionsShutOutNeithersLaterKeys) {
   Rig rig({.retention = 300ms});
   const SensorId sensor = rig.add_sensor(0);
   const SensorId other = rig.add_sensor(0);
   Station& gateway = rig.add_gateway({sensor, other});
-  const Instant due = rig.now() + 4s;
+  const Instant due = rig.now() + too_far_to_keep;
   for (int nth = 0; nth < 60; ++nth) {
     const Reading early{
         .sensor = sensor, .seq = 2U * nth, .time = due + 1ms * nth, .session = 1U + nth % 2};
@@ -238,7 +257,7 @@ TEST_F(SessionsUnderARetention, ExpiredRejectionsOfHigherOnesShutOutNoLowerOne) 
 
 // Its sensor goes back beneath each: to a lower session, or to a key that was overtaken.
 TEST_F(SessionsUnderARetention, AFutureKeyGetsNoSecondVerdict) {
-  const Instant due = rig.now() + 4s;
+  const Instant due = rig.now() + too_far_to_keep;
   std::vector<std::pair<std::uint32_t, std::uint64_t>> keys;
   for (std::uint32_t session = 2; session < 22; ++session) {
     for (std::uint64_t seq = 2; seq < 20; seq += 2) keys.emplace_back(session, seq);
@@ -247,6 +266,7 @@ TEST_F(SessionsUnderARetention, AFutureKeyGetsNoSecondVerdict) {
   pass(500);
   ASSERT_EQ(write(21, 1), "saved");
   ASSERT_EQ(write(1, 1), "saved");
+  rig.run_for(storage::hidden_lead_max);
   pass(3600);
   for (const auto& [session, seq] : keys)
     ASSERT_EQ(write(session, seq, due), "unknown") << session << '/' << seq;
