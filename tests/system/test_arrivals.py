@@ -105,7 +105,7 @@ def test_frames_that_repeat_a_time_are_logged_once_and_replace_nothing(
     counting.send_again(10)
     send_for(counting, RATE // 2)
     counting.hush()
-    eventually(lambda: len(late_log(trio, "--wait", "30s")) >= 10)
+    eventually(lambda: len(late_log(trio)) >= 10)
     time.sleep(0.2)  # The other of a pair would have logged them by now too.
     totals = [gateway.stop() for gateway in gateways]
 

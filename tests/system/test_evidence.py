@@ -224,6 +224,6 @@ def test_a_hold_keeps_a_future_record_of_its_span(trio: Cluster, tmp_path: Path)
     trio("hold", "add", *span, "--why", "a trip")
     trio("dataset", "set", "live", "--retention", "2s", "--yes")
     listed = trio("late", *span, "--all", "--json").stdout
-    eventually(lambda: trio("at", shifted(span[1], 10**9), expect=None).returncode == EXPIRED)
+    eventually(lambda: trio("at", shifted(span[0], -10**9), expect=None).returncode == EXPIRED)
     assert trio("late", *span, "--all", "--json").stdout == listed != ""
     trio("verify", "--bundle", tmp_path / "bundle", "--cluster", trio.file)
