@@ -28,3 +28,5 @@ gateway, so that takes evidence: a note of an earlier run, a copy of the catalog
 dropped dataset are stranded, and need an import. A slot that moves to a new machine reports a lost span once, which is true: its old spool is elsewhere.
 
 **Tests.** `tests/system/test_gateway_starts.py`.
+
+**Since then.** The wait for a clock that disagrees with every device is gone again: [a record is now judged by its stored arrival](../judging-an-arrival-once.md).

@@ -211,13 +211,6 @@ Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& opt
   return {};
 }
 
-bool spool_holds_records(const std::string& stem) {
-  for (int number = 0; number < folders_max; ++number) {
-    if (!record_files_in(fmt::format("{}-{}", stem, number)).empty()) return true;
-  }
-  return false;
-}
-
 std::vector<fs::path> unused_spools(const fs::path& spool) {
   std::vector<fs::path> folders;
   std::error_code error;

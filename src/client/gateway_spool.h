@@ -21,9 +21,6 @@ std::unique_ptr<Disk> open_spool(const GatewayOptions& options, std::string_view
 Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& options,
                          std::string_view cluster);
 
-// In any folder with this stem.
-bool spool_holds_records(const std::string& stem);
-
 // The folders within `spool` that hold records, and that no gateway is using.
 std::vector<std::filesystem::path> unused_spools(const std::filesystem::path& spool);
 

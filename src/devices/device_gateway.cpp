@@ -1,7 +1,6 @@
 #include "devices/device_gateway.h"
 
 #include "client/catalog_copy.h"
-#include "client/gateway_spool.h"
 #include "devices/timing.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
@@ -79,16 +78,6 @@ Result<> DeviceGateway::open_admin() {
   return {};
 }
 
-// Whether its locked devices all show another time than this machine, as after a loss of power.
-bool DeviceGateway::clock_seems_wrong() {
-  const auto is_silent = [](const Device& each) { return each.frames == 0 || !each.locked; };
-  const auto disagrees = [](const Device& each) {
-    return each.frames == 0 || !each.locked ||
-           std::chrono::abs(each.last_delay) > Measurement::delay_max;
-  };
-  return !all_devices(is_silent) && all_devices(disagrees);
-}
-
 // P10. A device is known by its tags, so it gets no other's sensor however old the copy is.
 Result<CatalogPtr> DeviceGateway::find_catalog() {
   const GatewayOptions options{
@@ -98,11 +87,7 @@ Result<CatalogPtr> DeviceGateway::find_catalog() {
   // It gives up sooner than the gateway would, and so does a stop.
   Result<CatalogPtr> fetched = admin_->catalog(hooks_.directory_is_silent ? 0s : 1s);
   const bool is_silent = fetched ? admin_->stale() : fetched.error().code == ErrorCode::unavailable;
-  // A wrong clock would misjudge the frames, so they are better kept unjudged until it is put
-  // right. But a frontier may be waiting for what is in the spool.
-  const bool can_judge = !clock_seems_wrong() || gateway::spool_holds_records(gateway::spool_stem(
-                                                     options, admin_->cluster().id));
-  if (is_silent && !hooks_.directory_is_silent && can_judge && copy.recall(true)) {
+  if (is_silent && !hooks_.directory_is_silent && copy.recall(true)) {
     hooks_.directory_is_silent = true;
     fetched = admin_->cached();
   }

@@ -44,7 +44,6 @@ class DeviceGateway {
 
  private:
   Result<> try_to_connect();
-  bool clock_seems_wrong();
   Result<CatalogPtr> find_catalog();
   Result<> connect();
   Result<> open_admin();

@@ -70,9 +70,9 @@ def test_early_frames_stay_future_through_two_restarts_in_an_outage(
     third.wait_until_ready()
     eventually(lambda: {(place, "future") for place in counting.wild} <= set(entries(trio)))
     third.stop()
-    assert {entry: count for entry, count in entries(trio).items() if entry[0] in counting.wild} == {
-        (place, "future"): 1 for place in counting.wild}
-    assert [place for place, reason in entries(trio) if reason == "future"] == counting.wild
+    found = sorted(entries(trio).elements())
+    assert [entry for entry in found if entry[0] in counting.wild or entry[1] == "future"] == [
+        (place, "future") for place in counting.wild]
 
 
 def test_a_future_frame_is_not_late_to_a_successor_with_a_slow_clock(trio: Cluster,

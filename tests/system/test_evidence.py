@@ -14,7 +14,7 @@ import pytest
 from comtrade import Record
 from harness import Cluster, Program, eventually
 from served import Site
-from usage import EXPIRED, now, record, save, shifted, sleep_until, verdict
+from usage import EXPIRED, digests, now, record, save, shifted, sleep_until, verdict
 
 START = 1_617_438_600  # 2021-04-03T08:30:00Z
 SPAN = ("2021-04-03T08:30:10Z", "2021-04-03T08:31:40Z")
@@ -224,6 +224,6 @@ def test_a_hold_keeps_a_future_record_of_its_span(trio: Cluster, tmp_path: Path)
     trio("hold", "add", *span, "--why", "a trip")
     trio("dataset", "set", "live", "--retention", "2s", "--yes")
     listed = trio("late", *span, "--all", "--json").stdout
-    eventually(lambda: trio("at", shifted(span[0], -10**9), expect=None).returncode == EXPIRED)
+    eventually(lambda: digests(trio, shifted(span[0], -10**9)) == [EXPIRED] * 3)
     assert trio("late", *span, "--all", "--json").stdout == listed != ""
     trio("verify", "--bundle", tmp_path / "bundle", "--cluster", trio.file)

@@ -387,12 +387,13 @@ TEST_F(Expired, AnUntimedKeyAboveAllThatHaveExpiredIsNotUnknown) {
 }
 
 TEST_F(Expired, ARejectionIsRememberedAndShutsOutNoLowerKey) {
-  const Reading wild{sensor, 1000, rig.now() + 6s};
+  const Reading wild{sensor, 1000, rig.now() + 66s};  // Too far for its entry to await its time.
   ASSERT_EQ(verdict_of(wild), "future");
   restart();
   outlast_retention();
   EXPECT_EQ(verdict_of({sensor, 1}), "saved");
   outlast_retention();
+  rig.run_for(60s);
   EXPECT_EQ(verdict_of(wild), "unknown");
 }
 
