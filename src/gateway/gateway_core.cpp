@@ -183,7 +183,10 @@ void Core::release(std::span<const SensorId> sensors) {
 
 // ---- Records ----
 
-void Core::add_source(Source& source) { sources_.push_back({&source, context_.drained}); }
+void Core::add_source(Source& source, bool has_caller) {
+  sources_.push_back({&source, context_.drained});
+  if (has_caller || context_.is_script()) sources_.back().caller.emplace();
+}
 
 void Core::remove_source(Source& source) {
   std::erase_if(sources_, [&](const Polled& each) { return each.source == &source; });
@@ -197,6 +200,8 @@ void Core::offer(std::span<const Offer> offers, Now now) {
 void Core::offer(std::span<const Offer> offers) {
   if (offers.empty()) return;
   context_.counts.offered += offers.size();
+  if (pushed_back_ != nullptr) [[unlikely]]
+    pushed_back_->on_offers(offers, context_.clock, context_.limits.lateness);
   if (pressure() > buffer_limit_ + buffer_limit_ / 2) [[unlikely]] {
     RARE_PATH("gateway: overloaded");
     for (const Offer& each : offers) {
@@ -461,10 +466,14 @@ Uptime Core::poll_sources() {
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
       next = std::min(next, now + full_poll_after);
+      if (polled.caller) polled.caller->on_full(polled.drained, now);
     } else {
       const std::uint64_t offered = context_.counts.offered;
+      if (polled.caller && polled.caller->is_active()) pushed_back_ = &*polled.caller;
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
       const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
+      if (PushBack* caller = std::exchange(pushed_back_, nullptr))
+        caller->on_polled(progress.backlog, context_.limits.lateness, now);
       // It may fall, as when a sensor is taken on whose records have waited for that.
       if (progress.offered_through != beginning_of_time) polled.drained = progress.offered_through;
       polled.drained = behind ? std::min(polled.drained, context_.clock) : context_.clock;
@@ -474,6 +483,8 @@ Uptime Core::poll_sources() {
       next = std::min(next, progress.backlog ? now : now + (due - context_.clock));
     }
     drained = std::min(drained, polled.drained);
+    if (polled.caller && !context_.input_ended)
+      drained = std::min(drained, polled.caller->drained());
   }
   context_.drained = drained;
   context_.sources_go_first = pressed && !full() && now < replayed_at_ + replay_gives_way_for;

@@ -5,6 +5,7 @@
 #include "gateway/archive_writer.h"
 #include "gateway/clock/own_clock.h"
 #include "gateway/group_writer.h"
+#include "gateway/live/push_back.h"
 #include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
@@ -31,8 +32,9 @@ class Core final : public Machine, private Intake {
   // No more records are expected of these, so they hold no seal until they are adopted again.
   void release(std::span<const SensorId> sensors);
 
-  // Sources are polled in each turn, after the clock is read. Records may also be pushed.
-  void add_source(Source& source);
+  // Sources are polled in each turn, after the clock is read. Records may also be pushed. A source
+  // has a caller if another thread waits to put records into it, as each of a script's may.
+  void add_source(Source& source, bool has_caller = false);
   void remove_source(Source& source);
   void offer(std::span<const Offer> offers, Now now);
   bool full() const override;
@@ -99,6 +101,7 @@ class Core final : public Machine, private Intake {
   struct Polled {
     Source* source = nullptr;
     Instant drained;
+    std::optional<PushBack> caller;
   };
 
   struct Move {
@@ -151,6 +154,7 @@ class Core final : public Machine, private Intake {
   std::map<GroupId, Writer*> all_writers_;
   std::vector<Place> places_;  // By sensor id.
   std::vector<Polled> sources_;
+  PushBack* pushed_back_ = nullptr;  // Of the source that is being polled, if it was lately.
   std::map<SensorId, Move> moves_;
   std::size_t buffer_limit_;
   double late_allowance_ = 0;  // In records.

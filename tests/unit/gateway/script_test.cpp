@@ -302,9 +302,7 @@ TEST(BackfillingScript, SavesAKeptRecordThoughItsInboxIsEmptiedFirst) {
   rig.run_for(50ms);
   ASSERT_EQ(inbox.left, 0);
   script.core().remove_source(inbox);
-  const Verdict verdict = script.write(kept).verdict;
-  const ExpectedToFail known("Which is: \"late\"");
-  EXPECT_EQ(name_of(verdict), "saved");
+  EXPECT_EQ(name_of(script.write(kept).verdict), "saved");
 }
 
 TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {

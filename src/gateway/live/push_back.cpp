@@ -1,0 +1,47 @@
+#include "gateway/live/push_back.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace freezeframe::gateway {
+namespace {
+
+// Beyond `lateness`, for the caller's thread to wake and come to the next record that it has kept.
+constexpr Duration caller_wakes_within = 100ms;
+
+}  // namespace
+
+void PushBack::on_full(Instant drained, Uptime now) {
+  if (std::exchange(pushed_, true)) return;
+  pushed_at_ = drained;
+  pushed_since_ = now;
+  offered_ = false;
+}
+
+void PushBack::on_offers(std::span<const Offer> offers, Instant clock, Duration lateness) {
+  offered_ = true;
+  const auto was_kept = [&](const Offer& offer) {
+    const Instant time{offer.time.time_since_epoch()};
+    return (offer.flags & flag::untimed) == 0 && time > drained_ - lateness && time <= clock - lateness;
+  };
+  offered_kept_ = offered_kept_ || std::ranges::any_of(offers, was_kept);
+}
+
+// The hold goes on while kept records come, but no longer than the caller was pushed back: one
+// whose records are always overdue would otherwise stop the frontier for good.
+void PushBack::on_polled(bool behind, Duration lateness, Uptime now) {
+  const bool offered_kept = std::exchange(offered_kept_, false);
+  if (pushed_ && behind) return;
+  const Duration wait = lateness + caller_wakes_within;
+  // With nothing waiting in the source, its caller was not held up.
+  if (std::exchange(pushed_, false) && offered_) {
+    drained_ = std::min(drained_, pushed_at_);
+    until_ = now + wait;
+    until_max_ = std::max(until_, until_max_) + (now - pushed_since_);
+  } else if (offered_kept) {
+    until_ = std::min(now + wait, until_max_);
+  }
+  if (now >= until_) drained_ = end_of_time;
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,84 @@
+// P10 for records that a caller keeps while it is pushed back.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// A thread that takes a reading each millisecond, and is blocked while the gateway is full. It
+// hands on what it has kept at five times that pace, once it has woken.
+class Caller : public Source {
+ public:
+  Caller(Rig& rig, SensorId sensor) : rig_(rig), sensor_(sensor), next_(rig.now()) {}
+
+  Progress poll(Instant now, Intake& intake) override {
+    const bool was_blocked = rig_.now() > std::exchange(polled_at_, rig_.now()) + 50ms;
+    if (was_blocked) {
+      ++times_blocked;
+      offer(intake);  // It was in the inbox.
+      free_at_ = rig_.now() + 20ms;
+    } else if (rig_.now() >= free_at_ && next_ <= rig_.now()) {
+      offer(intake);
+      free_at_ = rig_.now() + 200us;
+    }
+    return {.due = now + Rig::tick};
+  }
+
+  Duration delay{};  // Of its readings, on their way to it.
+  int times_blocked = 0;
+  std::uint64_t offered = 0;
+
+ private:
+  void offer(Intake& intake) {
+    const std::array<std::uint8_t, 8> value{};
+    const SensorTime time((next_ - delay).time_since_epoch());
+    intake.offer({{sensor_, 1, ++offered}, time, 0, value});
+    next_ += 1ms;
+  }
+
+  Rig& rig_;
+  SensorId sensor_;
+  Instant next_;
+  Instant polled_at_ = rig_.now();
+  Instant free_at_ = beginning_of_time;
+};
+
+class PushedBackCaller : public testing::TestWithParam<const char*> {
+ protected:
+  PushedBackCaller() {
+    writer.core().add_source(caller, true);
+    rig.run_for(50ms);
+    rig.pause_group(0, true);
+    rig.run_until([&] { return writer.core().full(); });
+    rig.run_for(1s);
+    rig.pause_group(0, false);
+  }
+  ~PushedBackCaller() override { writer.core().remove_source(caller); }
+
+  Rig rig{{}};
+  SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor}, {.slot = GetParam(), .buffer_bytes = 64 << 10});
+  Caller caller{rig, sensor};
+};
+
+TEST_P(PushedBackCaller, HasNoRecordLateThoughItTakesLongToHandThemOn) {
+  rig.run_for(1s);
+  ASSERT_GT(caller.times_blocked, 0);
+  EXPECT_EQ(writer.core().status().rejected, 0U);
+  EXPECT_GT(writer.core().status().saved, 2000U);
+  EXPECT_GT(rig.frontier(), rig.now() - 20ms);
+}
+
+TEST_P(PushedBackCaller, WhoseRecordsStayOverdueDoesNotStopTheFrontier) {
+  rig.run_for(100ms);
+  caller.delay = 10ms;
+  rig.run_for(2s);
+  EXPECT_GT(writer.core().status().rejected, 0U);
+  EXPECT_GT(rig.frontier(), rig.now() - 20ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, PushedBackCaller, testing::Values("", "north"));
+
+}  // namespace
+}  // namespace freezeframe::gateway
