@@ -6,6 +6,8 @@
 #include "actors/batch_writer.h"
 #include "actors/catalog_changes.h"
 #include "actors/grid.h"
+#include "node/ceiling_file.h"
+#include "node/hosted_group.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
@@ -83,13 +85,17 @@ class Run {
     if (std::ranges::none_of(cluster_.checkers(), [this](const auto& each) {
           return std::ranges::any_of(each.second.latest().roster, [&](NodeId node) {
             const auto status = cluster_.status(node, each.first);
-            return status && status->clock_jump > 0ns;
+            return status && (status->clock_jump > 0ns || status->time_kept);
           });
         })) {
       return;
     }
-    world_.note("the operator stops all the nodes, and starts them");
-    for (Process* node : cluster_.nodes()) node->kill();
+    world_.note("the operator stops all the nodes, and starts them without their ceilings");
+    for (Process* node : cluster_.nodes()) {
+      node->kill();
+      for (const auto& [group, checker] : cluster_.checkers())
+        std::ignore = node->drive().remove(fmt::format("{}/{}", folder_of(group), ceiling_name));
+    }
     for (Process* node : cluster_.nodes()) node->start();
   }
 

@@ -45,6 +45,22 @@ std::string what_they_say(const GroupStatus& status) {
   return fmt::format("{}", fmt::join(readings, ", "));
 }
 
+constexpr std::string_view if_the_jump_is_right =
+    "stop all the nodes, delete each `group-*/ceiling` in their data folders, and start them";
+
+std::string why_in_doubt(const GroupStatus& status) {
+  for (const auto& [node, replica] : status) {
+    if (!replica.time_kept) continue;
+    return fmt::format(
+        "it has just started, and its nodes' clocks have jumped: by the time that has passed since "
+        "it last ran it is {}, but {}. Set them right; or, if they are right, {}",
+        format_instant(*replica.time_kept), what_they_say(status), if_the_jump_is_right);
+  }
+  return fmt::format(
+      "it has just started, and its nodes' and clients' clocks disagree: {}. Set them right",
+      what_they_say(status));
+}
+
 }  // namespace
 
 std::optional<Holdup> held_by_clocks(const Group& group, const GroupStatus& status) {
@@ -65,10 +81,7 @@ std::optional<Holdup> held_by_clocks(const Group& group, const GroupStatus& stat
                 "are, it was started with a wrong date; see 'Wrong clocks' in "
                 "docs/operations.md",
                 format_instant(frontier_of(status)), what_they_say(status))
-          : fmt::format(
-                "it has just started, and its nodes' and clients' clocks disagree: {}. Set "
-                "them right",
-                what_they_say(status));
+          : why_in_doubt(status);
   return Holdup{
       .group = group.id,
       .kind = Holdup::Kind::clock,
@@ -95,9 +108,10 @@ std::vector<std::string> clock_warnings(const Survey& survey) {
   }
   std::vector<std::string> warnings;
   if (!jumped.nodes.empty()) {
-    warnings.push_back(jumped.describe(
+    warnings.push_back(jumped.describe(fmt::format(
         "ahead of the time that its groups have kept, and they do not follow a jump. Set it right; "
-        "or, if it is right, stop all the nodes and then start them"));
+        "or, if it is right, {}",
+        if_the_jump_is_right)));
   }
   if (!behind.nodes.empty()) warnings.push_back(behind.describe("behind a peer's"));
   return warnings;

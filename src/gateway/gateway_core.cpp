@@ -393,6 +393,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
     hear_node(group, from, frontier->reading->clock, frontier->frontier,
               frontier->reading->asked_at);
+    clock_.hear_ceiling(group, from, frontier->reading->ceiling, context_.now.steady);
   }
   if (const auto* ask = std::get_if<AskWriter>(&message); ask && writers_.contains(group)) {
     for (const AskWriter::Handed& each : ask->handed) {

@@ -28,6 +28,8 @@ void GroupClock::on_hello(NodeId from, const Hello& hello) {
   if (std::exchange(reading.incarnation, hello.incarnation) != hello.incarnation) {
     reading.ceiling.reset();
     reading.ceiling_just_heard.reset();
+    reading.recalled.reset();
+    reading.recalled_just_heard.reset();
     reading.uptime.reset();
   }
   if (hello.uptime && is_an_uptime(*hello.uptime)) reading.uptime_just_heard = hello.uptime;
@@ -40,6 +42,7 @@ void GroupClock::on_hello(NodeId from, const Hello& hello) {
     }
   }
   if (is_a_time(hello.ceiling)) reading.ceiling_just_heard = hello.ceiling;
+  if (is_a_time(hello.recalled_ceiling)) reading.recalled_just_heard = hello.recalled_ceiling;
 }
 
 void GroupClock::on_row(NodeId from, const Row& row) {
@@ -71,6 +74,7 @@ void GroupClock::tell(Hello& hello) const {
   hello.wall = now_.wall;
   if (ceiling_) hello.ceiling = instant_at(*ceiling_, now_);
   if (!lacks_a_ceiling() || now_.steady == long_ago) return;
+  if (recalled_) hello.recalled_ceiling = instant_at(*recalled_, now_);
   hello.uptime = now_.steady.time_since_epoch();
   for (const auto& [node, reading] : readings_) {
     if (reading.uptime)
@@ -84,6 +88,8 @@ void GroupClock::advance(Now now) {
   for (auto& [node, reading] : readings_) {
     if (const auto ceiling = std::exchange(reading.ceiling_just_heard, std::nullopt))
       reading.ceiling = offset_of(*ceiling, now);
+    if (const auto recalled = std::exchange(reading.recalled_just_heard, std::nullopt))
+      reading.recalled = offset_of(*recalled, now);
     if (const auto uptime = std::exchange(reading.uptime_just_heard, std::nullopt))
       reading.uptime = *uptime - now.steady.time_since_epoch();
     if (!reading.just_heard) continue;
@@ -96,6 +102,7 @@ void GroupClock::advance(Now now) {
   if (!state_.current || state_.current->settings.kind != DatasetKind::live) return;
   if (!ceiling_ && state_.working()) begin(now);
   if (ceiling_ && news) rise(now);
+  if (ceiling_ && news) note_clocks_beneath(now);
   in_doubt_ = in_doubt_ && !ceiling_;
 }
 
@@ -147,8 +154,17 @@ bool GroupClock::may_yet_inherit() const {
   });
 }
 
+std::optional<Duration> GroupClock::highest_recalled() const {
+  std::optional<Duration> highest = recalled_;
+  for (const auto& [node, reading] : readings_) {
+    if (contains(state_.current->roster, node)) highest = std::max(highest, reading.recalled);
+  }
+  return highest;
+}
+
 // C2. No replica has been running, so only the clocks can say for how long. One that is behind the
-// frontier is plainly wrong. But if one says that less time has passed, the others may be.
+// frontier is plainly wrong. But if one says that less time has passed, the others may be. So does
+// the monotonic clock of a machine that has stayed up.
 void GroupClock::begin(Now now) {
   const Config& config = *state_.current;
   working_since_ = std::min(working_since_, now.steady);
@@ -161,7 +177,11 @@ void GroupClock::begin(Now now) {
     std::tie(middle_, middle_since_) = std::pair(middle, now.steady);
     dissent_.reset();
   }
-  const bool disputed = is_disputed(middle, offsets.front(), now);
+  const std::optional<Duration> recalled = highest_recalled();
+  const bool has_jumped =
+      recalled && middle > *recalled + skew_allowed() && !has_outlasted(middle - *recalled, now);
+  outrun_ = has_jumped ? recalled : std::nullopt;
+  const bool disputed = has_jumped || is_disputed(middle, offsets.front(), now);
   if (disputed || !is_borne_out(middle, now)) {
     RARE_PATH("clock: a group starts in doubt");
     const auto word = witness() ? witness() : witnesses_.latest();
@@ -188,6 +208,7 @@ void GroupClock::begin(Now now) {
              std::ranges::any_of(readings_, is_surely_middle)) {
     ceiling_ = borne_out_->greatest;
   }
+  if (ceiling_) ceiling_ = std::max(ceiling_, recalled);
 }
 
 // Any client that is not plainly wrong may know better than all the others. A new group has no
@@ -264,6 +285,25 @@ void GroupClock::rise(Now now) {
   if ((now.steady - passed_since_) / timing::jump_outlasted < passed_by_) return;
   *ceiling_ += passed_by_;
   passed_since_ = never;
+}
+
+// The ceiling itself never falls. But after a leap second, say, it is no longer the time.
+void GroupClock::note_clocks_beneath(Now now) {
+  const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);
+  const Duration beneath_by = *ceiling_ - offsets.back();
+  const bool are_beneath = beneath_by > timing::jump_min;
+  beneath_since_ = are_beneath && offsets.size() > 2 ? std::min(beneath_since_, now.steady) : never;
+  const bool have_stayed = beneath_since_ != never &&
+                           (now.steady - beneath_since_) / timing::jump_outlasted >= beneath_by;
+  left_behind_ = are_beneath && (left_behind_ || have_stayed);
+}
+
+Instant GroupClock::kept(Now now) const {
+  return ceiling_ && !left_behind_ ? instant_at(*ceiling_, now) : beginning_of_time;
+}
+
+std::optional<Instant> GroupClock::outrun(Now now) const {
+  return in_doubt_ && outrun_ ? std::optional(instant_at(*outrun_, now)) : std::nullopt;
 }
 
 Now GroupClock::vouched(Now now) const {

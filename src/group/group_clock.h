@@ -19,6 +19,10 @@ class GroupClock {
   void on_create(const Create& create);
   void tell(Hello& hello) const;
 
+  // The ceiling as an offset from the monotonic clock, which an earlier process of this boot had.
+  void recall(Duration ceiling) { recalled_ = ceiling; }
+  std::optional<Duration> ceiling() const { return ceiling_; }
+
   void on_client_clock(Peer from, Instant clock);
   void on_writer_clock(Peer from, StreamId stream, Instant clock);
   void on_disconnect(Peer peer) { witnesses_.forget(peer); }
@@ -41,6 +45,13 @@ class GroupClock {
   // The same as `steadied`, for gateways to set their clocks by: the beginning of time while it is
   // unknown.
   Now shown(Now now) const;
+
+  // The ceiling, for a gateway to check its clock by: these wall clocks may have stepped back. It
+  // is unknown, too, once all three have stayed beneath it for long.
+  Instant kept(Now now) const;
+
+  // In doubt, the time that has been kept since an earlier process, if the clocks are far past it.
+  std::optional<Instant> outrun(Now now) const;
 
   // With the middle one of the three wall clocks, for a group that has no ceiling.
   Now middle(Now now) const;
@@ -65,6 +76,8 @@ class GroupClock {
     Term committed;
     std::optional<Instant> ceiling_just_heard;
     std::optional<Duration> ceiling;
+    std::optional<Instant> recalled_just_heard;
+    std::optional<Duration> recalled;
     std::optional<Duration> uptime_just_heard;
     std::optional<Duration> uptime;      // Less this replica's.
     std::optional<Duration> offset_max;  // By a round trip. A delay makes `offset` too low.
@@ -89,6 +102,8 @@ class GroupClock {
   bool lacks_a_ceiling() const;
   Duration skew_allowed() const;
   void rise(Now now);
+  void note_clocks_beneath(Now now);
+  std::optional<Duration> highest_recalled() const;
 
   const ReplicaState& state_;
   std::map<NodeId, Reading> readings_;
@@ -96,8 +111,12 @@ class GroupClock {
   std::optional<Duration> ceiling_;  // An offset.
   Uptime passed_since_ = never;      // Two clocks have been past the ceiling since then,
   Duration passed_by_{};             // by at least this.
+  Uptime beneath_since_ = never;     // All three clocks have been beneath it since then.
+  bool left_behind_ = false;         // They have stayed there.
 
   // Until there is a ceiling:
+  std::optional<Duration> recalled_;
+  std::optional<Duration> outrun_;
   Witnesses witnesses_;
   std::set<StreamId> writers_heard_;
   Instant awaited_ = beginning_of_time;

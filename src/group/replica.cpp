@@ -125,7 +125,10 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   // It may have missed a change of roster, and be sending to none of the others.
   if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
   publisher_.follow(from, stream, append.batch.side, now);
-  const bool too_early = refuse_if_ahead(from, append.batch, now);
+  // C4. A writer that keeps to the ceiling is not to blame: the nodes may have stepped back.
+  const bool too_early =
+      refuse_if_ahead(from, append.batch, now) &&
+      intake_.is_too_far_ahead(append.batch, std::min(clock_.kept(now), append.sent_at));
   // Any other is answered once it is synced. Unanswered, the writer would take itself for deaf.
   if (append.batch.number != state_.store.appended(stream).count + 1 && row() != nullptr) {
     state_.send(from, RowUpdate{*row()});
@@ -390,6 +393,7 @@ ReplicaStatus Replica::status(Now now) const {
   status.clock = clock_.steadied(now).wall;
   status.clock_jump = now.wall - status.clock;
   status.clocks_in_doubt = clock_.in_doubt();
+  status.time_kept = clock_.outrun(now);
   status.awaits_time = clock_.shown(now).wall == beginning_of_time;
   if (const auto dissent = clock_.dissent()) {
     status.slow_client_by = dissent->by;

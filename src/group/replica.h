@@ -71,6 +71,7 @@ class Replica final : public Standing {
   ReplicaStatus status(Now now) const;
 
   const GroupClock& clock() const { return clock_; }
+  void recall_ceiling(Duration ceiling) { clock_.recall(ceiling); }
 
   bool verified() const override { return state_.verified; }
   const Config* current() const override { return state_.current ? &*state_.current : nullptr; }

@@ -9,6 +9,7 @@
 #include "directory/directory_service.h"
 #include "history/base.h"
 #include "log/recovery.h"
+#include "node/ceiling_file.h"
 #include "node/key_service.h"
 #include "node/move_check.h"
 #include "node/read_service.h"
@@ -123,7 +124,10 @@ struct HostedGroup::Parts {
         replica(host.id, group, host.network, *history, host.random(), host.row_key, now),
         reads({host.id, group, host.network, replica, *history, host.random()}),
         keys({host.id, group, host.network, replica, *history, host.random()}),
-        moves({host.id, group, host.network, replica, *history, 0}) {
+        moves({host.id, group, host.network, replica, *history, 0}),
+        ceiling({&host.disk, folder_of(group)}, host.workers) {
+    if (const std::optional<Duration> recalled = ceiling.recalled())
+      replica.recall_ceiling(*recalled);
     if (group == directory_group)
       directory.emplace(host.id, host.network, replica, *history, host.random());
   }
@@ -134,6 +138,7 @@ struct HostedGroup::Parts {
   ReadService reads;
   KeyService keys;
   MoveCheck moves;
+  CeilingFile ceiling;
   std::optional<DirectoryService> directory;
 };
 
@@ -336,10 +341,12 @@ Uptime HostedGroup::run_parts(Now now) {
   if (!may_rest()) rest_.wake(now);
   parts_->moves.on_turn(now);
   const protocol::GroupClock& clock = parts_->replica.clock();
+  if (phase_ == Phase::running && clock.ceiling() && parts_->history->room() != Store::Room::none)
+    parts_->ceiling.keep(*clock.ceiling(), now.steady);
   return std::min({
       rests || !may_rest() ? never : rest_.awake_until(),
       parts_->reads.on_turn(now),
-      parts_->keys.on_turn(clock.shown(now)),
+      parts_->keys.on_turn(clock.shown(now), clock.kept(now)),
       parts_->directory ? parts_->directory->on_turn(clock.middle(now)) : never,
       rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),

@@ -1,6 +1,7 @@
 // Every delay of a node's services. None affects what an answer holds (P9).
 #pragma once
 
+#include "group/timing.h"
 #include "reader/timing.h"
 
 namespace freezeframe::timing {
@@ -14,6 +15,12 @@ constexpr Duration hurry_every = 3ms;
 
 // Most causes are younger than this, and so still in memory.
 constexpr Duration recent_cause = 20ms;
+
+// --- ceiling_file.cpp
+
+// Well within what a start allows the clocks beyond the ceiling that it recalls.
+constexpr Duration ceiling_saved_within = protocol::timing::jump_min / 2;
+constexpr Duration save_ceiling_again_after = 1s;
 
 // --- hosted_group.cpp
 

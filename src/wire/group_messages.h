@@ -129,6 +129,7 @@ struct Hello {
   std::optional<Duration> uptime;  // As `wall` was read, and so are the echoes.
   std::vector<UptimeEcho> echoes;
   std::vector<Reprieve> reprieves;
+  Instant recalled_ceiling = beginning_of_time;  // If it has none: as an earlier process left it.
 };
 
 // Also a replica's ack to a writer.
@@ -337,7 +338,8 @@ struct ReplicaStatus {
       false;  // It is live and has no ceiling, whether in doubt or for want of a client.
   std::uint32_t free_group_id = 0;  // When asked about the directory: above all that the node has.
   Nodes know_wide_rows;  // Itself, and its peers by their last Hellos, even if they are down.
-  std::optional<NodeFacts> node;  // When asked about the directory.
+  std::optional<NodeFacts> node;     // When asked about the directory.
+  std::optional<Instant> time_kept;  // While in doubt: a recalled ceiling that the clocks are past.
 };
 
 using GroupMessage =

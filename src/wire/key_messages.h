@@ -201,6 +201,7 @@ struct Frontier {
   struct Reading {
     Uptime asked_at;
     Instant clock;
+    Instant ceiling = beginning_of_time;  // The time that its group has kept, if it is known (C4).
   };
   std::optional<Reading> reading;
 

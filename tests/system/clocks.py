@@ -42,3 +42,10 @@ def own_clock(cluster: Cluster, node: int) -> Clock:
     start_nodes(cluster, node, env=clock.env)
     settle(cluster)
     return clock
+
+
+def forget_the_time(cluster: Cluster, *nodes: int) -> None:
+    """As a reboot does to stopped nodes: all of them, unless some are named."""
+    for node in nodes or cluster.nodes:
+        for file in cluster.data_dir(node).glob("group-*/ceiling"):
+            file.unlink()

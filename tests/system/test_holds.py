@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from clocks import DAY, Clock
+from clocks import DAY, Clock, forget_the_time
 from disks import MB, fill, make_room
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, settle, start_nodes
@@ -170,6 +170,7 @@ def test_history_from_before_an_outage_is_not_deleted_unasked(trio: Cluster) -> 
     save(trio, "relay")
     tomorrow = Clock(trio.dir, DAY).env
     kill_nodes(trio, *trio.nodes)
+    forget_the_time(trio)
     start_nodes(trio, *trio.nodes, env=tomorrow)
     assert verdict(trio, record("relay", 2), "--wait", "60s", env=tomorrow) == "saved"
 

@@ -4,9 +4,8 @@ import json
 import time
 
 import pytest
-from clocks import DAY, Clock, own_clock
+from clocks import DAY, Clock, forget_the_time, own_clock
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import held_by, kill_nodes, settle, start_nodes, status
 from usage import (MakeCluster, agreed_digests, digests, loaded, nanos, now, picture, record, save,
                    verdict, write)
@@ -147,6 +146,7 @@ def test_a_cluster_that_was_off_for_a_day_comes_back_and_has_expired_nothing(tri
     tomorrow = Clock(trio.dir, DAY)
 
     kill_nodes(trio, *trio.nodes)
+    forget_the_time(trio)
     start_nodes(trio, *trio.nodes, env=tomorrow.env)
     [answer] = write(trio, record("relay", 2), args=["--wait", "30s"], env=tomorrow.env)
 
@@ -213,6 +213,7 @@ def test_a_reader_of_the_past_is_witness_enough_after_a_long_outage(trio: Cluste
     save(trio, "relay")
     tomorrow = Clock(trio.dir, DAY)
     kill_nodes(trio, *trio.nodes)
+    forget_the_time(trio)
     start_nodes(trio, *trio.nodes, env=tomorrow.env)
     eventually(lambda: trio.run("late", "--wait", "3s", env=tomorrow.env), 30)
 
@@ -247,15 +248,20 @@ def test_clocks_that_are_behind_take_no_retired_sensor_out_of_pictures_early(tri
     assert [each["sensor"] for each in picture(trio, save(trio, "relay"))] == ["old", "relay"]
 
 
-@known_bug("if all nodes and every client start with one wrong time, the frontier moves there",
-           fails_at="assert_open_to_the_present")
-def test_a_start_with_no_right_clock_anywhere_seals_no_future(trio: Cluster) -> None:
+@pytest.mark.parametrize("rebooted", [(), (0, 1), (1, 2)])
+def test_a_start_with_no_right_clock_seals_no_future_if_one_machine_has_stayed_up(
+        trio: Cluster, rebooted: tuple[int, ...]) -> None:
     save(trio, "relay")
+    eventually(lambda: all(any(trio.data_dir(node).glob("group-*/ceiling")) for node in trio.nodes))
     clock = Clock(trio.dir, DAY)
     kill_nodes(trio, *trio.nodes)
+    if rebooted:
+        forget_the_time(trio, *rebooted)
     start_nodes(trio, *trio.nodes, env=clock.env)
-    write(trio, record("relay"), args=["--wait", "10s"], env=clock.env)
+    [answer] = write(trio, record("relay"), args=["--wait", "2s"], env=clock.env)
+    assert "clock" in answer["status"]
+    eventually(lambda: "clocks have jumped" in trio("status", env=clock.env).stdout)
     clock.set(0)
-    time.sleep(2)
+    eventually(lambda: held_by(trio) != "clock")
 
     assert_open_to_the_present(trio)

@@ -196,9 +196,17 @@ void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before) {
 void OwnClock::hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now) {
   if (confirmed_) return;
   first_vote_at_ = std::min(first_vote_at_, now);
-  const Instant own{now.time_since_epoch() + offset_};
-  count_vote(group, node, its_clock > own - nodes_alone_min && its_clock < own + nodes_alone_min,
+  count_vote(group, node, agrees_with(its_clock, now),
              heard_.nodes[node].most <= offset_ - nodes_alone_min);
+}
+
+void OwnClock::hear_ceiling(GroupId group, NodeId node, Instant ceiling, Uptime now) {
+  if (!confirmed_ && agrees_with(ceiling, now)) count_vote(group, node, true, false);
+}
+
+bool OwnClock::agrees_with(Instant its_clock, Uptime now) const {
+  const Instant own{now.time_since_epoch() + offset_};
+  return its_clock > own - nodes_alone_min && its_clock < own + nodes_alone_min;
 }
 
 void OwnClock::count_vote(GroupId group, NodeId node, bool agrees, bool is_behind) {

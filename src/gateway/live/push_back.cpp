@@ -22,7 +22,8 @@ void PushBack::on_offers(std::span<const Offer> offers, Instant clock, Duration 
   offered_ = true;
   const auto was_kept = [&](const Offer& offer) {
     const Instant time{offer.time.time_since_epoch()};
-    return (offer.flags & flag::untimed) == 0 && time > drained_ - lateness && time <= clock - lateness;
+    return (offer.flags & flag::untimed) == 0 && time > drained_ - lateness &&
+           time <= clock - lateness;
   };
   offered_kept_ = offered_kept_ || std::ranges::any_of(offers, was_kept);
 }

@@ -1,7 +1,6 @@
 // Two of a group's three clocks are behind, and the gateway's is right.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -90,7 +89,6 @@ TEST_F(SlowNodes, ThatAnswerBeforeTheThirdDoNotEither) {
 }
 
 TEST_F(SlowNodes, WhoseThirdIsDownDoNotEither) {
-  const ExpectedToFail known_fault("count(Verdict::future)");
   step_nodes(-500ms);
   rig.node(2).paused = true;
   rig.run_for(1s);
@@ -98,6 +96,27 @@ TEST_F(SlowNodes, WhoseThirdIsDownDoNotEither) {
   rig.run_for(100ms);
   send_frames(script, 0ms);
   expect_all_saved(script);
+}
+
+TEST_P(SlowNodes, DoNotOutvoteAScriptEvenIfAllThreeHaveJustSteppedBack) {
+  step_nodes(rig.node(2).clock_error = GetParam());
+  rig.run_for(1s);
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  rig.run_for(100ms);
+  send_frames(script, 0ms);
+  rig.node(2).clock_error = 0ms;
+  expect_all_saved(script);
+}
+
+// As after a leap second that only the script's machine has missed.
+TEST_F(SlowNodes, AreRightOnceAllThreeHaveStayedThereForLong) {
+  step_nodes(rig.node(2).clock_error = -300ms);
+  rig.run_for(3500ms);
+  rig.node(2).paused = true;
+  rig.run_for(500ms);
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  const Instant stamp = script.write({sensor, 1}).stamp.instant;
+  EXPECT_LT(std::chrono::abs(stamp - (rig.now() - 300ms)), 20ms);
 }
 
 // The case that looks most like it.
