@@ -128,7 +128,7 @@ Result<std::vector<Instant>> Reading::open() {
   const Moments moments = TRY(Moments::parse(texts, zone_));
   reader_ = TRY(connect());
   if (reader_->dataset()->archive && zone_.empty()) explain_local_time(texts);
-  const std::vector<Instant> instants = TRY(moments.resolve(*reader_, options_));
+  std::vector<Instant> instants = TRY(moments.resolve(*reader_, options_));
   if (!instants.empty()) options_ = TRY(reader_->with_revision(instants.back(), options_));
   return instants;
 }

@@ -186,6 +186,7 @@ Result<const Dataset*> Catalog::dataset(const std::string& name) const {
   TRY(check_not_restoring());
   if (const Dataset* found = find(name)) return found;
   std::vector<std::string_view> names;
+  names.reserve(datasets.size());
   for (const auto& [known, dataset] : datasets) names.push_back(known);
   return fail(ErrorCode::not_found, "there is no dataset '{}'; the cluster has: {}", name,
               fmt::join(names, ", "));

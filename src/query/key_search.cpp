@@ -359,6 +359,7 @@ class KeySearch {
     Result<Records> taken = picture_at(sources_, reader_, {at, sensors_left()});
     sources_.batches = std::move(batches);
     const Records picture = TRY(std::move(taken));
+    keys.reserve(picture.size());
     for (std::size_t row = 0; row < picture.size(); ++row) keys.push_back(picture[row].key);
     return keys;
   }

@@ -108,7 +108,7 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   }
   const std::size_t before = file->pending.size();
   encode_entry(std::move(stored), records, context_.scratch.content.saved, file->pending);
-  const SpoolExtent extent{file, file->size, file->pending.size() - before};
+  SpoolExtent extent{file, file->size, file->pending.size() - before};
   file->size += extent.size;
   file->newest = context_.now.steady;
   bytes_ += extent.size;
