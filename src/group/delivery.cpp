@@ -13,7 +13,9 @@ constexpr std::uint64_t views_in_flight_max = 4;
 }  // namespace
 
 void Delivery::on_row(const Row& row) {
-  if (row.from != state_.self) state_.rows.add(row);
+  if (row.from == state_.self) return;
+  state_.rows.add(row);
+  agreement_.on_row(row);
 }
 
 const Row* Delivery::row() const {
@@ -26,11 +28,13 @@ void Delivery::update_row(Now now) {
   row_.clock = now.wall;
   const bool entering = row_.epoch.term != config.term;
   if (entering) enter_term(config);
-  bool changed = false;
+  bool changed = row_.has_sums != agreement_.uses_sums(config.term);
+  row_.has_sums = agreement_.uses_sums(config.term);
   for (Row::Entry& entry : row_.entries) {
     // It falls only when a later term has closed the stream. What was said in this one stands.
     const std::uint64_t held = state_.store.held(entry.stream).count;
     changed |= held > entry.held;
+    if (held > entry.held) entry.sum = state_.store.sum_at(entry.stream, held);
     entry.held = std::max(entry.held, held);
   }
   if (!changed && !entering) return;
@@ -41,6 +45,7 @@ void Delivery::update_row(Now now) {
 void Delivery::note_row_changed() {
   row_.tag = tag_of(row_, state_.group, state_.row_key);
   state_.rows.add(row_);
+  agreement_.on_row(row_);
   ++row_changes_;
 }
 
@@ -50,7 +55,7 @@ void Delivery::enter_term(const Config& config) {
   row_.any_two =
       config.settings.majority_frontier && config.roster.size() == 3 && config.next_roster.empty();
   for (const Stream& stream : config.streams) {
-    if (!stream.closed) row_.entries.push_back({stream.id, stream.cut.count, 0});
+    if (!stream.closed) row_.entries.push_back({stream.id, stream.cut.count, 0, first_sum});
   }
   ++epoch_changes_;
 }
@@ -110,22 +115,29 @@ void Delivery::raise_frontier() {
   if (new_term)
     std::erase_if(delivered_, [&](const auto& each) { return !config.find(each.first); });
   holds_undelivered_ = false;
+  agreement_.advance();
+  Instant agreed_seal = end_of_time;
   for (const Stream& stream : config.streams) {
     if (stream.closed && !new_term) continue;
     const std::uint64_t held = state_.store.held(stream.id).count;
     const std::uint64_t shown = stream.closed ? 0 : state_.rows.delivered(stream.id);
-    const std::uint64_t count = std::min(held, std::max(stream.cut.count, shown));
+    const std::uint64_t counted = std::min(held, std::max(stream.cut.count, shown));
     std::uint64_t& delivered = delivered_[stream.id];
+    const std::uint64_t count = counted <= delivered ? counted : std::min(counted, agreed(stream));
     if (count > delivered) {
       delivered = count;
       state_.store.deliver(stream.id, count);
       ++deliveries_;
     }
     holds_undelivered_ |= !stream.closed && held > delivered;
+    if (delivered < counted && stream.holds_frontier()) {
+      agreed_seal =
+          std::min(agreed_seal, std::max(stream.floor, state_.store.delivered_seal(stream.id)));
+    }
   }
   // D6. The members' rows are not enough: a learner may not hold the data yet.
   const Instant stable = std::min(state_.rows.stable(config.term), sealed_in(config));
-  const Instant frontier = std::max({frontier_, config.bound, stable});
+  const Instant frontier = std::max({frontier_, config.bound, std::min(stable, agreed_seal)});
   // L3. Ordinary streams log too, and a later side stream's floor is at least the frontier.
   const Instant late_frontier =
       std::max(late_frontier_, std::min(frontier, side_sealed_in(config)));
@@ -134,6 +146,12 @@ void Delivery::raise_frontier() {
   frontier_ = frontier;
   late_frontier_ = late_frontier;
   state_.store.settle(frontier_, late_frontier_);
+}
+
+// W2. The cut has been compared, and a base has only what is delivered.
+std::uint64_t Delivery::agreed(const Stream& stream) const {
+  return std::max(
+      {stream.cut.count, state_.store.beneath_base(stream.id), agreement_.agreed(stream)});
 }
 
 // Rows of a later term may have shown a batch to be delivered, and that term may have more streams.

@@ -3,13 +3,14 @@
 
 #include <map>
 
+#include "group/agreement.h"
 #include "group/pace.h"
 
 namespace freezeframe::protocol {
 
 class Delivery {
  public:
-  explicit Delivery(ReplicaState& state) : state_(state), pace_(state) {}
+  explicit Delivery(ReplicaState& state) : state_(state), pace_(state), agreement_(state) {}
 
   void on_row(const Row& row);
   void on_ack_times(const AckTimes& times) { pace_.on_ack_times(times); }
@@ -46,11 +47,13 @@ class Delivery {
   void enter_term(const Config& config);
   void adopt(const View& view);
   void raise_frontier();
+  std::uint64_t agreed(const Stream& stream) const;
   Instant side_sealed_in(const Config& config) const;
   Instant sealed_in(const Config& config) const;
 
   ReplicaState& state_;
   Pace pace_;
+  Agreement agreement_;
   Row row_;
   std::map<StreamId, std::uint64_t> delivered_;  // Of the streams in `delivered_term_`.
   Term delivered_term_;

@@ -125,6 +125,10 @@ std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
 }
 
 Result<> Intake::append(const Batch& batch) {
+  if (state_.split.contains(batch.stream)) {
+    return fail(ErrorCode::invalid, "the replicas were sent different batches of stream {}",
+                raw(batch.stream));
+  }
   TRY(check_place(batch));
   TRY(check_content(batch));
   // Or else the next term would be cut at batches that no majority can ever hold.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "group/split_streams.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -15,18 +16,9 @@ const Report::Entry* entry_for(const Report& report, StreamId stream) {
   return found != report.entries.end() ? &*found : nullptr;
 }
 
-// Whether two configs mean the same stream by an id. A config that never committed may have given
-// the id to another.
-bool means_same(const Report& report, const Stream& stream) {
-  const Stream* theirs = report.accepted ? report.accepted->find(stream.id) : nullptr;
-  return theirs != nullptr && theirs->nonce == stream.nonce && theirs->floor == stream.floor;
-}
-
 // Cuts the ragged edge at the most that anyone holds. A delivered batch is on a majority, so it is
-// within the cut. The bound comes from what is held, not from anyone's frontier, because a replica
-// that did not report may have served further than any that did.
+// within the cut.
 void trim(Config& config, const Reports& reports) {
-  std::optional<Instant> least_seal;
   for (Stream& stream : config.streams) {
     if (stream.closed) continue;
     for (const auto& [node, report] : reports) {
@@ -34,6 +26,15 @@ void trim(Config& config, const Reports& reports) {
       if (entry != nullptr && means_same(report, stream))
         stream.cut = std::max(stream.cut, entry->held);
     }
+  }
+}
+
+// It comes from what is held, not from anyone's frontier, because a replica that did not report may
+// have served further than any that did.
+void raise_bound(Config& config) {
+  std::optional<Instant> least_seal;
+  for (const Stream& stream : config.streams) {
+    if (stream.closed) continue;
     if (!stream.side) least_seal = std::min(least_seal.value_or(end_of_time), stream.cut.seal);
   }
   if (least_seal && config.settings.kind == DatasetKind::live) {
@@ -155,6 +156,11 @@ Recovery latest_branch_in(const Reports& reports) {
 
 }  // namespace
 
+bool means_same(const Report& report, const Stream& stream) {
+  const Stream* theirs = report.accepted ? report.accepted->find(stream.id) : nullptr;
+  return theirs != nullptr && theirs->nonce == stream.nonce && theirs->floor == stream.floor;
+}
+
 std::uint64_t batches_lacking(const Report& report, const Config& config) {
   std::uint64_t lacking = report.intact ? 0 : 1;
   for (const Stream& stream : config.streams) {
@@ -192,7 +198,7 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
   const Config* base = base_of(all_reports);
   if (base == nullptr || !all_reports.contains(proposer) || !may_propose(*base, proposer))
     return {};
-  const Reports reports = on_branch_of(*base, all_reports);
+  Reports reports = on_branch_of(*base, all_reports);
   Voters voters;
   for (const auto& [node, report] : reports)
     voters.push_back({node, report.verified, report.intact});
@@ -201,7 +207,11 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
   Config config = *base;
   if (!config.recovery) config.recovery = latest_branch_in(reports);
   trim(config, reports);
-  if (!are_enough(*base, reports, voters, false) && !is_finished_for_good(*base, reports)) {
+  const bool in_doubt = settle_splits(config, *base, reports) == Splits::in_doubt;
+  if (in_doubt && !trust_disks) return {};
+  raise_bound(config);
+  if (in_doubt ||
+      (!are_enough(*base, reports, voters, false) && !is_finished_for_good(*base, reports))) {
     begin_branch(config, wedge.term, reports);
   }
   forget_old_streams(config, reports);

@@ -24,4 +24,8 @@ std::uint64_t batches_lacking(const Report& report, const Config& config);
 // The proposer's own count, unless another reporter has heard from the stream much more lately.
 Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream);
 
+// Whether two configs mean the same stream by an id. A config that never committed may have given
+// the id to another.
+bool means_same(const Report& report, const Stream& stream);
+
 }  // namespace freezeframe::protocol

@@ -104,7 +104,7 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
   counter_seen_ =
       1 + std::max({counter_seen_, state_.vote.promised.counter, state_.committed_term().counter});
   // I4. It must outrank whatever terms the missing replicas had, those of other recoveries too.
-  forcing_ = requests_.trusts_disks(now) && !has_verified_majority(now);
+  forcing_ = requests_.trusts_disks(now) && (!has_verified_majority(now) || !state_.split.empty());
   if (forcing_) {
     const std::int64_t clock = std::max<std::int64_t>(now.wall.time_since_epoch() / 1ms, 0);
     counter_seen_ = std::max<std::uint64_t>(counter_seen_ + timing::forced_term_leap, clock);
@@ -175,6 +175,7 @@ bool Proposer::needs_a_term(Now now) const {
   if (peers_.has_stranger(*state_.committed, now)) return true;
   if (!state_.working()) return false;  // It is catching up, and the others see the same requests.
   Config changed = *state_.committed;
+  for (Stream& stream : changed.streams) stream.split |= state_.split.contains(stream.id);
   Circumstances known = circumstances(now);
   known.know_side_streams = peers_.know_side_streams();
   known.silent_for = [&](StreamId stream) {

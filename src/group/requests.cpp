@@ -269,7 +269,7 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
         finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
     if (silent && !finished && config.settings.kind == DatasetKind::live)
       begin_absence(config, stream);
-    if (silent || finished) {
+    if (silent || finished || stream.split) {
       close(stream);
       changed = true;
     }

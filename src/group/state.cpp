@@ -18,6 +18,7 @@ bool ReplicaState::intact() const {
   // The store stops counting a stream once a later config has dropped it. That is no damage: a
   // clock stream has no records, and any other is dropped only beneath the base.
   const auto accounted_for = [this](const Stream& stream) {
+    if (differs_from_cut(stream)) return false;
     const std::uint64_t count = store.held(stream.id).count;
     return count >= stream.cut.count || stream.slot == clock_slot ||
            (count == 0 && store.base() > stream.cut.seal);
@@ -36,7 +37,7 @@ bool ReplicaState::far_behind() const {
 
 bool ReplicaState::holds_cuts(const Config& config) const {
   return std::ranges::all_of(config.streams, [this](const Stream& stream) {
-    return store.held(stream.id).count >= stream.cut.count;
+    return store.held(stream.id).count >= stream.cut.count && !differs_from_cut(stream);
   });
 }
 

@@ -1,6 +1,8 @@
 // The state that a replica's parts share.
 #pragma once
 
+#include <set>
+
 #include "base/host.h"
 #include "group/listing.h"
 #include "log/store.h"
@@ -45,6 +47,8 @@ struct ReplicaState {
   std::optional<Config> current;    // The highest committed one whose cuts are held.
   Term retired_in;                  // R2. It outlasts the data that was deleted then.
   RowTable rows;
+  std::set<StreamId> split;   // W2. Their writers have sent the replicas different batches.
+  std::uint64_t rewinds = 0;  // How often it has dropped such batches.
   Listing listing;
   bool peers_lack_room = false;             // No majority could store another record.
   std::optional<Instant> revision_awaited;  // Someone here waits for side streams to seal past it.
@@ -71,6 +75,11 @@ struct ReplicaState {
   bool far_behind() const;
 
   bool holds_cuts(const Config& config) const;
+
+  // It has as many batches as the stream's cut, but not the same ones.
+  bool differs_from_cut(const Stream& stream) const {
+    return differ(stream.cut_sum, store.sum_at(stream.id, stream.cut.count));
+  }
 
   // The latest config heard of, accepted or committed. Null on an empty disk.
   const Config* latest() const;

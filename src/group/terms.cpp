@@ -5,6 +5,14 @@
 #include "wire/message.h"
 
 namespace freezeframe::protocol {
+namespace {
+
+// Of all the streams in a report, at 16 bytes each. A replica that has just started knows of little
+// that is delivered; any other lists two or three.
+constexpr std::size_t sums_max = 4096;
+constexpr std::size_t sums_of_a_split_max = 16384;
+
+}  // namespace
 
 Terms::Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer)
     : state_(state), peers_(peers), silence_(silence), proposer_(proposer) {
@@ -19,6 +27,8 @@ void Terms::on_create(const Config& config) {
   const bool blank = state_.latest() == nullptr;
   if (!blank || config.term != Term{} || !contains(config.roster, state_.self)) return;
   state_.vote.accepted = config;
+  // A restore brings its streams from a backup, which has moved their cuts.
+  for (Stream& stream : state_.vote.accepted->streams) stream.cut_sum = unknown_sum;
   save_vote();
 }
 
@@ -46,11 +56,16 @@ void Terms::report(Now now) {
   report.branch = state_.vote.origin.branch;
   report.settled = state_.store.settled();
   if (report.accepted) {
-    for (const Stream& stream : report.accepted->streams) {
+    for (Stream& stream : report.accepted->streams) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;
       const bool own = report.term.proposer == state_.self;
       const Duration silent_for = own ? silence_.of(stream.id) : silence_.unheard_for(stream.id);
       report.entries.push_back({stream.id, state_.held(stream), silent_for, folded});
+      stream.split |= state_.split.contains(stream.id);
+      if (stream.slot == clock_slot || folded) continue;
+      const std::size_t count_max =
+          stream.split ? sums_of_a_split_max : sums_max / report.accepted->streams.size() + 16;
+      stream.reported = state_.store.last_batches(stream.id, count_max, stream.split);
     }
   }
   const NodeId proposer = report.term.proposer;
@@ -138,8 +153,32 @@ void Terms::advance(Now now) {
   if (state_.vote_synced && std::exchange(report_owed_, false)) report(now);
   notice_commit(state_.vote.accepted, now);
   notice_commit(state_.offered, now);
+  if (state_.committed && (!state_.current || state_.current->term < state_.committed_term()))
+    drop_void_batches(*state_.committed);
+  if (state_.offered) drop_void_batches(*state_.offered);
   if (state_.offered) accept_offered(now);
   if (state_.committed) make_current();
+}
+
+// W5. Until the config has committed, this replica may be one of the two that hold a delivered
+// batch. It then drops only what is named, unless it has never sent a row of that stream.
+void Terms::drop_void_batches(const Config& config) {
+  for (const Stream& stream : config.streams) {
+    std::optional<std::uint64_t> sound;
+    for (const BatchSum& batch : stream.void_batches) {
+      if (state_.store.sum_at(stream.id, batch.number) == batch.sum)
+        sound = std::min(sound.value_or(UINT64_MAX), batch.number - 1);
+    }
+    if (!sound && state_.differs_from_cut(stream)) {
+      state_.split.insert(stream.id);
+      const bool sent_rows = state_.vote.accepted && state_.vote.accepted->find(stream.id);
+      if (config.term == state_.committed_term() || !sent_rows) sound = 0;
+    }
+    if (!sound || !state_.store.rewind(stream.id, *sound)) continue;
+    RARE_PATH("term: batches that no majority has are dropped");
+    state_.split.insert(stream.id);
+    ++state_.rewinds;
+  }
 }
 
 void Terms::accept_offered(Now now) {
@@ -187,6 +226,10 @@ void Terms::make_current() {
   if (!state_.current || state_.current->term < committed.term) {
     if (!state_.in_roster() || !holds_all_of(committed)) return;
     state_.current = committed;
+    std::erase_if(state_.split, [&](StreamId id) {
+      const Stream* stream = committed.find(id);
+      return stream == nullptr || stream->closed;
+    });
     state_.store.configure(committed);
     proposer_.review_soon();
   }

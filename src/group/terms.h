@@ -36,6 +36,7 @@ class Terms {
   bool can_follow(const Config& config);
   void join_branch_of(const Config& config);
   void report(Now now);
+  void drop_void_batches(const Config& config);
   void accept_offered(Now now);
   void notice_commit(const std::optional<Config>& config, Now now);
   void make_current();

@@ -116,6 +116,7 @@ Result<> Holdings::append(const Batch& batch) {
 void Holdings::discard(const EndEntry& entry) {
   index.discard(entry);
   digester_.forget(entry.stream);
+  if (entry.rewinds) reader.forget();
   log.append(entry);
   empty_ring();
   follow_moves();

@@ -47,10 +47,16 @@ void LogCleaner::start(std::uint64_t free_bytes) {
         RARE_PATH("batches are moved to the end of the log");
         for (LogEntry& entry : *entries) {
           const Batch batch = std::get<BatchEntry>(entry).batch;
-          if (holdings_.index.slice(batch.stream, batch.number, batch.number).empty()) continue;
+          const BatchRef* kept = holdings_.index[batch.stream].find(batch.number);
+          if (kept == nullptr || kept->checksum != batch.checksum) continue;
           moves_.push_back({batch.stream, batch.number, holdings_.log.append(std::move(entry))});
         }
       });
+}
+
+void LogCleaner::forget(StreamId stream, std::uint64_t count) {
+  std::erase_if(moves_,
+                [&](const Move& move) { return move.stream == stream && move.number > count; });
 }
 
 void LogCleaner::on_synced() {

@@ -17,6 +17,9 @@ class LogCleaner {
   // Until a copy is synced, the batch stays where it was.
   void on_synced();
 
+  // The stream's batches after the first `count` are gone, and others may take their numbers.
+  void forget(StreamId stream, std::uint64_t count);
+
  private:
   struct Move {
     StreamId stream{};

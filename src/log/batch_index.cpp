@@ -20,11 +20,33 @@ Batches::const_iterator first_past(const Batches& batches, Instant instant) {
 
 }  // namespace
 
+const BatchRef* BatchIndex::StreamState::find(std::uint64_t number) const {
+  if (number <= base.count || number > base.count + batches.size()) return nullptr;
+  return &batches[number - base.count - 1];
+}
+
+RunningSum BatchIndex::StreamState::sum_at(std::uint64_t count) const {
+  if (const BatchRef* batch = find(count)) return batch->sum;
+  return count == base.count ? base_sum : unknown_sum;
+}
+
+Instant BatchIndex::StreamState::seal_at(std::uint64_t count) const {
+  const BatchRef* batch = find(count);
+  return batch != nullptr ? batch->seal : base.seal;
+}
+
+std::uint64_t BatchIndex::StreamState::first_sealing(Instant at) const {
+  if (base.seal >= at) return base.count;
+  const auto first = std::ranges::lower_bound(first_past(batches, at - 1ns), batches.end(), at, {},
+                                              &BatchRef::seal);
+  return first != batches.end() ? first->number : base.count + batches.size();
+}
+
 BatchIndex::BatchIndex(const std::vector<StreamPrefix>& bases,
                        const std::vector<StreamPrefix>& clocks,
                        const std::vector<RecoveredEntry>& entries) {
   raise_base(bases);
-  for (const auto& [stream, prefix] : clocks) streams_[stream].appended = prefix;
+  for (const StreamPrefix& clock : clocks) streams_[clock.stream].appended = clock.prefix;
 
   // A batch fetched to mend a hole lies after its successors, so the order of the log won't do.
   std::map<std::pair<StreamId, std::uint64_t>, const RecoveredEntry*> batches;
@@ -34,6 +56,9 @@ BatchIndex::BatchIndex(const std::vector<StreamPrefix>& bases,
     } else if (const auto* skip = std::get_if<SkipEntry>(&recovered.entry)) {
       Prefix& appended = streams_[skip->stream].appended;
       appended = std::max(appended, skip->prefix);
+    } else if (const auto* end = std::get_if<EndEntry>(&recovered.entry); end && end->rewinds) {
+      batches.erase(batches.upper_bound({end->stream, end->end.count}),
+                    batches.upper_bound({end->stream, UINT64_MAX}));
     }
   }
   for (const auto& [name, recovered] : batches) {
@@ -42,7 +67,8 @@ BatchIndex::BatchIndex(const std::vector<StreamPrefix>& bases,
     }
   }
   for (const RecoveredEntry& recovered : entries) {
-    if (const auto* end = std::get_if<EndEntry>(&recovered.entry)) discard(*end);
+    const auto* end = std::get_if<EndEntry>(&recovered.entry);
+    if (end != nullptr && !end->rewinds) discard(*end);
   }
   for (auto& [stream, state] : streams_) state.held = state.appended;
 }
@@ -65,6 +91,8 @@ BatchRef& BatchIndex::push(const BatchEntry& entry, const EntryPlace& place) {
     added.reach = std::max(added.reach, last.reach);
     added.weight_before = last.weight_before + last.weight();
   }
+  added.checksum = batch.checksum;
+  added.sum = sum_after(state.sum_at(batch.number - 1), batch.checksum);
   added.saved = entry.saved;
   added.place = place;
   state.batches.push_back(std::move(added));
@@ -126,6 +154,11 @@ void BatchIndex::discard(const EndEntry& entry) {
     batch.superseded_by = UINT64_MAX;
     batch.superseded_at = Instant::max();
   }
+  // Their sync says nothing of the batches that take their numbers.
+  for (Unsynced& each : unsynced_) {
+    if (each.reached.stream == entry.stream)
+      each.reached.prefix = std::min(each.reached.prefix, entry.end);
+  }
   state.appended = entry.end;
   state.held = std::min(state.held, entry.end);
 }
@@ -140,10 +173,10 @@ void BatchIndex::relocate(StreamId stream, std::uint64_t number, const EntryPlac
 
 void BatchIndex::mark_synced(std::uint64_t synced_ordinal) {
   for (; !unsynced_.empty() && unsynced_.front().ordinal < synced_ordinal; unsynced_.pop_front()) {
-    const auto& [stream, prefix] = unsynced_.front().reached;
-    if (const auto found = streams_.find(stream); found != streams_.end()) {
+    const StreamPrefix& reached = unsynced_.front().reached;
+    if (const auto found = streams_.find(reached.stream); found != streams_.end()) {
       StreamState& state = found->second;
-      state.held = std::max(state.held, std::min(prefix, state.appended));
+      state.held = std::max(state.held, std::min(reached.prefix, state.appended));
     }
   }
 }
@@ -272,6 +305,19 @@ std::optional<Instant> BatchIndex::cut(Instant after, std::size_t weight, bool w
   return {};
 }
 
+LastBatches BatchIndex::last_batches(StreamId stream, std::size_t count_max, bool from_base) const {
+  const StreamState& state = (*this)[stream];
+  const std::uint64_t held = state.held.count;
+  const std::uint64_t first = from_base ? state.base.count : state.delivered;
+  LastBatches last{state.delivered};
+  for (std::uint64_t count = held - std::min<std::uint64_t>(held - first, count_max); count <= held;
+       ++count) {
+    last.sums.push_back(state.sum_at(count));
+    last.seals.push_back(state.seal_at(count));
+  }
+  return last;
+}
+
 std::vector<StreamPrefix> BatchIndex::prefixes_through(Instant instant) const {
   std::vector<StreamPrefix> prefixes;
   for (const auto& [stream, state] : streams_) {
@@ -279,7 +325,7 @@ std::vector<StreamPrefix> BatchIndex::prefixes_through(Instant instant) const {
     const Prefix prefix = past == state.batches.begin()
                               ? state.base
                               : Prefix{std::prev(past)->number, std::prev(past)->seal};
-    if (prefix.count > 0) prefixes.push_back({stream, prefix});
+    if (prefix.count > 0) prefixes.push_back({stream, prefix, state.sum_at(prefix.count)});
   }
   return prefixes;
 }
@@ -293,13 +339,20 @@ std::vector<StreamPrefix> BatchIndex::clocks() const {
 }
 
 void BatchIndex::raise_base(const std::vector<StreamPrefix>& bases) {
-  for (const auto& [stream, prefix] : bases) {
+  for (const auto& [stream, prefix, sum] : bases) {
     StreamState& state = streams_[stream];
+    const RunningSum own = state.sum_at(prefix.count);
     for (; !state.batches.empty() && state.batches.front().number <= prefix.count;
          state.batches.pop_front()) {
       weight_ -= state.batches.front().weight();
     }
+    if (prefix.count > state.base.count) state.base_sum = sum;
     state.base = std::max(state.base, prefix);
+    // The base is a peer's, which may have had other batches, or no sums.
+    if (own != sum) {
+      for (BatchRef& batch : state.batches)
+        batch.sum = sum_after(state.sum_at(batch.number - 1), batch.checksum);
+    }
     state.held = std::max(state.held, prefix);
     state.appended = std::max(state.appended, prefix);
     state.delivered = std::max(state.delivered, prefix.count);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "log/recovery.h"
+#include "wire/running_sum.h"
 
 namespace freezeframe::storage {
 
@@ -18,6 +19,8 @@ struct BatchRef {
   // of the rejected records.
   Instant reach;
   std::uint64_t weight_before = 0;  // Of the stream, from some start.
+  std::uint64_t checksum = 0;
+  RunningSum sum{};
   std::uint32_t saved = 0;
   bool in_ring = false;  // The owner has a copy of its saved records, sorted by time.
   EntryPlace place;
@@ -45,6 +48,7 @@ struct BatchRef {
 struct StreamPrefix {
   StreamId stream{};
   Prefix prefix;
+  RunningSum sum{};
 };
 
 class BatchIndex {
@@ -56,8 +60,17 @@ class BatchIndex {
     std::uint64_t delivered = 0;
     std::deque<BatchRef> batches;  // From base.count + 1 on. A clock stream has none.
     bool side = false;
+    RunningSum base_sum = first_sum;
 
     bool is_clock() const { return appended.count > base.count + batches.size(); }
+
+    // Null beneath the base, and past what is appended.
+    const BatchRef* find(std::uint64_t number) const;
+    RunningSum sum_at(std::uint64_t count) const;
+    Instant seal_at(std::uint64_t count) const;  // The base's, if there is no such batch.
+
+    // The number of the first batch that is sealed at or past the instant, or else of the last.
+    std::uint64_t first_sealing(Instant at) const;
   };
 
   // Takes, of each stream, the entries that follow its base with no gap.
@@ -107,6 +120,8 @@ class BatchIndex {
   // The first instant by which batches reaching past `after` weigh this much. If that instant is
   // final, every replica finds the same one.
   std::optional<Instant> cut(Instant after, std::size_t weight, bool with_side = false) const;
+
+  LastBatches last_batches(StreamId stream, std::size_t count_max, bool from_base) const;
 
   // What would be beneath a base at this instant.
   std::vector<StreamPrefix> prefixes_through(Instant instant) const;

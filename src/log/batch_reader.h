@@ -32,6 +32,9 @@ class BatchReader {
   // Its saved records of these sensors, and perhaps of others.
   Result<const Records*> read_saved(const BatchRef& ref, const Selection& sensors);
 
+  // A batch that it has decoded may have lost its number to another.
+  void forget() { decoded_ = {}; }
+
   // Frees what an unusually large batch left behind.
   void shrink();
 

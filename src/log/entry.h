@@ -42,6 +42,7 @@ struct SkipEntry {
 struct EndEntry {
   StreamId stream{};
   Prefix end;
+  bool rewinds = false;  // Only those before this entry are, and others may take their numbers.
 };
 
 // The snapshot at an instant, in brief. It is a fact about the group, true on any replica.

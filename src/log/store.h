@@ -73,6 +73,24 @@ class Store {
   // at once, and a later sync makes that durable. Does nothing if there are none.
   virtual void discard_after(StreamId stream, Prefix end) = 0;
 
+  // W5. Drops the batches after the first `count`, but no delivered one, so that others can take
+  // their numbers. Returns whether there were any.
+  virtual bool rewind(StreamId stream, std::uint64_t count) = 0;
+
+  // Of that many batches. It is unknown beneath the base, and past what is appended.
+  virtual RunningSum sum_at(StreamId stream, std::uint64_t count) const = 0;
+
+  // Of the first batch that is sealed at or past the instant.
+  struct SealedSum {
+    Instant seal;
+    RunningSum sum{};
+  };
+  virtual SealedSum first_sealing(StreamId stream, Instant at) const = 0;
+
+  // At most so many of those that are held: from the last delivered one on, or `from_base`.
+  virtual LastBatches last_batches(StreamId stream, std::size_t count_max,
+                                   bool from_base) const = 0;
+
   // Held batches from `first` on, about `bytes_max` of them but at least one. Gives `expired` if
   // the first is beneath the base, and none if it is not held. `done` may run inside the call.
   virtual void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,

@@ -223,6 +223,8 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
   if (dropped_) return answer_as_dropped(from, message);
   if (!parts_) return;
   if (may_rest() && rest_.is_news(from, message, now)) wake(now);
+  if (auto* append = std::get_if<Append>(&message))
+    protocol::guess_sums(append->rows, parts_->replica.state().store);
   parts_->replica.on_message(from, std::move(message), now);
 }
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/fail.h"
+#include "node/instant_sums.h"
 #include "node/timing.h"
 #include "query/history.h"
 #include "wire/message.h"
@@ -155,8 +156,9 @@ void ReadService::send_news(Now now) {
   for (Subscriber& subscriber : subscribers_) {
     std::optional<Row> row = context_.replica.provisional_row(subscriber.told + 1ns);
     if (!row) continue;
-    subscriber.told = row->sealed;
-    send_row(subscriber.peer, std::move(*row));
+    const Instant told = std::exchange(subscriber.told, row->sealed);
+    const Instant after = told > beginning_of_time ? told : context_.replica.frontier();
+    send_row(subscriber.peer, std::move(*row), after);
   }
 }
 
@@ -182,13 +184,21 @@ void ReadService::send_new_epoch() {
                                                 &Row::Entry::held, &Row::Entry::held);
     if (row->epoch == combiner.told.epoch && !(holds_more && (settling || was_settling_))) continue;
     combiner.told = *row;
-    send_row(combiner.peer, *row);
+    send_row(combiner.peer, *row, context_.replica.frontier());
   }
   was_settling_ = settling;
 }
 
-void ReadService::send_row(Peer to, Row row) {
+std::optional<std::vector<RunningSum>> ReadService::sums_for(const Row& row, Instant after,
+                                                             Instant through) const {
+  const Config* config = context_.replica.current();
+  if (config == nullptr || config->term != row.epoch.term) return std::vector<RunningSum>();
+  return instant_sums(context_.history, *config, after, through);
+}
+
+void ReadService::send_row(Peer to, Row row, Instant after) {
   ReadReply news = reply_to({}, Outcome::news);
+  news.sums = sums_for(row, after, row.sealed);
   news.row = std::move(row);
   send(to, std::move(news));
 }
@@ -246,6 +256,7 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
 
   ReadReply reply = reply_to(ticket, final ? Outcome::final : Outcome::provisional);
   if (row && read.provisional) note_combiner(ticket.peer, *row);
+  if (row) reply.sums = sums_for(*row, ticket.at - 1ns, ticket.at);
   reply.row = std::move(row);
   const std::vector<GroupId>& groups = replica.current()->settings.groups;
   if (groups.size() > read.groups_known && groups.front() == context_.group) reply.groups = groups;

@@ -77,7 +77,10 @@ class ReadService {
   void send_news(Now now);
   void note_combiner(Peer peer, const Row& told);
   void send_new_epoch();
-  void send_row(Peer to, Row row);
+  // With the sums of the instants after that one.
+  void send_row(Peer to, Row row, Instant after);
+  std::optional<std::vector<RunningSum>> sums_for(const Row& row, Instant after,
+                                                  Instant through) const;
   Instant expected_after(Instant sealed) const;
 
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;

@@ -113,6 +113,27 @@ class StoredHistory final : public History {
     if (appended(stream).count > end.count) holdings_.discard({stream, end});
   }
 
+  bool rewind(StreamId stream, std::uint64_t count) override {
+    const BatchIndex::StreamState& state = holdings_.index[stream];
+    count = std::max(count, state.delivered);
+    if (state.appended.count <= count) return false;
+    cleaner_.forget(stream, count);
+    holdings_.discard({stream, {count, state.seal_at(count)}, true});
+    return true;
+  }
+
+  RunningSum sum_at(StreamId stream, std::uint64_t count) const override {
+    return holdings_.index[stream].sum_at(count);
+  }
+  SealedSum first_sealing(StreamId stream, Instant at) const override {
+    const BatchIndex::StreamState& state = holdings_.index[stream];
+    const std::uint64_t count = state.first_sealing(at);
+    return {state.seal_at(count), state.sum_at(count)};
+  }
+  LastBatches last_batches(StreamId stream, std::size_t count_max, bool from_base) const override {
+    return holdings_.index.last_batches(stream, count_max, from_base);
+  }
+
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                     Done<std::vector<Batch>> done) override {
     queries_.read_batches(stream, first, bytes_max, std::move(done));

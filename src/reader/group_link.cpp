@@ -5,6 +5,12 @@
 #include "reader/timing.h"
 
 namespace freezeframe::reads {
+namespace {
+
+// Of each replica: half a second of batches. A read that needs an older one takes the slow path.
+constexpr std::size_t sums_max = 512;
+
+}  // namespace
 
 void GroupLink::hint(const Nodes& roster) {
   if (roster == hinted_) return;
@@ -18,7 +24,10 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
     term_ = reply.term;
     set_rosters(reply.roster, reply.next_roster);
   }
-  if (reply.row) rows_.add(*reply.row);
+  if (reply.row) {
+    rows_.add(*reply.row);
+    note_sums(*reply.row, reply.sums);
+  }
   frontier_ = std::max(frontier_, reply.frontier);
   if (reply.answer) {
     auto last = std::ranges::find(last_answers_, from, &LastAnswer::node);
@@ -28,6 +37,31 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
   if (reply.outcome != ReadReply::Outcome::news) return;
   const auto known = std::ranges::find(subscriptions_, from, &Subscription::node);
   if (known != subscriptions_.end()) known->heard_at = now.steady;
+}
+
+void GroupLink::note_sums(const Row& row, const std::optional<std::vector<RunningSum>>& sums) {
+  auto known = std::ranges::find(sums_, row.from, &Sums::node);
+  if (known == sums_.end()) known = sums_.insert(known, {row.from});
+  if (row.epoch.term < known->term) return;
+  if (row.epoch.term > known->term) *known = {row.from, row.epoch.term};
+  known->has_none |= !sums;
+  if (!sums) return;
+  for (const RunningSum sum : *sums) {
+    if (known->latest.empty() || known->latest.front() != sum) known->latest.push_front(sum);
+  }
+  if (known->latest.size() > sums_max) known->latest.resize(sums_max);
+}
+
+// During a replacement only the members are known to be a majority of each roster.
+bool GroupLink::is_agreed(const Term& term, RunningSum sum) const {
+  const auto agrees = [&](NodeId node) {
+    const auto known = std::ranges::find(sums_, node, &Sums::node);
+    return known != sums_.end() && known->term == term &&
+           (known->has_none || std::ranges::find(known->latest, sum) != known->latest.end());
+  };
+  if (replicas_.size() > roster_.size())
+    return std::ranges::all_of(rows_.latest_epoch()->view.members, agrees);
+  return std::ranges::count_if(roster_, agrees) > std::ssize(roster_) / 2;
 }
 
 void GroupLink::set_rosters(const Nodes& roster, const Nodes& next_roster) {

@@ -1,6 +1,8 @@
 // What a reader has learned about one group, and keeps from one read to the next.
 #pragma once
 
+#include <deque>
+
 #include "reader/question.h"
 #include "stream/row_table.h"
 
@@ -18,6 +20,9 @@ class GroupLink {
   const Nodes& roster() const { return roster_; }
   const Nodes& replicas() const { return replicas_; }  // Also a newcomer, during a replacement.
   const RowTable& rows() const { return rows_; }
+
+  // W3. Whether a majority has shown that sum of an instant in that term.
+  bool is_agreed(const Term& term, RunningSum sum) const;
 
   // Some replica's frontier has been here.
   Instant frontier() const { return frontier_; }
@@ -66,6 +71,14 @@ class GroupLink {
     Uptime at;
   };
 
+  struct Sums {
+    NodeId node{};
+    Term term;
+    bool has_none = false;
+    std::deque<RunningSum> latest;  // Newest first.
+  };
+
+  void note_sums(const Row& row, const std::optional<std::vector<RunningSum>>& sums);
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
   std::uint64_t spread_;
@@ -73,6 +86,7 @@ class GroupLink {
   Term term_;  // That the rosters are from.
   Nodes roster_;
   Nodes replicas_;
+  std::vector<Sums> sums_;
   RowTable rows_;
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;

@@ -79,7 +79,7 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     } else if (final) {
       outcome_ = std::move(answer);
     } else if (reply.row && reply.row->sealed >= at_) {
-      unconfirmed_ = {reply.row->epoch.term, std::move(answer)};
+      unconfirmed_ = {reply.row->epoch.term, std::move(answer), std::move(reply.sums)};
     }
   } else {
     leg.state = Leg::State::refused;
@@ -133,7 +133,7 @@ bool GroupRead::on_disconnect(NodeId node) {
 }
 
 std::optional<Result<Answer>> GroupRead::advance(Now now) {
-  if (!outcome_ && unconfirmed_ && link_.rows().stable(unconfirmed_->term) >= at_) {
+  if (!outcome_ && unconfirmed_ && is_confirmed(*unconfirmed_)) {
     outcome_ = std::move(unconfirmed_->answer);
     unconfirmed_.reset();
   }
@@ -300,6 +300,12 @@ bool GroupRead::eviction_declined() const {
            return leg.state == Leg::State::replied && contains(wanted_->view.members, leg.node) &&
                   row != nullptr && row->epoch < *wanted_;
          });
+}
+
+bool GroupRead::is_confirmed(const Unconfirmed& provisional) const {
+  const auto& [term, answer, sums] = provisional;
+  return link_.rows().stable(term) >= at_ &&
+         (!sums || (sums->size() == 1 && link_.is_agreed(term, sums->front())));
 }
 
 bool GroupRead::is_stable() const {

@@ -92,6 +92,7 @@ class GroupRead {
   struct Unconfirmed {
     Term term;
     Answer answer;
+    std::optional<std::vector<RunningSum>> sums;
   };
 
   void on_working(Leg& leg, const ReadReply& reply, Now now);
@@ -109,6 +110,7 @@ class GroupRead {
   void advance_fast(Now now);
   bool eviction_declined() const;
   bool is_stable() const;
+  bool is_confirmed(const Unconfirmed& provisional) const;
   Nodes holders() const;
   void pass_straggler(Now now);
   void advance_plain(Now now);

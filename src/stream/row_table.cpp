@@ -18,7 +18,9 @@ bool same_streams(const Row& a, const Row& b) {
 // Within an epoch a replica's counters only rise, so the order of arrival does not matter.
 void merge(Row& into, const Row& row) {
   for (std::size_t i = 0; i < row.entries.size(); ++i) {
-    into.entries[i].held = std::max(into.entries[i].held, row.entries[i].held);
+    if (row.entries[i].held <= into.entries[i].held) continue;
+    into.entries[i].held = row.entries[i].held;
+    into.entries[i].sum = row.entries[i].sum;
   }
   into.sealed = std::max(into.sealed, row.sealed);
   into.clock = row.clock;

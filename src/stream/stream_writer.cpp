@@ -135,6 +135,8 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   if (acked_ == sent_.count) waits_since_ = sent_at_;
   sent_at_ = now.steady;
   sent_ = append.batch.prefix();
+  sums_.push_back(sum_after(sums_.back(), append.batch.checksum));
+  while (sums_.size() > sent_.count - acked_ + 1) sums_.pop_front();
   ack_timer_.on_sent(now.steady);
   if (heard_at_ >= spoke_at_) spoke_at_ = now.steady + 1ns;
   unacked_.push_back(append.batch);
@@ -219,7 +221,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   }
   if (idles()) return;  // These are the rows of its owner's other stream.
   const Row& row = update.row;
-  rows_.add(row);
+  if (is_as_sent(row)) rows_.add(row);
   const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), sent_.count);
   if (delivered > acked_) {
     acked_ = delivered;
@@ -241,6 +243,17 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   follower->held = held;  // It falls if the replica lost its disk.
   follower->row_to_relay = row;
   follower->awaited = {update.awaited, update.awaited_next};
+}
+
+// W2. A count that is acked already proves nothing new.
+bool StreamWriter::is_as_sent(std::uint64_t count, RunningSum sum) const {
+  const std::uint64_t later = sent_.count - count;
+  return later >= sums_.size() || !differ(sum, sums_[sums_.size() - 1 - later]);
+}
+
+bool StreamWriter::is_as_sent(const Row& row) const {
+  const auto entry = std::ranges::find(row.entries, stream_, &Row::Entry::stream);
+  return entry == row.entries.end() || is_as_sent(entry->held, entry->sum);
 }
 
 Instant StreamWriter::awaited() const {
@@ -295,6 +308,11 @@ void StreamWriter::judge_stream() {
   const Term branch = config_->recovery ? config_->recovery->term : branch_;
   if (std::exchange(branch_, branch) != branch && mine->cut.count < acked_) {
     RARE_PATH("writer: a forced recovery lost acked batches");
+    state_ = State::closed;
+    return;
+  }
+  if (!is_as_sent(mine->cut.count, mine->cut_sum)) {
+    RARE_PATH("writer: its stream has batches that it did not send");
     state_ = State::closed;
     return;
   }

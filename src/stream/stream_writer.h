@@ -144,6 +144,8 @@ class StreamWriter {
   };
 
   void on_row(NodeId from, const RowUpdate& update, Now now);
+  bool is_as_sent(std::uint64_t count, RunningSum sum) const;
+  bool is_as_sent(const Row& row) const;
   void on_committed(NodeId from, const Config& config);
   void follow(const Nodes& replicas);
   void judge_opening();
@@ -182,6 +184,7 @@ class StreamWriter {
   std::uint64_t polls_ = 0;
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
+  std::deque<RunningSum> sums_{first_sum};  // Up to each of the last batches that were sent.
   Uptime heard_at_ = long_ago;
   Uptime spoke_at_ = long_ago;  // The first batch since it last heard.
   Uptime sent_at_ = long_ago;

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "wire/batch.h"
+#include "wire/running_sum.h"
 
 namespace freezeframe {
 
@@ -98,6 +99,10 @@ struct Stream {
   std::uint64_t run = 0;            // Likewise.
   WriterId writer{};                // Likewise.
   bool of_a_rival = false;          // Likewise.
+  RunningSum cut_sum{};
+  bool split = false;  // Its writer has sent the replicas different batches, so it is closed.
+  std::vector<BatchSum> void_batches;  // W5. Whoever has one drops it, and all after it.
+  LastBatches reported;                // W4. Only in the config of a Report: what its sender holds.
 
   bool takes_from(WriterId sender) const { return writer == WriterId{} || writer == sender; }
   bool holds_frontier() const { return !closed && !side; }
@@ -187,15 +192,17 @@ struct Row {
     StreamId stream{};
     std::uint64_t mark = 0;  // What the sender held when it entered the epoch.
     std::uint64_t held = 0;
+    RunningSum sum{};  // Of those.
   };
 
   NodeId from{};
   Epoch epoch;
   boost::container::small_vector<Entry, 2> entries;  // One for each open stream, by id.
-  Instant sealed;        // The sender holds everything up to here, though it may not be delivered.
-  Instant clock;         // The sender's wall clock.
-  bool any_two = false;  // The rows of any two replicas deliver in this term (D8).
-  RowTag tag{};          // Shows its sender's peers that a relay has not changed it (D9).
+  Instant sealed;         // The sender holds everything up to here, though it may not be delivered.
+  Instant clock;          // The sender's wall clock.
+  bool any_two = false;   // The rows of any two replicas deliver in this term (D8).
+  RowTag tag{};           // Shows its sender's peers that a relay has not changed it (D9).
+  bool has_sums = false;  // The entries' sums count, and the tag covers them.
 
   std::uint64_t held(StreamId stream) const;  // Zero if that stream has no entry.
 };

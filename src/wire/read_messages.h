@@ -53,6 +53,9 @@ struct ReadReply {
   std::optional<Error> error;
   std::optional<std::uint64_t>
       progress;  // With `working`. It stays the same if the disk has stalled.
+  // W3. With a row: the sum of the read's instant; in news, those of the instants since the last.
+  // A replica that has no sums is taken to agree with any.
+  std::optional<std::vector<RunningSum>> sums;
 };
 
 // The sensors that a query asks for. Null for a digest, which covers them all.

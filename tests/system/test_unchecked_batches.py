@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import start_nodes
 from usage import MakeCluster, digests, now, rows, save
 from wire import (NONE, Line, append, constant, dial, i64, listed, open_stream, sized, some,
@@ -130,7 +129,6 @@ def test_the_streams_of_a_real_writer_are_its_own(lines: list[Line]) -> None:
     assert any(writers_at(lines[0]))
 
 
-@known_bug("a writer that sends each replica another batch makes their answers differ")
 def test_replicas_agree_whatever_a_writer_sends_each(cluster: Cluster, lines: list[Line]) -> None:
     stream = open_stream(lines, claims=[0])
     stamp = max(stream.floor + 1, time.time_ns())
