@@ -17,6 +17,10 @@ The vote is what saved the early frames: most of one run's frames were early, so
 
 All eight guesses are deleted.
 
+**What that uncovered.** The audit's seed then failed in one run of three: 19 punctual frames were saved by one gateway and `future` at the other. Its clock had started 30 s slow, in an outage.
+The waking nodes answered its queued polls with their rows from before the pause, 2.6 s old. It moved to those, and the next such rows *confirmed* it, for 38 ms.
+The old guess had hidden this, by judging again after any large move. A reading now confirms a clock only if its age is bounded by a question of the gateway's own.
+
 **Options.**
 
 | Option | Why not |

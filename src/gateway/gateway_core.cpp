@@ -364,7 +364,7 @@ void Core::hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, 
   if (clock <= beginning_of_time || clock >= end_of_time) return;  // Its group has yet to learn it.
   if (clock + context_.dataset->max_skew < sealed) return clock_.discount_replica(group, node);
   clock_.hear_node(node, clock, not_before);
-  clock_.hear_replica(group, node, clock, context_.now.steady);
+  clock_.hear_replica(group, node, clock, not_before, context_.now.steady);
 }
 
 void Core::on_message(Peer from, Message&& message, Now now) {
@@ -393,7 +393,8 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
     hear_node(group, from, frontier->reading->clock, frontier->frontier,
               frontier->reading->asked_at);
-    clock_.hear_ceiling(group, from, frontier->reading->ceiling, context_.now.steady);
+    clock_.hear_ceiling(group, from, frontier->reading->ceiling, frontier->reading->asked_at,
+                        context_.now.steady);
   }
   if (const auto* ask = std::get_if<AskWriter>(&message); ask && writers_.contains(group)) {
     for (const AskWriter::Handed& each : ask->handed) {

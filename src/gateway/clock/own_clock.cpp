@@ -193,20 +193,24 @@ void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before) {
 }
 
 // One machine may have several nodes, but never two of one group.
-void OwnClock::hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now) {
+void OwnClock::hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime not_before,
+                            Uptime now) {
   if (confirmed_) return;
   first_vote_at_ = std::min(first_vote_at_, now);
-  count_vote(group, node, agrees_with(its_clock, now),
+  count_vote(group, node, agrees_with(its_clock, not_before, now),
              heard_.nodes[node].most <= offset_ - nodes_alone_min);
 }
 
-void OwnClock::hear_ceiling(GroupId group, NodeId node, Instant ceiling, Uptime now) {
-  if (!confirmed_ && agrees_with(ceiling, now)) count_vote(group, node, true, false);
+void OwnClock::hear_ceiling(GroupId group, NodeId node, Instant ceiling, Uptime not_before,
+                            Uptime now) {
+  if (!confirmed_ && agrees_with(ceiling, not_before, now)) count_vote(group, node, true, false);
 }
 
-bool OwnClock::agrees_with(Instant its_clock, Uptime now) const {
-  const Instant own{now.time_since_epoch() + offset_};
-  return its_clock > own - nodes_alone_min && its_clock < own + nodes_alone_min;
+// A reading of unknown age, such as the row from before a node's pause, would agree with a clock
+// that is slow by that age.
+bool OwnClock::agrees_with(Instant its_clock, Uptime not_before, Uptime now) const {
+  return not_before > long_ago && abs(offset_of(its_clock, now) - offset_) < nodes_alone_min &&
+         offset_of(its_clock, not_before) < offset_ + 2 * nodes_alone_min;
 }
 
 void OwnClock::count_vote(GroupId group, NodeId node, bool agrees, bool is_behind) {

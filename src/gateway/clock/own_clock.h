@@ -27,11 +27,11 @@ class OwnClock {
 
   // The same reading, as a vote for this clock. Two of one group confirm it, or one if another is
   // behind: a replica shows no time past its group's ceiling, so that one has not jumped ahead.
-  void hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now);
+  void hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime not_before, Uptime now);
 
   // The time that the replica's group has kept on its monotonic clocks. To agree with that is a
   // vote too, since the replica's wall clock may have stepped back.
-  void hear_ceiling(GroupId group, NodeId node, Instant ceiling, Uptime now);
+  void hear_ceiling(GroupId group, NodeId node, Instant ceiling, Uptime not_before, Uptime now);
 
   // Its clock is behind what its group has sealed, and so is plainly wrong. It has no vote, and one
   // other replica is then enough.
@@ -78,7 +78,7 @@ class OwnClock {
   bool do_sensors_side_with(Duration wall_offset) const;
   Duration verdict(Duration wall_offset) const;
   bool awaits_a_vote(Uptime now) const;
-  bool agrees_with(Instant its_clock, Uptime now) const;
+  bool agrees_with(Instant its_clock, Uptime not_before, Uptime now) const;
   void count_vote(GroupId group, NodeId node, bool agrees, bool is_behind);
   bool is_narrow(Duration width) const;
   bool have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const;

@@ -55,6 +55,22 @@ TEST(UnconfirmedClock, KeepsNoCauseFromAnothersEffect) {
   EXPECT_EQ(name_of(gateway.answer(second).verdict), "saved");
 }
 
+// Nodes that wake from a pause answer the polls that have queued up with their rows from before it.
+TEST(UnconfirmedClock, IsNotConfirmedByReadingsOfUnknownAge) {
+  const Now start{Instant{1'900'000'000s}, Uptime{1h}};
+  OwnClock clock(start);
+  const auto hear = [&](Uptime not_before) {
+    for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{2}}) {
+      clock.hear_node(node, start.wall, not_before);
+      clock.hear_replica(GroupId{0}, node, start.wall, not_before, start.steady);
+    }
+    return clock.confirmed();
+  };
+  EXPECT_FALSE(hear(long_ago));
+  EXPECT_FALSE(hear(start.steady - 2s));
+  EXPECT_TRUE(hear(start.steady - 1ms));
+}
+
 // Its gateway never reaches the group, and is started again after those times have passed.
 class SpoolOfAnUnconfirmedRun : public testing::Test {
  protected:
