@@ -132,7 +132,7 @@ Action define(CLI::App& app) {
   options->common.add_to(app);
   // Brings back a group that cannot prove its disks to be up to date, a gain that has no figure.
   // Off, since an old disk then loses saved records. Turn it on only if the missing replica cannot
-  // return, even empty. See journal/replica-returns-after-a-forced-recovery.md.
+  // return, even empty. See journal/bugs/replica-returns-after-a-forced-recovery.md.
   app.add_flag("--trust-disks", options->trust_disks,
                "Take undamaged disks to be up to date. Without it, only say what that risks");
   app.add_flag("--yes", options->yes, "Do not ask first, even on a terminal");

@@ -20,7 +20,7 @@ Worse, `dataset set --retention` exited 5, and then took effect when the disk wa
 
 ## Which clock retention follows
 
-It first followed the middle of the three wall clocks. That was a mistake: [two wrong clocks deleted history](wrong-clocks-deleted-history.md).
+It first followed the middle of the three wall clocks. That was a mistake: [two wrong clocks deleted history](bugs/wrong-clocks-deleted-history.md).
 It now follows a count of monotonic time, which goes on in a stall only while the disk is nearly full.
 
 ## A second trap

@@ -24,7 +24,7 @@ struct GapEffort {
   std::shared_ptr<const Dataset> rates_of;
   // Begins a silence at its gateway's last seal even if records follow that, and counts `future`
   // records, as releases up to 0.4.0 did. Off, since it is only for checking what those listed
-  // (journal/a-gap-held-saved-records.md).
+  // (journal/bugs/a-gap-held-saved-records.md).
   bool as_of_0_4 = false;
 };
 

@@ -1,7 +1,7 @@
 # A moved sensor's on-time records were late while a former group was out
 
 **How it showed.** A new writer follows a sensor's notes from its first group. If that group, or any other on the way, was out, nothing held the frontier
-of the group that the sensor was really in, and the records of the outage were `late` (P10). [A killed script's successor](../a-successor-waited-in-a-sensors-former-group.md)
+of the group that the sensor was really in, and the records of the outage were `late` (P10). [A killed script's successor](a-successor-waited-in-a-sensors-former-group.md)
 showed it first. New tests showed that it needs no killed script: any script that starts in such an outage has it, and so has a running gateway that takes the sensor on.
 
 **Cause.** There were two. A script opened no stream in a group until it had followed the sensor there, and a gateway guarded only a stream that had just opened.

@@ -1,7 +1,7 @@
 # The records that a pushed-back caller had kept were late
 
 **How it showed.** In an outage a script's buffer fills, and `append` waits while the caller keeps its on-time readings. Once there was room, the gateway emptied its inbox
-before the caller had woken, and sealed the present. What the caller then handed on was `late` (P10). [The first report](../a-script-sealed-what-its-caller-kept.md) has the history.
+before the caller had woken, and sealed the present. What the caller then handed on was `late` (P10). [The first report](a-script-sealed-what-its-caller-kept.md) has the history.
 
 **Cause.** An empty inbox was taken to mean that everything had been read.
 

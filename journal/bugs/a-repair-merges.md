@@ -1,7 +1,7 @@
 # A repair, or catching up, gave up what no peer had
 
 **How it showed.** A retention was lengthened when both peers had deleted more than the third replica. That one later lost an index or a file of the late log, took a peer's whole base, and instants
-that had been answered were `expired` everywhere. [An earlier fix](../a-repair-gave-up-what-no-peer-had.md) had covered only blocks.
+that had been answered were `expired` everywhere. [An earlier fix](a-repair-gave-up-what-no-peer-had.md) had covered only blocks.
 
 The same kind had three more forms. A replica that caught up by copying a base lost its older spans. One that had just started, and had no base, knew no frontier, so the guard for holds saw nothing in its log to protect.
 And where that guard did hold, it could strand a replica and a newcomer, each waiting for a peer that had the hold.

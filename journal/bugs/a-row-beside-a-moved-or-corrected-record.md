@@ -1,6 +1,6 @@
 # A file's row beside a moved or far-corrected sensor's record
 
-**How it showed.** A file filled a gap, and a backlog then did too. `--with-late` showed both if the sensor's clock was corrected by a second or more, or if the sensor had been moved between the two. [An earlier fix](../a-row-stayed-beside-a-corrected-record.md) left these.
+**How it showed.** A file filled a gap, and a backlog then did too. `--with-late` showed both if the sensor's clock was corrected by a second or more, or if the sensor had been moved between the two. [An earlier fix](a-row-stayed-beside-a-corrected-record.md) left these.
 
 **The corrected clock is a wrong guess.** A row meets its record only if the file has the device's own times. Those are then off by the correction, and rows are stamped at their times. So the rows were in the wrong place for ever, whether or not a backlog came, and hiding them later would have mended only half.
 `--amend` now refuses to add rows to a sensor that is corrected by 0.9 s or more, at the file's end or at present. `--true-times` says that the file has another, right clock.

@@ -1,6 +1,6 @@
 # A stranded spool could not be read
 
-**How it showed.** After a dataset was made again, or a cluster was restored, `status` named spooled files that [no gateway would send](../a-spool-of-another-life.md). Its only advice was to remove them.
+**How it showed.** After a dataset was made again, or a cluster was restored, `status` named spooled files that [no gateway would send](a-spool-of-another-life.md). Its only advice was to remove them.
 
 **Not taken.** Sending them unasked: the dataset may have been dropped to be rid of such records, and a new sensor with the old name may be a twin.
 

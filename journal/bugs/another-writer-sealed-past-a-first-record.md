@@ -1,7 +1,7 @@
 # Another writer sealed past a first record in an outage
 
 **How it showed.** A script began a sensor while that sensor's group was out. If the group had another writer, the script's on-time records were `late` (P10).
-[An earlier fix](../a-first-record-in-an-outage.md) had covered only the clock stream.
+[An earlier fix](a-first-record-in-an-outage.md) had covered only the clock stream.
 
 **Cause.** A new stream's floor is the least seal that the replicas hold. The other writer goes on sealing through an outage. A replica that stayed up stored those batches
 as they came, and one that woke stored them all in a millisecond, before any term could open the script's stream.
@@ -22,4 +22,4 @@ The rule only delays a batch, as the network may, so the models cover it as they
 
 **What no rule can do.** A group cannot know of a writer that it has not heard, so any wait ends too soon for some writer (`IsLoggedAsLateIfItsWriterStaysUnheard`).
 The records are also still `late` after an outage shorter than 250 ms, and in the first 350 ms of one in which two nodes fall silent without closing their connections.
-A new sensor's records in an outage of the directory stay `late` too: the sensor has no group yet, so [only stopping every picture would save them](../a-new-sensors-record-was-late.md).
+A new sensor's records in an outage of the directory stay `late` too: the sensor has no group yet, so [only stopping every picture would save them](a-new-sensors-record-was-late.md).

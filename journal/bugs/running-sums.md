@@ -1,6 +1,6 @@
 # A writer that sent each replica another batch made their answers differ
 
-**How it showed.** Rows counted batches, so three different ones under one number were delivered. [Earlier attempts](../a-writer-that-sends-two-batches.md) had replicas agree before they stored a batch, which costs a hop.
+**How it showed.** Rows counted batches, so three different ones under one number were delivered. [Earlier attempts](a-writer-that-sends-two-batches.md) had replicas agree before they stored a batch, which costs a hop.
 
 **The choice.** Store first, and compare afterwards (W1 to W5). A running sum of the batches' own checksums costs a hash of 16 bytes for each batch and 8 bytes in each entry of a row. It adds no message, and never reads a body.
 The earlier entry had three objections to that.

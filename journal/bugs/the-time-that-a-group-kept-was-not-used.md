@@ -5,7 +5,7 @@ A live group keeps a ceiling on monotonic time. Three wrong verdicts came from n
 ## Slow nodes outvoted a script
 
 **How it showed.** Two nodes had stepped back and the third was down. A script with a right clock went by theirs, and its timed records were `future`.
-[The first report](../slow-nodes-outvoted-a-script.md) left this open.
+[The first report](slow-nodes-outvoted-a-script.md) left this open.
 
 **Fix.** Each reading comes with the ceiling, which never falls, and to agree with it confirms a gateway's clock (C4).
 
@@ -17,7 +17,7 @@ So the writer's own clock must still bear the batch out.
 
 ## A group that restarted with a wrong time took it
 
-**How it showed.** All nodes and every client restarted a day ahead, and the frontier moved there. [We had called that impossible to tell](../wrong-clocks-sealed-the-future.md) from a day's outage. It is only if every machine has rebooted.
+**How it showed.** All nodes and every client restarted a day ahead, and the frontier moved there. [We had called that impossible to tell](wrong-clocks-sealed-the-future.md) from a day's outage. It is only if every machine has rebooted.
 
 **Fix.** Each replica stores its ceiling beside its boot's id, and recalls it after a restart. One such replica is enough, since Hellos carry it. `model/ceiling.pml` has the rule and two planted bugs.
 

@@ -50,6 +50,7 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   if (expiry < base.horizon + retention_.stride()) return {};
   // What is beneath the base goes first, since that needs no room, and makes some for the rest.
   if (base.horizon < base.at()) return BaseStep{base.at(), false, std::min(expiry, base.at())};
+  if (shape_.rewrites_all) return {};
 
   const Spans holds = retention_.spans_for_holds();
   const auto hold = std::ranges::upper_bound(holds, base.at(), {}, &Hold::to);
@@ -65,11 +66,20 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   return BaseStep{to, false, to};
 }
 
+std::size_t Compactor::log_budget() const {
+  return retention_.is_brief() && !shape_.rewrites_all ? shape_.brief_log_bytes : shape_.log_bytes;
+}
+
+std::uint32_t Compactor::blocks_overdue() const {
+  const std::size_t weight = holdings_.index.weight();
+  return (weight - std::min(weight, log_budget())) / shape_.block_bytes;
+}
+
 std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   const HistoryShape& shape = shape_;
   const Base& base = *holdings_.base;
   if (limit <= base.at()) return {};
-  const std::size_t budget = retention_.is_brief() ? shape.brief_log_bytes : shape.log_bytes;
+  const std::size_t budget = log_budget();
   const bool finished = limit == end_of_time;
   // An idle group's skips fill the log behind a few batches, which would never make a block.
   const bool clogged = holdings_.index.weight() > 0 &&

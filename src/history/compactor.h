@@ -46,6 +46,9 @@ class Compactor {
   // How many bytes a second the latest blocks have added. Zero until there is one.
   double growth() const;
 
+  // How many whole blocks the log has beyond the size at which it is rewritten.
+  std::uint32_t blocks_overdue() const;
+
  private:
   struct Rewrite {
     Duration span{};
@@ -57,6 +60,7 @@ class Compactor {
   std::optional<BaseStep> plan(Instant limit) const;
   std::optional<BaseStep> plan_expiry(Instant limit) const;
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
+  std::size_t log_budget() const;
   void fit_shape();
   std::optional<Instant> past_closed_streams() const;
   bool keeps_too_much() const;

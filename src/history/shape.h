@@ -26,6 +26,10 @@ struct HistoryShape {
   std::size_t log_bytes = 24 << 20;
   // The same when retention is a minute or less, and rewriting would mostly be wasted.
   std::size_t brief_log_bytes = 512 << 20;
+  // Rewrites the log as under a long retention however short that is, and expires only blocks. A
+  // short benchmark then pays what a user would, in level memory. Off, since it only wastes work
+  // otherwise. A scenario's `rewrite` turns it on. See journal/the-record-path.md.
+  bool rewrites_all = false;
   // The log that makes one block: 1,000 records of each of 400 sensors.
   std::size_t block_bytes = 10 << 20;
   std::size_t block_bytes_max = 256 << 20;  // With many sensors; see `fitted_to`.

@@ -14,7 +14,7 @@ struct ImportOptions {
   bool keep_open = false;  // Otherwise the archive is finished, and so readable and final.
   // The user has said that the files are of one sensor, so they may overlap in time.
   // Off, since two devices' files would be merged unseen. `--sensor` turns it on, for one device's
-  // overlapping logs. It has no measured gain. See journal/a-changed-file-was-stored-twice.md.
+  // overlapping logs. It has no measured gain. See journal/bugs/a-changed-file-was-stored-twice.md.
   bool one_source = false;
   // Of an amendment: the user has said that values are in their sensors' units, where only one of
   // the two states any.

@@ -476,6 +476,7 @@ ReplicaStatus HostedGroup::status(Now now) const {
   status.stored_bytes = usage.stored_bytes;
   status.free_bytes = usage.free_bytes;
   status.written_bytes = usage.written_bytes;
+  status.blocks_overdue = usage.blocks_overdue;
   status.full = usage.full || no_space;
   status.growth = usage.growth;
   if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {

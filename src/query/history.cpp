@@ -233,7 +233,8 @@ class StoredHistory final : public History {
         holdings_.log.written_bytes(),
         copier_.trouble(),
         is_full(),
-        compactor_.growth()};
+        compactor_.growth(),
+        compactor_.blocks_overdue()};
     if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
     return usage;
   }

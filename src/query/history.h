@@ -70,6 +70,7 @@ class History : public Store {
     std::string trouble;              // Damage not yet repaired, or a full disk; else empty.
     bool full = false;                // Batches with records are refused.
     double growth = 0;                // Of the blocks, in bytes a second. Zero if it is unknown.
+    std::uint32_t blocks_overdue = 0;
   };
   virtual Usage usage() const = 0;
 

@@ -31,6 +31,7 @@ struct Hooks {
   // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.
   std::function<void(Uptime, bool)> on_spool_safe;
   std::optional<std::string> host;  // Nodes only: the machine that it stands for.
+  bool rewrites_all = false;        // Likewise. As in `HistoryShape`.
 };
 
 }  // namespace freezeframe

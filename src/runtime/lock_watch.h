@@ -17,7 +17,7 @@ namespace freezeframe::runtime {
 class LockWatch {
  public:
   // Off in a program that links the library: a thread of its own that called `exec` during a loan
-  // would keep the priority for good (journal/a-gateway-waited-for-a-starved-threads-lock.md).
+  // would keep the priority for good (journal/bugs/a-gateway-waited-for-a-starved-threads-lock.md).
   // Turn it on, before any gateway opens, where every thread is known.
   static inline std::atomic<bool> allowed = false;
 

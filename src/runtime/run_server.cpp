@@ -164,7 +164,8 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
     loop->stop();
   }));
   node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
-                        {random_seed(), random_seed()}, loop->now()));
+                        {random_seed(), random_seed()}, loop->now(),
+                        {.rewrites_all = hooks.rewrites_all}));
   node->set_host(std::move(host));
 
   // Only now, so that peers are refused at once while the log is being checked.

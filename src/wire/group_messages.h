@@ -340,6 +340,7 @@ struct ReplicaStatus {
   Nodes know_wide_rows;  // Itself, and its peers by their last Hellos, even if they are down.
   std::optional<NodeFacts> node;     // When asked about the directory.
   std::optional<Instant> time_kept;  // While in doubt: a recalled ceiling that the clocks are past.
+  std::uint32_t blocks_overdue = 0;  // Whole blocks of log that wait to be rewritten.
 };
 
 using GroupMessage =

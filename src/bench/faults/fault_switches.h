@@ -40,6 +40,7 @@ class FaultSwitches {
     bool disk = false;
     bool power = false;
     bool clock = false;
+    bool rewrite = false;
   };
 
   static Result<FaultSwitches> create(const std::filesystem::path& file, ProcessIndex processes,

@@ -41,6 +41,7 @@ struct ClusterShape {
   std::optional<Duration> batch_period;
   std::optional<Duration> retention = 2s;  // None: for ever.
   Between<Duration> clock_offset;
+  bool rewrite = false;  // `HistoryShape::rewrites_all` says when to turn it on.
 
   std::uint32_t nodes() const { return groups * 3 + spares; }
 };

@@ -175,6 +175,7 @@ void read_cluster(Keys& keys, ClusterShape& cluster) {
   } else {
     keys.get("retention", cluster.retention, positive);
   }
+  keys.get("rewrite", cluster.rewrite);
   keys.get("clock_offset", cluster.clock_offset, any_duration);
 }
 

@@ -57,6 +57,10 @@ std::uint64_t read_backs_excused(const Report& report) {
   return missed.in_struck_groups + (report.storage == "remote" ? missed.in_calm_groups : 0);
 }
 
+double cpu_ns_per_record(const Report& report) {
+  return std::round(ratio(product_cpu(report).count(), report.checks.findings.saved()));
+}
+
 double two_member_share(const Report& report) {
   return ratio(report.groups.time_as_learner.count(),
                report.scenario.duration.count() * report.scenario.cluster.groups);
@@ -195,11 +199,12 @@ std::string describe_costs(const Report& report) {
   }
   if (report.storage == "remote") return text;
   return text + fmt::format(
-                    "CPU      {} cores: nodes {}, gateways {}, collectors {}, readers {}; and {} "
+                    "CPU      {} ns a record, or {} cores: nodes {}, gateways {}, collectors {}, "
+                    "readers {}; and {} "
                     "for the checker\n"
                     "Memory   largest node {} MB, gateway {} MB; all {} MB (first half {} MB)\n",
-                    cores(report, product_cpu(report)), cores(report, report.usage.node_cpu),
-                    cores(report, report.usage.gateway_cpu),
+                    cpu_ns_per_record(report), cores(report, product_cpu(report)),
+                    cores(report, report.usage.node_cpu), cores(report, report.usage.gateway_cpu),
                     cores(report, report.usage.collector_cpu), cores(report, report.reader_cpu),
                     cores(report, report.checker_cpu), megabytes(report.memory.largest_node),
                     megabytes(report.memory.largest_gateway), megabytes(report.memory.total),
@@ -292,6 +297,10 @@ std::vector<std::string> Report::failures() const {
       !(scenario.cluster.standby && strikes_gateways(scenario))) {
     fail_on(checks.digests_with_unacked_records, "digests count records that were never acked");
   }
+  // The log grows while a block is being written, so one may be overdue.
+  if (scenario.cluster.rewrite && groups.blocks_overdue > 1) {
+    reasons.push_back(fmt::format("rewriting fell behind, by {} blocks", groups.blocks_overdue));
+  }
   if (!kept_its_rate()) {
     reasons.push_back(fmt::format("the simulator could not keep its rate: it ran {} behind",
                                   describe_duration(writes.behind.quantile(0.5))));
@@ -372,6 +381,8 @@ std::string as_json(const Report& report) {
                   {"false_evictions", report.groups.false_evictions},
                   {"two_member_share", two_member_share(report)},
                   {"cpu_cores", cores(report, product_cpu(report))},
+                  {"cpu_ns_per_record", cpu_ns_per_record(report)},
+                  {"blocks_overdue", report.groups.blocks_overdue},
                   {"cpu_cores_of",
                    {{"nodes", cores(report, report.usage.node_cpu)},
                     {"gateways", cores(report, report.usage.gateway_cpu)},

@@ -16,7 +16,8 @@ struct GroupFigures {
   std::uint64_t epoch_changes = 0;
   std::uint64_t false_evictions = 0;  // Of replicas that no event struck.
   Duration time_as_learner{};
-  std::uint64_t written_bytes = 0;  // By one replica of each group.
+  std::uint64_t written_bytes = 0;   // By one replica of each group.
+  std::uint32_t blocks_overdue = 0;  // The most, as the load ended, of a replica that none struck.
 };
 
 // The steps from an instant to its answer. Each ends when the slowest process has taken it.

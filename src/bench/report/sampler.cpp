@@ -55,6 +55,8 @@ void Sampler::watch(const std::stop_token& stop) {
     for (const LiveAnswer& answer : lags_.take_samples()) {
       if (local_ != nullptr) break_down(answer);
     }
+    if (scenario_.cluster.rewrite && time < scenario_.end() && time + period >= scenario_.end())
+      loaded_ = admin_.status();
     if ((time - scenario_.warmup) % weighing_period != 0s) continue;
     weigh(time);
     // Events look their targets up in the catalogue, and a replacement changes it.
@@ -101,7 +103,16 @@ void Sampler::finish(const std::set<NodeId>& struck, Report& report) {
   report.memory = memory_;
   report.early_memory = early_memory_;
   GroupFigures& figures = report.groups;
-  for (const auto& [group, replicas] : admin_.status(last_reading_patience)) {
+  const ClusterStatus last = admin_.status(last_reading_patience);
+  for (const ClusterStatus* reading : {&std::as_const(loaded_), &last}) {
+    for (const auto& [group, replicas] : *reading) {
+      for (const auto& [node, status] : replicas) {
+        if (!struck.contains(node))
+          figures.blocks_overdue = std::max(figures.blocks_overdue, status.blocks_overdue);
+      }
+    }
+  }
+  for (const auto& [group, replicas] : last) {
     if (group == directory_group) continue;
     std::uint64_t epoch_changes = 0;
     std::uint64_t written_bytes = 0;

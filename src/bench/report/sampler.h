@@ -32,6 +32,7 @@ class Sampler {
   const LocalProcesses* local_;
   Stages stages_;
   ClusterStatus first_;
+  ClusterStatus loaded_;  // Just before the load ends, if the log must be rewritten.
   Memory memory_;
   std::uint64_t early_memory_ = 0;
   std::jthread thread_;

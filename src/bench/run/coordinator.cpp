@@ -366,6 +366,11 @@ Result<Report> run_on_cluster(const Scenario& scenario, const std::string& clust
                 "--hosts, or take the event out and cause the fault from outside",
                 name_of(event.fault));
   }
+  if (scenario.cluster.rewrite) {
+    return fail(ErrorCode::usage,
+                "with --cluster, the run does not start the nodes, so it cannot set `rewrite`; use "
+                "--hosts, or take it out and give a retention of over a minute");
+  }
   prepare_this_process();
   const Fleet fleet(scenario);
   TRY(fleet.check_globs());

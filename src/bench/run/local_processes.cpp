@@ -70,7 +70,8 @@ FaultSwitches::Needs hooks_needed(const Scenario& scenario, HostPlace berth) {
   return {.disk = power || scenario.has(Fault::slow_disk) || scenario.has(Fault::disk_full),
           .power = power,
           .clock = berth.remote || scenario.has(Fault::clock_step) || offset.least != 0ns ||
-                   offset.most != 0ns};
+                   offset.most != 0ns,
+          .rewrite = scenario.cluster.rewrite};
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "history/shape.h"
 #include "runtime/data_folder.h"
 #include "runtime/descriptor.h"
 
@@ -52,7 +53,9 @@ double log_bytes(const Scenario& scenario) {
     bytes_per_second += kind.count * kind.rate * (1 - kind.loss) *
                         (static_cast<double>(kind.values_size()) + bytes_beside_values);
   }
-  return copies * bytes_per_second * std::chrono::duration<double>(kept + slack).count();
+  const double logs =
+      scenario.cluster.rewrite ? 2.0 * HistoryShape().log_bytes * scenario.cluster.groups : 0;
+  return copies * (logs + bytes_per_second * std::chrono::duration<double>(kept + slack).count());
 }
 
 double room_in(const fs::path& folder, const Scenario& scenario) {

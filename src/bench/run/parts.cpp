@@ -157,6 +157,7 @@ Result<> run_bench_node(const std::string& cluster_file, NodeId node,
   }
   // A run puts many machines' worth of nodes on a few, and means each group to share one.
   hooks.host = name_of(node, '-');
+  hooks.rewrites_all = board.needs().rewrite;
   return run_node(cluster, node, folder, hooks);
 }
 

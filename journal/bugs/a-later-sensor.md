@@ -12,4 +12,4 @@ a name and a pattern counts as a pattern too, unless that sensor has a record by
 **Cost.** An export no longer names a live sensor that has never reported. A name with `*`, `?`, `[` or `\` takes one more round trip.
 
 **Not taken.** The directory's clock is in each entry already, but an instant may be stable before that entry is known, and the clock may be wrong. Fixing the instant
-as for [a change of name](names-of-the-instant.md) would cost a term for each registration, and stop reads by pattern whenever the directory died in between.
+as for [a change of name](../names-of-the-instant.md) would cost a term for each registration, and stop reads by pattern whenever the directory died in between.

@@ -1,6 +1,6 @@
 # A writer that sends each replica another batch
 
-**Since [fixed by running sums](bugs/running-sums.md).** This entry has the earlier attempts. `test_replicas_agree_whatever_a_writer_sends_each` showed it. No program of ours does this: it takes hand-made messages and a writer's credential.
+**Since [fixed by running sums](running-sums.md).** This entry has the earlier attempts. `test_replicas_agree_whatever_a_writer_sends_each` showed it. No program of ours does this: it takes hand-made messages and a writer's credential.
 
 **How it shows.** Three batches go out under one number, one to each replica. Each is valid, each replica's row says "one batch", and so it is delivered.
 The replicas then give different answers for good.

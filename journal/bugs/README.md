@@ -1,0 +1,324 @@
+# Bugs
+
+One entry for each: how it showed, its cause, the fix, the test, and what failed on the way. The decisions are in [the journal](../README.md).
+
+- [132 kV was stored as 66 V](a-cfg3-was-never-asked-for.md)
+- [A `future` entry expired before its own time did](a-future-entry-expired-before-its-time.md)
+- [A `future` record was counted in a gap](a-future-record-was-counted-in-a-gap.md)
+- [A backlog kept the sources unread, and a kill lost seconds](a-backlog-kept-the-sources-unread.md)
+- [A backlog lost its longer grace](a-backlog-lost-its-longer-grace.md)
+- [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
+- [A backlog with causal chains never drained](a-backlog-with-chains-never-drained.md)
+- [A backup deleted the last copy of what was dropped or had expired](a-backup-deleted-the-last-copy.md)
+- [A backup exited 0 with an old cut](backup-with-an-old-cut.md)
+- [A backup had effects without their causes](a-backup-had-effects-without-causes.md)
+- [A backup lacked a longer retention](a-backup-lacked-a-longer-retention.md)
+- [A backup that exited 0 could not be restored](a-backup-skipped-blocks.md)
+- [A backup took a replica's word for what its group has](backup-from-a-replica-that-lacks.md)
+- [A backup took the files of another life for its own](backup-of-another-life.md)
+- [A bundle's count could be any number](a-bundles-count-could-be-any-number.md)
+- [A burst of late records held the seal](a-burst-of-late-records-held-the-seal.md)
+- [A busy gateway gave up its priority, and starved](a-busy-gateway-starves.md)
+- [A busy writer got no acks while it could not hear one member](a-busy-writer-never-heard-a-member.md)
+- [A capture amended a twin](a-capture-amended-a-twin.md)
+- [A capture missed a change before its first frame](a-capture-missed-a-change.md)
+- [A capture missed a renamed sensor](a-capture-missed-a-renamed-sensor.md)
+- [A cause expired as it was saved, and each such cause stalled everything](a-cause-expired-in-a-backlog.md)
+- [A cause was queued behind its own effect](a-cause-behind-its-effect.md)
+- [A cause was saved after its effect had been rejected](a-cause-saved-after-its-effect-was-rejected.md)
+- [A change of scale went unseen](a-change-of-scale-went-unseen.md)
+- [A changed file was stored twice](a-changed-file-was-stored-twice.md)
+- [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
+- [A collector's credential could delete a group](a-collectors-word.md)
+- [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
+- [A copy of a backup shared its lock](a-copy-of-a-backup-shared-its-lock.md)
+- [A copy took an index for whole](a-copy-took-an-index-for-whole.md)
+- [A crowd of pictures took 4 GB](a-crowd-of-pictures-took-4-gb.md)
+- [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
+- [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
+- [A dead script was taken for a live rival](a-dead-script-seemed-to-write.md)
+- [A dead script's successor sealed past its own records](a-dead-scripts-successor-sealed-past-its-records.md)
+- [A deaf gateway stopped sooner with a spool than without](a-deaf-gateway-with-a-spool-stopped.md)
+- [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
+- [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
+- [A directory that had lost changes undid a hold, or never found a group again](a-lost-change-was-overwritten.md)
+- [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
+- [A false gap after a move](a-false-gap-after-a-move.md)
+- [A false time near the limit still took the true frame's key](a-near-false-time-took-a-true-key.md)
+- [A far directory was never reached, and a silent one never asked again](a-far-directory-was-never-reached.md)
+- [A file and a backlog filled the same gap](a-file-and-a-backlog-filled-one-gap.md)
+- [A file was added past a silent old node](a-file-was-added-past-a-silent-old-node.md)
+- [A file's row beside a moved or far-corrected sensor's record](a-row-beside-a-moved-or-corrected-record.md)
+- [A file's row stayed beside a moved or corrected sensor's record](a-row-stayed-beside-a-corrected-record.md)
+- [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
+- [A frame from the future was saved after it had waited](a-future-frame-that-waited.md)
+- [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)
+- [A frame under a hold was `unknown`, and was lost](a-held-frame-was-unknown.md)
+- [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
+- [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
+- [A frontier waited for a worker that never ran](a-frontier-waited-for-a-starved-worker.md)
+- [A full disk was filled under a fetch](a-full-disk-was-filled-under-a-fetch.md)
+- [A full script told its own verdict on a key that another slot was logging](a-full-script-told-its-own-verdict.md)
+- [A full spare was kept](a-full-spare-was-kept.md)
+- [A gap held saved records](a-gap-held-saved-records.md)
+- [A gateway and its spool outlived their dataset](a-gateway-outlived-its-dataset.md)
+- [A gateway could not start after a loss of power](a-gateway-could-not-start-after-a-power-loss.md)
+- [A gateway that could not hear had on-time records rejected](a-deaf-gateway-was-cut-off.md)
+- [A gateway that started in an outage forgot its device's host and scales](a-start-in-an-outage-forgot-the-device.md)
+- [A gateway that was killed for 50 ms stayed out for as long as the directory](a-killed-gateway-needed-the-directory.md)
+- [A gateway that was stopped in an outage needed the directory](a-stopped-gateway-needed-the-directory.md)
+- [A gateway told its own verdict on a key that another slot had logged](a-second-slots-entry-was-not-known.md)
+- [A gateway waited for a starved thread's lock](a-gateway-waited-for-a-starved-threads-lock.md)
+- [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
+- [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
+- [A group that restarted over slow links kept a slow time](slow-links-set-a-slow-ceiling.md)
+- [A guess about a file was for ever, or unseen](guesses-about-files.md)
+- [A held span gained a false gap](a-held-span-gained-a-false-gap.md)
+- [A hold kept a full disk full](a-hold-kept-a-full-disk-full.md)
+- [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
+- [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
+- [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
+- [A killed script's successor waited in a sensor's former group](a-successor-waited-in-a-sensors-former-group.md)
+- [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
+- [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
+- [A later sensor](a-later-sensor.md)
+- [A leap second on any day](a-leap-second-on-any-day.md)
+- [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
+- [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
+- [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
+- [A move out of a group that its gateway could not hear held the new group](a-move-from-a-group-out-of-reach.md)
+- [A move overtook a backlog whose gap a file had filled](a-move-overtook-a-backlog.md)
+- [A move that never happened](a-move-that-never-happened.md)
+- [A move's note remembered records that a restore left out](a-moves-note-outlived-a-restore.md)
+- [A moved sensor's on-time records were late while a former group was out](a-followed-sensors-records-were-late.md)
+- [A name merged the sensors of a table](a-name-merged-a-tables-sensors.md)
+- [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
+- [A newcomer kept a stale replica waiting (open)](a-newcomer-kept-a-stale-replica-waiting.md)
+- [A newly ticked sensor was not drawn](console-new-channels.md)
+- [A node took up another authority's credential](a-foreign-credential.md)
+- [A notice left out a gap before the first record](a-notice-left-out-a-first-gap.md)
+- [A pair had less grace than a lone gateway](each-of-a-pair-has-a-grace.md)
+- [A pair kept the later of two late records with one key (open)](a-pair-kept-the-later-of-two-records.md)
+- [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
+- [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
+- [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
+- [A past window gave no notice of a new late record](console-late-notice.md)
+- [A picture larger than a message](a-picture-larger-than-a-message.md)
+- [A port without the guard](a-port-without-the-guard.md)
+- [A printed span lost its first record](a-printed-span-lost-its-first-record.md)
+- [A published bit was another word's](a-bit-in-another-word.md)
+- [A published frame meant something else to its client](what-a-published-frame-means.md)
+- [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
+- [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
+- [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
+- [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
+- [A record with very many causes got no verdict](very-many-causes.md)
+- [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
+- [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
+- [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
+- [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
+- [A repair gave up what no peer had (open for some files)](a-repair-gave-up-what-no-peer-had.md)
+- [A repair slowed itself down](a-repair-slowed-itself-down.md)
+- [A repair took the shorter history](a-repair-took-the-shorter-history.md)
+- [A repair, or catching up, gave up what no peer had](a-repair-merges.md)
+- [A replica kept a late log with a hole](a-forgotten-side-stream.md)
+- [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
+- [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
+- [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
+- [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
+- [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
+- [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
+- [A restore met the directory's own change](a-restore-met-the-directorys-own-change.md)
+- [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
+- [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
+- [A restored cluster's lost directory was made again](lost-directory-made-again.md)
+- [A restored rename had another instant](a-restored-rename-had-another-instant.md)
+- [A retry overtook its first attempt](a-retry-overtook-its-first-attempt.md)
+- [A reused name was two sensors' at one instant](a-reused-name-was-two-sensors.md)
+- [A revision came from replicas that had forgotten its late records](a-revision-from-a-replica-that-had-forgotten.md)
+- [A revision differed once restored](revision-differs-once-restored.md)
+- [A revocation revoked nothing](a-revocation-that-revoked-nothing.md)
+- [A revoked node went on getting live data](a-revoked-peer-that-listens.md)
+- [A round trip lost spaces, and a channel of NaN](a-round-trip-lost-spaces-and-nan.md)
+- [A running script wrote a name's former sensor](a-script-kept-a-name.md)
+- [A script gave up a cause that it held itself](a-script-gave-up-a-cause-that-it-held.md)
+- [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
+- [A script sealed past the records that its caller had kept (open)](a-script-sealed-what-its-caller-kept.md)
+- [A script that is full of late records holds every picture (open)](a-full-script-held-every-picture.md)
+- [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
+- [A script that was far from its nodes could never write](a-far-script-could-never-write.md)
+- [A script that was run again in an outage exited 6](a-dead-script-was-blamed-for-an-outage.md)
+- [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
+- [A script's lines became late behind a registration](lines-behind-a-registration.md)
+- [A script's on-time records were late after it followed a sensor away and back](a-sensor-was-followed-back-too-late.md)
+- [A script's seal passed a record whose sensor it was taking on (open)](a-new-sensors-record-was-late.md)
+- [A seal overtook the frames that had waited for their sensors](a-seal-overtook-waiting-frames.md)
+- [A second `close` said that all was saved](a-second-close-said-all-was-saved.md)
+- [A second PMU took the first one's sensor away](a-second-pmu-renamed-the-first.md)
+- [A second slot took a sensor's tag, and the first then split it](a-second-slot-took-a-sensors-tag.md)
+- [A sensor forgot its count after another kind of key](order-across-sessions.md)
+- [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
+- [A short absence copied all the history](a-short-absence-copied-all-history.md)
+- [A shorter retention deleted history without asking](a-shorter-retention-did-not-ask.md)
+- [A shorter retention overlooked the late log](a-shorter-retention-overlooked-the-late-log.md)
+- [A slow cause just before a gateway is cut off](a-slow-cause-before-a-cut.md)
+- [A slow machine cut a backup early](a-slow-machine-cut-a-backup-early.md)
+- [A slow restart made a whole backlog late](a-slow-restart-made-a-backlog-late.md)
+- [A sorted log was stored an hour or a day off](a-sorted-log-was-an-hour-or-a-day-off.md)
+- [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
+- [A spool file vanished unreported](a-spool-file-vanished-unreported.md)
+- [A spool's file and its marker vanished together](a-marker-and-a-file-vanished-together.md)
+- [A spool's leftovers made new frames late](leftovers-made-new-frames-late.md)
+- [A stale catalogue denied a sensor](a-stale-catalogue-denied-a-sensor.md)
+- [A stalled backup lacked saved records](a-stalled-backup-lacked-saved-records.md)
+- [A stalled disk and reads](a-stalled-disk-and-reads.md)
+- [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
+- [A standby dropped frames that repeat a time, and did not count them](a-standby-dropped-a-repeated-time.md)
+- [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
+- [A standby that had just started took over too soon](a-restarted-standby-took-over-too-soon.md)
+- [A standby that had lost a device took over at a short stall](a-deaf-standby-took-over-at-a-stall.md)
+- [A standby waited for a dead elder, though there was no stream to take over](a-standby-waited-for-a-dead-elder.md)
+- [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
+- [A step back hid in the delay that it had swollen](a-step-back-hid-in-its-own-spread.md)
+- [A step in the console passed over records](console-step.md)
+- [A step of the machine's clock made every record late](a-step-of-the-machines-clock-made-every-record-late.md)
+- [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
+- [A stranded spool could not be read](a-stranded-spool-could-not-be-read.md)
+- [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
+- [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
+- [A tracked device's clock stepped back, and nothing noticed](a-devices-clock-stepped-back.md)
+- [A tracked device's step forward was only worked off](a-devices-clock-stepped-forward.md)
+- [A true frame passed for a repeat of its `future` twin](a-true-frame-passed-for-its-future-twin.md)
+- [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
+- [A wait and a silent group](a-wait-and-a-silent-group.md)
+- [A wiped node was well for its first moments](a-wiped-node-was-well-at-first.md)
+- [A write on full disks exited 1](a-write-on-full-disks-exited-1.md)
+- [A writer could make up its replicas' rows](rows-made-up-by-a-writer.md)
+- [A writer forgot two kinds of rejection, and reads stalled](a-writer-forgot-its-rejections.md)
+- [A writer stamped records by a clock that nobody had confirmed](stamps-from-an-unconfirmed-clock.md)
+- [A writer that sends each replica another batch](a-writer-that-sends-two-batches.md)
+- [A writer that sent each replica another batch made their answers differ](running-sums.md)
+- [A writer that waited for another's sensor held the frontier in the past](a-seal-crept-behind-a-rival.md)
+- [A writer that was deaf to a tracked clock was never relieved](a-deaf-writer-of-tracked-clocks-stayed.md)
+- [A writer was replaced by itself](a-writer-replaced-by-itself.md)
+- [A writer whose clock was ahead saved what its standby had logged](a-writer-ahead-saved-what-its-standby-logged.md)
+- [A writer's first records of a sensor were late after an outage](a-first-record-in-an-outage.md)
+- [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
+- [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
+- [Alerts and diagnoses named the wrong cause](alerts-named-the-wrong-cause.md)
+- [`--amend` added rows that were there](amend-added-rows-that-were-there.md)
+- [`--amend` missed a lifted record](amend-missed-a-lifted-record.md)
+- [An acked record missing from `late`](an-acked-record-missing-from-late.md)
+- [An amendment from a slow clock changed an old bundle](a-slow-clock-changed-an-old-bundle.md)
+- [An amendment missed records that were corrected far](an-amendment-missed-corrected-records.md)
+- [An amendment took what had expired for absent](an-amendment-took-expired-for-absent.md)
+- [An automatic key was saved twice](an-automatic-key-saved-twice.md)
+- [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
+- [An expired key was logged as `late`, since its count seemed to have begun later](a-counts-first-record-was-skipped.md)
+- [An expired key was saved again](an-expired-key-saved-again.md)
+- [An idle client lost a cluster that had moved](an-idle-client-lost-a-cluster-that-moved.md)
+- [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
+- [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)
+- [An idle side stream kept a full disk full](an-idle-side-stream-kept-a-full-disk-full.md)
+- [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
+- [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
+- [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
+- [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
+- [An old spool's records went to other sensors](a-spool-of-another-life.md)
+- [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
+- [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
+- [An untimed record can be `unknown` among over 48 overlapping sessions](overlapping-sessions.md)
+- [An untimed record under a hold was `unknown`, and lost](an-untimed-record-under-a-hold.md)
+- [Another writer sealed past a first record in an outage](another-writer-sealed-past-a-first-record.md)
+- [`append_many` changed values and times](append-many-changed-values.md)
+- [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
+- [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
+- [Closed streams piled up in the config](closed-streams-pile-up.md)
+- [Copies shared a machine, or stayed in one rack](copies-shared-a-machine.md)
+- [Declaring a PMU's sensor again split it, or doubled its frames](declaring-a-pmu-again-split-its-sensor.md)
+- [Devices mixed on a shared port](devices-mixed-on-a-shared-port.md)
+- [Doubt about a scale never reached a reader](doubt-never-reached-a-reader.md)
+- [Each of a pair heard one frame of a repeated time](each-of-a-pair-heard-one-frame-of-a-time.md)
+- [Effects were rejected as a restarted group found the time](an-effect-was-rejected-as-its-group-found-the-time.md)
+- [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
+- [Events at the edge of retention](events-at-the-edge-of-retention.md)
+- [Events of a moved sensor](events-of-a-moved-sensor.md)
+- [Expired rejections of one session decided for another](a-rejection-shut-out-lower-sessions.md)
+- [Expiry overtook `extent` and the console](expiry-overtook-extent-and-the-console.md)
+- [`flush` returned before a verdict](flush-before-a-verdict.md)
+- [Following for days did not show the present](console-long-follow.md)
+- [Four small faults of access and bad input](small-open-doors.md)
+- [Frames in flight at a leap second were `future`](frames-in-flight-at-a-leap-second.md)
+- [Frames off their rate's grid moved to later instants](frames-off-the-grid-were-moved.md)
+- [Frames read by a later scale](frames-read-by-a-later-scale.md)
+- [Frames that awaited a configuration died outside the span](held-frames-died-outside-the-span.md)
+- [Half an import was restored as whole](half-an-import-restored.md)
+- [Integers past a double](integers-past-a-double.md)
+- [Large late records became unreadable](large-late-records.md)
+- [Large records fill a disk](large-records-fill-a-disk.md)
+- [Late records of a reused name](late-records-of-a-reused-name.md)
+- [Many slow sensors swelled the index](slow-sensors-swell-the-index.md)
+- [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
+- [Missing replicas looked healthy](missing-replicas-looked-healthy.md)
+- [Neither of a pair gave a verdict on a record that was logged](a-pair-gave-no-verdict-on-a-logged-record.md)
+- [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
+- [No backup beside a stalled group (open if it has no majority)](no-backup-beside-a-stalled-group.md)
+- [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
+- [One full node took the directory down](a-full-node-in-the-directory.md)
+- [One full replica made term after term fail](a-full-replica-failed-every-term.md)
+- [One full replica never applied a retention](full-replica-never-rejoined.md)
+- [One node on a folder of another life took over its group](folder-of-another-life.md)
+- [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
+- [One replica's queued Wedges stalled its group for seconds](queued-wedges-raised-the-timeout.md)
+- [One slow clock blamed a sound writer](one-slow-clock-blamed-a-writer.md)
+- [One URL and `serve`](one-url-and-serve.md)
+- [One wrong clock postponed a rename](wrong-clock-postponed-a-rename.md)
+- [Python and new sensors](python-and-new-sensors.md)
+- [Python could not append many records of one wide sensor](a-wide-sensor-in-python.md)
+- [Python hung after a fork](python-after-a-fork.md)
+- [Reads behind a full link](reads-behind-a-full-link.md)
+- [Repeated glitches dragged a tracked clock's correction along](repeated-glitches-dragged-the-correction.md)
+- [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
+- [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
+- [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
+- [Runs with a very old clock made the same keys](keys-of-an-old-clock.md)
+- [Short scripts ignored a move](short-scripts-ignored-a-move.md)
+- [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
+- [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
+- [`stable` did not wait for a new group](stable-did-not-wait.md)
+- [`status` went by an old roster](status-went-by-an-old-roster.md)
+- [Tables were misread, with exit 0](tables-were-misread.md)
+- [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
+- [The console rounded large numbers](console-digits.md)
+- [The console showed values under the wrong instant](console-instant-box.md)
+- [The console took an unchecked answer for a whole one](console-unchecked-for-late.md)
+- [The lost span went by a wrong clock](the-lost-span-by-a-wrong-clock.md)
+- [The picture's download lacked rows of the screen](console-picture-download.md)
+- [The pictures that queued during a grace came last](queued-pictures-came-last.md)
+- [The records that a pushed-back caller had kept were late](a-pushed-back-callers-records-were-late.md)
+- [The span of a kill began too late](the-lost-span-began-too-late.md)
+- [The time that a group had kept was not used](the-time-that-a-group-kept-was-not-used.md)
+- [The two of a pair told their callers different things about one key](two-entries-for-one-key.md)
+- [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
+- [Three commands tripped over a change beside them](commands-that-tripped.md)
+- [Three failures that were the benchmark's own](three-failures-of-the-benchmark.md)
+- [Three more checks had been loosened](three-more-checks-had-been-loosened.md)
+- [Three of the simulator's checks had been loosened](three-checks-had-been-loosened.md)
+- [Three small misreports](three-small-misreports.md)
+- [Times of day had the wrong day](times-of-day-had-the-wrong-day.md)
+- [Two full disks kept out the retention that would free them](full-disks-wedged-the-terms.md)
+- [Two imports stored rows twice](two-imports-stored-rows-twice.md)
+- [Two replacements lost a confirmed hold](two-replacements-lost-a-hold.md)
+- [Two slow nodes made a gateway's first frames `future`](slow-nodes-made-frames-future.md)
+- [Two slow nodes outvoted a script that was starting](slow-nodes-outvoted-a-script.md)
+- [Two system tests left something to chance](two-system-tests-left-something-to-chance.md)
+- [Under overload, memory and logs grew without bound](overload-starved-the-workers.md)
+- [Waiting for a missing cause took the cores that recovery needed](a-missing-cause-took-the-cores.md)
+- [What an overload still does](what-an-overload-still-does.md)
+- [What fuzzing spools, HTTP, backups and host lists found](what-the-last-fuzzers-found.md)
+- [What the console left unsaid](what-the-console-left-unsaid.md)
+- [`write` left its pipe unread](write-left-its-pipe-unread.md)
+- [`write` never gave up while lines kept coming](write-never-gave-up.md)
+- [Wrong clocks deleted history](wrong-clocks-deleted-history.md)
+- [Wrong clocks sealed the future](wrong-clocks-sealed-the-future.md)
+- [Zooming out past 1970 broke the console](console-ends-of-time.md)
