@@ -307,7 +307,7 @@ void Core::refuse(const Offer& offer) {
 }
 
 Writer::Memory Core::memory() const {
-  Writer::Memory memory{.live = context_.early.size() * sizeof(Held)};
+  Writer::Memory memory{.live = (context_.early.size() + doubted_.size()) * sizeof(Held)};
   for (const auto& [group, writer] : all_writers_) memory += writer->memory();
   return memory;
 }
@@ -441,11 +441,22 @@ Uptime Core::on_turn(Now now) {
   next = std::min({next, causes_.on_turn(), drain_late()});
   for (auto& [group, writer] : all_writers_) next = std::min(next, writer->on_turn(guarded));
   if (spool_) next = std::min(next, tend_spool());
+  if (!doubted_.empty()) next = std::min(next, now.steady + full_poll_after);
   return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
 }
 
+// Sensors that step with the machine may send the frames between the two times, and only the later
+// of those show whose step it is.
 void Core::judge_early() {
-  for (const Held& early : std::exchange(context_.early, {})) {
+  for (Held& early : std::exchange(context_.early, {})) {
+    Offer offer = early.offer();
+    set_came(offer, context_.came(offer));
+    early.waited = offer.waited;
+    early.flags |= unjudged;
+    doubted_.push_back(std::move(early));
+  }
+  if (clock_.may_follow_step(context_.now.steady) && !(spool_ && spool_->closing())) return;
+  for (const Held& early : std::exchange(doubted_, {})) {
     const Place* place = place_of(early.key.sensor);
     place->live().take_early(place->index, early);
   }
@@ -567,7 +578,8 @@ bool Core::finished() const {
 }
 
 Uptime Core::oldest_pending() const {
-  Uptime oldest = context_.early.empty() ? never : context_.early.front().arrival.earliest;
+  const std::vector<Held>& early = doubted_.empty() ? context_.early : doubted_;
+  Uptime oldest = early.empty() ? never : early.front().arrival.earliest;
   if (spool_ && spool_->has_remains()) oldest = long_ago;
   for (const auto& [group, writer] : all_writers_)
     oldest = std::min(oldest, writer->oldest_pending());

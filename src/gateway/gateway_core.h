@@ -147,6 +147,7 @@ class Core final : public Machine, private Intake {
 
   Context context_;
   OwnClock clock_;
+  std::vector<Held> doubted_;  // They seem `future`, but a step of the clock may yet be followed.
   std::optional<Spool> spool_;
   Causes causes_;
   std::map<GroupId, GroupWriter> writers_;

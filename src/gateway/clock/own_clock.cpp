@@ -78,7 +78,7 @@ OwnClock::Reading OwnClock::read(Now now) {
     RARE_PATH("gateway: its first sensors undo the nodes' vote");
     reading.moved = wall_offset - offset_;
     proposed_ = 0ns;
-  } else if (now.steady < wall_rose_at_ + stepped_together && do_sensors_side_with(wall_offset)) {
+  } else if (may_follow_step(now.steady) && do_sensors_side_with(wall_offset)) {
     RARE_PATH("gateway: its sensors step with its wall clock");
     reading.moved = wall_offset - offset_;
     proposed_ = 0ns;
@@ -118,6 +118,10 @@ bool OwnClock::is_narrow(Duration width) const {
     return each.second.most <= each.second.least + width;
   });
   return narrow >= 2 && 2 * narrow > heard_.nodes.size();
+}
+
+bool OwnClock::may_follow_step(Uptime now) const {
+  return now < wall_rose_at_ + stepped_together && wall_offset_ > offset_ + nodes_alone_min;
 }
 
 // The nodes may have put it back before any sensor had spoken, or a time service may have stepped

@@ -40,6 +40,9 @@ class OwnClock {
   // Whether the nodes have agreed with it, or have set it right. Until then it may be anything.
   bool confirmed() const { return confirmed_; }
 
+  // Its wall clock has just stepped forward, and the sensors may yet show that it was right to.
+  bool may_follow_step(Uptime now) const;
+
   // What a sensor's clock showed at some time before `now`.
   void hear_sensor(Instant its_clock, Uptime now);
 

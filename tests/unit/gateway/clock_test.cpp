@@ -72,6 +72,27 @@ TEST_F(Clocks, AStepOfTheWallClockRejectsNothingAndRaisesAnAlarm) {
   EXPECT_EQ(rejected(), before);
 }
 
+TEST_F(Clocks, FramesThatCatchUpWithAStepOfTheMachineAreNotFuture) {
+  run(300);
+  const std::size_t before = rejected();
+  const Instant stepped = rig.now();
+  gateway->seat.clock_error = 700ms;
+  for (std::int64_t nth = 1; nth <= 70; ++nth) {
+    gateway->send({locked, 300U + nth, stepped + nth * 10ms});
+    rig.run_for(1ms);
+  }
+  rig.run_for(2s);
+  EXPECT_EQ(gateway->answers.size(), 670U);
+  EXPECT_EQ(rejected(), before);
+}
+
+TEST_F(Clocks, AFrameThatWaitedOutAFalseStepIsJudgedByWhenItCame) {
+  run(300);
+  gateway->seat.clock_error = 1h;
+  rig.run_for(2ms);
+  EXPECT_EQ(gateway->write({locked, 301, rig.now() + 150ms}).verdict, Verdict::future);
+}
+
 TEST_F(Clocks, OneWildNodeMovesNothing) {
   rig.node(1).clock_error = 12h;
   rig.node(2).paused = true;
