@@ -23,11 +23,15 @@ logged_stage() {
   tail -n 1 "$logs/$1.log"
 }
 
-# idle COMMAND...: it gets only the time that nothing else wants, so it cannot make a test late.
-# Linux may share the cores out by session first, and each node has a session to itself. So the
-# command gets one too, of the least weight.
+# idle CORES COMMAND...: it runs on only so many cores, in the time that nothing else wants.
+# Idle priority alone is not enough. Once every core is busy, Linux stops looking for a better one
+# for a thread that wakes, and the tests' processes pile up on a few. It may also share the cores
+# out by session first, and each node has its own. So the command gets one too, of the least weight.
 idle() {
-  setsid chrt --idle 0 sh -c '{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec "$@"' sh "$@" &
+  local cores
+  cores=$(/usr/bin/python3 -c "import os; print(*sorted(os.sched_getaffinity(0))[-$1:], sep=',')")
+  setsid taskset -c "$cores" chrt --idle 0 \
+    sh -c '{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec "$@"' sh "${@:2}" &
   local session=$! status=0
   touch "$logs/$session.session"
   wait $session || status=$?
