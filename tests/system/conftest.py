@@ -1,6 +1,7 @@
 """Fixtures for the system tests. Whatever a test starts is stopped when it ends."""
 
 import contextlib
+import os
 import shutil
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
@@ -13,6 +14,12 @@ from known_bugs import refuse_other_failures
 from namespaces import own_network
 from pmu import Device
 from scripted_pmu import Counting
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "alone: a slow sync fails it, so `make test` runs it apart")
+    if hasattr(config, "workerinput"):
+        os.setsid()  # For the sake of its devices. See `Program`.
 
 
 @pytest.hookimpl(optionalhook=True)  # type: ignore[misc]

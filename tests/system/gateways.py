@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import subprocess
 import time
 import urllib.request
@@ -113,6 +114,6 @@ def with_metrics(cluster: Cluster, text: str) -> str:
 def metric(cluster: Cluster, name: str, device: str) -> float:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{cluster.host}:{METRICS_PORT}/metrics") as page:
-        [line] = [line for line in page.read().decode().splitlines()
-                  if line.startswith(f"freezeframe_device_{name}{{") and device in line]
+        wanted = rf'freezeframe_device_{name}{{device="[^"]*{re.escape(device)}'
+        [line] = [line for line in page.read().decode().splitlines() if re.match(wanted, line)]
     return float(line.split()[-1])

@@ -49,7 +49,11 @@ def private_host() -> str:
 
 
 class Program:
-    """The `freezeframe` command, with no cluster unless the arguments name one."""
+    """The `freezeframe` command, with no cluster unless the arguments name one.
+
+    Each run has a session to itself, as each node has. Linux may share the cores out by session,
+    and a hundred processes in one would wait twenty times as long for a core as the nodes do.
+    """
 
     def __init__(self) -> None:
         self.env = {k: v for k, v in os.environ.items() if not k.startswith("FREEZEFRAME_")}
@@ -63,7 +67,8 @@ class Program:
         """Runs a command to its end, and checks its exit code unless `expect` is None."""
         done = subprocess.run(
             [PROGRAM, *map(str, args)], input=input or ("" if text else b""), text=text,
-            capture_output=True, env={**self.env, **(env or {})}, timeout=timeout)
+            capture_output=True, env={**self.env, **(env or {})}, timeout=timeout,
+            start_new_session=True)
         assert expect in (None, done.returncode), (
             f"{args} exited {done.returncode}, not {expect}\n{done.stdout[-2000:]}\n{done.stderr}")
         return done
@@ -77,7 +82,7 @@ class Program:
     def spawn(self, *args: object, **options: Any) -> subprocess.Popen[Any]:
         """Starts a command with text pipes. It is killed when the test ends."""
         defaults: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        defaults.update(text=True, env=self.env)
+        defaults.update(text=True, env=self.env, start_new_session=True)
         process = subprocess.Popen([str(PROGRAM), *map(str, args)], **(defaults | options))
         self._spawned.append(process)
         return process

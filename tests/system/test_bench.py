@@ -192,6 +192,7 @@ def test_late_records_cost_no_others(freezeframe: Program, tmp_path: Path, dupli
     assert report["missed"] == report["on_time_rejected"] == 0
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("do, target, chains", [
     ("hold", "pmu-0000*", CHAINS),
     ("kill", "gateway", CHAINS),

@@ -126,7 +126,8 @@ class Client:
         words = [*self.launcher(host), *map(str, args)]
         env = {**self.env, "STATE_DIRECTORY": str(self.disk(host))}  # For a gateway's spool.
         with open(self.folder / f"{host}.log", "ab") as log:
-            return subprocess.Popen(words, env=env, stderr=log, **options)
+            # Linux may share the cores out by session, and one share is too little for them all.
+            return subprocess.Popen(words, env=env, stderr=log, start_new_session=True, **options)
 
     def run(self, *args: object) -> subprocess.CompletedProcess[bytes]:
         return subprocess.run([self.program, *map(str, args)], env=self.env, capture_output=True,
