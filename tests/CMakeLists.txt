@@ -7,7 +7,7 @@ file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit un
 # These have threads, sockets or timers, so they must not wait behind a build. The rest only compute.
 set(real_time_folders bench client devices runtime)
 # These take up to a minute on one core, so each is run in eight parts.
-set(long_folders directory gateway history)
+set(long_folders directory gateway history runtime)
 
 add_custom_target(unit-tests)
 foreach(folder IN LISTS folders)

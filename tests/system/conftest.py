@@ -17,7 +17,7 @@ from scripted_pmu import Counting
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    config.addinivalue_line("markers", "alone: a slow sync fails it, so `make test` runs it apart")
+    config.addinivalue_line("markers", "alone: a busy machine fails it, so it is run apart")
     if hasattr(config, "workerinput"):
         os.setsid()  # For the sake of its devices. See `Program`.
 
