@@ -130,7 +130,8 @@ def test_the_streams_of_a_real_writer_are_its_own(lines: list[Line]) -> None:
     assert any(writers_at(lines[0]))
 
 
-@known_bug("a writer that sends each replica another batch makes their answers differ")
+@known_bug("a writer that sends each replica another batch makes their answers differ",
+           fails_at="len(set(digests(")
 def test_replicas_agree_whatever_a_writer_sends_each(cluster: Cluster, lines: list[Line]) -> None:
     stream = open_stream(lines, claims=[0])
     stamp = max(stream.floor + 1, time.time_ns())
