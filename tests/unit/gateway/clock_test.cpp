@@ -77,7 +77,7 @@ TEST_F(Clocks, FramesThatCatchUpWithAStepOfTheMachineAreNotFuture) {
   const std::size_t before = rejected();
   const Instant stepped = rig.now();
   gateway->seat.clock_error = 700ms;
-  for (std::int64_t nth = 1; nth <= 70; ++nth) {
+  for (std::uint32_t nth = 1; nth <= 70; ++nth) {
     gateway->send({locked, 300U + nth, stepped + nth * 10ms});
     rig.run_for(1ms);
   }
