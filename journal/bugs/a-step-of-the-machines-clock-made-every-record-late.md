@@ -37,6 +37,6 @@ For the second, a gateway follows in the same turn if its sensors step within ha
 **What is left.** The group still takes ten times a step to believe it. So a test that reads `now` with a short wait, or gives a script's record the new time, can still fail in those seconds.
 After a step of over 2 s a gateway's records are `late` for as long.
 
-The two verdicts are rarer, but not gone, and the audit's test of them is marked as a known bug. The audit's device makes up the frames of the time that was skipped.
-A gateway that reads those over several turns judges the first before the sensors have come halfway. On starved cores, one of a pair stayed behind for seconds.
-Following any sensor that is ahead would let a glitch move the clock. Holding early frames unjudged for a moment after the wall clock has stepped should work, and has not been tried.
+**A third cause, found by CI.** The audit's device makes up the frames of the time that was skipped. A gateway that read those over several turns judged the first before the sensors had come halfway,
+and each of a pair changed its mind at another frame. Following any sensor that is ahead would let a glitch move the clock. So for the half second in which a step may yet be followed,
+a frame that seems `future` keeps its arrival and waits. `Clocks.FramesThatCatchUpWithAStepOfTheMachineAreNotFuture` fails without that.

@@ -1,7 +1,5 @@
 """A short audit, and the faults that its checker must notice. docs/promises.md describes both."""
 
-import contextlib
-import re
 import subprocess
 import sys
 from collections.abc import Callable
@@ -10,7 +8,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import PROGRAM, ROOT
-from known_bugs import known_bug
 
 AUDIT = ROOT / "tests" / "audit"
 sys.path.insert(0, str(AUDIT))
@@ -64,18 +61,8 @@ def test_every_promise_holds_while_a_time_service_corrects_the_machine(tmp_path:
           "--only", "slew_every_clock", "nudge_every_clock")
 
 
-@known_bug("after a step of every clock, one of a pair may log as `future` what the other saves",
-           fails_at="assert not breaches")
-def test_a_step_of_the_whole_machine_gives_no_frame_two_verdicts(
-        tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
-    with contextlib.suppress(subprocess.CalledProcessError):
-        audit(tmp_path, "--seed", "1", "--corrections", "--only", "step_every_clock")
-    said, complaint = capfd.readouterr()
-    assert "seed 1 " in said, complaint
-    breaches = re.findall(r"^BROKEN .*", said, re.MULTILINE)
-    symptoms = r"in 'pmus', .*(kept twice|on time were rejected|called `future`|newest revision)"
-    assert [each for each in breaches if not re.search(symptoms, each)] == []
-    assert not breaches
+def test_a_step_of_the_whole_machine_gives_no_frame_two_verdicts(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "1", "--corrections", "--only", "step_every_clock")
 
 
 class Example(Record):

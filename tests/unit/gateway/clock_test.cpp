@@ -77,9 +77,10 @@ TEST_F(Clocks, FramesThatCatchUpWithAStepOfTheMachineAreNotFuture) {
   const std::size_t before = rejected();
   const Instant stepped = rig.now();
   gateway->seat.clock_error = 700ms;
+  for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).clock_error = 700ms;
   for (std::uint32_t nth = 1; nth <= 70; ++nth) {
     gateway->send({locked, 300U + nth, stepped + nth * 10ms});
-    rig.run_for(1ms);
+    if (nth < 35) rig.run_for(1ms);  // The rest would be late by the new time, if they dawdled.
   }
   rig.run_for(2s);
   EXPECT_EQ(gateway->answers.size(), 670U);
