@@ -7,10 +7,10 @@ from collections.abc import Iterator
 import pytest
 from gateways import number_of, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from pmu import RATE
 from scripted_pmu import PERIOD_NS, Pmu, config, data, magnitude, report_now, sending_unasked
 from site_gateway import Gateway, final_records
+from usage import nanos
 
 VOLTS = 60_000
 
@@ -126,7 +126,8 @@ def test_a_device_that_sends_unasked_may_have_changed_in_a_short_silence(
     assert set(range(first, last)) <= set(site.records())
 
 
-def change_with_no_sign(site: Site) -> Gateway:
+def test_values_that_a_change_with_no_sign_has_made_wrong_are_in_doubt(site: Site) -> None:
+    """A data frame does not say which configuration it was sent under."""
     gateway = site.run_until_read()
     site.configures = False
     time.sleep(0.5)
@@ -134,18 +135,21 @@ def change_with_no_sign(site: Site) -> Gateway:
     time.sleep(1)
     site.configures = True
     eventually(lambda: "may be wrong" in site.cluster("status", expect=None).stdout)
+    told = report_now()
+    eventually(lambda: max(site.records()) > told + 1)
+    tag = eventually(lambda: sensors(site.cluster)["North"]["tags"].get("in_doubt"))
     gateway.stop()
-    return gateway
 
+    records = site.records()
+    assert set(records.values()) == {VOLTS, VOLTS // 2}
+    wrong = [number * PERIOD_NS for number, volts in records.items() if volts != VOLTS]
+    [logged] = gateway.spans("values_in_doubt")
+    first, last = map(nanos, tag.split("/"))
+    assert [each for each in wrong if each not in logged or not first <= each <= last] == []
 
-@known_bug("a change of scale with no sign is read by the old scale until the next configuration",
-           fails_at="== {VOLTS}")
-def test_a_change_with_no_sign_makes_no_value_wrong(site: Site) -> None:
-    change_with_no_sign(site)
-    assert set(site.records().values()) == {VOLTS}
+    def has_notice(at: int) -> bool:
+        read = site.cluster("range", f"@{at - PERIOD_NS}", f"@{at}", "--with-late")
+        return "1 sensor may have wrong values" in read.stderr
 
-
-def test_values_that_a_change_with_no_sign_may_have_made_wrong_are_reported(site: Site) -> None:
-    [span] = change_with_no_sign(site).spans("values_in_doubt")
-    wrong = [number for number, volts in site.records().items() if volts != VOLTS]
-    assert [number for number in wrong if number * PERIOD_NS not in span] == []
+    assert has_notice(min(wrong)) and has_notice(max(wrong))
+    assert not has_notice(min(records) * PERIOD_NS) and not has_notice(max(records) * PERIOD_NS)

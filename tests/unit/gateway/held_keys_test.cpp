@@ -148,8 +148,10 @@ TEST(ExpiredRejections, IncludeNoFutureOneWhoseOwnTimeIsStillKept) {
   const auto go_on = [&](std::uint64_t) { gateway.send({other, ++seq, rig.now()}); };
   rig.run_rounds(2100, go_on);
   EXPECT_EQ(rig.verdict_in_group({sensor, 1, 1}), Verdict::future);
+  EXPECT_EQ(name_of(gateway.write(early).verdict), "future");
   rig.run_rounds(1000, go_on);
   EXPECT_FALSE(rig.verdict_in_group({sensor, 1, 1}));
+  EXPECT_EQ(name_of(gateway.write(early).verdict), "unknown");
 }
 
 TEST(ExpiredRejections, OfTwoSessionsShutOutNeithersLaterKeys) {

@@ -147,6 +147,7 @@ TEST_F(NearFalseTime, IsAlsoKeptAsATrueFrameIfOneOfAPairHearsItOnlyWhenItIsDue) 
   EXPECT_EQ(rig.verdict_in_group({sensor, 1, sent[105].first.seq}), Verdict::future);
   EXPECT_EQ(rig.stored().size(), sent.size());
   for (const auto& [frame, ahead] : sent) {
+    ASSERT_TRUE(rig.verdict_in_group({sensor, 1, frame.seq}));
     const bool is_future = rig.verdict_in_group({sensor, 1, frame.seq}) == Verdict::future;
     EXPECT_TRUE(ahead > 0ms || !is_future);
     EXPECT_EQ(rig.verdict_in_group(content_key_of(frame)),

@@ -142,6 +142,16 @@ TEST_F(SpoolOfAnUnconfirmedRun, ButNotByOneFromBeforeItsDatasetWasMade) {
   expect_only_those_future(sound);
 }
 
+// A slow gateway cannot then be told from fast devices.
+TEST_F(SpoolOfAnUnconfirmedRun, IsLoggedAsFutureAfterARebootIfItsClockWasPlausibleButSlow) {
+  spool_with(-30s, sound);
+  reboot(-1h);
+  expect_only_those_future([](std::uint64_t) { return 30s; });
+  rig.run_for(100ms);
+  for (std::uint64_t seq = 1; seq <= 30; ++seq)
+    EXPECT_EQ(rig.verdict_in_group({sensor, 1, seq}), Verdict::future) << seq;
+}
+
 TEST(AutomaticKey, IsNotSharedByBurstsThatCountTheSameNanoseconds) {
   std::set<Key> keys;
   for (std::uint64_t run = 1; run <= 4; ++run) {

@@ -213,7 +213,7 @@ TEST_F(OtherCuts, ARepairOfTheLateLogCopiesNoOldBlock) {
 
 // The second damage comes so many steps into the repair of the first, as the peer goes on writing.
 struct MoreDamage : OtherCuts, testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(AtStep, MoreDamage, testing::Values(20, 48, 64));
+INSTANTIATE_TEST_SUITE_P(AtStep, MoreDamage, testing::Values(7, 11, 12, 13));
 
 TEST_P(MoreDamage, InMidRepairLeavesNoFileOut) {
   rig.disk.set_capacity(std::uint64_t{1} << 40);
@@ -230,6 +230,7 @@ TEST_P(MoreDamage, InMidRepairLeavesNoFileOut) {
   rig.loses_message = [count = 0]() mutable { return ++count % 11 == 0; };
   for (int step = 0; step < 3000 && (step < 80 || !rig->usage().trouble.empty()); ++step) {
     if (step == GetParam()) {
+      ASSERT_NE(rig->usage().trouble, "") << "the first repair is already over";
       flip(block->first, 0);
       std::ignore = rig.ask(RangeQuery{block->second.from, block->second.to});
     }

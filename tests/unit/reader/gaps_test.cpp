@@ -56,6 +56,15 @@ TEST(Gaps, AReportThatIsHalfAPeriodOverdueIsMissed) {
               ElementsAre(gap(110, 130, 1), gap(150, 180, 2), gap(180, 200)));
 }
 
+// It may expire though its span is held, and the gaps of a bundle would then change.
+TEST(Gaps, CountNoFutureRecord) {
+  Dataset dataset;
+  dataset.sensors.push_back({.timing = {100}});
+  std::vector found{gap(110, 150)};
+  count_late(dataset, records_at({120, 130}), std::vector{Verdict::future, Verdict::late}, found);
+  EXPECT_THAT(found, ElementsAre(gap(110, 150, 1)));
+}
+
 TEST(Gaps, AreCutToTheSpan) {
   EXPECT_THAT((Case{{20}, {}}.gaps()), ElementsAre(gap(100, 200)));
   EXPECT_THAT((Case{{20}, {190, 200}}.gaps()), ElementsAre(gap(100, 190)));

@@ -1,0 +1,53 @@
+#include "client/catalog_copy.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "base/codec.h"
+#include "client/gateway_spool.h"
+#include "directory/edit.h"
+#include "runtime/socket.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The cluster's one node listens, and never answers.
+class SilentDirectory : public testing::Test {
+ protected:
+  SilentDirectory() {
+    SocketAddress bound{.size = sizeof bound.storage};
+    EXPECT_EQ(::getsockname(node.get(), reinterpret_cast<sockaddr*>(&bound.storage), &bound.size),
+              0);
+    cluster.nodes.push_back({NodeId{0}, bound.address()});
+    make_folders(options.spool).value();
+    const Bytes bytes = encode_catalog_copy({SharedBytes(serialize(directory::Entry()))});
+    replace_whole_file(copy, std::string(bytes.begin(), bytes.end())).value();
+  }
+  ~SilentDirectory() override { fs::remove_all(options.spool); }
+
+  bool recalls_a_copy_aged(Duration age, bool any_age = false) {
+    const auto admin = Admin::connect(cluster, {.role = Role::writer}).value();
+    CatalogCopy kept(options, *admin);
+    fs::last_write_time(copy, fs::file_time_type::clock::now() - age);
+    return kept.recall(any_age);
+  }
+
+  Descriptor node = listen_at(*resolve_numeric({"127.0.0.1", 0})).value();
+  ClusterFile cluster{.id = "cluster"};
+  GatewayOptions options{.slot = "north",
+                         .spool = fs::path(testing::TempDir()) / fmt::format("copy-{}", getpid())};
+  fs::path copy = spool_stem(options, cluster.id) + ".catalogue";
+};
+
+// A program knows its sensors by name, and in an old copy a name may be another sensor's.
+TEST_F(SilentDirectory, AProgramGoesByItsCopyOnlyWhileThatIsFresh) {
+  EXPECT_TRUE(recalls_a_copy_aged(0s));
+  EXPECT_FALSE(recalls_a_copy_aged(60s));
+  EXPECT_TRUE(recalls_a_copy_aged(60s, true));
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
