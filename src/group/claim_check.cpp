@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/fail.h"
+#include "base/sensor_search.h"
 #include "wire/table_view.h"
 
 namespace freezeframe::protocol {
@@ -16,10 +17,7 @@ Result<> check_possible(std::span<const SensorId> sensors) {
 Result<> check_claimed(std::span<const SensorId> sensors, std::span<const SensorId> claims) {
   std::size_t place = 0;
   for (const SensorId sensor : sensors) {
-    // Records mostly come in the order of their sensors.
-    if (place < claims.size() && claims[place] != sensor) ++place;
-    if (place < claims.size() && claims[place] == sensor) continue;
-    place = std::ranges::lower_bound(claims, sensor) - claims.begin();
+    place = place_of(claims, sensor, place + 1);
     if (place == claims.size() || claims[place] != sensor) {
       return fail(ErrorCode::invalid, "its stream has not claimed sensor {}", raw(sensor));
     }

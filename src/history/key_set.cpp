@@ -44,7 +44,7 @@ KeySet KeySet::of(const Records& records) {
 
 std::optional<std::size_t> KeySet::place_of(const Key& key) const {
   if (sensors_.empty() || key.sensor < sensors_.front() || key.sensor > sensors_.back()) return {};
-  const std::size_t sensor = storage::place_of(sensors_, key.sensor, 0);
+  const std::size_t sensor = freezeframe::place_of(sensors_, key.sensor, 0);
   if (sensors_[sensor] != key.sensor) return {};
   const auto own =
       std::span(runs_).subspan(first_runs_[sensor], first_runs_[sensor + 1] - first_runs_[sensor]);

@@ -4,29 +4,13 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/sensor_search.h"
 #include "wire/query.h"
 
 namespace freezeframe::storage {
 
-// The place of `sensor` in a sorted list, or where it would go. Batches mostly list their sensors
-// in order, so `guess` is tried first; and ids mostly have no gaps, so that is tried next.
-template <class Item, class IdOf = std::identity>
-[[gnu::always_inline]] inline std::size_t place_of(const std::vector<Item>& items, SensorId sensor,
-                                                   std::size_t guess, IdOf id_of = {}) {
-  const auto is_at = [&](std::size_t place) {
-    return place < items.size() && std::invoke(id_of, items[place]) == sensor;
-  };
-  if (is_at(guess)) return guess;
-  if (items.empty()) return 0;
-  guess = raw(sensor) - raw(std::invoke(id_of, items.front()));
-  if (is_at(guess)) return guess;
-  return std::ranges::lower_bound(items, sensor, {}, id_of) - items.begin();
-}
-
 inline bool selects(const Selection& selection, SensorId sensor) {
-  if (!selection) return true;
-  return !selection->empty() && sensor >= selection->front() && sensor <= selection->back() &&
-         std::ranges::binary_search(*selection, sensor);
+  return !selection || is_among(*selection, sensor);
 }
 
 class Latest {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/sensor_search.h"
 #include "base/vectorised.h"
 #include "wire/records_encoding.h"
 
@@ -70,7 +71,7 @@ std::vector<std::uint32_t> rows_with(const TableView::Column& column, std::uint3
   for (std::uint32_t row = 0; row < count; ++row) {
     const auto distance = load<Packed>(column.distances + row * sizeof(Packed));
     if (maybe[distance % maybe.size()] &&
-        std::ranges::binary_search(sensors, static_cast<SensorId>(column.base + distance))) {
+        is_among(sensors, static_cast<SensorId>(column.base + distance))) {
       rows.push_back(row);
     }
   }
