@@ -1,5 +1,7 @@
 #include "history/page.h"
 
+#include <bit>
+#include <limits>
 #include <numeric>
 
 #include "base/columns.h"
@@ -8,26 +10,41 @@
 namespace freezeframe::storage {
 namespace {
 
-// A stable radix sort. A comparison sort would spend its time on ties, since hundreds of sensors
-// share each stamp and are mostly in order already.
-void sort_by_stamp(const std::vector<Instant>& stamps, std::vector<std::uint32_t>& order) {
+// A stable radix sort, by a column of numbers. It skips the digits that all of them share.
+template <class NumberOf>
+void sort_by(std::vector<std::uint32_t>& order, NumberOf number_of) {
   constexpr unsigned digit_bits = 11;
-  const auto [least, greatest] = std::ranges::minmax(stamps);
-  const auto distance = [least = least](Instant stamp) {
-    return static_cast<std::uint64_t>(stamp.time_since_epoch().count()) -
-           static_cast<std::uint64_t>(least.time_since_epoch().count());
+  auto least = std::numeric_limits<std::int64_t>::max();
+  for (std::uint32_t row = 0; row < order.size(); ++row) least = std::min(least, number_of(row));
+  const auto distance = [&](std::uint32_t row) {
+    return static_cast<std::uint64_t>(number_of(row)) - static_cast<std::uint64_t>(least);
   };
+  std::uint64_t varying = 0;
+  for (std::uint32_t row = 0; row < order.size(); ++row) varying |= distance(row);
   std::vector<std::uint32_t> sorted(order.size());
-  for (unsigned shift = 0; shift < std::bit_width(distance(greatest)); shift += digit_bits) {
-    const auto digit = [&](Instant stamp) {
-      return (distance(stamp) >> shift) % (1 << digit_bits);
-    };
-    std::vector<std::uint32_t> starts(1 << digit_bits);
-    for (const Instant stamp : stamps) ++starts[digit(stamp)];
+  while (varying != 0) {
+    constexpr std::uint64_t mask = (1 << digit_bits) - 1;
+    const int shift = std::countr_zero(varying);
+    const auto digit = [&](std::uint32_t row) { return distance(row) >> shift & mask; };
+    std::vector<std::uint32_t> starts(mask + 1);
+    for (std::uint32_t row = 0; row < order.size(); ++row) ++starts[digit(row)];
     std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
-    for (const std::uint32_t row : order) sorted[starts[digit(stamps[row])]++] = row;
+    for (const std::uint32_t row : order) sorted[starts[digit(row)]++] = row;
     order.swap(sorted);
+    varying &= ~(mask << shift);
   }
+}
+
+// Hundreds of sensors share each stamp. Unless those come in order, a comparison sort of the ties
+// would take most of the time.
+bool has_ties_in_order(const Records& records) {
+  constexpr std::size_t few = 256;  // Comparing them costs less than counting digits.
+  bool in_order = true;
+  for (std::size_t row = 1; row < records.size(); ++row) {
+    in_order &= records.stamp[row] != records.stamp[row - 1] ||
+                records.sensor[row] >= records.sensor[row - 1];
+  }
+  return in_order || records.size() <= few;
 }
 
 void cut_to(RangePage& page, std::size_t count) {
@@ -45,7 +62,13 @@ void cut_to(RangePage& page, std::size_t count) {
 std::vector<std::uint32_t> range_order(const Records& records) {
   std::vector<std::uint32_t> order(records.size());
   std::iota(order.begin(), order.end(), 0);
-  if (!std::ranges::is_sorted(records.stamp)) sort_by_stamp(records.stamp, order);
+  const bool by_sensor = !has_ties_in_order(records);
+  if (by_sensor)
+    sort_by(order, [&](std::uint32_t row) -> std::int64_t { return raw(records.sensor[row]); });
+  if (by_sensor || !std::ranges::is_sorted(records.stamp)) {
+    sort_by(order,
+            [&](std::uint32_t row) { return records.stamp[row].time_since_epoch().count(); });
+  }
   const auto before = [&](std::uint32_t a, std::uint32_t b) {
     return std::tie(records.logical[a], records.sensor[a], records.session[a], records.seq[a]) <
            std::tie(records.logical[b], records.sensor[b], records.session[b], records.seq[b]);
