@@ -3,6 +3,7 @@
 #include <bit>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "base/columns.h"
 #include "history/latest.h"
@@ -131,7 +132,7 @@ void PageBuilder::add_selected(const Records& records) {
 
 // Trimming sorts, so after the first time it waits for as much again.
 void PageBuilder::trim_if_large() {
-  const std::size_t slack = last_ ? 2 : 1;
+  const std::size_t slack = last_ || trims_when_full_ ? 2 : 1;
   if (page_.records.size() > slack * query_.records_max ||
       page_.records.values.size() > slack * values_max_ + values_size_max) {
     trim();
@@ -146,7 +147,9 @@ Result<> PageBuilder::add_saved(const std::vector<BatchRef>& batches, BatchReade
     if (span.meets(start, query_.to)) order.emplace_back(span.least, i);
   }
   std::ranges::sort(order);
+  trims_when_full_ = true;
   for (const auto& [least, i] : order) {
+    if (is_full_before(least)) trim();
     if (!has_room_for(least)) break;
     if (query_.sensors) {
       add(*TRY(reader.read_saved(batches[i], query_.sensors)));
@@ -154,7 +157,16 @@ Result<> PageBuilder::add_saved(const std::vector<BatchRef>& batches, BatchReade
       add_selected(TRY(reader.read(batches[i]))->saved);
     }
   }
+  trims_when_full_ = false;
+  trim_if_large();
   return {};
+}
+
+bool PageBuilder::is_full_before(Instant stamp) const {
+  const std::vector<Instant>& stamps = page_.records.stamp;
+  return stamps.size() > query_.records_max &&
+         std::cmp_greater(std::ranges::count_if(stamps, [=](Instant each) { return each < stamp; }),
+                          query_.records_max);
 }
 
 bool PageBuilder::half_full() const {

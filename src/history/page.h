@@ -48,6 +48,7 @@ class PageBuilder {
   // The page takes the positions in (first, last].
   RangePosition first() const;
   RangePosition last() const { return last_.value_or(position_through(query_.to)); }
+  bool is_full_before(Instant stamp) const;
   void trim_if_large();
   void trim();
 
@@ -56,6 +57,8 @@ class PageBuilder {
   RangePage page_;
   std::optional<RangePosition> last_;  // Set once the page is full: nothing after it can get in.
   std::size_t trimmed_ = 0;            // Its size after the last trim.
+  // Its sources come by their least stamps, so one trim can wait until none is left that matters.
+  bool trims_when_full_ = false;
   std::vector<std::uint32_t> rows_;
 };
 
