@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cstring>
+#include <utility>
 
 #include "base/columns.h"
 
@@ -105,11 +106,13 @@ void Records::append(const Records& from, std::span<const std::uint32_t> rows) {
   if (indexes.size() == 1) return append_alike(*this, from, rows, indexes[0]);
 
   extend(layout, rows.size(), [&](std::size_t i) { return indexes[from.layout[rows[i]]]; });
-  for (const std::uint32_t row : rows) {
-    const ByteSpan bytes = from.values_of(row);
-    offset.push_back(values.size());
-    values.insert(values.end(), bytes.begin(), bytes.end());
-  }
+  std::size_t end = values.size();
+  extend(offset, rows.size(),
+         [&](std::size_t i) { return std::exchange(end, end + from.values_of(rows[i]).size()); });
+  const std::size_t start = values.size();
+  values.resize(end);
+  std::uint8_t* next = values.data() + start;
+  for (const std::uint32_t row : rows) next = std::ranges::copy(from.values_of(row), next).out;
 }
 
 void Records::clear() {
