@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <memory>
+
 #include "base/check.h"
 #include "base/fail.h"
 #include "history/column.h"
@@ -13,6 +15,14 @@ namespace {
 // So damage cannot claim much memory, and whatever was written can be read.
 constexpr std::size_t expanded_max(std::size_t compressed) {
   return compressed / 4 * ZSTD_BLOCKSIZE_MAX;
+}
+
+// A new one for each run would cost as much as the compression, and give the same bytes.
+ZSTD_CCtx* own_context() {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  CHECK(context != nullptr, "there is no memory to compress in");
+  return context.get();
 }
 
 }  // namespace
@@ -42,8 +52,8 @@ Bytes compress_values(const Records& records, std::span<const std::uint32_t> row
     at += field.size;
   }
   Bytes out(ZSTD_compressBound(planes.size()));
-  const std::size_t size =
-      ZSTD_compress(out.data(), out.size(), planes.data(), planes.size(), ZSTD_CLEVEL_DEFAULT);
+  const std::size_t size = ZSTD_compressCCtx(own_context(), out.data(), out.size(), planes.data(),
+                                             planes.size(), ZSTD_CLEVEL_DEFAULT);
   CHECK(ZSTD_isError(size) == 0, ZSTD_getErrorName(size));
   out.resize(size);
   return out;
