@@ -21,7 +21,7 @@ template <class Items, class IdOf = std::identity>
   if (is_at(guess)) return guess;
   if (items.empty()) return 0;
   guess = raw(sensor) - raw(id_at(0));
-  if (raw(id_at(items.size() - 1)) - raw(id_at(0)) < items.size() && is_at(guess)) return guess;
+  if (is_at(guess)) return guess;
   std::size_t first = 0;
   for (std::size_t left = items.size(); left > 1; left -= left / 2) {
     first += id_at(first + left / 2 - 1) < sensor ? left / 2 : 0;
