@@ -61,6 +61,7 @@ def test_every_promise_holds_while_a_time_service_corrects_the_machine(tmp_path:
           "--only", "slew_every_clock", "nudge_every_clock")
 
 
+@pytest.mark.alone
 def test_a_step_of_the_whole_machine_gives_no_frame_two_verdicts(tmp_path: Path) -> None:
     audit(tmp_path, "--seed", "1", "--corrections", "--only", "step_every_clock")
 
