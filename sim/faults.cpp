@@ -93,11 +93,12 @@ void Faults::heal() {
   world_.note("every fault ends");
   active_ = false;
   cluster_.fabric().weather = {};
+  // Or what the blocks have held would queue behind an overload that is over.
+  for (Process* process : cluster_.processes()) process->time_per_batch = {};
   cluster_.fabric().lift_all();
   for (Process* process : cluster_.processes()) {
     process->clock_error = {};
     process->job_time_max = Process::usual_job_time_max;
-    process->time_per_batch = {};
     process->drive().cancel_halt();
     process->drive().fail_one_in(0);
     process->drive().set_full(false);
