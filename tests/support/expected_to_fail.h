@@ -14,7 +14,7 @@ namespace freezeframe {
 // the message of its first failure has the given text. A set-up that has broken is thus noticed.
 class ExpectedToFail {
  public:
-  explicit ExpectedToFail(std::string with = "") : with_(std::move(with)) {
+  explicit ExpectedToFail(std::string with) : with_(std::move(with)) {
     reporter_.emplace(&results_);
   }
   ExpectedToFail(const ExpectedToFail&) = delete;
