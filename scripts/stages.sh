@@ -52,6 +52,11 @@ end_idle_commands() {
 end_stages() {
   local log result
   wait
+  for log in "$logs"/*.log; do
+    [[ ! -e $log || $(tail -n 1 "$log") == *"=== "*": "*" in "*" s, from "* ]] ||
+      echo "=== $(basename "$log" .log): FAILED in an unknown time, with no result" |
+      tee -a "$log" >>"$logs/results"
+  done
   for result in passed FAILED; do
     for log in "$logs"/*.log; do
       [[ $(tail -n 1 "$log") == *": $result in "* ]] || continue
