@@ -13,6 +13,7 @@
 #include "formats/characters.h"
 #include "gateway/records/held.h"
 #include "gateway/spool/entry.h"
+#include "runtime/clock.h"
 #include "runtime/data_folder.h"
 
 namespace freezeframe {
@@ -116,18 +117,27 @@ std::string name_in(const Dataset& target, const Sensor& former) {
   return formats::c37::numbered_name(former.name, number);
 }
 
-// A spool may have a record more than once.
-Recording without_repeats(const Recording& all, const std::vector<Key>& keys) {
-  const auto order = [&](std::uint32_t row) {
-    return std::tuple(all.times[row], keys[row], formats::as_text(all.values_of(row)));
+struct Heard {
+  Key key;
+  Instant entry_began;
+};
+
+// A spool may have a record more than once. And a device may give one time, and so one key, to
+// several frames: the first of those stands, so it is put last, where a picture shows it.
+Recording in_order_without_repeats(const Recording& all, const std::vector<Heard>& heard) {
+  const auto place = [&](std::uint32_t row) { return std::pair(all.times[row], heard[row].key); };
+  const auto turn = [&](std::uint32_t row) { return std::pair(heard[row].entry_began, row); };
+  const auto content = [&](std::uint32_t row) {
+    return std::pair(place(row), formats::as_text(all.values_of(row)));
   };
   std::vector<std::uint32_t> rows(all.size());
   std::iota(rows.begin(), rows.end(), 0);
-  std::ranges::sort(rows, {}, order);
-  const auto is_repeat = [&](std::uint32_t one, std::uint32_t next) {
-    return order(one) == order(next);
-  };
-  rows.erase(std::unique(rows.begin(), rows.end(), is_repeat), rows.end());
+  std::ranges::sort(rows, {},
+                    [&](std::uint32_t row) { return std::pair(content(row), turn(row)); });
+  rows.erase(std::ranges::unique(rows, {}, content).begin(), rows.end());
+  std::ranges::sort(rows, [&](std::uint32_t one, std::uint32_t other) {
+    return std::pair(place(one), turn(other)) < std::pair(place(other), turn(one));
+  });
   return all.select(rows);
 }
 
@@ -144,16 +154,18 @@ class StrandedFiles {
 
   Result<formats::Contents> operator()() const {
     Rows rows;
+    const auto take_entry = [&](File& file, std::uint64_t offset,
+                                const gateway::SpoolLabel& label) -> Result<bool> {
+      gateway::SpoolBody body = TRY(gateway::read_entry(file, offset));
+      judge_arrivals(body);
+      take(body.records, label.arrived, rows);
+      return true;
+    };
     std::size_t damaged = 0;
-    for (const fs::path& path : files_) {
-      damaged += TRY(walk(path, [&](File& file, std::uint64_t offset, const auto&) -> Result<bool> {
-        take(TRY(gateway::read_entry(file, offset)).records, rows);
-        return true;
-      }));
-    }
+    for (const fs::path& path : files_) damaged += TRY(walk(path, take_entry));
     formats::Contents contents;
     for (const auto& [sensor, read] : rows.sensors)
-      contents.recordings.push_back(without_repeats(read.recording, read.keys));
+      contents.recordings.push_back(in_order_without_repeats(read.recording, read.heard));
     const auto note = [&](std::size_t count, std::string_view what) {
       if (count > 0) contents.notes.push_back(fmt::format("{}: {} {}", origin_, count, what));
     };
@@ -167,7 +179,7 @@ class StrandedFiles {
  private:
   struct OfSensor {
     Recording recording;
-    std::vector<Key> keys;
+    std::vector<Heard> heard;
   };
 
   struct Rows {
@@ -191,7 +203,24 @@ class StrandedFiles {
     return spec;
   }
 
-  void take(const Records& records, Rows& rows) const {
+  // A run that never reached the cluster has left that to its successor. This machine's clock
+  // stands in for that one's.
+  void judge_arrivals(gateway::SpoolBody& body) const {
+    const Now now{wall_now(), steady_now()};
+    if (!is_same_boot(body.boot, this_boot()))
+      body.carry_arrivals_over(former_ ? former_->created.value_or(Instant{}) : Instant{}, now);
+    const Duration max_skew = (former_ ? *former_ : target_).max_skew;
+    for (std::size_t row = 0; row < body.arrivals.size(); ++row) {
+      const Record record = body.records[row];
+      if ((record.flags & gateway::unjudged) == 0) continue;
+      const Instant came = now.wall - (now.steady - body.arrivals[row]);
+      const Duration leap = (record.flags & flag::leap_second) != 0 ? 1s : 0s;
+      if (record.stamp.instant > came + max_skew + leap)
+        body.records.flags[row] |= gateway::came_early;
+    }
+  }
+
+  void take(const Records& records, Instant entry_began, Rows& rows) const {
     for (std::size_t row = 0; row < records.size(); ++row) {
       const Record record = records[row];
       if ((record.flags & gateway::came_early) != 0) {
@@ -199,9 +228,9 @@ class StrandedFiles {
         continue;
       }
       const Layout& layout = records.layouts[records.layout[row]];
-      auto& [recording, keys] = rows.sensors[{record.key.sensor, layout}];
-      if (keys.empty()) recording = {describe(record.key.sensor, layout, rows), origin_};
-      keys.push_back(record.key);
+      auto& [recording, heard] = rows.sensors[{record.key.sensor, layout}];
+      if (heard.empty()) recording = {describe(record.key.sensor, layout, rows), origin_};
+      heard.push_back({record.key, entry_began});
       recording.times.push_back(record.time);
       recording.flags.push_back(record.flags & kept_flags);
       recording.stamps.push_back((record.flags & flag::corrected) != 0

@@ -7,8 +7,10 @@ from gateways import MakeDevice, listing, number_of, wait_for_frames
 from harness import Cluster, eventually
 from nodes import kill_nodes, paused, start_again_with_nothing
 from pmu import Device, Layout
+from scripted_pmu import Counting, magnitude
 from site_gateway import Gateway, final_records
-from usage import rows
+from test_arrivals import send_for, start_in_an_outage
+from usage import picture, rows, sleep_until
 
 
 def strand(cluster: Cluster, *devices: Device) -> tuple[Path, set[int]]:
@@ -63,3 +65,32 @@ def test_a_damaged_one_with_no_catalogue_at_all_makes_an_archive(
     said = trio("import", spool, "--dataset", "kept").stdout
     assert "1 damaged" in said and "numbered" in said
     assert heard <= set(map(number_of, rows(trio, "range", "@1", "now", "--dataset", "kept")))
+
+
+@pytest.mark.parametrize("how, dataset", [("--amend", "live"), ("--dataset", "kept")])
+def test_no_picture_shows_an_early_frame_or_one_that_repeats_a_time(
+        trio: Cluster, counting: Counting, how: str, dataset: str) -> None:
+    """The run never reaches the cluster, so it has judged none of them."""
+    first = Gateway(trio, listing(counting))
+    with paused(trio):
+        first.stop()
+        second = start_in_an_outage(trio, counting, listing(counting))
+        second.wait_until_ready()
+        since = len(counting.sent)
+        send_for(counting, 10)
+        counting.send_again(5)
+        early = counting.send_one_ahead(1)
+        counting.hush()
+        second.stop()
+    trio("dataset", "drop", "live", "--yes")
+    trio("dataset", "create", "live")
+    sleep_until(counting.time_of(early), 0.1)
+
+    said = trio("import", second.folder / "spool", how, dataset).stdout
+    assert "1 records came before their own times" in said
+    view = "--with-late", "--dataset", dataset
+    found = {place for place in map(magnitude, final_records(trio, *view)) if place >= since}
+    assert found == set(range(since, len(counting.sent))) - {early}
+    for repeat in counting.wild[:5]:
+        shown = picture(trio, counting.time_of(repeat), *view)
+        assert list(map(magnitude, shown)) == [counting.sent.index(counting.sent[repeat])]
