@@ -1,5 +1,6 @@
 """A device is asked for the CFG-3 that has its scales, however it takes that."""
 
+import contextlib
 import socket
 import struct
 import threading
@@ -7,7 +8,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
-from gateways import assert_all_kept, sensors, wait_for_frames
+from gateways import assert_all_kept, listing, sensors, wait_for_frames
 from harness import Cluster, eventually, private_host
 from pmu import CHANGING, RATE, Device, frame
 from site_gateway import Gateway, final_records
@@ -165,3 +166,21 @@ def test_unscaled_values_stay_apart_and_are_in_doubt(
     assert (volts(trio, "ELM"), volts(trio, "ELM~2")) == ({66}, {KILOVOLTS_132})
     assert "may have wrong values" in trio("at", "now", "--sensors", "ELM").stderr
     assert "may have wrong values" not in trio("at", "now", "--sensors", "ELM~2").stderr
+
+
+class AnswersWhileItSends(Device):
+    """Its phasor is an integer, and only its CFG-3 says that the angle is 0.25 rad too great."""
+
+    def _asked_for_config3(self, client: Client) -> None:
+        if client in self._subscribers:
+            body = self.state[0].config3()[14:-2]
+            self._send(client, frame(5, body.replace(struct.pack(">ff", 1, 0),
+                                                     struct.pack(">ff", 1, 0.25))))
+
+
+def test_a_device_of_integers_is_asked_again_once_it_sends(trio: Cluster) -> None:
+    with contextlib.closing(AnswersWhileItSends(private_host(), 4712)) as device:
+        gateway = Gateway(trio, listing(device))
+        wait_for_frames(device)
+        gateway.stop()
+    assert final_records(trio, "--with-late")[-1]["values"]["VA.angle"] == pytest.approx(-1.75)
