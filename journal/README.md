@@ -98,6 +98,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Rare stalls](rare-stalls.md) | What took 50 ms, once a minute? | The heap's lock, a replica catching up, and freeing a map. Others remain. |
 | [A crowded machine](a-crowded-machine.md) | Why did 300 nodes take four cores more than before? | Their code was at random addresses. Fewer wake-ups then freed more, but lag follows the awaited turn. |
 | [The highest rate](highest-rate.md) | What does a record cost three replicas? | A sixth less, with whole rounds in a batch and no copy on receipt. Half of the rest is the kernel. |
+| [The record's path](the-record-path.md) | Why does a real fleet cost ten times the floor? | Every stage looks each record up again, and there are four times the batches. The roofline, and the design that follows. |
 | [Losing a connection](losing-a-connection.md) | How is a vanished peer told from a paused one? | By asking TCP, and dialling beside the old connection. |
 
 ## Evidence
@@ -115,6 +116,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Long runs](long-runs.md) | Does one cluster of 300 nodes last through an hour of faults? | Not shown. Nothing was lost, but the first gateway, returning with a large backlog, stalled reads for good. With [two lanes](two-lanes-and-a-spool.md) it lasted 39 minutes, until the benchmark's own gateways crashed. A third attempt refused no read for four minutes, but a stall of one host can still cost minutes of them. |
 | [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
 | [Durations and the build](durations-and-the-build.md) | Which delays follow from others, and why is a cold build slow? | About a third do. The cost is in templates, so a precompiled header gained little. |
+| [Quick CI](quick-ci.md) | How did the whole of CI become quick? | Stages side by side, and idle priority for what only computes. The entry says what each change gained. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |
 
 ## Bugs

@@ -119,7 +119,15 @@ const Config* Fetcher::goal() const {
 }
 
 // The earliest first, so that all streams catch up together and the store can settle as it goes.
+// But what only an evicted replica showed comes last: that one may never answer.
 std::optional<Fetcher::Gap> Fetcher::earliest_gap(const Config& config) {
+  const Epoch* epoch = state_.rows.latest_epoch();
+  const auto rank = [&](const Gap& gap) {
+    const auto shown = [&](NodeId node) { return shows(node, gap.fetch); };
+    const bool from_member =
+        gap.urgent || epoch == nullptr || std::ranges::any_of(epoch->view.members, shown);
+    return std::tuple(!gap.urgent, !from_member, gap.seal);
+  };
   std::optional<Gap> earliest;
   for (const Stream& stream : config.streams) {
     const Prefix have = state_.store.appended(stream.id);
@@ -130,10 +138,7 @@ std::optional<Fetcher::Gap> Fetcher::earliest_gap(const Config& config) {
     }
     const auto shown = [&](NodeId node) { return shows(node, gap.fetch); };
     if (!gap.urgent && (stream.closed || std::ranges::none_of(config.replicas(), shown))) continue;
-    if (!earliest ||
-        std::pair(!gap.urgent, gap.seal) < std::pair(!earliest->urgent, earliest->seal)) {
-      earliest = gap;
-    }
+    if (!earliest || rank(gap) < rank(*earliest)) earliest = gap;
   }
   return earliest;
 }

@@ -71,8 +71,13 @@ bool Intake::waits_for_writers(const Stream& stream, Uptime now) const {
       state_.committed->settings.kind != DatasetKind::live) {
     return false;
   }
-  RARE_PATH("intake: a batch waits out an outage");
+  // One that a peer holds can be fetched in any case, and the outage may not end without it.
   const Prefix appended = state_.store.appended(stream.id);
+  for (const NodeId node : state_.committed->replicas()) {
+    const Row* row = state_.rows.latest_row(node);
+    if (row != nullptr && row->held(stream.id) > appended.count) return false;
+  }
+  RARE_PATH("intake: a batch waits out an outage");
   const Instant delivered = std::max(state_.store.delivered_seal(stream.id), stream.floor);
   return gate == Resumption::Gate::shut || (appended.count > state_.rows.delivered(stream.id) &&
                                             appended.seal > delivered + timing::outage);
