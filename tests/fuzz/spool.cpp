@@ -98,6 +98,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (const auto& [path, bytes] : files) site.disk.put(path, bytes);
 
   Context context(site, site.setup(), Site::catalog(), after(1min));
+  context.clock_confirmed = true;  // Until then, nothing is read back.
   context.now = after(1min);
   context.clock = context.now.wall;
   context.clock_read_at = context.now.steady;
