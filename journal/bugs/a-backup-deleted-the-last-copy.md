@@ -23,6 +23,10 @@ or a rare backup followed by a scheduled prune would delete a dropped dataset at
 Also, a restore that another had taken over could look up a dataset that the other had dropped, and crash. Pausing one restore at random while another ran crashed it in 8 of 145 tries.
 It now checks that the catalogue is still its own (`test_rival_restores.py`).
 
+**Found by a later try.** One flipped byte in `manifest` cost every earlier copy. The manual says to delete a damaged file, and the next backup then took the folder for an interrupted first one,
+deleted the dropped datasets and exited 0. Refusing such a folder would have kept files that nothing could restore, so the manifest has a twin. The twin is used only once `manifest` is gone:
+0.6.0 does not update it, so it must not stand in silently for a damaged one.
+
 **Wrong guess.** A first version read the log to see whether the expired span had any record, for a horizon that moves through the time before a dataset began. It does not move there, so that was deleted.
 
 **Not taken.** Dropping a copy that its two neighbours cover between them. A late record can be in the middle one alone.

@@ -206,6 +206,19 @@ def test_a_damaged_earlier_copy_is_named_and_harms_nothing_else(
     assert kept(trio, dropped) == ["b"]
 
 
+@pytest.mark.parametrize("name", ["manifest", "manifest.twin"])
+def test_earlier_copies_outlive_a_damaged_manifest(
+        trio: Cluster, make_cluster: MakeCluster, dropped: Path, name: str) -> None:
+    (dropped / name).write_bytes(bytes(100))
+    assert name in trio("backup", "--check", dropped, expect=7).stderr
+    (dropped / name).unlink()
+    back_up(trio, dropped)
+    assert (dropped / name).exists() and kept(trio, dropped) == ["a", "b"]
+    new = make_cluster(groups=1)
+    new("restore", "--from", dropped, "--dataset", "a")
+    assert values(archived(new, "a")) == [1, 2]
+
+
 def test_minutes_are_never_taken_where_months_may_be_meant(trio: Cluster, dropped: Path) -> None:
     for command in (("dataset", "set", "live", "--retention"),
                     ("dataset", "create", "west", "--retention"),

@@ -15,6 +15,10 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view manifest_name = "manifest";
 
+// Without a manifest no file could be restored, and the next backup would delete the earlier
+// copies.
+constexpr std::string_view twin_name = "manifest.twin";
+
 // It is the lock, and tells a backup from a folder of someone else's files.
 constexpr std::string_view mark_name = "freezeframe-backup";
 
@@ -62,7 +66,18 @@ Result<std::unique_ptr<BackupFolder>> BackupFolder::open(const fs::path& path, U
 }
 
 Result<std::optional<Manifest>> BackupFolder::manifest() const {
-  Result<Manifest> loaded = storage::Folder{disk_.get(), "."}.load<Manifest>(manifest_name);
+  std::optional<Manifest> found = TRY(load_manifest(manifest_name));
+  if (found) return found;
+  return load_manifest(twin_name);
+}
+
+Result<> BackupFolder::check_twin() const {
+  TRY(load_manifest(twin_name));
+  return {};
+}
+
+Result<std::optional<Manifest>> BackupFolder::load_manifest(std::string_view name) const {
+  Result<Manifest> loaded = storage::Folder{disk_.get(), "."}.load<Manifest>(name);
   if (!loaded && loaded.error().code == ErrorCode::not_found) return std::nullopt;
   if (!loaded) {
     const ErrorCode code = loaded.error().code;
@@ -78,7 +93,9 @@ Result<std::optional<Manifest>> BackupFolder::manifest() const {
 
 Result<> BackupFolder::commit(Manifest manifest) {
   manifest.version = manifest.version_needed();
-  return storage::Folder{disk_.get(), "."}.save(manifest_name, manifest);
+  const storage::Folder top{disk_.get(), "."};
+  TRY(top.save(manifest_name, manifest));
+  return top.save(twin_name, manifest);
 }
 
 Result<> BackupFolder::drop_groups(const std::function<bool(GroupId)>& is_wanted) {

@@ -19,7 +19,9 @@ class BackupFolder {
   // `unsafe` if a backup is being written there, or if it is to be written and holds other things.
   static Result<std::unique_ptr<BackupFolder>> open(const std::filesystem::path& path, Use use);
 
-  Result<std::optional<Manifest>> manifest() const;  // Empty if no backup has been completed.
+  // Empty if no backup has been completed. Its twin stands in for one that has been deleted.
+  Result<std::optional<Manifest>> manifest() const;
+  Result<> check_twin() const;
 
   // Makes this the backup. It deletes nothing.
   Result<> commit(Manifest manifest);
@@ -59,6 +61,7 @@ class BackupFolder {
   BackupFolder(std::filesystem::path path, Descriptor lock, std::unique_ptr<Disk> disk)
       : path_(std::move(path)), lock_(std::move(lock)), disk_(std::move(disk)) {}
 
+  Result<std::optional<Manifest>> load_manifest(std::string_view name) const;
   tl::unexpected<Error> blame(GroupId group, FileName name, std::string_view why) const;
 
   std::filesystem::path path_;

@@ -160,6 +160,7 @@ Result<Outcome> list(const std::filesystem::path& folder) {
 Result<Outcome> check(const std::filesystem::path& folder) {
   const Contents contents = TRY(Contents::open(folder));
   Outcome outcome = outcome_of(*contents.folder, contents.manifest, contents.catalog);
+  TRY(contents.folder->check_twin());
   outcome.bytes = TRY(Inventory(*contents.folder, contents.manifest).read_through());
   return outcome;
 }
