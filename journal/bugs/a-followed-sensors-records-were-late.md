@@ -14,6 +14,9 @@ And a stream keeps its claim on a sensor that it has moved, so a successor waite
 | Guard the later groups' seals until the sensor is found | Alone, it would let a second writer of a live sensor stall those groups for a grace, which is why it was turned down before. |
 | Both | Chosen. With a rival, the guard lasts only until the tail has been read, which is one round trip. |
 
+**Found by a later try.** A script that had written only untimed records to another sensor of the later group went idle there, and closed the stream that had the guard.
+Every record of the outage was `late` again. A guard, or a visit, now keeps a stream open whatever else the writer has in that group (`test_followed_sensors.py`).
+
 **Tests.** `FollowedSensor.*` and `KilledScriptsSuccessor.SavesAMovedSensorsRecordsThroughAnOutageOfItsFormerGroup`.
 
 **Cost.** A script that writes a moved sensor costs one more term in each of that sensor's later groups. While such a writer waits for a former group, the later groups'

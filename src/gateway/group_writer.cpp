@@ -280,8 +280,8 @@ bool GroupWriter::wants_stream() const {
   if (!is_quiet()) return true;
   if (finishing_) return false;
   // A successor may have to follow a sensor through other groups before it is back in this one.
-  if (!group_.sensors.any_present())
-    return group_.stream.opened() ? awaits_a_sensor_ || sealer_.guard() : visiting_;
+  if (group_.stream.opened() ? sealer_.guard().has_value() : visiting_) return true;
+  if (!group_.sensors.any_present()) return group_.stream.opened() && awaits_a_sensor_;
   return !is_idle() || expects_times();
 }
 
@@ -339,7 +339,7 @@ void GroupWriter::start_or_end_streams() {
   // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
   const bool rests = is_idle() && is_quiet() && group_.sensors.any_present();
   group_.claims.set_resting(rests);
-  if (rests && wanted && group_.stream.has_claims()) {
+  if (rests && wanted && group_.stream.has_claims() && !sealer_.guard()) {
     RARE_PATH("gateway: an idle script lets go");
     group_.stream.leave();
     on_closed();
