@@ -39,7 +39,7 @@ Result<Waits> find_waits(Admin& admin) {
   Waits waits;
   for (const auto& [id, group] : survey.catalog->groups) {
     const GroupStatus& status = survey.status.at(id);
-    if (!lacks_majority(group, status)) continue;
+    if (!lacks_majority(group, status) && !waits_on_a_split(group, status)) continue;
     if (std::optional<Holdup> holdup = holdup_of(survey, group)) waits.all.push_back(*holdup);
     if (!trusting_disks_would_help(group, status)) continue;
     for (const auto& [node, replica] : status) waits.helped[id].push_back(node);
@@ -61,7 +61,8 @@ Result<> trust(Admin& admin, std::map<GroupId, Nodes> waiting) {
     for (const auto& [id, status] :
          admin.ask_replicas(waiting, Amend{.trust_disks = true}, timing::answer_wait)) {
       const auto verified = [](const auto& each) { return is_verified(each.second); };
-      if (std::ranges::count_if(status, verified) >= 2) waiting.erase(id);
+      if (std::ranges::count_if(status, verified) >= 2 && !has_open_split(status))
+        waiting.erase(id);
     }
     if (waiting.empty()) return {};
     std::this_thread::sleep_for(ask_every);

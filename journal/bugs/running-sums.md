@@ -21,3 +21,6 @@ wrong version ended beneath another replica's report, and so seemed to agree wit
 **What is left.** The checksum does not withstand a sought collision. A split stream together with a disk put back from an old copy is not covered. The model has no restarts, and the simulator's writers never split a stream; `SplitAmongFaults` does, among pauses, losses and restarts.
 
 **Tests.** `SplitStream.*`, `SplitAmongFaults.*`, `test_replicas_agree_whatever_a_writer_sends_each`, and `model/split.pml`.
+
+**Found by a later try.** A group that waited on a split could not be recovered. Two of its replicas were verified, so `recover` said that no group was waiting, and `status` blamed the writer's clock.
+A replica's status now marks the stream, and both commands go by that (`test_split_recovery.py`).

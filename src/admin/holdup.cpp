@@ -77,6 +77,28 @@ Holdup without_majority(const Group& group, const GroupStatus& status) {
                                        : ", or see 'A lost group' in docs/operations.md")};
 }
 
+const Stream* split_stream_in(const GroupStatus& status) {
+  for (const auto& [node, replica] : status) {
+    if (!is_verified(replica)) continue;
+    for (const Stream& stream : replica.config->streams) {
+      if (stream.split && !stream.closed) return &stream;
+    }
+  }
+  return nullptr;
+}
+
+Holdup held_by_split(const Group& group, const GroupStatus& status) {
+  const Nodes third = replicas_where(group, status, is_unverified);
+  return {.group = group.id,
+          .kind = Kind::replica,
+          .nodes = third,
+          .why = fmt::format("gateway '{}' has sent the replicas of {} different batches, and only "
+                             "the disk of {} can tell which count. Bring it back with its data, or "
+                             "run `freezeframe recover --trust-disks`",
+                             split_stream_in(status)->owner, describe_group(group.id),
+                             describe_nodes(third))};
+}
+
 // The others can go on without one full disk, unless they are too few.
 std::optional<Holdup> held_by_disks(const Group& group, const GroupStatus& status) {
   const auto is_full = [](const ReplicaStatus* replica) { return replica && replica->full; };
@@ -214,6 +236,7 @@ std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
   if (best != nullptr && best->config->finished()) return std::nullopt;
   if (std::optional<Holdup> holdup = held_by_disks(group, status)) return holdup;
   if (best == nullptr || lacks_majority(group, status)) return without_majority(group, status);
+  if (waits_on_a_split(group, status)) return held_by_split(group, status);
   if (group.id == directory_group) return std::nullopt;
   if (best->config->settings.kind == DatasetKind::live) {
     if (std::optional<Holdup> holdup = held_by_clocks(group, status)) return holdup;
@@ -238,7 +261,18 @@ bool lacks_majority(const Group& group, const GroupStatus& status) {
   return group.roster.size() < majority + replicas_where(group, status, is_unverified).size();
 }
 
+bool has_open_split(const GroupStatus& status) { return split_stream_in(status) != nullptr; }
+
+bool waits_on_a_split(const Group& group, const GroupStatus& status) {
+  const auto cannot_tell = [](const ReplicaStatus* replica) {
+    return is_unverified(replica) && !is_intact(replica);
+  };
+  return has_open_split(status) && !lacks_majority(group, status) &&
+         !replicas_where(group, status, cannot_tell).empty();
+}
+
 bool trusting_disks_would_help(const Group& group, const GroupStatus& status) {
+  if (waits_on_a_split(group, status)) return true;
   const std::size_t out = replicas_where(group, status, is_out).size();
   const std::size_t intact = replicas_where(group, status, is_intact).size();
   const bool recovers_by_itself = out == 0 && intact >= majority;

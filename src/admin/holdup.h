@@ -42,6 +42,12 @@ Result<> check_nothing_is_lost(const Survey& survey);
 // Whether fewer than two of its replicas have caught up and answer.
 bool lacks_majority(const Group& group, const GroupStatus& status);
 
+// Whether a writer has sent the replicas different batches, and no term has closed its stream yet.
+bool has_open_split(const GroupStatus& status);
+
+// W4. Then the group waits for its third replica, if that is down or has lost its disk.
+bool waits_on_a_split(const Group& group, const GroupStatus& status);
+
 // Whether the group waits for a replica or a disk, and `recover --trust-disks` would end the wait.
 bool trusting_disks_would_help(const Group& group, const GroupStatus& status);
 
