@@ -28,3 +28,8 @@ if either side's count says that it has outlived the retention.
 and the half megabyte after it goes with the copy, as nobody can say whether it was delivered. A peer of 0.6.0 that copies a merged base does not know which spans lack late entries.
 
 **Tests.** `Merge.*`, `RandomDamage.*`, `Retention.ARepairOfAnIndexKeepsWhatNoPeerHas`, `LostHold.StrandsNoReplicaWhoseNewcomerIsAsFarBehind`, and `model/expiry.pml`.
+
+**Found by a later try.** The merge kept such a span, and then a move for spread, `replace` or a backup lost it. A replica that was down while the retention was short has its peers' horizon
+and its own span beneath that, but newcomers and backups ranked their sources by the horizon alone. They now rank by the time that is kept in all, in the same field, and the directory
+moves another replica than the one that keeps the most (`test_sole_keepers.py`). Sending the spans themselves would be exact, but would put them in every Hello.
+So if two replicas each have a different span alone, a newcomer or a backup gets only one's.

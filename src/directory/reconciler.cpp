@@ -345,8 +345,9 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, c
 Edits Reconciler::review_spread(const Catalog& catalog, Now now) {
   if (PutNodes news = nodes_.news_for(catalog, now); !news.nodes.empty()) return {std::move(news)};
   const auto size_of = [&](const Group& group) { return size_if_idle(catalog, group); };
+  const auto keeper_of = [&](const Group& group) { return sole_keeper(watches_[group.id].status); };
   spread_at_ = now.steady + quiet_interval(catalog);
-  const std::optional<Group> moving = spreader_.next_step(catalog, nodes_, size_of, now);
+  const std::optional<Group> moving = spreader_.next_step(catalog, nodes_, size_of, keeper_of, now);
   if (!moving) return {};
   spreading_.insert(moving->id);
   spread_at_ = now.steady;

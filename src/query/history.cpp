@@ -157,7 +157,17 @@ class StoredHistory final : public History {
     const Instant expiry = retention_.expiry(std::max(holdings_.below_frontier(), base()));
     return {compactor_.settings_in_force(),
             without(retention_.holds(), holdings_.base->kept_with_late_view()),
-            horizon() > expiry ? horizon() : beginning_of_time};
+            horizon() > expiry ? horizon_less_older_spans() : beginning_of_time};
+  }
+
+  // One that was away while the retention was short has its peers' horizon, and its own spans
+  // beneath that. They must count, or a newcomer or a backup would copy a peer that lacks them.
+  Instant horizon_less_older_spans() const {
+    const Spans older = without(common(holdings_.base->kept, {{beginning_of_time, horizon()}}),
+                                retention_.spans_for_holds());
+    Instant instant = horizon();
+    for (const Hold& span : older) instant -= span.to - span.from;
+    return std::max(instant, beginning_of_time + 1ns);
   }
 
   void deliver(StreamId stream, std::uint64_t count) override {
