@@ -158,8 +158,8 @@ class KeySearch {
   bool tick_off(std::size_t place, const Records& records, std::size_t row, Verdict verdict) {
     if (found_[place]) return false;
     if (!fingerprints_.empty()) {
-      fingerprints_[place] =
-          fingerprint_of(records.time[row], records.values_of(row), verdict == Verdict::future);
+      fingerprints_[place] = fingerprint_of(records.time[row], records.flags[row],
+                                            records.values_of(row), verdict == Verdict::future);
     }
     found_[place] = true;
     --left_;

@@ -15,18 +15,23 @@ constexpr bool is_content_key(const Key& key) {
   return is_automatic(key) && key.seq - automatic_seq_min < content_keys;
 }
 
+// What the device said of a frame, such as that its values are bad. No gateway changes these flags.
+constexpr std::uint32_t status_of(std::uint32_t flags) { return flags >> flag::device_shift; }
+
 // Keys are made of this, so it must never change.
-inline std::uint64_t content_hash(SensorTime time, ByteSpan values) {
-  return checksum(values, static_cast<std::uint64_t>(time.time_since_epoch().count()));
+inline std::uint64_t content_hash(SensorTime time, std::uint32_t flags, ByteSpan values) {
+  return checksum(values, static_cast<std::uint64_t>(time.time_since_epoch().count())) +
+         status_of(flags);
 }
 
-inline Key content_key(SensorId sensor, SensorTime time, ByteSpan values) {
-  return {sensor, 0, automatic_seq_min + content_hash(time, values) % content_keys};
+inline Key content_key(SensorId sensor, SensorTime time, std::uint32_t flags, ByteSpan values) {
+  return {sensor, 0, automatic_seq_min + content_hash(time, flags, values) % content_keys};
 }
 
 // The sum of these over a run of keys shows whether two parties have the same frames under them.
-inline std::uint64_t fingerprint_of(SensorTime time, ByteSpan values, bool is_future) {
-  const std::uint64_t hash = content_hash(time, values);
+inline std::uint64_t fingerprint_of(SensorTime time, std::uint32_t flags, ByteSpan values,
+                                    bool is_future) {
+  const std::uint64_t hash = content_hash(time, flags, values);
   return is_future ? ~hash : hash;
 }
 

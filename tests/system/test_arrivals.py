@@ -1,6 +1,7 @@
 """A frame is judged by when it came, through any number of restarts, and none is thrown away."""
 
 import subprocess
+import threading
 import time
 from collections import Counter
 
@@ -8,11 +9,12 @@ import pytest
 from clocks import Clock
 from gateways import listing
 from harness import PROGRAM, Cluster, eventually
+from known_bugs import known_bug
 from nodes import paused
 from pmu import RATE
-from scripted_pmu import Counting, magnitude
+from scripted_pmu import PERIOD_NS, Counting, Scripted, data, magnitude
 from site_gateway import Gateway, final_records, late_log
-from usage import sleep_until
+from usage import picture, sleep_until
 
 
 def send_for(device: Counting, reports: int, ahead: int = 0) -> None:
@@ -114,3 +116,50 @@ def test_frames_that_repeat_a_time_are_logged_once_and_replace_nothing(
                   if each["reason"] != "late") == [(place, "conflict") for place in counting.wild]
     assert not set(counting.wild) & set(map(magnitude, final_records(trio, "--with-late")))
     assert [each["lost"] for each in totals] == [0] * len(names)
+
+
+@pytest.mark.parametrize("names", [["site"], ["one", "other"]], ids=["alone", "in-a-pair"])
+def test_frames_that_differ_only_in_their_stat_are_all_kept(trio: Cluster,
+                                                            names: list[str]) -> None:
+    """Only the last link, which in a pair is the standby's, gets the two that repeat a time."""
+    repeated: list[int] = []
+    due = threading.Event()
+
+    def report(number: int, link: int) -> bytes:
+        stats = [0]
+        if due.is_set() and not repeated and link == len(names) - 1:
+            repeated.append(number)
+            stats += [0x8000, 0x4000]
+        return b"".join(data(number, (stat, 5)) for stat in stats)
+
+    def conflicts() -> list[str]:
+        return sorted(each["flags"][-1] for each in late_log(trio) if each["reason"] == "conflict")
+
+    trio("dataset", "set", "live", "--lateness", "1s")
+    with Scripted(report) as device:
+        text = f'slot = "site"\nstandby = {str(len(names) > 1).lower()}\n' + listing(device)
+        for name in names:
+            Gateway(trio, text, name)
+        due.set()
+        eventually(lambda: conflicts() == ["device=0x4000", "device=0x8000"], 15)
+    instant = f"@{repeated[0] * PERIOD_NS}"
+    assert [each["flags"] for each in picture(trio, instant, "--with-late")] == [[]]
+
+
+@known_bug("its copy is taken for the report beside it, and so for another frame", "== [7]")
+def test_a_frame_just_off_the_grid_that_comes_again_is_kept_once(trio: Cluster) -> None:
+    strays: list[bytes] = []
+    due = threading.Event()
+
+    def report(number: int, _: int) -> bytes:
+        if due.is_set():
+            strays.append(strays[0] if strays else data(number, (0, 7), micros=3000))
+        return data(number, (0, 5)) + (strays[0] if len(strays) in (1, 3) else b"")
+
+    trio("dataset", "set", "live", "--lateness", "1s")
+    with Scripted(report) as device:
+        gateway = Gateway(trio, listing(device))
+        due.set()
+        eventually(lambda: len(strays) > RATE // 2)
+        gateway.stop()
+    assert [place for place, _ in entries(trio).elements() if place == 7] == [7]

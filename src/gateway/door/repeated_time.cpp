@@ -19,12 +19,14 @@ bool came_when_due(const Context& context, const Offer& frame, Instant base, con
 bool is_another_frame(const Context& context, const Offer& frame, Instant base,
                       const Arrival& arrival, const Judged& first) {
   if (!context.setup.options.session_of || is_content_key(frame.key)) return false;
-  return !is_retry_of(frame, first.record) || came_when_due(context, frame, base, arrival, first);
+  return !is_retry_of(frame, first.record) ||
+         status_of(frame.flags) != status_of(first.record.flags) ||
+         came_when_due(context, frame, base, arrival, first);
 }
 
 // A `future` frame has no instant. A step of the clock that was taken out gives a later one.
 void give_way(Offer& frame, Instant base, const Judged& first) {
-  frame.key = content_key(frame.key.sensor, frame.time, frame.values);
+  frame.key = content_key(frame.key.sensor, frame.time, frame.flags, frame.values);
   const bool either_is_future = first.verdict == Verdict::future || (frame.flags & came_early) != 0;
   if (!either_is_future && base <= first.record.stamp.instant + device_step_min / 2)
     frame.flags |= repeats_an_instant;

@@ -239,7 +239,7 @@ std::optional<std::size_t> Lookup::compared_run_of(const Key& key) const {
 void Lookup::compare(const Offer& frame) {
   if (const std::optional<std::size_t> run = compared_run_of(frame.key)) {
     round_->fingerprints[*run] -=
-        fingerprint_of(frame.time, frame.values, (frame.flags & came_early) != 0);
+        fingerprint_of(frame.time, frame.flags, frame.values, (frame.flags & came_early) != 0);
   }
 }
 

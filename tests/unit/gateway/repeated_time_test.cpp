@@ -8,7 +8,7 @@ namespace freezeframe::gateway {
 namespace {
 
 Key content_key_of(const Reading& frame) {
-  return content_key(frame.sensor, SensorTime{frame.time->time_since_epoch()},
+  return content_key(frame.sensor, SensorTime{frame.time->time_since_epoch()}, 0,
                      {reinterpret_cast<const std::uint8_t*>(&frame.value), sizeof frame.value});
 }
 
