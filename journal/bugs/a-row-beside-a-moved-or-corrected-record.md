@@ -8,12 +8,22 @@ A correction that first passes a second during the outage cannot be seen by the 
 
 **Test.** `test_a_corrected_backlog_takes_the_place_of_the_rows[100]`. **Cost.** One picture of the sensor for each file.
 
-**The move is not fixed.** Its test is still expected to fail. Each of these was worked through, and none was built:
+**The move.** A replica seeks a row's rival only in its own group. These were worked through:
 
 | Design | What it needs |
 |---|---|
-| The reader sends one group's rivals with its question to the other | A read before every read with late records. The groups expire apart, so a rival can go before its row, and a revision would change. |
-| A retraction in the row's group, stamped at the row's time | Expiry then keeps the two together. But a gateway must log in two groups before one verdict, replicas must agree on when they know of retractions, and listings must hide them. |
-| A late record is logged in the group that had its sensor at its base time, and so is a row | No new stored form, and no change to any view or earlier revision. A gateway needs a side stream in a former group, and rule L5 must hold there. |
+| A retraction in the row's group, stamped at the row's time | A gateway must log in two groups before one verdict, replicas must agree on when they know of retractions, and listings must hide them. |
+| A late record is logged in the group that had its sensor at its base time, and so is a row | A gateway needs a side stream in a former group, and rule L5 must hold there. It was the first choice, but it adds most to the gateway. |
+| The reader drops rows from the merged answer, by reading a second to either side | That second may be outside a hold. Every held file of a sensor that was later moved would be `expired` at its ends. Summaries would be worked out twice. |
+| The reader sends one group's rivals to the other | A whole backlog in every request. |
+| **The reader sends the rows to the sensor's groups, and reads again without those that have a rival** | Two kinds of question, and no change to a gateway or to what is stored. Built: `src/reader/given_way.h`. |
 
-The last is the smallest, and the one to build.
+**A wrong guess.** Any rule in the reader was thought unsound, since groups expire apart. But expiry never looked at whether a rival or a row exists: it keeps each record that a kept row *could* give way to,
+and lets a row stand in only for what its rival would hide too. So that holds across groups. Only the reader could not see what is kept just outside a hold, which is why the replica does the matching.
+
+Revisions must keep their answers, so only rows with a new bit in their keys give way so. The import sets it once every replica has said that it knows of it. A reader of 0.6.0 still shows both.
+
+**Tests.** `TwoGroups.*` splits the model's keys between two groups with different retentions, a hold and corrections. `test_rows_of_moved_sensors.py` has the orders of file, move and backlog, and a hold's ends.
+
+**Cost.** Only reads with late records of sensors that have moved pay. A range or a summary makes one more round trip; if it has rows, it reads them twice more. A picture makes one more if it would show a row,
+and two for each row of a sensor that gives way in turn. Rows that have given way travel as runs, of which a read may have 32,768.

@@ -84,6 +84,7 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
               answer_wanted,      proposes ? Term{} : state_.vote.promised};
   hello.knows_side_streams = true;
   hello.knows_wide_rows = true;
+  hello.knows_given_way = true;
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
   hello.keeping = state_.store.keeping();
@@ -159,6 +160,8 @@ Names PeerTable::names() const {
 Nodes PeerTable::know_side_streams() const { return those_that(&Hello::knows_side_streams); }
 
 Nodes PeerTable::know_wide_rows() const { return those_that(&Hello::knows_wide_rows); }
+
+Nodes PeerTable::know_given_way() const { return those_that(&Hello::knows_given_way); }
 
 Nodes PeerTable::those_that(bool Hello::*know) const {
   Nodes nodes{state_.self};

@@ -32,6 +32,19 @@ Result<> take_wanted(const LateEntries& entries, const LateLog::Scan& scan,
   return rows.empty() ? Result<>() : take(entries, rows);
 }
 
+bool is_among(std::span<const GivenWay> runs, const RangePosition& row) {
+  const auto start = [](const GivenWay& run) { return sensor_then_position(run.first); };
+  const auto after = std::ranges::upper_bound(runs, sensor_then_position(row), {}, start);
+  return after != runs.begin() && after[-1].first.key.sensor == row.key.sensor &&
+         row <= after[-1].last && gives_way_across_groups(row.key);
+}
+
+bool may_have_rows(const Outline& outline, const Selection& sensors) {
+  return std::ranges::any_of(outline.keys, [&](const Outline::Keys& keys) {
+    return is_amendment(keys.greatest) && selects(sensors, keys.greatest.sensor);
+  });
+}
+
 }  // namespace
 
 // The latest entries found so far, and the sensors for which a later one may yet be found.
@@ -238,12 +251,14 @@ Result<std::shared_ptr<const FirstEntries>> LateLog::first_entries(const Section
   return made;
 }
 
-// Leaves out the amendments that have given way by that revision.
 Result<std::vector<std::uint32_t>> LateLog::rows_that_stand(const Records& records,
                                                             std::span<const std::uint32_t> rows,
                                                             Instant revision) {
   // The narrow search is much the cheaper, and mostly leaves nothing for the other.
-  const auto rest = TRY(rows_that_stand(Rivals(records, rows, false), revision));
+  auto rest = TRY(rows_that_stand(Rivals(records, rows, false), revision));
+  if (!given_way_.empty()) {
+    std::erase_if(rest, [&](auto row) { return is_among(given_way_, position_of(records, row)); });
+  }
   return rows_that_stand(Rivals(records, rest, true), revision);
 }
 
@@ -289,6 +304,7 @@ Result<> LateLog::scan_parts(const Scan& scan, const Take& take) {
         return outline->times_of(sensor).meets(scan.after, scan.through);
       };
       if (std::ranges::none_of(*scan.sensors, is_there)) continue;
+      if (scan.skips_parts_without_rows && !may_have_rows(*outline, scan.sensors)) continue;
     }
     TRY(scan_part(part, scan, take));
   }

@@ -5,6 +5,7 @@
 // others. A conflict is nobody's first entry, and is never a repeat.
 //
 // A row that a file added gives way to the sensor's own record of its time, once that is logged.
+// If the record is in another group, the query says so.
 #pragma once
 
 #include "history/late_file.h"
@@ -24,6 +25,7 @@ class LateLog {
       : sections_(sources.rejected),
         caches_(*sources.caches),
         late_frontier_(sources.late_frontier),
+        given_way_(sources.given_way),
         tree_(tree),
         reader_(reader) {}
 
@@ -39,8 +41,14 @@ class LateLog {
     Revision revision;
     // Whether an entry with this base time is still of use. Parts are read in order of their least.
     std::function<bool(Instant)> wants = [](Instant) { return true; };
+    bool skips_parts_without_rows = false;  // Those to which no file has added any.
   };
   Result<> scan(const Scan& scan, const Take& take);
+
+  // Leaves out the amendments that have given way by that revision. They may be another group's.
+  Result<std::vector<std::uint32_t>> rows_that_stand(const Records& records,
+                                                     std::span<const std::uint32_t> rows,
+                                                     Instant revision);
 
   // For each selected sensor, the latest entry by `at` that the view shows, if it is later than the
   // sensor's record in `picture`. By sensor.
@@ -75,9 +83,6 @@ class LateLog {
   Result<> walk_blocks(Instant after, Instant through, const LateFile::Take& take);
   Result<std::shared_ptr<const FirstEntries>> first_entries(const Section& section);
   Result<> scan_parts(const Scan& scan, const Take& take);
-  Result<std::vector<std::uint32_t>> rows_that_stand(const Records& records,
-                                                     std::span<const std::uint32_t> rows,
-                                                     Instant revision);
   Result<std::vector<std::uint32_t>> rows_that_stand(Rivals rivals, Instant revision);
   Result<Records> latest_entries(const Records& picture, Instant at, const Selection& sensors,
                                  Instant revision);
@@ -88,6 +93,7 @@ class LateLog {
   const SectionList& sections_;
   Caches& caches_;
   const Instant late_frontier_;
+  const std::span<const GivenWay> given_way_;
   Tree& tree_;
   BatchReader& reader_;
 };

@@ -3,6 +3,7 @@
 
 #include "history/late_file.h"
 #include "history/sections.h"
+#include "wire/query.h"
 
 namespace freezeframe::storage {
 
@@ -30,6 +31,7 @@ struct Sources {
   SectionList rejected;  // For whatever reads the late log.
   std::shared_ptr<Caches> caches;
   Instant late_frontier = beginning_of_time;  // As it was when those were listed.
+  std::span<const GivenWay> given_way;        // The query's own.
 };
 
 // If the reader must stay in memory and cannot, this fails as `overloaded`.

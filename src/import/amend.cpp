@@ -77,13 +77,19 @@ Result<> check_units_are_known(const Recording& recording, const Sensor& sensor)
   return {};
 }
 
+// Which of the newer keys every replica knows of (wire/amendment_keys.h).
+struct RowKeys {
+  bool wide = false;
+  bool across_groups = false;
+};
+
 // One recording on its way to the late log.
 struct Cursor {
   const Recording* recording = nullptr;
   const Sensor* sensor = nullptr;
   std::vector<bool> stored;  // For each row, whether it is left out.
   GroupId group{};
-  bool wide = false;
+  RowKeys known;
   RowsByTime by_time{*recording};
   std::size_t row = 0;
 
@@ -95,8 +101,9 @@ struct Cursor {
     const bool leap = (recording->flags_of(row) & flag::leap_second) != 0;
     const Duration apart =
         Duration(by_time.sharing_before(row)) + (leap ? same_report_within / 2 : 0ns);
-    return amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart,
-                         wide);
+    const Key key = amendment_key(
+        sensor->id, Instant(recording->times[row].time_since_epoch()) + apart, known.wide);
+    return known.across_groups ? across_groups(key) : key;
   }
 
   void take_turn(BatchContent& content) {
@@ -118,8 +125,8 @@ struct Cursor {
 class Amendment {
  public:
   Amendment(const std::vector<ImportSource>& sources, const ImportOptions& options, Admin& admin,
-            Reader& reader, bool wide)
-      : sources_(sources), options_(options), admin_(admin), reader_(reader), wide_(wide) {}
+            Reader& reader, RowKeys row_keys)
+      : sources_(sources), options_(options), admin_(admin), reader_(reader), row_keys_(row_keys) {}
 
   Result<ImportReport> run() {
     Duration longest_delay = TRY(greatest_ever("lateness", dataset().lateness));
@@ -341,8 +348,9 @@ class Amendment {
   }
 
   // In order of time, as a gateway would have logged them, so that one file of the late log has a
-  // whole picture. A row can give way only within its group, so it goes where the sensor's gateway
-  // now logs. The catalogue's group will not do: until the move is made, a reader may not ask it.
+  // whole picture. A row gives way most cheaply within its group, so it goes where the sensor's
+  // gateway now logs. The catalogue's group will not do: until the move is made, a reader may not
+  // ask it.
   Result<> write(std::vector<Recording> recordings) {
     const Instant stable = TRY(finder_->catch_up());
     const std::map<SensorId, GroupId> moved = TRY(moved_sensors(reader_, stable, patient()));
@@ -357,7 +365,7 @@ class Amendment {
       const GroupId group = move != moved.end() ? move->second : sensor->home();
       if (catalog_->find(group) == nullptr)
         return fail(ErrorCode::unavailable, "the catalogue lacks group {}", raw(group));
-      TRY(mark_stored(cursors.emplace_back(Cursor{&recording, sensor, {}, group, wide_})));
+      TRY(mark_stored(cursors.emplace_back(Cursor{&recording, sensor, {}, group, row_keys_})));
       for (const std::size_t earlier : cursors_of[sensor->id])
         mark_shared(cursors[earlier], cursors.back());
       cursors_of[sensor->id].push_back(cursors.size() - 1);
@@ -393,7 +401,7 @@ class Amendment {
   const ImportOptions& options_;
   Admin& admin_;
   Reader& reader_;
-  const bool wide_;  // Of the rows' keys.
+  const RowKeys row_keys_;
   CatalogPtr catalog_ = admin_.cached();
   const CatalogPtr first_catalog_ = catalog_;
   CapturedNames names_{first_catalog_->find(options_.dataset)};
@@ -422,10 +430,12 @@ Result<ImportReport> amend_dataset(const std::string& cluster_file,
                 "'{}' is an archive, and only a live dataset can be amended: use --dataset",
                 options.dataset);
   }
-  const bool wide =
-      TRY(all_know_wide_rows(*catalog, *catalog->find(options.dataset), admin->status()));
+  const Dataset& dataset = *catalog->find(options.dataset);
+  const ClusterStatus status = admin->status();
+  const RowKeys row_keys{TRY(all_know_wide_rows(*catalog, dataset, status)),
+                         all_know_given_way(*catalog, dataset, status)};
   const auto reader = TRY(Reader::connect(cluster_file, options.dataset));
-  return Amendment(sources, options, *admin, *reader, wide).run();
+  return Amendment(sources, options, *admin, *reader, row_keys).run();
 }
 
 }  // namespace freezeframe

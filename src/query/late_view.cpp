@@ -1,5 +1,7 @@
 #include "query/late_view.h"
 
+#include <numeric>
+
 #include "history/late_log.h"
 #include "history/page.h"
 #include "query/late_changes.h"
@@ -15,12 +17,18 @@ void flag_as_late(Records& records) {
 // The first entries of a range.
 Result<RangePage> late_page(Sources& sources, BatchReader& reader, const RangeQuery& query) {
   PageBuilder builder(query);
-  const LateLog::Scan scan{start_of(query), query.to, query.sensors, query.revision,
-                           [&](Instant time) { return builder.has_room_for(time); }};
+  const LateLog::Scan scan{start_of(query),
+                           query.to,
+                           query.sensors,
+                           query.revision,
+                           [&](Instant time) { return builder.has_room_for(time); },
+                           query.file_rows_only};
   const auto take = [&](const LateEntries& entries, std::span<const std::uint32_t> rows) {
     LateEntries some = entries.only(rows);
     // What is left only for the sake of a picture has expired all the same.
     some.keep_where([&, &base = sources.tree.base()](std::size_t row) {
+      if (query.file_rows_only && !gives_way_across_groups(position_of(some.records, row).key))
+        return false;
       return base.keeps_entry(some.logged[row], some.records.stamp[row], some.shows(row));
     });
     builder.add(some.records, some.reasons);
@@ -119,6 +127,10 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
 
 Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
                                     const RangeQuery& query) {
+  if (query.file_rows_only) {
+    const RangePage rows = TRY(late_page(sources, reader, query));
+    return RangeAnswer{SharedBytes(encoded(rows.records)), next_after(rows)};
+  }
   Page page = TRY(asks_for_changes(query) ? changes_page(sources, reader, query)
                                           : merged_page(sources, reader, query));
   std::vector<std::uint32_t> order = range_order(page.records);
@@ -136,6 +148,23 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
     page.records.append(unsorted, order);
   }
   return RangeAnswer{SharedBytes(encoded(page.records)), page.next};
+}
+
+Result<QueryAnswer> find_rivalled(Sources& sources, BatchReader& reader,
+                                  const PictureQuery& query) {
+  const Layout no_channels;
+  Records rows;
+  for (const auto& [position, time] : query.doubted)
+    rows.push_back({position.key, position.stamp, time, 0, &no_channels});
+  std::vector<std::uint32_t> all(rows.size());
+  std::iota(all.begin(), all.end(), 0);
+  const std::vector<std::uint32_t> standing =
+      TRY(LateLog(sources, sources.tree, reader).rows_that_stand(rows, all, *query.revision));
+  QueryAnswer answer{.body = PictureAnswer{SharedBytes(encoded(Records()))},
+                     .revision = query.revision,
+                     .knows_given_way = true};
+  std::ranges::set_difference(all, standing, std::back_inserter(answer.rivalled));
+  return answer;
 }
 
 Result<QueryAnswer> late_notice(Sources& sources, BatchReader& reader, const LateQuery& query) {

@@ -10,6 +10,9 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
                                     const PictureQuery& query);
 Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader, const RangeQuery& query);
 
+// For a query that has doubted rows.
+Result<QueryAnswer> find_rivalled(Sources& sources, BatchReader& reader, const PictureQuery& query);
+
 // For a LateQuery that wants sensors.
 Result<QueryAnswer> late_notice(Sources& sources, BatchReader& reader, const LateQuery& query);
 

@@ -49,12 +49,16 @@ Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Qu
   if (late_want_of(query) != LateQuery::Want::entries) {
     return late_notice(sources, reader, std::get<LateQuery>(query));
   }
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  if (picture != nullptr && !picture->doubted.empty())
+    return find_rivalled(sources, reader, *picture);
+  if (const auto* given_way = given_way_of(query)) sources.given_way = *given_way;
   const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
   QueryAnswer whole{.body = TRY(std::visit(answer_it, query)),
                     .revision = revision_of(query),
-                    .follows_plan = true};
+                    .follows_plan = true,
+                    .knows_given_way = true};
   TRY(keep_picked_channels(whole.body, channels_of(query)));
-  const auto* picture = std::get_if<PictureQuery>(&query);
   if (picture == nullptr) return whole;
   if (picture->last_only && picture->revision) {
     whole.late_sensors = TRY(LateLog(sources, sources.tree, reader).last_sensor());

@@ -17,6 +17,22 @@ Result<> check_thresholds(const Selection& sensors, const ChannelPlan& plan) {
               count);
 }
 
+Result<> check_rivals(const Query& query) {
+  if (!tells_of_rivals(query)) return {};
+  if (!revision_of(query)) return fail(ErrorCode::usage, "rows give way only at a revision");
+  const auto order = [](const GivenWay& rows) { return sensor_then_position(rows.first); };
+  if (!std::ranges::is_sorted(*given_way_of(query), {}, order))
+    return fail(ErrorCode::usage, "the rows that have given way must be sorted");
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  const auto is_sound = [](const FileRow& row) {
+    const auto [least, greatest] =
+        std::minmax({row.position.stamp.instant, Instant(row.time.time_since_epoch())});
+    return least > beginning_of_time && greatest < end_of_time;
+  };
+  if (picture == nullptr || std::ranges::all_of(picture->doubted, is_sound)) return {};
+  return fail(ErrorCode::usage, "a row's time is out of range");
+}
+
 }  // namespace
 
 const Selection& selection_of(const Query& query) {
@@ -61,6 +77,7 @@ Result<> make_safe(Query& query) {
     return fail(ErrorCode::usage, "the channels of a query must be sorted by sensor");
   }
   TRY(check_thresholds(selection_of(std::as_const(query)), channels_of(query)));
+  TRY(check_rivals(query));
   return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
                                [&](LateQuery& late) {
                                  late.range.revision.reset();

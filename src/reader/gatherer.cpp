@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "reader/given_way.h"
 #include "wire/picture_part.h"
 #include "wire/records_encoding.h"
 
@@ -128,11 +129,29 @@ void Gatherer::conclude(Attempt& last) {
     // Perhaps the whole roster has been replaced since the reader last heard from it.
     refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
   } else if (update([&](Placement& known) { return known.confirm(last.parts); })) {
-    last.request.receiver->finish(std::move(last.parts));
+    finish_or_seek_rivals(std::move(last.request), std::move(last.parts));
   } else {
     RARE_PATH("read: repeated with a newer placement");
     attempt(std::move(last.request));
   }
+}
+
+void Gatherer::finish_or_seek_rivals(Request request, Parts parts) {
+  std::vector<SensorId> moved;
+  if (!request.sought_rivals && !request.terms.frontier_only && may_show_file_rows(request.query)) {
+    moved =
+        update([&](Placement& known) { return known.moved_among(*selection_of(request.query)); });
+  }
+  if (moved.empty()) return request.receiver->finish(std::move(parts));
+  request.sought_rivals = true;
+  request.terms.wait = {};  // It takes as long as the rows need.
+  find_given_way(*this, request.query, std::move(moved), parts, request.terms,
+                 [this, request, parts](Result<RowsGivenWay> found) mutable {
+                   if (!found) return request.receiver->finish(fail(std::move(found.error())));
+                   if (!*found) return request.receiver->finish(std::move(parts));
+                   *given_way_of(request.query) = std::move(**found);
+                   attempt(std::move(request));
+                 });
 }
 
 void Gatherer::refresh_and_retry(Request request, Error error) {

@@ -73,6 +73,7 @@ class Gatherer {
     unsigned attempts = 0;
     unsigned refreshes = 0;
     std::uint64_t version = 0;  // Of the placement, at the latest attempt.
+    bool sought_rivals = false;
   };
   struct Attempt;
 
@@ -81,6 +82,7 @@ class Gatherer {
                std::shared_ptr<Records> earlier);
   void on_answer(Attempt& attempt, std::size_t part, Result<Answer> answer);
   void conclude(Attempt& last);
+  void finish_or_seek_rivals(Request request, Parts parts);
   void refresh_and_retry(Request request, Error error);
 
   Dispatcher& dispatcher_;

@@ -30,7 +30,8 @@ bool needs_plan(const Query& query) {
 
 // A replica ignores the fields that it does not know.
 bool is_understood(const Query& query, const QueryAnswer& answer) {
-  return (answer.follows_plan || !needs_plan(query)) && (answer.revision || !revision_of(query));
+  return (answer.follows_plan || !needs_plan(query)) && (answer.revision || !revision_of(query)) &&
+         (answer.knows_given_way || !tells_of_rivals(query));
 }
 
 }  // namespace

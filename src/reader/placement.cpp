@@ -49,6 +49,7 @@ void Placement::place(SensorId sensor, GroupId group) {
   if (raw(sensor) >= groups_by_sensor_.size()) groups_by_sensor_.resize(raw(sensor) + 1UL);
   Groups& groups = groups_by_sensor_[raw(sensor)];
   if (std::ranges::find(groups, group) == groups.end()) groups.push_back(group);
+  if (groups.size() > 1) moved_.insert(sensor);
   rosters_.try_emplace(group);
 }
 
@@ -116,6 +117,14 @@ Result<Parts> Placement::plan(Query query) const {
   return parts;
 }
 
+std::vector<SensorId> Placement::moved_among(const Selection& sensors) const {
+  if (!sensors) return {moved_.begin(), moved_.end()};
+  std::vector<SensorId> found;
+  std::ranges::copy_if(*sensors, std::back_inserter(found),
+                       [this](SensorId sensor) { return moved_.contains(sensor); });
+  return found;
+}
+
 bool Placement::confirm(const Parts& parts) {
   bool whole = true;
   for (const Part& part : parts) {
@@ -127,6 +136,7 @@ bool Placement::confirm(const Parts& parts) {
     labels_version_ = std::max(labels_version_, part.answer.content.labels_version);
     omissions_version_ = std::max(omissions_version_, part.answer.content.omissions_version);
     for (const MovedSensor& move : part.answer.content.moves) {
+      if (revision_of(part.question.query)) moved_.insert(move.sensor);
       const auto has_it = [&](const Part& there) { return asks_for(there, move.sensor); };
       if (std::ranges::any_of(parts_of(parts, move.group), has_it)) continue;
       whole = false;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "freezeframe/catalog.h"
 #include "reader/question.h"
@@ -38,6 +39,9 @@ class Placement {
   // group has two parts if only some of its sensors have thresholds.
   Result<Parts> plan(Query query) const;
 
+  // Those of the selection that may have records in more than one group. Rising.
+  std::vector<SensorId> moved_among(const Selection& sensors) const;
+
   // Learns from the answers, and returns whether every group that matters was asked.
   bool confirm(const Parts& parts);
 
@@ -53,6 +57,7 @@ class Placement {
   std::uint64_t omissions_version_ = 0;
   std::uint32_t listed_by_anchor_ = 0;
   std::vector<Groups> groups_by_sensor_;
+  std::set<SensorId> moved_;
   SharedVector<Sensor> absorbed_;
 };
 

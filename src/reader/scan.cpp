@@ -77,9 +77,12 @@ Result<> Scan::take(std::size_t part, const Answer& answer) {
   }
   page.reasons = range->reasons;
   lock.lock();
-  if (!page.records.empty()) feed.ready = std::move(page);
-  range_of(feed.question.query).after = range->next;
-  feed.more = range->next.has_value();
+  RangeQuery& asked = range_of(feed.question.query);
+  // A replica of an earlier release gives other records instead. Its dataset has no such rows.
+  const bool has_none = asked.file_rows_only && !answer.content.knows_given_way;
+  if (!page.records.empty() && !has_none) feed.ready = std::move(page);
+  asked.after = range->next;
+  feed.more = range->next.has_value() && !has_none;
   feed.asking = false;
   return {};
 }

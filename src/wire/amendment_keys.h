@@ -34,6 +34,19 @@ constexpr bool gives_way_widely(const Key& key) {
   return gives_way(key) && key.seq >= wide_seq_min;
 }
 
+// Those with this bit also give way to a record in another group (reader/given_way.h). Up to 0.6.0
+// none did, so only a dataset whose every replica knows of them may be given these keys.
+constexpr std::uint64_t across_groups_bit = std::uint64_t{1} << 60;
+
+constexpr bool gives_way_across_groups(const Key& key) {
+  return gives_way_widely(key) && (key.seq & across_groups_bit) != 0;
+}
+
+constexpr Key across_groups(Key key) {
+  if (gives_way_widely(key)) key.seq |= across_groups_bit;
+  return key;
+}
+
 constexpr Key amendment_key(SensorId sensor, Instant time, bool wide = false) {
   constexpr Instant year_2020{std::chrono::seconds(1'577'836'800)};
   if (wide && time >= year_2020)

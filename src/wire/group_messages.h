@@ -130,6 +130,7 @@ struct Hello {
   std::vector<UptimeEcho> echoes;
   std::vector<Reprieve> reprieves;
   Instant recalled_ceiling = beginning_of_time;  // If it has none: as an earlier process left it.
+  bool knows_given_way = false;                  // See `gives_way_across_groups`.
 };
 
 // Also a replica's ack to a writer.
@@ -341,6 +342,7 @@ struct ReplicaStatus {
   std::optional<NodeFacts> node;     // When asked about the directory.
   std::optional<Instant> time_kept;  // While in doubt: a recalled ceiling that the clocks are past.
   std::uint32_t blocks_overdue = 0;  // Whole blocks of log that wait to be rewritten.
+  Nodes know_given_way;              // As with `know_wide_rows`.
 };
 
 using GroupMessage =

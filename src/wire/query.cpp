@@ -61,17 +61,26 @@ const ChannelPlan& channels_of(const Query& query) {
       query);
 }
 
+bool tells_of_rivals(const Query& query) {
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  const std::vector<GivenWay>* given_way = given_way_of(query);
+  return (given_way != nullptr && !given_way->empty()) ||
+         (picture != nullptr && !picture->doubted.empty());
+}
+
 std::size_t bytes_in(const Query& query) {
   std::size_t bytes = std::visit(
       boost::hof::match(
           [](const DigestQuery&) { return std::size_t{0}; },
           [](const LateQuery& late) { return bytes_of(late.range) + bytes_of(late.awaited); },
           [](const PictureQuery& picture) {
-            return bytes_of(picture.sensors) + bytes_of(picture.omissions);
+            return bytes_of(picture.sensors) + bytes_of(picture.omissions) +
+                   bytes_of(picture.doubted);
           },
           [](const RangeQuery& range) { return bytes_of(range); },
           [](const SummaryQuery& summary) { return bytes_of(summary.sensors); }),
       query);
+  if (const auto* given_way = given_way_of(query)) bytes += bytes_of(*given_way);
   for (const ChannelRun& run : channels_of(query))
     bytes += sizeof run + bytes_of(run.picks) + bytes_of(run.thresholds);
   return bytes;

@@ -52,6 +52,23 @@ struct Omission {
   bool operator==(const Omission&) const = default;
 };
 
+// A row that a file added, and that gives way across groups.
+struct FileRow {
+  RangePosition position;
+  SensorTime time;
+};
+
+// One sensor's such rows from `first` to `last` have given way, at the query's revision.
+struct GivenWay {
+  RangePosition first;
+  RangePosition last;
+};
+
+// The order of a query's list of them.
+inline auto sensor_then_position(const RangePosition& position) {
+  return std::pair(position.key.sensor, position);
+}
+
 struct PictureQuery {
   Instant at;
   Selection sensors;
@@ -64,6 +81,9 @@ struct PictureQuery {
   bool may_compress = false;
   bool takes_pages = false;       // Otherwise a part that is too large for a message is refused.
   std::optional<SensorId> after;  // The previous page's `next`, from any replica.
+  std::vector<GivenWay> given_way;
+  // With any, the answer has no picture, and says only which of them this group has a rival of.
+  std::vector<FileRow> doubted;
 };
 
 // One page of the saved records stamped in (from, to].
@@ -76,6 +96,8 @@ struct RangeQuery {
   Revision revision;
   ChannelPlan channels;
   StepPlan steps;  // With any, and a selection, the answer may have stretches in place of records.
+  std::vector<GivenWay> given_way;
+  bool file_rows_only = false;  // Of the view, only the rows that give way across groups.
 };
 
 struct DigestQuery {
@@ -113,6 +135,7 @@ struct SummaryQuery {
   std::optional<SensorId> after;  // The previous page's `next`.
   Revision revision;
   ChannelPlan channels;
+  std::vector<GivenWay> given_way;
 
   // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
   Instant edge(std::uint32_t window) const;
@@ -133,6 +156,18 @@ Revision revision_of(const Query& query);
 
 // Empty for a digest.
 const ChannelPlan& channels_of(const Query& query);
+
+// Null for a kind of query that has none.
+template <class MaybeConstQuery>
+auto given_way_of(MaybeConstQuery& query) -> decltype(&std::get<PictureQuery>(query).given_way) {
+  if (auto* picture = std::get_if<PictureQuery>(&query)) return &picture->given_way;
+  if (auto* range = std::get_if<RangeQuery>(&query)) return &range->given_way;
+  if (auto* summary = std::get_if<SummaryQuery>(&query)) return &summary->given_way;
+  return nullptr;
+}
+
+// Whether it names rows that have given way in another group, or asks which have in this one.
+bool tells_of_rivals(const Query& query);
 
 // About how much memory its lists take.
 std::size_t bytes_in(const Query& query);
@@ -208,6 +243,8 @@ struct QueryAnswer {
   // For `sensors_in_picture`: their latest late records, since another group may have later ones.
   std::vector<RangePosition> late_latest;
   std::uint64_t batches_held = 0;  // For the late log of an open archive, which has no revisions.
+  bool knows_given_way = false;    // A replica that does not leaves it out.
+  std::vector<std::uint32_t> rivalled;  // Places in the query's `doubted`. Rising.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from clocks import Clock
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead
 from pmu import RATE
 from python_package import freezeframe as ff
@@ -29,8 +28,7 @@ def move(cluster: Cluster) -> None:
     save(cluster, "relay", 0)
 
 
-@pytest.mark.parametrize("moved", ["never", "before", pytest.param("between", marks=known_bug(
-    "a file's row stays beside the late record of a sensor that was moved between the two"))])
+@pytest.mark.parametrize("moved", ["never", "before", "between"])
 def test_a_backlog_takes_the_place_of_the_rows_that_filled_its_gap(cluster: Cluster,
                                                                    moved: str) -> None:
     place(cluster, "relay", 0)

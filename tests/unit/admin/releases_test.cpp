@@ -42,5 +42,20 @@ TEST(Releases, ASilentNodeCountsAsOldUnlessAPeerHasHeardOtherwise) {
   EXPECT_TRUE(all_know_wide_rows(catalog, dataset, status).value());
 }
 
+TEST(Releases, RowsGiveWayAcrossGroupsOnlyOnceEveryGroupKnowsOfIt) {
+  Catalog catalog;
+  catalog.groups[GroupId{0}].roster = {NodeId{0}, NodeId{1}, NodeId{2}};
+  catalog.groups[GroupId{1}].roster = {NodeId{3}, NodeId{4}, NodeId{5}};
+  Dataset dataset;
+  dataset.groups = {GroupId{0}, GroupId{1}};
+  ClusterStatus status;
+  status[GroupId{0}][NodeId{0}].know_given_way = {NodeId{0}, NodeId{1}, NodeId{2}};
+  status[GroupId{1}][NodeId{3}].know_given_way = {NodeId{3}, NodeId{4}};
+  EXPECT_FALSE(all_know_given_way(catalog, dataset, status));
+
+  status[GroupId{1}][NodeId{3}].know_given_way.push_back(NodeId{5});
+  EXPECT_TRUE(all_know_given_way(catalog, dataset, status));
+}
+
 }  // namespace
 }  // namespace freezeframe

@@ -1,8 +1,11 @@
 // The late log and its revisions, under random traffic, against a model that forgets nothing.
+#include <deque>
 #include <map>
 #include <random>
 #include <set>
 
+#include "reader/pictures.h"
+#include "reader/scan.h"
 #include "unit/history/rig.h"
 #include "wire/amendment_keys.h"
 #include "wire/records_encoding.h"
@@ -64,6 +67,9 @@ class Group {
     }
     return some;
   }
+
+  // So that it next grows as the other does.
+  void follow(const Group& other) { random_ = other.random_; }
 
   void grow(int ticks) {
     for (int step = 0; step < ticks; ++step) {
@@ -181,6 +187,7 @@ class Group {
   bool amends = false;
   Duration tick = 1ms;
   std::array<Duration, sensors> corrections{};  // Stamps less times.
+  std::optional<unsigned> half;  // Its batches have only that half of the keys, and its model all.
 
  private:
   Instant time_of(const Entry& entry) const {
@@ -192,11 +199,12 @@ class Group {
     std::array<std::uint8_t, 8> value{};
     store(value.data(), entry.value);
     const bool saved = entry.reason == Verdict::saved;
+    if (!saved) pending_.push_back(entry);
+    if (half && half != (entry.position.key.seq * 0x9E3779B97F4A7C15) >> 63) return;
     (saved ? content.saved : content.rejected)
         .push_back({entry.position.key, entry.position.stamp,
                     SensorTime(time_of(entry).time_since_epoch()), entry.flags, &layout_, value});
     if (!saved) content.reasons.push_back(entry.reason);
-    if (!saved) pending_.push_back(entry);
   }
 
   // Its time is the record's, or is rounded, or is just too far off.
@@ -204,10 +212,8 @@ class Group {
     Instant time = std::min(time_of(record), now_) + 500ns * (below(5) - 2);
     const bool wide = tick > 1ms && below(8) != 0;
     while (!amended_.emplace(record.position.key.sensor, time).second) time += 1ns;
-    return {{{time}, amendment_key(record.position.key.sensor, time, wide)},
-            below(1000),
-            0,
-            Verdict::late};
+    const Key key = amendment_key(record.position.key.sensor, time, wide || half);
+    return {{{time}, half ? across_groups(key) : key}, below(1000), 0, Verdict::late};
   }
 
   // Mostly the oldest first. Some stay, to be logged again with another time, value or reason.
@@ -556,12 +562,153 @@ TEST_P(LateView, TheBaseWaitsForAnIdleSideStreamAndSaysSo) {
   EXPECT_EQ(rig->revision_wanted(), end_of_time);
 }
 
+TEST_P(LateView, RefusesAMalformedQueryAboutRivals) {
+  rig.configure(group.config);
+  group.grow(5);
+  group.feed(rig);
+  const RangePosition row{{start}, across_groups(amendment_key(SensorId{1}, start, true))};
+  const RangePosition later{{start + 1ms}, row.key};
+  const SensorTime time(start.time_since_epoch());
+  for (const PictureQuery& query : std::vector<PictureQuery>{
+           {.at = start, .doubted = {{row, time}}},
+           {.at = start, .revision = start, .doubted = {{row, SensorTime::max()}}},
+           {.at = start, .revision = start, .given_way = {{later, later}, {row, row}}}}) {
+    const Result<QueryAnswer> answer = rig.ask(query);
+    ASSERT_FALSE(answer);
+    EXPECT_EQ(answer.error().code, ErrorCode::usage);
+  }
+}
+
+// Every sensor has records and rows in both of two groups, which expire apart.
+class TwoGroups : public LateView, public reads::Dispatcher {
+ protected:
+  void SetUp() override {
+    group.repeats = false;
+    group.amends = true;
+    gatherer.update([](reads::Placement& placement) {
+      for (const GroupId id : {GroupId{1}, GroupId{2}}) {
+        placement.add_group(id, {NodeId{0}});
+        for (std::uint32_t sensor = 0; sensor <= sensors; ++sensor)
+          placement.place(SensorId{sensor}, id);
+      }
+    });
+  }
+
+  void dispatch(std::vector<reads::Asker::Task> tasks) override {
+    std::ranges::move(tasks, std::back_inserter(waiting));
+  }
+  void refresh(std::function<void()> done) override { done(); }
+  void offload(std::function<void()> job) override { job(); }
+
+  template <class T, class Start>
+  Result<T> await(Start begin) {
+    Result<T> result = fail(ErrorCode::failed, "no answer");
+    begin([&](Result<T> given) { result = std::move(given); });
+    for (; !waiting.empty(); waiting.pop_front()) {
+      const auto& [question, terms, done] = waiting.front();
+      const Result<QueryAnswer> answer =
+          (question.group == GroupId{1} ? rig : far).ask(question.query);
+      if (answer) rivalled += answer->rivalled.size();
+      done(answer ? Result<Answer>(Answer{.content = *answer}) : fail(answer.error()));
+    }
+    return result;
+  }
+
+  bool both_keep(Instant from, Instant to, Instant revision) {
+    return is_kept(rig, from, to, revision) && is_kept(far, from, to, revision);
+  }
+
+  void check_joined_picture() {
+    const Instant at = any_instant(group.below(2) == 0 ? rig : far);
+    const PictureQuery query{at, group.any_selection(), false, any_revision(at)};
+    const auto picture = await<std::shared_ptr<const Records>>(
+        [&](auto done) { reads::Pictures(gatherer).read(query, {}, done, {}); });
+    ASSERT_TRUE(picture || !both_keep(at, at, *query.revision)) << picture.error().message;
+    if (!picture) return;
+    ++answered;
+    ASSERT_EQ(entries_of(SharedBytes(encoded(**picture))),
+              group.picture(at, query.sensors, *query.revision));
+  }
+
+  void check_joined_span() {
+    const Instant from = any_instant(group.below(2) == 0 ? rig : far);
+    const Hold hold = group.config.settings.holds.front();
+    const Instant last = from <= hold.to ? std::min(hold.to, group.now()) : group.now();
+    const Instant to = std::min(from + group.tick * group.below(60), last);
+    const RangeQuery query{
+        .from = from, .to = to, .sensors = group.any_selection(), .revision = any_revision(to)};
+    const Result<Records> records = await<Records>([&](auto done) {
+      reads::Scan::start(gatherer, query, [] { return reads::ReadTerms(); })->collect(done);
+    });
+    ASSERT_TRUE(records || !both_keep(from, to, end_of_time)) << records.error().message;
+    if (!records) return;
+    const Entries expected = group.view(from, to, query.sensors, *query.revision);
+    ASSERT_EQ(entries_of(SharedBytes(encoded(*records))), expected);
+
+    const SummaryQuery totals{
+        .from = from, .to = to, .sensors = query.sensors, .revision = query.revision};
+    const auto parts = await<reads::Parts>([&](auto done) { gatherer.gather(totals, {}, done); });
+    std::uint64_t counted = 0;
+    for (const reads::Part& part : parts.value()) {
+      for (const SensorSummary& sensor : std::get<SummaryAnswer>(part.answer.content.body).sensors)
+        counted += sensor.cells.front().count;
+    }
+    ASSERT_EQ(counted, expected.size());
+  }
+
+  void live_apart(int steps) {
+    Group other = group;
+    group.half = 0;
+    other.half = 1;
+    other.config.settings.retention = *group.config.settings.retention * (1 + group.below(4)) / 2;
+    rig.configure(group.config);
+    far.configure(other.config);
+    for (int step = 0; step < steps && !HasFailure(); ++step) {
+      const int ticks = 1 + static_cast<int>(group.below(40));
+      other.follow(group);
+      group.grow(ticks);
+      other.grow(ticks);
+      group.feed(rig);
+      other.feed(far);
+      rig.run(1s * group.below(2));
+      far.run(1s * group.below(2));
+      for (int round = 0; round < 6 && !HasFailure(); ++round) {
+        check_joined_picture();
+        check_joined_span();
+      }
+    }
+    EXPECT_GT(std::min(rig->horizon(), far->horizon()), group.config.settings.holds.front().to);
+    EXPECT_GT(answered, 30);
+    EXPECT_GT(rivalled, 10U);
+  }
+
+  Rig far;
+  reads::Gatherer gatherer{*this};
+  std::deque<reads::Asker::Task> waiting;
+  std::size_t rivalled = 0;
+};
+
+TEST_P(TwoGroups, ARowGivesWayToARecordInTheOther) {
+  group.config.settings.retention = 60ms + 1ms * group.below(60);
+  group.config.settings.holds = {{start + 100ms, start + 130ms}};
+  live_apart(35);
+}
+
+TEST_P(TwoGroups, ARowGivesWayToACorrectedRecordInTheOther) {
+  group.tick = 50ms;
+  for (Duration& correction : group.corrections) correction = 1ms * (group.below(2400) - 1200);
+  group.config.settings.retention = 1s + 100ms * group.below(20);
+  group.config.settings.holds = {{start + 5s, start + 5s + 100ms * group.below(20)}};
+  live_apart(35);
+}
+
 int seeds() {
   const char* given = std::getenv("FREEZEFRAME_SEEDS");
   return given != nullptr ? std::stoi(given) : 4;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LateView, testing::Range(0, seeds()));
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoGroups, testing::Range(0, seeds()));
 
 }  // namespace
 }  // namespace freezeframe::storage
