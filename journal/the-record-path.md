@@ -58,7 +58,14 @@ Each step has symbols of its own, so its gain is the fall in their samples, of 1
 | One allocation for the values of several layouts, and the page's second copy gone | 6,000 | 3,500 | |
 | A thread keeps its context for zstd | 3,750 | 3,500 | All of zstd. That is within the noise. |
 
-@BENCH@
+Together, on a quiet machine of 32 cores, in turn, with `real-fleet --groups 20` and rewriting on. The floor ran before each, at 100 groups.
+
+| | ns a record, three runs | p99, ms | The floor's ns a record, with its start |
+|---|---|---|---|
+| Before (8f10c24b) | 2,937, 2,861, 2,888 | 6.8, 5.6, 5.6 | 256, 244, 247 |
+| After (f5e27dbd) | 2,516, 2,559, 2,551 | 5.5, 5.7, 5.4 | 247, 249, 254 |
+
+That is 12% less, all of it at the nodes, and still ten times the floor. Tuning will not close this.
 
 **What did not work.** Trying the sensor's distance from the first only in a list with no gaps, to save a mispredicted branch. Last keys went from 1,900 samples to 3,300, and the picture from 1,900 to 3,000.
 Three sensors in four are in the first run of ids, and the search's loads form a chain through large entries.

@@ -243,7 +243,7 @@ Result<std::shared_ptr<const FirstEntries>> LateLog::first_entries(const Section
     return {};
   };
   TRY(find_with_origin(keys, all_time, take));
-  const auto made = std::make_shared<const FirstEntries>(firsts);
+  auto made = std::make_shared<const FirstEntries>(firsts);
   if (section.members().back().logged < late_frontier_) {
     section.note_first_entries(made);
     caches_.first_entries.keep(made);

@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 
-def known_bug(symptom: str, fails_at: str = "") -> pytest.MarkDecorator:
+def known_bug(symptom: str, fails_at: str) -> pytest.MarkDecorator:
     """The test asserts the right behaviour. It may pass meanwhile, since some bugs are races.
 
     It may fail only by an assertion, in or beneath a line that has the text `fails_at`.
