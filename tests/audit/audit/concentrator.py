@@ -15,7 +15,7 @@ from .frames import BOTH, CHANNELS, WIDTH, Frame, check_value, name_of
 from .jobs import SPAWN, Flag
 
 DATA, CONFIG = 0, 3
-TURN_ON, SEND_CONFIG = 2, 5
+TURN_OFF, TURN_ON, SEND_CONFIG = 1, 2, 5
 COMMAND_BYTES = 18
 AT_RANDOM = -1  # In place of a set of gateways.
 SPOOLED_WITHIN_S = 1.5  # On a busy machine.
@@ -147,5 +147,5 @@ class Concentrator:
         code, = struct.unpack(">14xH2x", command)
         if code == SEND_CONFIG:
             listener.unsent += config_frame(self._rate)
-        else:
+        elif code in (TURN_OFF, TURN_ON):  # It has no CFG-3, and ignores the request.
             listener.on = code == TURN_ON

@@ -277,19 +277,22 @@ class FrameReaders:
         """A backlog drains behind the present, so it may take a while to be whole."""
         record, deadline = self.record, time.monotonic() + wait_s
         due = np.array([f.width * bool(f.sent_to & ~f.cut_short) for f in record.frames])
+        edges = [record.origin, *range(self._began, end, 5 * 10**9), end]
         while True:
             table = self._store.rejected(dataset=record.dataset)
             record.rejected = rows_in(table)
             kept = np.concatenate([record.stored["frame"], record.rejected["frame"]])
             counts = np.bincount(kept[kept != MANGLED], minlength=len(due))[:len(due)]
-            if (counts >= due).all() or time.monotonic() > deadline:
-                break
+            overdue = time.monotonic() > deadline
+            if (counts >= due).all() or overdue:
+                record.shown_late = np.concatenate([
+                    self._perform(FrameRead("range", last, first), wait_s, with_late=True).late
+                    for first, last in zip(edges, edges[1:])])
+                # Frames from just before a kill are not due, and may have come meanwhile.
+                if overdue or len(self._store.rejected(dataset=record.dataset)) == len(table):
+                    break
             time.sleep(1)
         record.future = record.rejected[np.asarray(table["reason"]) == "future"]
-        edges = [record.origin, *range(self._began, end, 5 * 10**9), end]
-        record.shown_late = np.concatenate([
-            self._perform(FrameRead("range", last, first), wait_s, with_late=True).late
-            for first, last in zip(edges, edges[1:])])
 
 
 def read_frames(client: Client, dataset: str, began: int, seed: int, rate: int,
