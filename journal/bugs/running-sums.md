@@ -23,4 +23,4 @@ wrong version ended beneath another replica's report, and so seemed to agree wit
 **Tests.** `SplitStream.*`, `SplitAmongFaults.*`, `test_replicas_agree_whatever_a_writer_sends_each`, and `model/split.pml`.
 
 **Found by a later try.** A group that waited on a split could not be recovered. Two of its replicas were verified, so `recover` said that no group was waiting, and `status` blamed the writer's clock.
-A replica's status now marks the stream, and both commands go by that (`test_split_recovery.py`).
+A replica's status now marks the stream, and both commands go by that. After a restart only a proposer knows of the split, so it remembers the streams that it could not settle (`test_split_recovery.py`).

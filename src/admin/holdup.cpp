@@ -79,7 +79,7 @@ Holdup without_majority(const Group& group, const GroupStatus& status) {
 
 const Stream* split_stream_in(const GroupStatus& status) {
   for (const auto& [node, replica] : status) {
-    if (!is_verified(replica)) continue;
+    if (!replica.intact || !replica.config) continue;
     for (const Stream& stream : replica.config->streams) {
       if (stream.split && !stream.closed) return &stream;
     }
@@ -88,7 +88,7 @@ const Stream* split_stream_in(const GroupStatus& status) {
 }
 
 Holdup held_by_split(const Group& group, const GroupStatus& status) {
-  const Nodes third = replicas_where(group, status, is_unverified);
+  const Nodes third = replicas_where(group, status, std::not_fn(is_intact));
   return {.group = group.id,
           .kind = Kind::replica,
           .nodes = third,
@@ -235,8 +235,8 @@ std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
   const ReplicaStatus* best = best_informed(status);
   if (best != nullptr && best->config->finished()) return std::nullopt;
   if (std::optional<Holdup> holdup = held_by_disks(group, status)) return holdup;
-  if (best == nullptr || lacks_majority(group, status)) return without_majority(group, status);
   if (waits_on_a_split(group, status)) return held_by_split(group, status);
+  if (best == nullptr || lacks_majority(group, status)) return without_majority(group, status);
   if (group.id == directory_group) return std::nullopt;
   if (best->config->settings.kind == DatasetKind::live) {
     if (std::optional<Holdup> holdup = held_by_clocks(group, status)) return holdup;
@@ -264,11 +264,7 @@ bool lacks_majority(const Group& group, const GroupStatus& status) {
 bool has_open_split(const GroupStatus& status) { return split_stream_in(status) != nullptr; }
 
 bool waits_on_a_split(const Group& group, const GroupStatus& status) {
-  const auto cannot_tell = [](const ReplicaStatus* replica) {
-    return is_unverified(replica) && !is_intact(replica);
-  };
-  return has_open_split(status) && !lacks_majority(group, status) &&
-         !replicas_where(group, status, cannot_tell).empty();
+  return has_open_split(status) && replicas_where(group, status, is_intact).size() == majority;
 }
 
 bool trusting_disks_would_help(const Group& group, const GroupStatus& status) {

@@ -193,7 +193,7 @@ const Config* base_of(const Reports& reports) {
 
 std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports,
                                   const Requests& requests, Circumstances circumstances,
-                                  bool trust_disks) {
+                                  bool trust_disks, std::set<StreamId>* undecided) {
   const NodeId proposer = wedge.term.proposer;
   const Config* base = base_of(all_reports);
   if (base == nullptr || !all_reports.contains(proposer) || !may_propose(*base, proposer))
@@ -208,7 +208,12 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
   if (!config.recovery) config.recovery = latest_branch_in(reports);
   trim(config, reports);
   const bool in_doubt = settle_splits(config, *base, reports) == Splits::in_doubt;
-  if (in_doubt && !trust_disks) return {};
+  if (in_doubt && !trust_disks) {
+    for (const Stream& stream : config.streams) {
+      if (stream.split && undecided != nullptr) undecided->insert(stream.id);
+    }
+    return {};
+  }
   raise_bound(config);
   if (in_doubt ||
       (!are_enough(*base, reports, voters, false) && !is_finished_for_good(*base, reports))) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "group/requests.h"
 
@@ -13,10 +14,11 @@ using Reports = std::map<NodeId, Report>;
 // its config may have cuts that nobody holds any more.
 const Config* base_of(const Reports& reports);
 
-// The config for the term of `wedge`, or nothing while the reports are not enough.
+// The config for the term of `wedge`, or nothing while the reports are not enough. If that is
+// because they cannot settle a split (W4), the split streams are put in `undecided`.
 std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
                                   const Requests& requests, Circumstances circumstances,
-                                  bool trust_disks);
+                                  bool trust_disks, std::set<StreamId>* undecided = nullptr);
 
 // Of the config's cuts. A disk that is not intact lacks one at least.
 std::uint64_t batches_lacking(const Report& report, const Config& config);

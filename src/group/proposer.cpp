@@ -79,8 +79,10 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
       std::ranges::all_of(known.present, [&](const Voter& voter) {
         return reports_.contains(voter.node) || !contains(peers_.replicas(), voter.node);
       });
-  std::optional<Config> config = next_config(*proposal_, reports_, requests_, known, trust);
+  std::optional<Config> config =
+      next_config(*proposal_, reports_, requests_, known, trust, &undecided_);
   if (!config || awaits_a_better_member(*config, reports_, peers_, known.present)) return {};
+  undecided_.clear();
   proposal_.reset();  // T4: never a second config for a term.
   note_overruled_silences(*config, now);
   return config;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "group/next_config.h"
 #include "group/peer_table.h"
@@ -39,6 +40,9 @@ class Proposer {
 
   bool has_quorum(Now now) const;
 
+  // Whether its proposals have waited on that stream's split. After a restart no row shows one.
+  bool waits_on_split(StreamId stream) const { return undecided_.contains(stream); }
+
  private:
   void review(Now now);
   bool may_try(Now now) const;
@@ -52,6 +56,7 @@ class Proposer {
   Duration stagger(Now now);
 
   const ReplicaState& state_;
+  std::set<StreamId> undecided_;
   PeerTable& peers_;
   const Silence& silence_;
   std::mt19937_64 random_;

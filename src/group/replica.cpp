@@ -412,8 +412,9 @@ ReplicaStatus Replica::status(Now now) const {
   status.listed = {listed.sensors, listed.groups, listed.described};
   status.trouble = stopped_ ? stopped_->message : lives_.trouble(now);
   if (!status.config) return status;
-  for (const Stream& stream : status.config->streams) {
+  for (Stream& stream : status.config->streams) {
     if (stream.closed) continue;
+    stream.split |= state_.split.contains(stream.id) || proposer_.waits_on_split(stream.id);
     status.streams.push_back(
         {stream.id, state_.held(stream), delivered(stream.id), silence_.of(stream.id)});
   }

@@ -472,10 +472,6 @@ ReplicaStatus HostedGroup::status(Now now) const {
             .full = no_space};
   }
   ReplicaStatus status = parts_->replica.status(now);
-  if (status.config) {
-    for (Stream& stream : status.config->streams)
-      stream.split |= parts_->replica.state().split.contains(stream.id);
-  }
   History::Usage usage = parts_->history->usage();
   status.stored_bytes = usage.stored_bytes;
   status.free_bytes = usage.free_bytes;

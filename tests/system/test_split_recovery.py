@@ -5,14 +5,16 @@ import time
 
 import pytest
 from harness import eventually
-from nodes import start_nodes
+from nodes import kill_nodes, start_nodes
 from usage import MakeCluster, agreed_digests, save
 from wire import append, dial, open_stream, table
 
 
-@pytest.mark.parametrize("wiped", [False, True], ids=["down", "empty"])
+@pytest.mark.parametrize("wiped, restarted",
+                         [(False, ()), (True, ()), (True, (0,)), (True, (0, 1))],
+                         ids=["down", "empty", "one restarts", "both restart"])
 def test_status_names_the_writer_and_a_recovery_chooses(
-        make_cluster: MakeCluster, wiped: bool) -> None:
+        make_cluster: MakeCluster, wiped: bool, restarted: tuple[int, ...]) -> None:
     cluster = make_cluster(groups=1, tls=True)
     save(cluster, "relay")
     eventually(lambda: cluster("verify", "now", expect=None).returncode == 0)
@@ -26,7 +28,9 @@ def test_status_names_the_writer_and_a_recovery_chooses(
         eventually(lambda: "'a test' has sent the replicas of group 0 different batches"
                    in cluster("status").stdout)
     if wiped:
-        start_nodes(cluster, 2)
+        kill_nodes(cluster, *restarted)
+        start_nodes(cluster, *restarted, 2)
+        eventually(lambda: cluster("recover", expect=None).returncode == 8)
     assert "different batches" in cluster("recover", expect=8).stderr
     assert "Recovered group 0" in cluster("recover", "--trust-disks", "--yes").stdout
     last = save(cluster, "relay")
