@@ -299,6 +299,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The span of a kill began too late](the-lost-span-began-too-late.md)
 - [The time that a group had kept was not used](the-time-that-a-group-kept-was-not-used.md)
 - [The two of a pair told their callers different things about one key](two-entries-for-one-key.md)
+- [The wait for writers kept a group out for good](a-wait-for-writers-kept-a-group-out.md)
 - [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
 - [Three commands tripped over a change beside them](commands-that-tripped.md)
 - [Three failures that were the benchmark's own](three-failures-of-the-benchmark.md)

@@ -88,7 +88,8 @@ struct Lacking {
 struct Keeping {
   std::uint64_t settings_version = 0;  // It will delete nothing more by earlier ones.
   std::vector<Hold> lacking;           // What had expired of their holds.
-  // Its horizon, while that is past what the retention would now let go.
+  // Its horizon, less the length of any older spans that it has beside its holds, while that is
+  // past what the retention would now let go.
   Instant short_until = beginning_of_time;
 };
 
