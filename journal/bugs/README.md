@@ -93,6 +93,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A moved sensor's on-time records were late while a former group was out](a-followed-sensors-records-were-late.md)
 - [A name merged the sensors of a table](a-name-merged-a-tables-sensors.md)
 - [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
+- [A newcomer chased its peer's base](a-newcomer-chased-its-peers-base.md)
 - [A newcomer kept a stale replica waiting (open)](a-newcomer-kept-a-stale-replica-waiting.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node took up another authority's credential](a-foreign-credential.md)

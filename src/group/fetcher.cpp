@@ -48,6 +48,7 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
   if (fetched.beneath_base && state_.store.appended(fetched.stream).count < fetched.first) {
     RARE_PATH("fetch: beneath the peer's base");
     copy_base(from, now);
+    if (state_.store.copying()) copied_for_ = {from, {fetched.stream, fetched.first}, never};
   }
 }
 
@@ -155,6 +156,12 @@ NodeId Fetcher::pick_source(const Config& config, Fetch fetch) {
     if (state_.offered && !contains(peers, name.node)) peers.push_back(name.node);
   }
   peers.erase(std::remove(peers.begin(), peers.end(), state_.self), peers.end());
+  // The peer whose base it has copied has what follows that, but not for long. A wait for a silent
+  // one could cost another copy, and so on for ever.
+  if (copied_for_ && copied_for_->fetch != fetch) {
+    const NodeId source = std::exchange(copied_for_, std::nullopt)->source;
+    if (contains(peers, source)) return source;
+  }
   if (std::ranges::all_of(peers, [this](NodeId node) { return contains(failed_sources_, node); })) {
     failed_sources_.clear();
   }

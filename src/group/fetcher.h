@@ -43,6 +43,7 @@ class Fetcher {
   const PeerTable& peers_;
   Intake& intake_;
   std::optional<Request> request_;
+  std::optional<Request> copied_for_;  // The last that was beneath its source's base.
   Nodes failed_sources_;
   unsigned bases_passed_over_ = 0;  // Since batches last came.
   Duration timeout_ = timing::fetch_timeout_min;
