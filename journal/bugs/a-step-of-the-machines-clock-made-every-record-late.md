@@ -38,5 +38,6 @@ For the second, a gateway follows in the same turn if its sensors step within ha
 After a step of over 2 s a gateway's records are `late` for as long.
 
 **A third cause, found by CI.** The audit's device makes up the frames of the time that was skipped. A gateway that read those over several turns judged the first before the sensors had come halfway,
-and each of a pair changed its mind at another frame. Following any sensor that is ahead would let a glitch move the clock. So for the half second in which a step may yet be followed,
-a frame that seems `future` keeps its arrival and waits. `Clocks.FramesThatCatchUpWithAStepOfTheMachineAreNotFuture` fails without that.
+and each of a pair changed its mind at another frame. Following any sensor that is ahead would let a glitch move the clock. So while a step may yet be followed,
+a frame that seems `future` keeps its arrival and waits. That was for half a second at first, and the simulator's seed 502912 killed a gateway meanwhile: such a frame is in no spool. It is now for the spool's own 100 ms,
+so a gateway that is starved for longer can still give two verdicts. `Clocks.FramesThatCatchUpWithAStepOfTheMachineAreNotFuture` fails without that.

@@ -446,7 +446,7 @@ Uptime Core::on_turn(Now now) {
 }
 
 // Sensors that step with the machine may send the frames between the two times, and only the later
-// of those show whose step it is.
+// of those show whose step it is. P11: no spool has those that wait, so the wait is short.
 void Core::judge_early() {
   for (Held& early : std::exchange(context_.early, {})) {
     Offer offer = early.offer();
@@ -455,7 +455,12 @@ void Core::judge_early() {
     early.flags |= unjudged;
     doubted_.push_back(std::move(early));
   }
-  if (clock_.may_follow_step(context_.now.steady) && !(spool_ && spool_->closing())) return;
+  const Uptime now = context_.now.steady;
+  if (doubted_.empty() ||
+      (clock_.may_follow_step(now) && now < doubted_.front().arrival.earliest + Spool::patience &&
+       !(spool_ && spool_->closing()))) {
+    return;
+  }
   for (const Held& early : std::exchange(doubted_, {})) {
     const Place* place = place_of(early.key.sensor);
     place->live().take_early(place->index, early);

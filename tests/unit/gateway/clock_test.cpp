@@ -91,7 +91,9 @@ TEST_F(Clocks, AFrameThatWaitedOutAFalseStepIsJudgedByWhenItCame) {
   run(300);
   gateway->seat.clock_error = 1h;
   rig.run_for(2ms);
-  EXPECT_EQ(gateway->write({locked, 301, rig.now() + 150ms}).verdict, Verdict::future);
+  const Instant sent = rig.now();
+  EXPECT_EQ(gateway->write({locked, 301, sent + 150ms}).verdict, Verdict::future);
+  EXPECT_LT(rig.now() - sent, 200ms) << "until it is judged, no spool has it";
 }
 
 TEST_F(Clocks, OneWildNodeMovesNothing) {
