@@ -33,3 +33,6 @@ and the half megabyte after it goes with the copy, as nobody can say whether it 
 and its own span beneath that, but newcomers and backups ranked their sources by the horizon alone. They now rank by the time that is kept in all, in the same field, and the directory
 moves another replica than the one that keeps the most (`test_sole_keepers.py`). Sending the spans themselves would be exact, but would put them in every Hello.
 So if two replicas each have a different span alone, a newcomer or a backup gets only one's.
+
+**A leaver that had yet to speak.** The last check of promises replaced the node that alone had a span, and lost it in 13 runs of 36. The newcomer waited to hear how much each peer keeps, but not for the leaver, which is often dead.
+It now waits for that one too: for at most 3 s, and only if the peer at hand has lost something. Then 24 runs of 24 kept the span. `test_its_replacement_copies_it` had been passing by luck, seven times in twelve.

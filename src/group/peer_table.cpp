@@ -328,7 +328,7 @@ bool PeerTable::may_be_outkept(NodeId node, const Config& config, Now now) const
   return loss != loss_of({}) && std::ranges::any_of(config.roster, [&](NodeId other) {
            if (other == node || other == state_.self) return false;
            const Hello* word = last_hello(other);
-           if (word == nullptr) return !is_leaving(other, config);
+           if (word == nullptr) return true;  // Even a leaver may have the only copy of a span.
            return is_up(other, now) && word->intact && loss_of(*word) < loss;
          });
 }
