@@ -1,5 +1,6 @@
 """`import` and `export`, on files that the tests make."""
 
+import contextlib
 import json
 import os
 from pathlib import Path
@@ -25,7 +26,11 @@ def records(cluster: Cluster, dataset: str) -> list[Any]:
 
 
 def stored_bytes(cluster: Cluster) -> int:
-    return sum(path.stat().st_blocks for path in cluster.dir.rglob("*") if path.is_file()) * 512
+    blocks = 0
+    for path in cluster.dir.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):  # The nodes rename files as they run.
+            blocks += path.stat().st_blocks if path.is_file() else 0
+    return blocks * 512
 
 
 def test_a_picture_has_the_files_values_for_ever(cluster: Cluster, tmp_path: Path) -> None:
