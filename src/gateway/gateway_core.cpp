@@ -48,6 +48,9 @@ constexpr Duration forget_every = 200ms;
 // Moved back by less than this, corrections drain, so that no record falls beneath the seal.
 constexpr Duration drained_move_max = 50ms;
 
+// A source that stays behind puts off judging a step of the clock for no longer than this.
+constexpr Duration unread_awaited_max = 10s;
+
 // A source is asked again this soon after the buffer was full.
 constexpr Duration full_poll_after = 1ms;
 
@@ -335,7 +338,7 @@ void Core::shed() {
 
 // True if the clock was moved.
 bool Core::read_clock(Now now) {
-  const OwnClock::Reading reading = clock_.read(now);
+  const OwnClock::Reading reading = clock_.read(now, heard_through_);
   context_.now = now;
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
@@ -446,7 +449,8 @@ Uptime Core::on_turn(Now now) {
 }
 
 // Sensors that step with the machine may send the frames between the two times, and only the later
-// of those show whose step it is. P11: no spool has those that wait, so the wait is short.
+// of those show whose step it is. P11: no spool has those that wait, so the wait is short. It
+// ends by what has been read, since a gateway that was kept from its core has yet to see the rest.
 void Core::judge_early() {
   for (Held& early : std::exchange(context_.early, {})) {
     Offer offer = early.offer();
@@ -455,10 +459,9 @@ void Core::judge_early() {
     early.flags |= unjudged;
     doubted_.push_back(std::move(early));
   }
-  const Uptime now = context_.now.steady;
-  if (doubted_.empty() ||
-      (clock_.may_follow_step(now) && now < doubted_.front().arrival.earliest + Spool::patience &&
-       !(spool_ && spool_->closing()))) {
+  if (doubted_.empty() || (clock_.may_follow_step() &&
+                           heard_through_ < doubted_.front().arrival.earliest + Spool::patience &&
+                           !(spool_ && spool_->closing()))) {
     return;
   }
   for (const Held& early : std::exchange(doubted_, {})) {
@@ -505,6 +508,7 @@ Uptime Core::poll_sources() {
       drained = std::min(drained, polled.caller->drained());
   }
   context_.drained = drained;
+  heard_through_ = now - (context_.clock - std::max(drained, context_.clock - unread_awaited_max));
   context_.sources_go_first = pressed && !full() && now < replayed_at_ + replay_gives_way_for;
   if (!context_.sources_go_first) replayed_at_ = now;
   return next;
@@ -552,7 +556,8 @@ Uptime Core::tend_spool() {
   const Uptime arrived_by = spool_->closing() ? now : now - Spool::patience;
   for (auto& [group, writer] : writers_) writer.spool(arrived_by);
   if (spool_->has_put_off()) spool_at_ = now;
-  spool_->flush(arrived_by, oldest_pending());
+  const Uptime doubted_from = doubted_.empty() ? never : doubted_.front().arrival.earliest;
+  spool_->flush(std::min(arrived_by, doubted_from - 1ns), oldest_pending());
   return spool_at_;
 }
 

@@ -163,6 +163,7 @@ class Core final : public Machine, private Intake {
   std::uint64_t late_paid_for_ = 0;  // Records offered.
   Uptime offered_at_ = long_ago;
   Uptime replayed_at_ = long_ago;
+  Uptime heard_through_ = never;       // What had come by then has been offered.
   Uptime sources_read_at_ = long_ago;  // As far as there was room.
   GroupId late_next_{};
   Uptime spool_at_ = long_ago;

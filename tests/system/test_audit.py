@@ -148,6 +148,20 @@ def call_future_under_one_wrong_node(record: Example) -> None:
     change(record.late, status="future")
 
 
+def retry_as_future(record: Example, abandoned: float) -> None:
+    """The nodes' clocks are wrong from 20 to 30, between a sending and its retry."""
+    record.wrong_clocks += [Ill("node-0", 20, 30), Ill("node-1", 20, 30)]
+    record.writes += [Write(7, "a", seq=4, time=60, sent=10, abandoned=abandoned),
+                      Write(7, "a", seq=4, time=60, sent=50, answered=51, status="future")]
+
+
+@pytest.mark.parametrize("abandoned", [15, 25])
+def test_only_a_script_that_met_wrong_clocks_excuses_its_retry(abandoned: float) -> None:
+    record = Example()
+    retry_as_future(record, abandoned)
+    assert any(breach.promise == "D3" for breach in check(record)) == (abandoned < 20)
+
+
 PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("lacks 1", lambda r: r.again.rows.pop()),
     ("lacks 1", lambda r: (r.all.rows.pop(), r.again.rows.pop())),

@@ -36,6 +36,9 @@ constexpr Duration sensors_remembered = 2s;
 // Sensors that step forward within this of the wall clock have the same time service.
 constexpr Duration stepped_together = 500ms;
 
+// A path's jitter could pass for a smaller rise, so such rises are left to add up.
+constexpr Duration rise_min = nodes_alone_min / 2;
+
 constexpr Duration third_vote_awaited = 500ms;
 
 constexpr Duration leap_slack = 50ms;
@@ -53,15 +56,15 @@ OwnClock::OwnClock(Now now)
       hearing_end_(now.steady + hearing_first),
       agreed_at_(now.steady) {}
 
-OwnClock::Reading OwnClock::read(Now now) {
+OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
+  heard_through_ = std::min(heard_through, now.steady);
   for (auto& [node, bounds] : heard_.nodes) {
     bounds.least = std::max(bounds.least, offset_of(bounds.latest, now.steady));
   }
   const Duration wall_offset = offset_of(now.wall, now.steady);
   const bool differs = abs(wall_offset - offset_) >= step_min;
   if (!differs) offset_ = wall_offset;
-  if (wall_offset > std::exchange(wall_offset_, wall_offset) + nodes_alone_min)
-    wall_rose_at_ = now.steady;
+  if (wall_offset >= std::exchange(wall_offset_, wall_offset) + rise_min) wall_rose_at_ = never;
   Reading reading{Instant{now.steady.time_since_epoch() + offset_}};
   // One reading proves nothing: the process may have been paused between its two clocks.
   const bool stepped = std::exchange(differed_, differs) && differs;
@@ -78,9 +81,9 @@ OwnClock::Reading OwnClock::read(Now now) {
     RARE_PATH("gateway: its first sensors undo the nodes' vote");
     reading.moved = wall_offset - offset_;
     proposed_ = 0ns;
-  } else if (may_follow_step(now.steady) && do_sensors_side_with(wall_offset)) {
+  } else if (may_follow_step() && have_sensors_risen_too()) {
     RARE_PATH("gateway: its sensors step with its wall clock");
-    reading.moved = wall_offset - offset_;
+    reading.moved = wall_rise();
     proposed_ = 0ns;
   } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
     // A pause of the gateway can mislead one hearing, so the next has to bear it out.
@@ -106,6 +109,8 @@ OwnClock::Reading OwnClock::read(Now now) {
   }
   offset_ += reading.moved;
   reading.instant += reading.moved;
+  false_lead_ -= std::min(reading.moved, 0ns);
+  review_wall_rise(now.steady);
   wall_error_ = stepped ? wall_offset - offset_ : Duration::zero();
   if (leap_midnight_ && reading.instant >= *leap_midnight_) leap_midnight_.reset();
   return reading;
@@ -120,13 +125,37 @@ bool OwnClock::is_narrow(Duration width) const {
   return narrow >= 2 && 2 * narrow > heard_.nodes.size();
 }
 
-bool OwnClock::may_follow_step(Uptime now) const {
-  return now < wall_rose_at_ + stepped_together && wall_offset_ > offset_ + nodes_alone_min;
+// How far the wall clock has gone ahead, in one step or many, since the sensors last judged it.
+Duration OwnClock::wall_rise() const { return wall_offset_ - offset_ - false_lead_; }
+
+bool OwnClock::may_follow_step() const { return wall_rise() >= rise_min; }
+
+// Then a time service has corrected both. That cannot wait for a hearing, which needs the nodes:
+// the records would be `future` meanwhile, and the other of a pair might save the same ones.
+bool OwnClock::have_sensors_risen_too() const {
+  const std::optional<Duration> shown =
+      heard_.sensors < wall_offset_ + nodes_alone_min ? heard_.sensors : heard_.sensors_within_wall;
+  return shown && *shown - offset_ > std::max(disagreement_min, sensors_lead_ + wall_rise() / 2);
 }
 
-// The nodes may have put it back before any sensor had spoken, or a time service may have stepped
-// the machine and its sensors. It cannot wait for a hearing then, since their records would be
-// `future` meanwhile, and the other of a pair might save the same ones.
+// A rise is false once the sensors have been heard well past it, and have not risen. That time has
+// passed shows nothing, since their records may be waiting unread, and one that is read late hides
+// its rise.
+void OwnClock::review_wall_rise(Uptime now) {
+  const Duration lead = std::max(wall_offset_ - offset_, 0ns);
+  false_lead_ = std::min(false_lead_, lead);
+  wall_rose_at_ = may_follow_step() ? std::min(wall_rose_at_, now) : never;
+  const Uptime heard =
+      std::clamp(last_sensor_at_, heard_through_ - sensors_remembered, heard_through_);
+  if (heard - stepped_together >= wall_rose_at_ && now - heard_through_ < wall_rise() / 4) {
+    false_lead_ = lead;
+    wall_rose_at_ = never;
+  }
+  if (sensors_ && wall_rise() < disagreement_min)
+    sensors_lead_ = std::min(sensors_->offset - offset_, nodes_alone_min);
+}
+
+// The nodes may have put it back before any sensor had spoken.
 bool OwnClock::do_sensors_side_with(Duration wall_offset) const {
   return heard_.sensors && wall_offset > offset_ + nodes_alone_min &&
          *heard_.sensors > offset_ + nodes_alone_min &&
@@ -143,7 +172,9 @@ bool OwnClock::have_nodes_jumped_back(Duration wanted, Duration wall_offset, Upt
   // A loose bound on the nodes' clocks makes `wanted` less than the whole way.
   const Duration halfway = offset_ + wanted / 2;
   const bool wall_has_gone = wall_offset < halfway;
-  if (!sensors_ || now > sensors_->at + sensors_remembered) return !wall_has_gone;
+  // Sensors that are read late seem to have gone back too.
+  if (!sensors_ || now > sensors_->at + sensors_remembered || heard_through_ < now + wanted / 4)
+    return !wall_has_gone;
   // Sensors that are much further back may only have a slow path.
   return sensors_->offset >= halfway || (!wall_has_gone && sensors_->offset <= halfway + wanted);
 }
@@ -240,7 +271,10 @@ void OwnClock::discount_replica(GroupId group, NodeId node) {
 void OwnClock::hear_sensor(Instant its_clock, Uptime now) {
   const Duration offset = offset_of(its_clock, now);
   heard_.sensors = std::max(heard_.sensors.value_or(offset), offset);
+  if (offset < wall_offset_ + nodes_alone_min)
+    heard_.sensors_within_wall = std::max(heard_.sensors_within_wall.value_or(offset), offset);
   first_sensor_at_ = std::min(first_sensor_at_, now);
+  last_sensor_at_ = now;
   if (!sensors_ || offset >= sensors_->offset || now > sensors_->at + sensors_remembered)
     sensors_ = {offset, now};
 }

@@ -19,7 +19,8 @@ class OwnClock {
 
   explicit OwnClock(Now now);
 
-  Reading read(Now now);
+  // The sensors' records that had come by `heard_through` have all been read.
+  Reading read(Now now, Uptime heard_through = never);
 
   // What a node's clock showed between `not_before` and the next `read`. The time that comes with
   // a message will not do: it was read before the message was, on a busy machine long before.
@@ -40,8 +41,8 @@ class OwnClock {
   // Whether the nodes have agreed with it, or have set it right. Until then it may be anything.
   bool confirmed() const { return confirmed_; }
 
-  // Its wall clock has just stepped forward, and the sensors may yet show that it was right to.
-  bool may_follow_step(Uptime now) const;
+  // Its wall clock has gone forward, and the sensors may yet show that it was right to.
+  bool may_follow_step() const;
 
   // What a sensor's clock showed at some time before `now`.
   void hear_sensor(Instant its_clock, Uptime now);
@@ -62,7 +63,8 @@ class OwnClock {
 
   struct Testimony {
     boost::container::flat_map<NodeId, Bounds> nodes;
-    std::optional<Duration> sensors;  // The greatest, since a delay can only lower it.
+    std::optional<Duration> sensors;              // The greatest, since a delay can only lower it.
+    std::optional<Duration> sensors_within_wall;  // Without those far ahead of the wall clock.
     std::size_t rows = 0;
   };
 
@@ -78,6 +80,9 @@ class OwnClock {
     Uptime at;
   };
 
+  Duration wall_rise() const;
+  bool have_sensors_risen_too() const;
+  void review_wall_rise(Uptime now);
   bool do_sensors_side_with(Duration wall_offset) const;
   Duration verdict(Duration wall_offset) const;
   bool awaits_a_vote(Uptime now) const;
@@ -88,9 +93,13 @@ class OwnClock {
 
   Duration offset_;  // This clock minus the monotonic one.
   Duration wall_error_{};
-  Duration wall_offset_;            // At the last reading.
-  Uptime wall_rose_at_ = long_ago;  // By a step.
-  Duration proposed_{};             // The move that the last hearing called for.
+  Duration wall_offset_;   // At the last reading.
+  Duration false_lead_{};  // So much of the wall clock's lead, the sensors have not borne out.
+  Uptime wall_rose_at_ = never;  // When it was first seen to lead by enough more than that.
+  Duration sensors_lead_{};      // Over this clock, before that rise.
+  Uptime heard_through_ = long_ago;
+  Uptime last_sensor_at_ = long_ago;
+  Duration proposed_{};  // The move that the last hearing called for.
   bool differed_ = false;
   bool confirmed_ = false;
   int hearings_ = 0;  // Before that.

@@ -16,16 +16,17 @@ def _met(ills: list[Ill], began: float, ended: float) -> set[str]:
     return {ill.host for ill in ills if ill.began < ended and began < ill.ended + AFTERMATH_S}
 
 
-def _was_misled(write: Write, record: Record) -> bool:
+def _was_misled(write: Write, record: Record, until: float) -> bool:
     """Its script had started with a wrong clock, or enough nodes' were wrong to outvote it."""
     ills = [ill for ill in record.wrong_clocks if ill.host.startswith("node")
             or ill.began - START_S < write.script_began < ill.ended]
-    hosts = _met(ills, write.sent, write.answered)
+    hosts = _met(ills, write.sent, until)
     return write.host in hosts or sum(host.startswith("node") for host in hosts) > 1
 
 
 def _was_failed(write: Write, record: Record, until: float) -> bool:
-    return _was_misled(write, record) or write.host in _met(record.cuts, write.sent, until)
+    return (_was_misled(write, record, write.answered)
+            or write.host in _met(record.cuts, write.sent, until))
 
 
 class Reasons:
@@ -54,7 +55,9 @@ class Reasons:
         first = self._history.sendings[write.number][0]
         if write.time is None:
             return Breach("P10", "a record with no time of its own was rejected")
-        if any(_was_misled(each, self._record) for each in self._history.sendings[write.number]):
+        # A sending with no answer may have been judged, and a retry then gets that verdict.
+        if any(_was_misled(each, self._record, each.answered if each.status else each.abandoned)
+               for each in self._history.sendings[write.number]):
             return None
         if write.time < self._record.wall(first.sent) + MAX_SKEW - CLOCK_ERROR_MAX:
             return Breach("D3", "a record that was not far ahead was called `future`")

@@ -43,6 +43,7 @@ class Write:
     script_began: float = 0
     sent: float = 0
     answered: float = 0
+    abandoned: float = 0  # When its script ended, if that gave no answer.
     status: str | None = None  # None if no answer came.
     stamp: int | None = None
     error: str = ""

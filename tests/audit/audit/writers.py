@@ -54,7 +54,7 @@ class Pipe:
     def send(self, lines: list[tuple[Write, str]]) -> None:
         for write, line in lines:
             sending = dataclasses.replace(write, sent=time.monotonic(), status=None, stamp=None,
-                                          host=self._host, script_began=self._began)
+                                          host=self._host, script_began=self._began, abandoned=0)
             self._record.writes.append(sending)
             self.unanswered.append((sending, line))
         assert self.process.stdin
@@ -97,6 +97,8 @@ class Pipe:
             if write.status == "late" and (write.time or 0) < time.time_ns() - 500 * MS:
                 self._tokens.late_time = write.time
         self.ended = time.monotonic()
+        for write, _ in list(self.unanswered):
+            write.abandoned = self.ended
         # Exit 5 is a writer that gave up, 9 one with rejections, and -9 our own doing.
         if self.process.wait() not in (0, 5, 9, -9) and not self._gave_up_on_full_disks():
             self._record.troubles.append(f"`write` exited {self.process.returncode}")
