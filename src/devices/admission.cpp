@@ -72,7 +72,7 @@ void Admission::step() {
   // A sensor may have been retired or restored, or the lateness set.
   const std::uint64_t version = gateway_.catalog()->version;
   if (std::exchange(catalog_version_, version) == version && !news &&
-      steady_now() < std::min({retry_at_, look_at_, tell_at_}))
+      steady_now() < std::min(retry_at_, tell_at_))
     return;
   retry_at_ = never;
   reconcile();
@@ -94,7 +94,6 @@ void Admission::reconcile() {
   // Sensors that it knows do not wait for a silent directory to raise the lateness.
   const bool fits_first = !admin_.stale();
   if (fits_first) fit_lateness(**dataset, requests);
-  look_for_former_writers(**catalog, requests);
   adopt_known(requests);
   if (!fits_first) fit_lateness(**dataset, requests);
   register_new(**dataset, requests);
@@ -309,37 +308,6 @@ void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>&
   for (const Measured& each : all) fits_[each.device] = each.fit;
 }
 
-// The gateway would refuse the records of a sensor that another still writes, so they stay on their
-// route.
-void Admission::look_for_former_writers(const Catalog& catalog, std::span<const Request> requests) {
-  const std::map<SensorId, std::string> before = std::exchange(former_writers_, {});
-  std::map<GroupId, Nodes> groups;
-  std::vector<const Request*> doubtful;
-  for (const Request& request : requests) {
-    const Sensor* sensor = request.choice.known;
-    if (sensor == nullptr || (!request.choice.taken_over && !before.contains(sensor->id))) continue;
-    groups.try_emplace(sensor->group, replicas_of(*catalog.find(sensor->group)));
-    doubtful.push_back(&request);
-  }
-  ClusterStatus statuses =
-      groups.empty() ? ClusterStatus()
-                     : admin_.ask_replicas(groups, AskStatus{}, directory::timing::brief_wait);
-  for (const Request* request : doubtful) {
-    const Sensor& sensor = *request->choice.known;
-    for (const auto& [node, status] : statuses[sensor.group]) {
-      const Stream* writer = status.config ? claimant_of(*status.config, sensor.id) : nullptr;
-      if (writer != nullptr && !has_slot(*writer, settings_.slot))
-        former_writers_[sensor.id] = writer->owner;
-    }
-    const auto former = former_writers_.find(sensor.id);
-    if (former == former_writers_.end()) continue;
-    const std::string why =
-        fmt::format("its frames wait until {} stops writing '{}'", former->second, sensor.name);
-    feed_.visit([&](Feed::State&) { request->route->refusal = why; });
-  }
-  look_at_ = former_writers_.empty() ? never : steady_now() + timing::retry_admission_after;
-}
-
 // These need no directory. Leaves in `requests` those that have something to register.
 void Admission::adopt_known(std::vector<Request>& requests) {
   std::vector<Request> known;
@@ -397,17 +365,11 @@ void Admission::register_new(const Dataset& dataset, std::span<const Request> re
   }
 }
 
-void Admission::admit(std::span<const Request> requests, std::span<const SensorId> all) {
-  std::vector<const Request*> free;
-  std::vector<SensorId> sensors;
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    if (former_writers_.contains(all[index])) continue;
-    free.push_back(&requests[index]);
-    sensors.push_back(all[index]);
-  }
-  if (free.empty()) return;
-  std::vector<RoutePtr> routes(free.size());
-  std::ranges::transform(free, routes.begin(), &Request::route);
+// Another gateway may still write one of them. This one then logs the frames which that one lacks.
+void Admission::admit(std::span<const Request> requests, std::span<const SensorId> sensors) {
+  if (requests.empty()) return;
+  std::vector<RoutePtr> routes(requests.size());
+  std::ranges::transform(requests, routes.begin(), &Request::route);
   feed_.visit([&](Feed::State& state) { state.router.expect(std::move(routes)); });
   if (const Result<> adopted = gateway_.adopt(sensors); !adopted) {
     feed_.visit([](Feed::State& state) { state.router.expect({}); });
@@ -416,20 +378,20 @@ void Admission::admit(std::span<const Request> requests, std::span<const SensorI
   const CatalogPtr catalog = admin_.cached();
   const Dataset& dataset = *catalog->find(settings_.dataset);
   feed_.visit([&](Feed::State& state) {
-    for (std::size_t index = 0; index < free.size(); ++index) {
+    for (std::size_t index = 0; index < requests.size(); ++index) {
       const Sensor& sensor = *dataset.find(sensors[index]);
-      const RoutePtr& route = free[index]->route;
+      const RoutePtr& route = requests[index].route;
       route->group = sensor.group;
       delays_.follow(sensor.id, {route, &route->delay});
       state.router.admit(*route, sensor.id, sensor.timing.rising);
     }
     state.router.expect({});
   });
-  for (std::size_t index = 0; index < free.size(); ++index) {
+  for (std::size_t index = 0; index < requests.size(); ++index) {
     if (!adopted_.insert(sensors[index]).second) continue;
-    log_event(
-        Level::info, "sensor_admitted",
-        {{"device", free[index]->route->pmu.device}, {"sensor", free[index]->choice.spec.name}});
+    log_event(Level::info, "sensor_admitted",
+              {{"device", requests[index].route->pmu.device},
+               {"sensor", requests[index].choice.spec.name}});
   }
 }
 

@@ -65,7 +65,6 @@ class Admission {
   bool awaits_former_sender(const Request& request);
   void shut(const RoutePtr& route, Route::State state, const std::string& why);
   void fit_lateness(const Dataset& dataset, const std::vector<Request>& requests);
-  void look_for_former_writers(const Catalog& catalog, std::span<const Request> requests);
   void adopt_known(std::vector<Request>& requests);
   void register_new(const Dataset& dataset, std::span<const Request> requests);
   void admit(std::span<const Request> requests, std::span<const SensorId> sensors);
@@ -85,9 +84,7 @@ class Admission {
   std::set<SensorId> partners_;  // That the other of this pair was seen to write.
 
   std::set<SensorId> adopted_;
-  std::map<SensorId, std::string> former_writers_;  // That still have sensors which are now ours.
-  Uptime look_at_ = never;                          // For those.
-  std::set<SensorId> idle_;                         // The gateway has them, but no route does.
+  std::set<SensorId> idle_;  // The gateway has them, but no route does.
   bool holds_departed_ = false;
   std::vector<Fit> fits_;                                // By device.
   std::map<std::string, Uptime> awaiting_sender_since_;  // By device.

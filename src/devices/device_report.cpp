@@ -21,8 +21,6 @@ DeviceReport report_of(const Device& device) {
   bool retired = !device.routes().empty();
   for (const RoutePtr& route : device.routes()) {
     if (route->state == Route::State::refused) report.refusal = route->refusal;
-    if (route->state == Route::State::waiting && !route->refusal.empty())
-      report.troubles.push_back(route->refusal);
     retired = retired && route->state == Route::State::retired;
   }
   if (!device.link.trouble().empty() && !retired) report.troubles.push_back(device.link.trouble());

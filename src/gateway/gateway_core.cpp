@@ -630,6 +630,7 @@ GatewayReport Core::report() const {
   GatewayReport report{context_.dataset->name, context_.setup.owner};
   for (const auto& [group, writer] : writers_) {
     if (auto laggard = writer.sealer().laggard()) report.laggards.push_back(std::move(*laggard));
+    if (auto rival = writer.claims().describe_rival()) report.alarms = {std::move(*rival)};
   }
   return report;
 }

@@ -129,7 +129,7 @@ void Writer::on_message(NodeId from, const GroupMessage& message) {
   if (writer == nullptr) return;
   const MainStream::News news = stream.on_message(from, message);
   if (news.config) {
-    group_.claims.on_news();
+    group_.claims.on_config(*writer->config());
     on_config();
   }
   if (news.opened) on_opened(*writer);

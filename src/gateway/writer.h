@@ -48,6 +48,7 @@ class Writer {
   Sensors& sensors() { return group_.sensors; }
   const Sensors& sensors() const { return group_.sensors; }
   const MainStream& stream() const { return group_.stream; }
+  const Claims& claims() const { return group_.claims; }
   const Drafts& drafts() const { return group_.drafts; }
   bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
   Uptime acked_at() const { return acked_at_; }

@@ -62,6 +62,28 @@ bool Claims::try_again(std::uint32_t index) {
   return true;
 }
 
+// P10. Its records would be late from the rival's end until the denial ran out.
+void Claims::on_config(const Config& config) {
+  changed_ = true;
+  if (!last_denied_ || stopped_) return;
+  for (std::uint32_t index = 0; index < sensors_.size(); ++index) {
+    const SensorState& sensor = sensors_[index];
+    if (sensor.claim == Claim::denied && !sensor.released &&
+        claimant_of(config, sensor.id) == nullptr)
+      want(index);
+  }
+}
+
+std::optional<std::string> Claims::describe_rival() const {
+  if (!last_denied_ || stopped_) return std::nullopt;
+  const SensorState& sensor = sensors_[*last_denied_];
+  if (!sensor.rival || sensor.released || !sensor.is_here()) return std::nullopt;
+  return fmt::format(
+      "it hears '{}', but {}: until that one stops writing, what only this one "
+      "hears goes to the late log",
+      context_.dataset->find(sensor.id)->name, sensor.denial);
+}
+
 void Claims::on_moved_away(std::uint32_t index) {
   SensorState& sensor = sensors_[index];
   sensor.moved_away = changed_ = true;
@@ -148,6 +170,7 @@ bool Claims::tend_rivals(const StreamWriter& writer) {
   for (auto& [index, why] : lost) {
     RARE_PATH("gateway: a sensor has another writer");
     deny(index, std::move(why));
+    if (context_.spool != nullptr) last_denied_ = index;
   }
   return found;
 }

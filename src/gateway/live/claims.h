@@ -26,8 +26,9 @@ class Claims {
   void on_opened();
   void on_closed();
 
-  // The config has changed.
+  // The request for a stream has changed; or the config has.
   void on_news() { changed_ = true; }
+  void on_config(const Config& config);
 
   // Another writer is heard to have moved the sensor. Its tail is read, to learn where.
   void on_moved_away(std::uint32_t index);
@@ -43,6 +44,9 @@ class Claims {
   bool is_denied(std::uint32_t index) {
     return sensors_[index].claim == SensorState::Claim::denied && !try_again(index);
   }
+
+  // For an operator, while a gateway with a spool hears a sensor that another writes.
+  std::optional<std::string> describe_rival() const;
 
   // What to ask for. Before the stream is open, one with a rival would keep it from opening.
   std::vector<SensorId> to_open_with() const;
@@ -85,6 +89,7 @@ class Claims {
   Waiting& waiting_;
   std::vector<std::uint32_t> unsettled_;
   std::optional<Loading> loading_;
+  std::optional<std::uint32_t> last_denied_;
   bool open_ = false;
   bool resting_ = false;
   bool changed_ = false;
