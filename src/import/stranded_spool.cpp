@@ -207,14 +207,15 @@ class StrandedFiles {
   // stands in for that one's.
   void judge_arrivals(gateway::SpoolBody& body) const {
     const Now now{wall_now(), steady_now()};
-    if (!is_same_boot(body.boot, this_boot()))
-      body.carry_arrivals_over(former_ ? former_->created.value_or(Instant{}) : Instant{}, now);
     const Duration max_skew = (former_ ? *former_ : target_).max_skew;
+    body.date_arrivals(
+        {this_boot(), now, former_ ? former_->created.value_or(Instant{}) : Instant{}, max_skew});
     for (std::size_t row = 0; row < body.arrivals.size(); ++row) {
       const Record record = body.records[row];
       if ((record.flags & gateway::unjudged) == 0) continue;
       const Instant came = now.wall - (now.steady - body.arrivals[row]);
       const Duration leap = (record.flags & flag::leap_second) != 0 ? 1s : 0s;
+      if (body.is_of_old_release) body.records.flags[row] &= ~gateway::came_early;
       if (record.stamp.instant > came + max_skew + leap)
         body.records.flags[row] |= gateway::came_early;
     }

@@ -402,7 +402,7 @@ void LateLane::start_lookup() {
     std::vector<Key> keys;
     for (std::size_t nth = 0; nth < asked_; ++nth) {
       doubtful_.parcels()[nth].records->for_each(
-          [&](const Offer& offer, Instant, std::uint32_t) { keys.push_back(offer.key); });
+          [&](const Offer& offer, Instant, std::uint32_t) { add_keys_of(offer, keys); });
     }
     lookup_.ask(std::move(keys), scope);
   }

@@ -14,7 +14,18 @@ constexpr Duration ask_again_after = 4ms;
 constexpr Duration ask_paced_again_after = 50ms;
 constexpr Duration ask_again_after_max = 400ms;
 
+// Release 0.6.0 had no content keys, and stored such a frame under one of these.
+std::array<Key, 2> former_keys_of(const Offer& frame) {
+  const auto time = static_cast<std::uint64_t>(frame.time.time_since_epoch().count());
+  return {Key{frame.key.sensor, 0, time}, Key{frame.key.sensor, 0, time + 1}};
+}
+
 }  // namespace
+
+void add_keys_of(const Offer& offer, std::vector<Key>& keys) {
+  keys.push_back(offer.key);
+  if (is_content_key(offer.key)) std::ranges::copy(former_keys_of(offer), std::back_inserter(keys));
+}
 
 template <class Ask>
 Ask& Lookup::start(Ask ask, const Scope& scope) {
@@ -220,6 +231,20 @@ std::optional<Judged> Lookup::first_of(const Key& key) const {
   return Judged{table[found.row], found.verdict};
 }
 
+std::optional<Judged> Lookup::entry_of(const Offer& offer) const {
+  const std::optional<Judged> first = first_of(offer.key);
+  if (first || !context_.setup.options.session_of || !is_content_key(offer.key)) return first;
+  for (const Key& key : former_keys_of(offer)) {
+    const std::optional<Judged> former = first_of(key);
+    if (former && is_retry_of(offer, former->record) &&
+        status_of(offer.flags) == status_of(former->record.flags) &&
+        (former->verdict == Verdict::future) == ((offer.flags & came_early) != 0)) {
+      return former;
+    }
+  }
+  return std::nullopt;
+}
+
 bool Lookup::gives_way(Offer& frame, Instant base, const Arrival& arrival) const {
   const std::optional<Judged> first = first_of(frame.key);
   if (!first || !is_another_frame(context_, frame, base, arrival, *first)) return false;
@@ -256,7 +281,7 @@ bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
                     const Arrival& arrival) {
   const Origin origin = arrival.origin;
   CHECK(answered(), "a look-up is used before its answer");
-  const std::optional<Judged> first = first_of(offer.key);
+  const std::optional<Judged> first = entry_of(offer);
   if (first && is_owed_a_verdict(origin)) {
     repeats_.include(arrival);
     if (origin == Origin::unacked && is_retry_of(offer, first->record)) {

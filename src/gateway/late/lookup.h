@@ -8,6 +8,9 @@
 
 namespace freezeframe::gateway {
 
+// Adds every key under which the group may have this record.
+void add_keys_of(const Offer& offer, std::vector<Key>& keys);
+
 class Lookup {
  public:
   struct Scope {
@@ -88,6 +91,7 @@ class Lookup {
 
   template <class Ask>
   Ask& start(Ask ask, const Scope& scope);
+  std::optional<Judged> entry_of(const Offer& offer) const;
   std::optional<std::size_t> compared_run_of(const Key& key) const;
   bool take(GroupId from, const FoundVerdicts& found);
   Instant latest_stamp_of(const Key& key, Instant to) const;

@@ -31,7 +31,7 @@ void Doubts::start_lookup() {
       if (bytes >= lookup_bytes_max) break;
       if (group_.sensors.is_new(line.index, held.key) || !seen.insert(held.key).second) continue;
       held.search = Search::under_way;
-      keys.push_back(held.key);
+      add_keys_of(held.offer(), keys);
       bytes += held.bytes();
       scope.since = std::min(scope.since, held.base);
       scope.until = std::max(scope.until, held.base);

@@ -37,6 +37,22 @@ Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
   return bytes;
 }
 
+// An old release marked what seemed early by a clock that may have been anything. All came by the
+// entry's writing, and a marked one also well before that clock showed its time. So a mark stands
+// if the clock proves right, and goes if it proves slow.
+void estimate_arrivals(SpoolBody& body, Duration max_skew) {
+  body.arrivals.assign(body.records.size(), *body.unconfirmed_at);
+  for (std::size_t row = 0; row < body.records.size(); ++row) {
+    std::uint32_t& flags = body.records.flags[row];
+    if (is_untimed(flags)) continue;
+    flags |= unjudged;
+    if ((flags & came_early) == 0) continue;
+    const Instant due = std::clamp(body.records.stamp[row], body.machine_started, end_of_time);
+    const Uptime came_by{due - body.machine_started - max_skew * 3 / 2};
+    body.arrivals[row] = std::min(body.arrivals[row], came_by);
+  }
+}
+
 }  // namespace
 
 void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& out) {
@@ -81,8 +97,19 @@ Result<SpoolBody> read_entry(File& file, std::uint64_t& offset) {
                  .effects = std::move(stored.effects),
                  .arrivals = std::move(stored.arrivals),
                  .boot = label.boot,
-                 .machine_started = label.machine_started};
+                 .machine_started = label.machine_started,
+                 .unconfirmed_at = label.unconfirmed_at,
+                 .is_of_old_release = label.boot == BootId{} && label.machine_started == Instant{}};
   TRY(decode_records(stored.records, body.records));
+  if (body.is_of_old_release) {
+    // It had fewer flags of its own, and kept whatever a writer set in their place.
+    for (std::uint32_t& flags : body.records.flags) flags &= ~(own_flags & ~came_early);
+    if (label.unconfirmed_at && is_in_span(*label.unconfirmed_at) && is_in_span(label.written)) {
+      body.machine_started = label.written - label.unconfirmed_at->time_since_epoch();
+    } else {
+      body.unconfirmed_at.reset();
+    }
+  }
   if (body.records.size() != label.count || stored.tickets.size() != stored.counts.size() ||
       std::reduce(stored.counts.begin(), stored.counts.end(), std::uint64_t{0}) != label.count ||
       body.causes.size() != body.effects.size() || body.arrivals.size() > label.count ||
@@ -115,10 +142,19 @@ Result<std::uint64_t> find_entry(File& file, std::uint64_t offset, std::uint64_t
   return end;
 }
 
-void SpoolBody::carry_arrivals_over(Instant possible_from, Now to) {
+void SpoolBody::date_arrivals(const Hindsight& known) {
+  const Now to = known.start;
+  if (is_of_old_release && unconfirmed_at) {
+    estimate_arrivals(*this, known.max_skew);
+    // Were it of an earlier boot, they came sooner still. So no sound record is taken for early.
+    if (*unconfirmed_at <= to.steady) return;
+  }
+  if (is_same_boot(boot, known.boot)) return;
+  const auto proven = known.boots.find(boot);
+  const Instant started = proven != known.boots.end() ? proven->second : machine_started;
   for (Uptime& came : arrivals) {
-    const Instant shown = machine_started + came.time_since_epoch();
-    came = to.steady - (possible_from <= shown && shown < to.wall ? to.wall - shown : 0ns);
+    const Instant shown = started + came.time_since_epoch();
+    came = to.steady - (known.possible_from <= shown && shown < to.wall ? to.wall - shown : 0ns);
   }
 }
 
@@ -133,9 +169,7 @@ void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets,
     while (cause < effects.size() && effects[cause] == row) ++cause;
     const Record record = records[row];
     if (only && !only(record.key.sensor)) continue;
-    // An earlier release had fewer flags of its own, and kept whatever a writer set in their place.
-    const bool has_own_flags = boot != BootId{} || machine_started != Instant{};
-    std::uint32_t flags = record.flags & ~(has_own_flags ? 0 : own_flags & ~came_early);
+    std::uint32_t flags = record.flags;
     if (row >= arrivals.size()) flags &= ~unjudged;
     Offer offer{record.key,
                 record.time,

@@ -2,6 +2,8 @@
 // read alone.
 #pragma once
 
+#include <map>
+
 #include "gateway/records/parcel.h"
 
 namespace freezeframe::gateway {
@@ -29,19 +31,31 @@ struct SpoolLabel {
   Instant machine_started;  // What its run's clock would have shown at the uptime zero.
 };
 
+// What is known, in a later run, of when an earlier one heard its records.
+struct Hindsight {
+  BootId boot{};
+  Now start;              // Of the later run, by a clock that is right.
+  Instant possible_from;  // No record came before this.
+  Duration max_skew{};
+  std::map<BootId, Instant> boots;  // When each began, if a confirmed clock has shown that.
+};
+
 // An entry's body, decoded.
 struct SpoolBody {
   Records records;
   std::vector<std::uint64_t> tickets;
   std::vector<Token> causes;
-  std::vector<std::uint32_t> effects;  // For each cause, its row.
-  std::vector<Uptime> arrivals;        // As in `RunTable`.
-  BootId boot{};                       // As in its label.
-  Instant machine_started;             // Likewise.
+  std::vector<std::uint32_t> effects;    // For each cause, its row.
+  std::vector<Uptime> arrivals;          // As in `RunTable`.
+  BootId boot{};                         // As in its label.
+  Instant machine_started;               // Likewise.
+  std::optional<Uptime> unconfirmed_at;  // Likewise.
+  bool is_of_old_release = false;        // Those kept no arrivals, and no boot.
 
-  // For another boot than its own, where its uptimes mean nothing. Only its run's clock then bears
-  // witness to when they came, and only if what it showed is possible. Otherwise they came at `to`.
-  void carry_arrivals_over(Instant possible_from, Now to);
+  // Makes the arrivals of an earlier run's entry good for this one. In another boot its uptimes
+  // mean nothing. Unless that boot's start is known, only its run's clock then bears witness, and
+  // only if what it showed is possible. Otherwise they came at the later run's start.
+  void date_arrivals(const Hindsight& known);
 
   void add_to(RunTable& table, Layouts& layouts, bool with_tickets,
               const std::function<bool(SensorId)>& only) const;

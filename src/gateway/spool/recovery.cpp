@@ -154,6 +154,8 @@ Result<> Spool::read_labels(Left& left, bool killed) {
       left.written = std::max(left.written, label->written);
       file.heard_after = label->heard_after;
       offset += label->body_size;
+      if (!label->unconfirmed_at && label->boot != BootId{})
+        boots_[label->boot] = nearest_stampable(label->machine_started);
     }
     if (!label || offset > file.size) {
       const bool cut_short = label || file.size - start < entry_head_size;

@@ -384,9 +384,13 @@ bool Spool::read(Parcel& parcel) {
   const bool of_this_run = parcel.extent->file->begun != long_ago;
   std::size_t lost = parcel.count;
   for (SpoolBody& body : parcel.read->bodies) {
-    if (!of_this_run && !is_same_boot(body.boot, boot_))
-      body.carry_arrivals_over(context_.dataset->created.value_or(any_time),
-                               {context_.clock_at(started_at_), started_at_});
+    if (!of_this_run) {
+      body.date_arrivals({boot_,
+                          {context_.clock_at(started_at_), started_at_},
+                          context_.dataset->created.value_or(any_time),
+                          context_.dataset->max_skew,
+                          boots_});
+    }
     body.add_to(*parcel.records, context_.layouts, of_this_run, parcel.has);
     lost -= std::min(lost, body.records.size());
   }

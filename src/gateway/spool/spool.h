@@ -183,6 +183,7 @@ class Spool {
   std::size_t jobs_ = 0;
 
   BootId boot_ = disk_.boot();
+  std::map<BootId, Instant> boots_;  // As in `Hindsight`.
   Instant started_;
   Uptime started_at_;
   std::vector<Left> left_;

@@ -1,6 +1,7 @@
 // What a gateway did before the nodes had confirmed its clock.
 #include <gtest/gtest.h>
 
+#include "gateway/spool/entry.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -107,10 +108,41 @@ class SpoolOfAnUnconfirmedRun : public testing::Test {
     rig.gateway_uptime_offset = uptime_offset;
   }
 
+  // As release 0.6.0 wrote it: with no arrivals or boot, and with marks by the unconfirmed clock.
+  void make_spool_old() {
+    const std::vector<std::string> names = spool.list("").value();
+    for (const std::string& name : names) {
+      if (!name.ends_with(".spool")) {
+        ASSERT_TRUE(spool.remove(name));
+        continue;
+      }
+      const std::shared_ptr<File> file = spool.open(name).value();
+      Bytes rewritten;
+      for (std::uint64_t offset = 0; offset < file->size().value();) {
+        std::uint64_t start = offset;
+        SpoolLabel label = read_label(*file, start).value();
+        SpoolBody body = read_entry(*file, offset).value();
+        for (std::size_t row = 0; row < body.records.size(); ++row) {
+          const Instant came = label.machine_started + body.arrivals.at(row).time_since_epoch();
+          body.records.flags[row] = body.records.stamp[row] > came + 100ms ? came_early : 0;
+        }
+        body.arrivals.clear();
+        label.boot = {};
+        label.machine_started = {};
+        Layouts layouts;
+        RunTable table(layouts);
+        body.add_to(table, layouts, true, {});
+        encode_entry(label, table, body.records, rewritten);
+      }
+      spool.put(name, rewritten);
+    }
+  }
+
   void expect_only_those_future(const Lead& lead, Duration error = {}) {
     Station& last = start(error);
     rig.pause_group(0, false);
-    ASSERT_TRUE(rig.run_until([&] { return last.recovered.size() == 30; }));
+    ASSERT_TRUE(rig.run_until([&] { return last.recovered.size() >= 30; }));
+    ASSERT_TRUE(rig.run_until([&] { return last.core().status().pending == 0; }));
     for (const auto& [key, verdict] : last.recovered)
       EXPECT_EQ(name_of(verdict), lead(key.seq) > 100ms ? "future" : "saved") << key.seq;
   }
@@ -166,6 +198,55 @@ TEST_F(SpoolOfAnUnconfirmedRun, IsLoggedAsFutureAfterARebootIfItsClockWasPlausib
   rig.run_for(100ms);
   for (std::uint64_t seq = 1; seq <= 30; ++seq)
     EXPECT_EQ(rig.verdict_in_group({sensor, 1, seq}), Verdict::future) << seq;
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, GoesAfterARebootByAConfirmedClockOfTheSameBoot) {
+  rig.pause_group(0, false);
+  Station& confirmed = start(0s);
+  ASSERT_TRUE(rig.run_until([&] { return confirmed.core().status().groups_writing == 1; }));
+  rig.pause_group(0, true);
+  confirmed.seat.cut_off_from = GroupId{0};
+  confirmed.send({sensor, 0, rig.now()});
+  rig.run_for(1ms);
+  confirmed.stop();
+  spool_with(-30s, one_early);
+  reboot(-1h);
+  expect_only_those_future(one_early);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, OfAnOldReleaseIsJudgedAgainIfItsClockWasSlow) {
+  const Lead lead = [](std::uint64_t seq) { return seq == 10 ? 300ms : 0ms; };
+  spool_with(-30s, lead);
+  make_spool_old();
+  expect_only_those_future(lead);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, OfAnOldReleaseKeepsItsMarksIfItsClockWasRight) {
+  const Lead lead = [](std::uint64_t seq) { return seq > 3 ? 105ms : 0ms; };
+  spool_with(0s, lead);
+  make_spool_old();
+  expect_only_those_future(lead);
+}
+
+// Release 0.6.0 saved the true frame under its time, and its spool has it under the usual key.
+TEST(FrameThatAnOldReleaseGaveAnotherKey, IsNotStoredAgain) {
+  for (const Duration after : {Duration{0s}, Duration{2s}}) {
+    Rig rig({.lateness = 1s});
+    const SensorId sensor = rig.add_sensor(0);
+    const Instant time = rig.now() + 500ms;
+    const auto by_time = static_cast<std::uint64_t>(time.time_since_epoch().count());
+    Station& old = rig.add_gateway({sensor});
+    ASSERT_EQ(old.write({sensor, 7, time, 1}).verdict, Verdict::future);
+    rig.run_until([&] { return rig.now() >= time; });
+    ASSERT_EQ(old.write({sensor, by_time, time, 2, {}, 0, 0}).verdict, Verdict::saved);
+    old.kill();
+    Station& next =
+        rig.add_gateway({sensor}, {.slot = "north", .session_of = [](auto&&...) { return 1U; }});
+    rig.run_for(after);
+    const Answer answer = next.write({sensor, 7, time, 2});
+    EXPECT_EQ(name_of(answer.verdict), "saved");
+    EXPECT_TRUE(answer.repeat);
+  }
 }
 
 TEST(AutomaticKey, IsNotSharedByBurstsThatCountTheSameNanoseconds) {
