@@ -8,6 +8,14 @@ A correction that first passes a second during the outage cannot be seen by the 
 
 **Test.** `test_a_corrected_backlog_takes_the_place_of_the_rows[100]`. **Cost.** One picture of the sensor for each file.
 
+**What is left of it is a limit.** Suppose that a row gave way to a record of its time however far that is stamped from it. A backlog that comes tomorrow could then displace any number of the
+rows just before the horizon, with records that are stamped after it. The picture at the horizon would need the last row that still stands, which may be any of them, so no row could ever expire.
+Expiring them anyway would let two replicas, which expire at different moments, give two answers at one revision. So there must be a bound, and a clock can pass any bound while nobody hears it.
+A marker that the gateway logs at the record's own time was considered; it displaces rows in the same way, and so has the same flaw. Refusing every open gap of a tracked clock would refuse the usual, sound case.
+
+A false `--true-times` can often be seen, though. A recorder's file mostly starts before the gap, and if its rows there change just as the records of their times do, one clock timed both.
+The import now refuses that (`test_true_times_is_refused_for_a_file_that_shows_the_sensors_own_clock`). It costs one more read of the file's span, for a far-corrected sensor only.
+
 **The move.** A replica seeks a row's rival only in its own group. These were worked through:
 
 | Design | What it needs |

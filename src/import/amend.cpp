@@ -239,7 +239,7 @@ class Amendment {
     }
     const Result<> kept = finder_->check_is_kept(first, last);
     if (!kept) return fail(kept.error().code, "{}: {}", recording.origin, kept.error().message);
-    if (known != nullptr && !options_.true_times) TRY(check_clock(recording, *known, last));
+    if (known != nullptr) TRY(check_clock(recording, *known, last));
     report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
                              recording.size(), formats::count_shared_times(recording), first,
                              last});
@@ -254,6 +254,15 @@ class Amendment {
     if (correction < far_correction) return {};
     const StoredRows rows = TRY(finder_->find(recording, RowsByTime(recording), sensor.id));
     if (rows.found + rows.unseen == recording.size()) return {};
+    if (rows.follow_records) {
+      return fail(
+          ErrorCode::invalid,
+          "{}: its rows have the times and values of records of sensor '{}', so it has that "
+          "sensor's clock, which is off by {}, and not true times. Await the gateway's "
+          "backlog, or load an archive",
+          recording.origin, sensor.name, describe_duration(correction));
+    }
+    if (options_.true_times) return {};
     return fail(ErrorCode::invalid,
                 "{}: the clock of sensor '{}' is off by {}, and rows are not corrected. An "
                 "amendment cannot be undone: give --true-times if the file has a right clock's "

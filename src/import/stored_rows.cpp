@@ -73,6 +73,7 @@ class StoredRowFinder::Search {
     if (corrections_.least < allowed.least || corrections_.greatest > allowed.greatest)
       return std::nullopt;
     leave_out_the_unseen();
+    rows_.follow_records = changes_shared_ > rows_.differing;
     return std::move(rows_);
   }
 
@@ -122,10 +123,17 @@ class StoredRowFinder::Search {
         if (rows_.left_out[own]) continue;
         rows_.left_out[own] = true;
         ++rows_.found;
-        if (!std::ranges::equal(recording_.values_of(own), records.values_of(row)))
-          ++rows_.differing;
+        compare(own, records.values_of(row));
         break;
       }
+    }
+  }
+
+  void compare(std::size_t row, ByteSpan stored) {
+    if (!std::ranges::equal(recording_.values_of(row), stored)) {
+      ++rows_.differing;
+    } else if (row > 0 && !std::ranges::equal(recording_.values_of(row - 1), stored)) {
+      ++changes_shared_;
     }
   }
 
@@ -148,6 +156,8 @@ class StoredRowFinder::Search {
   const StampShifts& corrections_;
   StampShifts shifts_;  // By corrections and by lifts.
   StoredRows rows_;
+  std::uint64_t changes_shared_ =
+      0;  // Rows that have their record's values, and not the last row's.
   Instant reached_ = beginning_of_time;
   std::vector<Span> hidden_;  // Where the sensor may have had records that no read shows.
   Instant due_;

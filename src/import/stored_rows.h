@@ -14,6 +14,8 @@ struct StoredRows {
   std::uint64_t found = 0;      // Of those, how many have a record.
   std::uint64_t differing = 0;  // Of these, how many have other values than it.
   std::uint64_t unseen = 0;     // The rest, which may have a record that has expired.
+  // The rows change just where the records of their times do, so one clock timed both.
+  bool follow_records = false;
 };
 
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.

@@ -107,6 +107,25 @@ def test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew(
         assert "Added 0 rows" in amend_north(trio, table)
 
 
+def test_true_times_is_refused_for_a_file_that_shows_the_sensors_own_clock(trio: Cluster) -> None:
+    with Counting() as device:
+        device.ahead = -2 * RATE
+        gateway = Gateway(trio, f'correction_max = "5s"\n'
+                                f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
+        eventually(lambda: records_stored(trio) > RATE)
+        gateway.stop()
+    last = final_records(trio)[-1]
+
+    def table(first: int) -> str:
+        return "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(
+            f"{nanos(last['time']) + n * SECOND // RATE},{first + n},0,50,0\n"
+            for n in range(-4, 6))
+
+    own_clock = table(magnitude(last))
+    assert "not true times" in amend_north(trio, own_clock, "--true-times", expect=1)
+    assert "Added 5 rows" in amend_north(trio, table(magnitude(last) + 1000), "--true-times")
+
+
 def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluster) -> None:
     with Counting() as device:
         device.ahead = -600 * RATE
