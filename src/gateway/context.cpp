@@ -7,7 +7,7 @@ namespace freezeframe::gateway {
 Context::Context(Network& host_network, Setup given, CatalogPtr first_catalog, Now start)
     : network(host_network), setup(std::move(given)), random(setup.seed), keys(start, setup.seed) {
   const Bytes name(setup.options.slot.begin(), setup.options.slot.end());
-  slot = Slot{(is_script() ? random() : checksum(name)) | 1U};  // Zero is the clock's.
+  slot = Slot{(policy.has_named_slot ? checksum(name) : random()) | 1U};  // Zero is the clock's.
   set_catalog(std::move(first_catalog));
   started_at = start.steady;
   clock_confirmed = dataset->archive;
@@ -24,7 +24,7 @@ void Context::set_catalog(CatalogPtr latest) {
 // A stream's grace runs from its opening, and its first batch comes a round trip after that.
 Duration Context::grace() const {
   if (setup.options.grace) return *setup.options.grace;
-  return std::clamp<Duration>(2 * round_trip.value_or(0ns), is_script() ? 100ms : 500ms, 1s);
+  return std::clamp<Duration>(2 * round_trip.value_or(0ns), policy.grace_min, 1s);
 }
 
 void Context::log(const Event& event) const {

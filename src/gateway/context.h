@@ -9,6 +9,7 @@
 #include "freezeframe/gateway.h"
 #include "gateway/clock/clock_tracker.h"
 #include "gateway/door/key_maker.h"
+#include "gateway/policy.h"
 #include "gateway/records/parcel.h"
 #include "wire/message.h"
 
@@ -66,7 +67,6 @@ struct Context {
   Context(Network& host_network, Setup given, CatalogPtr first_catalog, Now start = {});
 
   void set_catalog(CatalogPtr latest);
-  bool is_script() const { return setup.options.slot.empty(); }
   Duration grace() const;
   void log(const Event& event) const;
 
@@ -119,6 +119,7 @@ struct Context {
 
   Network& network;
   Setup setup;
+  const Policy policy = policy_for(setup.options);
   std::mt19937_64 random;
   KeyMaker keys;
   Slot slot{};

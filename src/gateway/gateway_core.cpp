@@ -80,7 +80,7 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
       buffer_limit_(context_.setup.options.buffer_bytes),
       late_paid_at_(now.steady) {
   read_clock(now);
-  if (!context_.is_script() && !context_.setup.options.standby) {
+  if (context_.policy.numbers_runs) {
     context_.run = std::max<std::int64_t>(now.wall.time_since_epoch().count(), 1);
   }
   context_.reroute = [this](Held held) {
@@ -185,7 +185,7 @@ void Core::release(std::span<const SensorId> sensors) {
 
 void Core::add_source(Source& source, bool has_caller) {
   sources_.push_back({&source, context_.drained});
-  if (has_caller || context_.is_script()) sources_.back().caller.emplace();
+  if (has_caller || context_.policy.has_callers) sources_.back().caller.emplace();
 }
 
 void Core::remove_source(Source& source) {
@@ -246,7 +246,7 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
   for (const auto& [frame, place] : frames) {
     if (place != nullptr) place->live().prefetch(place->index, frame.front().time);
   }
-  if (context_.is_script()) note_times(first.first(first.size() - offers.size()));
+  if (context_.policy.times_by_own_clock) note_times(first.first(first.size() - offers.size()));
   for (const auto& [frame, place] : frames) {
     if (frame.size() == 1) {
       take(place, frame.front());
@@ -287,7 +287,7 @@ void Core::take(Frame frame) {
 // The last record of each span bears witness to the time. A script's are mostly timed by its own
 // wall clock, so they neither confirm that nor bring it back once the nodes have outvoted it.
 void Core::hear(const Offer& offer) {
-  if (context_.is_script() &&
+  if (context_.policy.times_by_own_clock &&
       (!context_.clock_confirmed ||
        context_.is_ahead(offer.flags, instant_of(offer.time), context_.clock)))
     return;
@@ -317,7 +317,8 @@ Writer::Memory Core::memory() const {
 std::size_t Core::pressure() const {
   const Writer::Memory used = memory();
   const bool only_stands_by = used.standby > 0 && std::ranges::all_of(writers_, is_standing_by);
-  return used.live + (only_stands_by ? used.standby : 0) + (context_.is_script() ? used.late : 0);
+  return used.live + (only_stands_by ? used.standby : 0) +
+         (context_.policy.has_callers ? used.late : 0);
 }
 
 bool Core::full() const { return pressure() >= buffer_limit_; }
@@ -469,7 +470,7 @@ void Core::judge_early() {
 
 Uptime Core::poll_sources() {
   const Uptime now = context_.now.steady;
-  const bool idle = context_.setup.options.standby && std::ranges::all_of(writers_, is_standing_by);
+  const bool idle = context_.policy.shares_slot && std::ranges::all_of(writers_, is_standing_by);
   const Duration patience = idle ? standby_gathers_for : 0ms;
   buffer_limit_ = context_.setup.options.buffer_bytes;
   const std::size_t used = pressure();

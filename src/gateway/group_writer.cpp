@@ -240,8 +240,7 @@ void GroupWriter::spool(Uptime arrived_by) {
 // already.
 void GroupWriter::let_drafts_leave_memory() {
   Drafts& drafts = group_.drafts;
-  const bool begins = drafts.is_outgrowing_memory() && flowing_ && !context_.is_script() &&
-                      !context_.setup.options.standby;
+  const bool begins = drafts.is_outgrowing_memory() && flowing_ && context_.policy.numbers_runs;
   if (begins || drafts.any_left_memory()) group_.stream.writer()->give_up(drafts.leave_memory());
 }
 
@@ -288,13 +287,12 @@ bool GroupWriter::wants_stream() const {
 // Were the stream closed before the other of a pair asks to have it, the clock would seal the
 // group.
 void GroupWriter::keep_open_for_the_other() {
-  if (context_.setup.options.standby)
-    kept_open_until_ = context_.now.steady + 2 * timing::ask_every;
+  if (context_.policy.shares_slot) kept_open_until_ = context_.now.steady + 2 * timing::ask_every;
 }
 
 // P10. Were it closed, the clock would seal the group until the other's request is heard.
 void GroupWriter::leave_stream_to_the_other() {
-  if (!context_.setup.options.standby || !stream().is_open() || !group_.sensors.any_present() ||
+  if (!context_.policy.shares_slot || !stream().is_open() || !group_.sensors.any_present() ||
       group_.claims.stopped()) {
     return;
   }
@@ -335,7 +333,7 @@ void GroupWriter::start_or_end_streams() {
   const bool wanted = wants_stream();
   if (!wanted) group_.side.finish();
   if (!wanted) leave_stream_to_the_other();
-  if (wanted && !context_.is_script()) group_.side.start(stream().replicas());
+  if (wanted && context_.policy.has_side_streams) group_.side.start(stream().replicas());
   // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
   const bool rests = is_idle() && is_quiet() && group_.sensors.any_present();
   group_.claims.set_resting(rests);
@@ -399,7 +397,7 @@ void GroupWriter::pass_beneath_floor() {
     group_.late.push_back(std::move(parcel));
   }
   // P10. A script's backlog is read, which holds the seal while its caller hands on what it kept.
-  if (context_.is_script() || group_.backlog.empty()) floor_ = beginning_of_time;
+  if (context_.policy.has_callers || group_.backlog.empty()) floor_ = beginning_of_time;
 }
 
 // What was turned away since the oldest unacked record came may be a retry of one, whose key is new
@@ -444,7 +442,7 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   if (!stream.closing()) {
     next = std::min(next, context_.clock_confirmed ? tend_claims() : watch_.ask_for_clocks());
   }
-  if (context_.setup.options.standby && !stream.opened()) {
+  if (context_.policy.shares_slot && !stream.opened()) {
     writer->take_over_after(standby_.patience(), standby_.hears_from());
   }
   if (stream.standing_by() || (!late_.empty() && group_.side.is_open())) {

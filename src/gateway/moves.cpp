@@ -30,12 +30,12 @@ void Core::plan_move(SensorId sensor) {
                          place.writer->sensors()[place.index].arrived_after == beginning_of_time;
   for (const GroupId group : context_.groups_of(sensor)) {
     if (context_.roster_of(group).empty()) continue;
-    if (context_.setup.options.standby) {
+    if (context_.policy.shares_slot) {
       writer_of(group).watch();
     } else if (is_sought && group != place.writer->group()) {
       GroupWriter& writer = writer_of(group);
       writer.stream().is_open() ? writer.sealer().guard_seal() : writer.visit();
-    } else if (!context_.is_script() && !writers_.contains(group)) {
+    } else if (context_.policy.has_named_slot && !writers_.contains(group)) {
       writer_of(group).visit();
     }
   }
@@ -44,8 +44,8 @@ void Core::plan_move(SensorId sensor) {
 void Core::advance_moves() {
   // A file may have filled an outage's gap, and its rows give way only to records in their group.
   // But a tracked clock's records are logged only after twice `correction_max`, which may be hours.
-  const bool waits_for_backlogs =
-      !context_.is_script() && context_.limits.correction_max <= same_report_corrected_within;
+  const bool waits_for_backlogs = !context_.policy.is_short_lived &&
+                                  context_.limits.correction_max <= same_report_corrected_within;
   std::set<const Writer*> logging_a_backlog;
   for (const auto& [group, writer] : writers_) {
     if (waits_for_backlogs && writer.stream().is_open() && writer.has_late() &&
@@ -87,7 +87,7 @@ void Core::finish_writers() {
     const Place& from = places_[raw(each.first)];
     return from.writer->sensors().holds(from.index);
   };
-  if (context_.is_script() && context_.now.steady < finish_asked_at_ + last_moves_wait &&
+  if (context_.policy.is_short_lived && context_.now.steady < finish_asked_at_ + last_moves_wait &&
       std::ranges::any_of(moves_, is_under_way)) {
     return;
   }
@@ -104,7 +104,7 @@ bool Core::advance(SensorId sensor, Move& move) {
   if (state.presence == Presence::leaving) {
     // Cut off from the old group, this gateway cannot learn whether the note arrived. The other
     // can.
-    if (options.standby && from.writer->drafts().unacked_for(patience))
+    if (context_.policy.shares_slot && from.writer->drafts().unacked_for(patience))
       move.to.live().sealer().make_way();
     return false;
   }
@@ -133,11 +133,11 @@ bool Core::advance(SensorId sensor, Move& move) {
   // The new seal stands still until the note is acked, which then may be never.
   if (from.writer->drafts().unacked_for(context_.grace() / 2)) return false;
   // With no other to make way for, it also waits for a fresh ack.
-  if (!options.standby && from.writer->acked_at() <= ready_at) {
+  if (!context_.policy.shares_slot && from.writer->acked_at() <= ready_at) {
     move.ready_at = ready_at;
     return false;
   }
-  if (options.standby && to.acked_seal() < after) {
+  if (context_.policy.shares_slot && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
     if (to.drafts().unacked_for(patience)) return false;
     move.after = after;

@@ -48,7 +48,7 @@ bool Writer::may_judge(std::size_t blocked_bytes) const {
 }
 
 bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
-  if (group_.backlog.empty() || context_.is_script() || context_.dataset->archive)
+  if (group_.backlog.empty() || context_.policy.has_callers || context_.dataset->archive)
     return blocked_bytes < blocked_bytes_max;
   const Duration stuck_for = std::min(questions_.stuck_for(), replay_stuck_max);
   const std::size_t more = blocked_bytes_max - replay_blocked_bytes;
@@ -86,11 +86,13 @@ void Writer::note_activity() {
 }
 
 bool Writer::is_idle() const {
-  return context_.is_script() && context_.now.steady >= active_at_ + script_idle_max;
+  return context_.policy.is_short_lived && context_.now.steady >= active_at_ + script_idle_max;
 }
 
 Uptime Writer::idle_at() const {
-  return context_.is_script() ? std::max(active_at_, context_.now.steady) + script_idle_max : never;
+  return context_.policy.is_short_lived
+             ? std::max(active_at_, context_.now.steady) + script_idle_max
+             : never;
 }
 
 void Writer::ask_for_stream() {

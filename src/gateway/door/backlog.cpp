@@ -47,7 +47,7 @@ void Backlog::put_back(const std::vector<Held>& records) {
 }
 
 Instant Backlog::timed_drained() const {
-  if (context_.setup.options.standby) return drained();
+  if (context_.policy.untimed_holds_seal) return drained();
   const auto first = std::ranges::find(parcels(), false, &Parcel::all_untimed);
   return first == parcels().end() ? context_.drained : std::min(context_.drained, first->drained);
 }

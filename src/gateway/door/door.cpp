@@ -69,7 +69,7 @@ bool Door::has_room() const {
 // long, so there a record passes it if its time is later than any in it.
 bool Door::may_follow_a_first_attempt(Instant base, const Arrival& arrival) const {
   if (group_.put_off.has(base)) return true;
-  if (group_.late.empty() || context_.is_script()) return !group_.late.empty();
+  if (group_.late.empty() || !context_.policy.has_side_streams) return !group_.late.empty();
   if (arrival.latest < group_.late.front().arrival.earliest) return false;
   for (const Parcel& parcel : boost::adaptors::reverse(group_.late.parcels())) {
     if (context_.greatest_base_of(parcel) >= base) return true;

@@ -216,7 +216,7 @@ bool Sensors::is_early_to_all(std::uint32_t index, const Offer& offer) const {
   const ClockTracker& clock = clocks_[index];
   if (!is_tracked(index, offer)) return true;
   const Instant time = instant_of(offer.time);
-  if (!context_.setup.options.standby)
+  if (!context_.policy.shares_sensors)
     return clock.steady() || context_.came_ahead(offer, time - context_.limits.correction_max);
   const Instant base = clock.corrects() ? clock.base_of(offer.time, ClockClaim(offer.flags)) : time;
   return context_.came_ahead(offer, std::min(time, base) - context_.limits.step_max());

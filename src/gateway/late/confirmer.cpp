@@ -28,15 +28,15 @@ struct Told {
 // L5. Only a side stream can log a sensor that a script holds, and one that opens later looks the
 // key up first. So it waits for no frontier, but on a node of an earlier release.
 bool Confirmer::awaits_only_sides() const {
-  return context_.is_script() && group_.untold.may_be_overtaken();
+  return !context_.policy.has_side_streams && group_.untold.may_be_overtaken();
 }
 
 // One of a pair whose input has ended seals no more, so no revision might ever be final. Nor may a
 // script that its late records have filled.
 bool Confirmer::awaits_revision() const {
-  if (context_.is_script() && !context_.has_memory_to_spare) return false;
+  if (context_.policy.has_callers && !context_.has_memory_to_spare) return false;
   return group_.untold.may_be_overtaken() &&
-         (!context_.input_ended || !context_.setup.options.standby);
+         (!context_.input_ended || !context_.policy.shares_slot);
 }
 
 void Confirmer::start_lookup() {

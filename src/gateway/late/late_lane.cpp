@@ -367,7 +367,7 @@ void LateLane::on_message(GroupId from, const KeyMessage& message) {
 Uptime LateLane::on_turn() {
   Uptime next = deferred_.empty() || retry_at_ <= context_.now.steady ? never : retry_at_;
   if (lookup_.idle() && !doubtful_.empty()) {
-    const bool due = context_.now.steady >= ask_at_ || context_.is_script() ||
+    const bool due = context_.now.steady >= ask_at_ || context_.policy.has_callers ||
                      doubtful_.bytes() >= verdicts_bytes_max;
     if (due) start_lookup();
     if (!due) next = std::min(next, ask_at_);

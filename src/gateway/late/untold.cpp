@@ -26,7 +26,7 @@ void Untold::on_message(const GroupMessage& message) {
 
 // Beside a pair, only a gateway with a spool logs the records of a sensor that it does not hold.
 bool Untold::is_shared(const RunTable& records) const {
-  if (context_.setup.options.standby) return true;
+  if (context_.policy.shares_sensors) return true;
   if (context_.spool == nullptr) return false;
   bool any = false;
   records.for_each([&](const Offer& offer, Instant, std::uint32_t) {

@@ -381,7 +381,7 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   // A script's token may outrun the opening of its stream. Another script waits for that, if it
   // delays nobody and no other group has the writer.
   const bool patient =
-      context_.is_script() && !inquiry.effect.holds_seal &&
+      context_.policy.has_callers && !inquiry.effect.holds_seal &&
       std::ranges::none_of(inquiry.groups, [](const auto& each) { return each.second.had_writer; });
   Duration patience = patient || has_writer ? context_.grace() : 0ns;
   if (context_.dataset->archive) patience = absent_writer_patience;

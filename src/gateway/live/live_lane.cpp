@@ -167,12 +167,12 @@ Instant LiveLane::gap_end(std::uint32_t index, Instant base, const Arrival& arri
   base = std::min(base, Waiting::hold_of(group_.waiting.line_of(index)));
   const Instant arrived = context_.clock_at(arrival.latest);
   const Instant late_at = std::min(base, arrived) + group_.stream.lateness();
-  return context_.is_script() ? std::min(late_at, arrived + context_.grace()) : late_at;
+  return context_.policy.has_callers ? std::min(late_at, arrived + context_.grace()) : late_at;
 }
 
 Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
                                      bool first_in_line) {
-  const bool holds_seal = !is_untimed(offer.flags) || context_.setup.options.standby;
+  const bool holds_seal = !is_untimed(offer.flags) || context_.policy.untimed_holds_seal;
   return causes_.outcome_of(offer.causes, group_,
                             {offer.key, arrival.came_by(), holds_seal, first_in_line});
 }
@@ -234,7 +234,7 @@ Uptime LiveLane::on_turn() {
       in_doubt = true;
     } else if (line.wait == Wait::cause) {
       bytes_blocked_ += line.bytes();
-      if (context_.is_script() && Waiting::hold_of(&line) != end_of_time)
+      if (context_.policy.has_callers && Waiting::hold_of(&line) != end_of_time)
         causes_.on_seal_held(line.front().causes);
     } else if (line.wait != Wait::sensor) {
       next = now + 1ns;

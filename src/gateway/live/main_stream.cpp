@@ -9,7 +9,7 @@ constexpr Duration reopen_after = 20ms;
 // For a stream of its slot. A request that was held up can open one long after its writer has gone
 // on to another nonce. One of a pair cannot tell, and takes it over as it would the other's.
 bool is_own(const Stream& stream, const Context& context) {
-  return context.is_script() ||
+  return !context.policy.has_named_slot ||
          (context.run != 0 && stream.run == context.run && stream.owner == context.setup.owner);
 }
 
@@ -33,7 +33,7 @@ void MainStream::start(std::vector<SensorId> claims, Duration patience, Nonce si
                                .grace = context_.grace(),
                                .claims = std::move(claims),
                                .with_side = side};
-  if (context_.setup.options.standby) stream.after_silence = patience;
+  if (context_.policy.shares_slot) stream.after_silence = patience;
   if (!writer_) asked_at_ = context_.now.steady;
   writer_.emplace(context_.network, std::move(stream));
   if (context_.run != 0) rank_this_run();
@@ -103,7 +103,7 @@ void MainStream::note_fatal() {
   const Config* config = writer_->config();
   if (config != nullptr && config->finished()) {
     fatal_ = Error{ErrorCode::unsafe, "the archive is finished, and so final"};
-  } else if (writer_->state() == StreamWriter::State::opening && !context_.setup.options.standby &&
+  } else if (writer_->state() == StreamWriter::State::opening && !context_.policy.shares_slot &&
              (standing_by() || has_a_successor())) {
     fatal_ =
         Error{ErrorCode::denied, fmt::format("{} has taken this gateway's place in group {}",
@@ -141,7 +141,7 @@ bool MainStream::standing_by() const {
   // A replica that is behind may still show this gateway's own last stream as open.
   const Stream* latest = writer_->config()->latest_in(context_.slot);
   return latest->id > last_stream_ && !is_own(*latest, context_) &&
-         (context_.setup.options.standby ||
+         (context_.policy.shares_slot ||
           (last_stream_ != StreamId{} && silence_before_opening(latest)));
 }
 

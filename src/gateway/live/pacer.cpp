@@ -71,7 +71,8 @@ Duration Pacer::unawaited_period(const State& state) const {
       state.unacked_batches <= unacked_batches_usual) {
     return std::max(options.batch_period, set / 2);
   }
-  if (options.standby) return set;  // The other of a pair takes a longer silence for a death.
+  // The other of a pair takes a longer silence for a death.
+  if (context_.policy.shares_slot) return set;
   return std::clamp(period_per_ack_time * usual_ack_time_, set, stretch_max * set);
 }
 

@@ -92,7 +92,7 @@ Instant Sealer::least_reported() {
 
 // The other of a pair hears what comes once this one has stopped listening, and should take over.
 bool Sealer::hands_over() const {
-  return context_.setup.options.standby &&
+  return context_.policy.shares_slot &&
          (context_.input_ended || (context_.spool != nullptr && context_.spool->closing()));
 }
 
@@ -113,7 +113,7 @@ Pacer::State Sealer::pace(bool prompt) {
           least_reported(),
           lateness(),
           group_.drafts.unacked_batches(),
-          prompt || (context_.is_script() && !group_.drafts.open().empty()),
+          prompt || (context_.policy.has_callers && !group_.drafts.open().empty()),
           group_.drafts.open().urgent(),
           questions_.want_a_batch(),
           group_.drafts.is_saturated() && group_.drafts.open().empty(),

@@ -22,7 +22,8 @@ constexpr std::size_t lines_ahead = 2;
 // The other of a pair lets go of what the frontier has passed, so there an untimed record holds it.
 Instant Waiting::own_hold(const Held& held) const {
   if (!is_untimed(held.flags)) return held.base > drafts_.seal() ? held.base : end_of_time;
-  return context_.setup.options.standby ? std::max(held.base, drafts_.seal() + 1ns) : end_of_time;
+  return context_.policy.untimed_holds_seal ? std::max(held.base, drafts_.seal() + 1ns)
+                                            : end_of_time;
 }
 
 // A line is nearly always in order of its keys, and after a stall it is long.

@@ -306,7 +306,7 @@ bool Drafts::is_saturated() const {
     if (!long_deaf || left_ > 0) most = deaf_unacked_bytes_max;
     if (context_.spool == nullptr) most = SIZE_MAX;
   }
-  if (context_.is_script()) most = script_unacked_bytes_max;
+  if (context_.policy.has_callers) most = script_unacked_bytes_max;
   if (context_.dataset->archive) most = context_.setup.options.buffer_bytes;
   return unacked_bytes_ >= most ||
          unacked_batches() >= (deaf_ ? deaf_unacked_batches_max : unacked_batches_max);
