@@ -66,6 +66,7 @@ OwnClock::Reading OwnClock::read(Now now) {
   // One reading proves nothing: the process may have been paused between its two clocks.
   const bool stepped = std::exchange(differed_, differs) && differs;
   const Instant midnight = std::chrono::round<std::chrono::days>(reading.instant);
+  weigh_sensors(wall_offset, now.steady);
   if (differs && abs(wall_offset - offset_ + 1s) < leap_slack &&
       abs(reading.instant - midnight) < leap_slack) {
     RARE_PATH("gateway: leap second");
@@ -73,7 +74,7 @@ OwnClock::Reading OwnClock::read(Now now) {
     reading.moved = wall_offset - offset_;
     heard_ = {};
     sensors_.reset();
-  } else if (stepped && do_sensors_side_with(wall_offset) &&
+  } else if (stepped && !awaits_sensors_ && do_sensors_side_with(wall_offset) &&
              now.steady < first_sensor_at_ + sensors_remembered) {
     RARE_PATH("gateway: its first sensors undo the nodes' vote");
     reading.moved = wall_offset - offset_;
@@ -82,13 +83,14 @@ OwnClock::Reading OwnClock::read(Now now) {
     RARE_PATH("gateway: its sensors step with its wall clock");
     reading.moved = wall_offset - offset_;
     proposed_ = 0ns;
-  } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
+  } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min && !awaits_sensors_) {
     // A pause of the gateway can mislead one hearing, so the next has to bear it out.
     Duration wanted = verdict(wall_offset) - offset_;
     if (have_nodes_jumped_back(wanted, wall_offset, now.steady)) {
       wanted = 0ns;
     } else {
       agreed_at_ = now.steady;
+      if (heard_.nodes.size() >= 2) nodes_ = middle_node().least;
     }
     const Duration before = std::exchange(proposed_, wanted);
     const bool waits = wanted <= -nodes_alone_min && !heard_.sensors && awaits_a_vote(now.steady);
@@ -144,15 +146,14 @@ bool OwnClock::have_nodes_jumped_back(Duration wanted, Duration wall_offset, Upt
   const Duration halfway = offset_ + wanted / 2;
   const bool wall_has_gone = wall_offset < halfway;
   if (!sensors_ || now > sensors_->at + sensors_remembered) return !wall_has_gone;
+  // They were that far behind all along, and the sensors that outvoted them no longer do.
+  if (nodes_ && *nodes_ < halfway && !sensor_votes_.are_past(*nodes_ + nodes_alone_min, wall_rose_at_, now))
+    return false;
   // Sensors that are much further back may only have a slow path.
   return sensors_->offset >= halfway || (!wall_has_gone && sensors_->offset <= halfway + wanted);
 }
 
-// The offset to go on with: the middle one of its own, the nodes' and the sensors'.
-Duration OwnClock::verdict(Duration wall_offset) const {
-  // One wild node must not move this clock, or it would then accept the wild seals that follow.
-  const std::size_t count = heard_.nodes.size();
-  if (count < 2) return offset_;
+OwnClock::Bounds OwnClock::middle_node() const {
   std::vector<Duration> least;
   std::vector<Duration> most;
   for (const auto& [node, bounds] : heard_.nodes) {
@@ -161,10 +162,29 @@ Duration OwnClock::verdict(Duration wall_offset) const {
   }
   std::ranges::sort(least);
   std::ranges::sort(most);
-  const Duration nodes = least[(count - 1) / 2];
+  return {least[(least.size() - 1) / 2], most[most.size() / 2]};
+}
+
+// The earliest sensor speaks for all, unless it is far ahead of the nodes and the others are not.
+void OwnClock::weigh_sensors(Duration wall_offset, Uptime now) {
+  awaits_sensors_ = awaits_sensors_ && sensor_votes_.are_coming_in(now);
+  const bool is_due = now >= hearing_end_ && heard_.rows >= rows_min && heard_.nodes.size() >= 2;
+  const std::optional<Duration> nodes = is_due ? middle_node().least : nodes_;
+  if (!nodes || !heard_.sensors || *heard_.sensors - nodes_alone_min <= *nodes) return;
+  awaits_sensors_ = sensor_votes_.are_coming_in(now) && wall_offset - nodes_alone_min > *nodes;
+  if (!awaits_sensors_ && !sensor_votes_.are_past(*nodes + nodes_alone_min, wall_rose_at_, now))
+    heard_.sensors = nodes;
+}
+
+// The offset to go on with: the middle one of its own, the nodes' and the sensors'.
+Duration OwnClock::verdict(Duration wall_offset) const {
+  // One wild node must not move this clock, or it would then accept the wild seals that follow.
+  if (heard_.nodes.size() < 2) return offset_;
+  const Bounds middle = middle_node();
+  const Duration nodes = middle.least;
   const Duration low = std::min(nodes, heard_.sensors.value_or(nodes));
   const Duration latest = std::max(nodes, heard_.sensors.value_or(nodes));
-  const Duration high = std::max(latest, most[count / 2]);
+  const Duration high = std::max(latest, middle.most);
   const auto error_of = [&](Duration offset) {
     return abs(std::clamp(offset, low, high) - offset);
   };
@@ -237,8 +257,9 @@ void OwnClock::discount_replica(GroupId group, NodeId node) {
   if (!confirmed_) count_vote(group, node, false, true);
 }
 
-void OwnClock::hear_sensor(Instant its_clock, Uptime now) {
+void OwnClock::hear_sensor(SensorId sensor, Instant its_clock, Uptime now) {
   const Duration offset = offset_of(its_clock, now);
+  sensor_votes_.hear(sensor, offset, now);
   heard_.sensors = std::max(heard_.sensors.value_or(offset), offset);
   first_sensor_at_ = std::min(first_sensor_at_, now);
   if (!sensors_ || offset >= sensors_->offset || now > sensors_->at + sensors_remembered)

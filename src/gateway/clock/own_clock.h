@@ -6,7 +6,7 @@
 #include <boost/container/flat_set.hpp>
 #include <optional>
 
-#include "base/host.h"
+#include "gateway/clock/sensor_votes.h"
 
 namespace freezeframe::gateway {
 
@@ -44,7 +44,10 @@ class OwnClock {
   bool may_follow_step(Uptime now) const;
 
   // What a sensor's clock showed at some time before `now`.
-  void hear_sensor(Instant its_clock, Uptime now);
+  void hear_sensor(SensorId sensor, Instant its_clock, Uptime now);
+
+  // The first sensor sides with the wall clock against the nodes, and the others are awaited.
+  bool awaits_sensors() const { return awaits_sensors_; }
 
   // The wall clock minus this one. Zero unless the wall clock has stepped or is wrong.
   Duration wall_error() const { return wall_error_; }
@@ -79,6 +82,8 @@ class OwnClock {
   };
 
   bool do_sensors_side_with(Duration wall_offset) const;
+  Bounds middle_node() const;
+  void weigh_sensors(Duration wall_offset, Uptime now);
   Duration verdict(Duration wall_offset) const;
   bool awaits_a_vote(Uptime now) const;
   bool agrees_with(Instant its_clock, Uptime not_before, Uptime now) const;
@@ -100,6 +105,9 @@ class OwnClock {
   Uptime first_sensor_at_ = never;
   std::optional<Instant> leap_midnight_;
   Testimony heard_;
+  SensorVotes sensor_votes_;
+  bool awaits_sensors_ = false;
+  std::optional<Duration> nodes_;  // What they showed when a hearing last believed them.
   Duration hearing_length_;
   Uptime hearing_end_;
   Uptime agreed_at_;  // When a hearing last ended with no such jump.

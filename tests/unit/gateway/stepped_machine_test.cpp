@@ -17,7 +17,7 @@ class SteppedMachine : public testing::Test {
     for (const Uptime end = steady + length; steady < end;) {
       steady += 1ms;
       for (std::uint32_t node = 0; node < 3; ++node) clock.hear_node(NodeId{node}, old(), steady);
-      clock.hear_sensor(old() + sensor_step, steady);
+      clock.hear_sensor(SensorId{1}, old() + sensor_step, steady);
       followed = clock.read({old() + wall_step, steady}).instant - old();
     }
   }
