@@ -22,7 +22,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
 endif()
 if(FREEZEFRAME_SANITIZE)
   add_compile_options(-fsanitize=${FREEZEFRAME_SANITIZE} -fno-sanitize-recover=all)
-  add_link_options(-fsanitize=${FREEZEFRAME_SANITIZE})
+  # Each of some forty programs has its own copy of the debugging information.
+  add_link_options(-fsanitize=${FREEZEFRAME_SANITIZE} LINKER:--compress-debug-sections=zlib)
+  # These libraries are never installed, so they need only name their objects.
+  set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <LINK_FLAGS> <OBJECTS>")
   # Most of a file's cost is in the headers that it shares with its neighbours, so these builds
   # compile several files at once. The ordinary build does not, so that one edit stays cheap.
   set(CMAKE_UNITY_BUILD ON)

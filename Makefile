@@ -46,3 +46,4 @@ unit-%: $(BUILD)/build.ninja
 deb: all
 	@$(NINJA) client
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
+	@rm -rf $(BUILD)/_CPack_Packages
