@@ -296,7 +296,8 @@ void Core::hear(const Offer& offer) {
       is_in_span(offer.time) &&
       (offer.flags & (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) ==
           0) {
-    clock_.hear_sensor(offer.key.sensor, Instant{offer.time.time_since_epoch()} + offer.waited, context_.now.steady);
+    clock_.hear_sensor(offer.key.sensor, Instant{offer.time.time_since_epoch()} + offer.waited,
+                       context_.now.steady);
   }
 }
 
@@ -456,9 +457,9 @@ void Core::judge_early() {
     doubted_.push_back(std::move(early));
   }
   const Uptime now = context_.now.steady;
-  if (doubted_.empty() ||
-      ((clock_.may_follow_step(now) || clock_.awaits_sensors()) && now < doubted_.front().arrival.earliest + Spool::patience &&
-       !(spool_ && spool_->closing()))) {
+  if (doubted_.empty() || ((clock_.may_follow_step(now) || clock_.awaits_sensors()) &&
+                           now < doubted_.front().arrival.earliest + Spool::patience &&
+                           !(spool_ && spool_->closing()))) {
     return;
   }
   for (const Held& early : std::exchange(doubted_, {})) {

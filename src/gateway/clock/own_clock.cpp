@@ -147,7 +147,8 @@ bool OwnClock::have_nodes_jumped_back(Duration wanted, Duration wall_offset, Upt
   const bool wall_has_gone = wall_offset < halfway;
   if (!sensors_ || now > sensors_->at + sensors_remembered) return !wall_has_gone;
   // They were that far behind all along, and the sensors that outvoted them no longer do.
-  if (nodes_ && *nodes_ < halfway && !sensor_votes_.are_past(*nodes_ + nodes_alone_min, wall_rose_at_, now))
+  if (nodes_ && *nodes_ < halfway &&
+      !sensor_votes_.are_past(*nodes_ + nodes_alone_min, wall_rose_at_, now))
     return false;
   // Sensors that are much further back may only have a slow path.
   return sensors_->offset >= halfway || (!wall_has_gone && sensors_->offset <= halfway + wanted);
