@@ -90,7 +90,8 @@ class Link {
 
   // Whether frames wait to see if it has a CFG-3, which will soon be known.
   bool is_learning_of_config3() const {
-    return decoder_->deferred() && may_give_config3() && !decoder_->needs_config3();
+    return decoder_->deferred() && may_give_config3() && !decoder_->needs_config3() &&
+           !puts_off_start();
   }
 
   bool last_run_had_config3() const { return last_run_had_config3_; }
@@ -141,6 +142,7 @@ class Link {
   bool may_ask_for_config3() const;
   bool may_give_config3() const;
   void ask_for_config3(Uptime now);
+  bool puts_off_start() const;
   Duration config3_wait() const;
   void await_config3(Uptime now);
   void note_lack_of_config3(const std::string& why);
@@ -203,6 +205,10 @@ class Link {
   std::set<std::string> refused_senders_;
   c37::ConfigPtr deferred_;  // The decoder's, at the last tick.
   Uptime deferred_since_;
+  // How far it has got with a device that no run has heard: it is asked for its CFG-3 before its
+  // data is started, and once more after.
+  enum class Meeting { before_start, after_start, over };
+  Meeting meeting_ = Meeting::before_start;
   bool had_config3_ = false;  // In an earlier run.
   bool last_run_had_config3_ = false;
   bool lacks_config3_ = false;

@@ -19,15 +19,11 @@ constexpr std::uint32_t checks_min = 8;
 // A key follows from the frame's time alone. So a frame that comes twice is stored once, and a
 // restarted or standby gateway gives it the same key.
 //
-// If a sensor counts reports, a frame that is not one of them is numbered by its time.
-std::uint64_t number_of(Route& route, SensorTime time) {
-  const std::uint64_t by_time = time.time_since_epoch().count();
-  if (!route.counted || !is_regular(time, route.pmu.data_rate)) return by_time;
-  const std::uint64_t report = report_number(time, route.pmu.data_rate);
-  if (report == route.last_report && time != route.last_report_time) return by_time;
-  route.last_report = report;
-  route.last_report_time = time;
-  return report;
+// If a sensor counts reports, a frame that is near none of them is numbered by its time. Two that
+// are near the same one get one key, and the gateway then keeps the second under its content key.
+std::uint64_t number_of(const Route& route, SensorTime time) {
+  const bool is_a_report = route.counted && is_regular(time, route.pmu.data_rate);
+  return is_a_report ? report_number(time, route.pmu.data_rate) : time.time_since_epoch().count();
 }
 
 // Times are larger numbers than counts, so the two do not share a session. A leap second repeats a

@@ -57,8 +57,6 @@ struct Route {
   bool current = true;  // Its device still sends it.
   std::uint32_t checks_left = 0;
   std::size_t values_size = 0;
-  std::uint64_t last_report = UINT64_MAX;  // That it has offered.
-  SensorTime last_report_time;
 
   Bytes queue;             // Each record is its time, its arrival, its flags and its values.
   std::size_t first = 0;   // The bytes before this have been offered.

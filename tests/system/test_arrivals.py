@@ -9,7 +9,6 @@ import pytest
 from clocks import Clock
 from gateways import listing
 from harness import PROGRAM, Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from pmu import RATE
 from scripted_pmu import PERIOD_NS, Counting, Scripted, data, magnitude
@@ -146,20 +145,27 @@ def test_frames_that_differ_only_in_their_stat_are_all_kept(trio: Cluster,
     assert [each["flags"] for each in picture(trio, instant, "--with-late")] == [[]]
 
 
-@known_bug("its copy is taken for the report beside it, and so for another frame", "== [7]")
-def test_a_frame_just_off_the_grid_that_comes_again_is_kept_once(trio: Cluster) -> None:
-    strays: list[bytes] = []
+@pytest.mark.parametrize("clock", ["trusted", "tracked"])
+@pytest.mark.parametrize("comes_first", [False, True], ids=["after-its-report", "before-it"])
+def test_a_frame_just_off_the_grid_that_comes_again_is_kept_once(trio: Cluster, comes_first: bool,
+                                                                 clock: str) -> None:
+    """The report beside it, whose magnitude is 6, comes again too."""
+    pairs: list[list[bytes]] = []
     due = threading.Event()
 
     def report(number: int, _: int) -> bytes:
         if due.is_set():
-            strays.append(strays[0] if strays else data(number, (0, 7), micros=3000))
-        return data(number, (0, 5)) + (strays[0] if len(strays) in (1, 3) else b"")
+            pairs.append([data(number, (0, 6)), data(number, (0, 7), micros=3000)])
+        if len(pairs) == 1:
+            return b"".join(reversed(pairs[0]) if comes_first else pairs[0])
+        return data(number, (0, 5)) + (pairs[0][len(pairs) % 2] if len(pairs) in (3, 6) else b"")
 
     trio("dataset", "set", "live", "--lateness", "1s")
     with Scripted(report) as device:
-        gateway = Gateway(trio, listing(device))
+        gateway = Gateway(trio, f'[[devices]]\naddress = "{device.address}"\nclock = "{clock}"')
         due.set()
-        eventually(lambda: len(strays) > RATE // 2)
+        eventually(lambda: len(pairs) > RATE // 2)
         gateway.stop()
-    assert [place for place, _ in entries(trio).elements() if place == 7] == [7]
+    kept = sorted(entry for entry in entries(trio).elements() if entry[0] != 5)
+    assert [place for place, _ in kept] == [6, 7]
+    assert "conflict" not in dict(kept).values()

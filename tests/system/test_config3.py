@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -11,7 +12,7 @@ import pytest
 from gateways import assert_all_kept, listing, sensors, wait_for_frames
 from harness import Cluster, eventually, private_host
 from pmu import CHANGING, RATE, Device, frame
-from site_gateway import Gateway, final_records
+from site_gateway import Gateway, final_records, late_log
 
 Client = socket.socket | tuple[str, int]
 KILOVOLTS_132 = 132_000
@@ -48,6 +49,10 @@ class Scaled(Device):
             threading.Timer(0.2, lambda: setattr(self, "hang_up", True)).start()
         elif self.manner == "is slow":
             threading.Timer(0.8, self._send, (client, answer)).start()
+        elif self.manner == "is slow and must be sending":
+            if client in self._subscribers:
+                time.sleep(0.4)  # It is busy, and takes no other command.
+                self._send(client, answer)
         elif self.manner == "cuts it short":
             self._send(client, frame(5, self._config3(2000)[:-9]))
         elif self.manner == "damages it":
@@ -88,7 +93,7 @@ def volts(cluster: Cluster, sensor: str = "*") -> set[int]:
 
 
 SCALED = [("tcp", "answers"), ("tcp", "is slow"), ("tcp", "hangs up once"), ("udp", "answers"),
-          ("udp", "misses one")]
+          ("udp", "misses one"), ("tcp", "is slow and must be sending")]
 UNSCALED = [("udp", "ignores it")] + [("tcp", manner) for manner in (
     "ignores it", "hangs up", "hangs up slowly", "cuts it short", "damages it", "describes another",
     "gives no factor", "gives a CFG-2")]
@@ -144,6 +149,17 @@ def test_a_device_that_lacks_it_is_not_waited_for_again(trio: Cluster,
         gateway = Gateway(trio, text)
         gateway.stop()
         assert ("no_cfg3" in gateway.log()) == logs_it
+
+
+@pytest.mark.parametrize("scheme", ["tcp", "udp"])
+def test_the_first_wait_for_it_makes_no_frames_late(
+        trio: Cluster, make_scaled: Callable[..., Scaled], scheme: str) -> None:
+    """As with any device, the frames that come before its sensor exists may be late."""
+    device = make_scaled("ignores it", 1)
+    gateway = Gateway(trio, f'devices = ["{scheme}://{device.address}"]')
+    assert_all_kept(trio, device, len(device.sent), "ELM")
+    assert gateway.stop()["missing_frames"] == 0
+    assert len(late_log(trio)) < RATE
 
 
 def record_by_cfg2_and_then_by_default(cluster: Cluster, device: Scaled) -> None:

@@ -123,6 +123,7 @@ class StreamDecoder {
   const ConfigPtr& deferred() const { return deferred_; }
   void accept_deferred();
   bool has_frames_behind_deferred() const { return !behind_.all().empty(); }
+  bool deferred_was_checked() const { return deferred_was_checked_; }
 
   // Between frames, by the last configuration.
   Duration period() const { return config_ ? config_->period() : Duration(); }

@@ -28,7 +28,8 @@ bool is_another_frame(const Context& context, const Offer& frame, Instant base,
 void give_way(Offer& frame, Instant base, const Judged& first) {
   frame.key = content_key(frame.key.sensor, frame.time, frame.flags, frame.values);
   const bool either_is_future = first.verdict == Verdict::future || (frame.flags & came_early) != 0;
-  if (!either_is_future && base <= first.record.stamp.instant + device_step_min / 2)
+  if (!either_is_future && frame.time == first.record.time &&
+      base <= first.record.stamp.instant + device_step_min / 2)
     frame.flags |= repeats_an_instant;
 }
 

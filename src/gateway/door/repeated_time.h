@@ -10,8 +10,8 @@ namespace freezeframe::gateway {
 bool is_another_frame(const Context& context, const Offer& frame, Instant base,
                       const Arrival& arrival, const Judged& first);
 
-// Gives it its content key, under which it is judged like any record. If `first` has its instant
-// too, that stands, and this one is marked to be logged as a `conflict`.
+// Gives it its content key, under which it is judged like any record. If `first` has its time and
+// instant too, that stands, and this one is marked to be logged as a `conflict`.
 void give_way(Offer& frame, Instant base, const Judged& first);
 
 }  // namespace freezeframe::gateway

@@ -100,11 +100,19 @@ TEST_F(Routes, AnUnevenTimeIsNeverKeyedByItsCount) {
   router.admit(*route, SensorId{7}, true);
   turn(router, taken, start + 1min);
   for (std::uint16_t report = 0; report < 200; ++report) {
-    for (const Duration off : {0ms, 2ms, 9ms, 11ms}) hear(router, *route, report, off);
+    for (const Duration off : {0ms, 7ms, 9ms, 11ms}) hear(router, *route, report, off);
   }
   ASSERT_EQ(taken.keys.size(), 800U);
   EXPECT_EQ(std::set(taken.keys.begin(), taken.keys.end()).size(), 800U);
   EXPECT_EQ(taken.keys[796].seq, first_report + 199);
+}
+
+TEST_F(Routes, AKeyDoesNotDependOnTheFramesBeforeIt) {
+  router.admit(*route, SensorId{7}, true);
+  turn(router, taken, start + 1s);
+  for (const auto& [report, off] : {std::pair(1, 0ms), {1, 2ms}, {2, 0ms}, {1, 2ms}})
+    hear(router, *route, report, off);
+  EXPECT_EQ(taken.keys.at(1), taken.keys.at(3));
 }
 
 TEST_F(Routes, BothOfAPairGiveAFrameOneKeyWhateverElseEachHasHeard) {
