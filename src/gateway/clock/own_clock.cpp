@@ -64,11 +64,15 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
   const Duration wall_offset = offset_of(now.wall, now.steady);
   const bool differs = abs(wall_offset - offset_) >= step_min;
   if (!differs) offset_ = wall_offset;
-  if (wall_offset >= std::exchange(wall_offset_, wall_offset) + rise_min) wall_rose_at_ = never;
+  if (wall_offset >= std::exchange(wall_offset_, wall_offset) + rise_min) {
+    wall_rose_at_ = now.steady;
+    rise_seen_at_ = never;
+  }
   Reading reading{Instant{now.steady.time_since_epoch() + offset_}};
   // One reading proves nothing: the process may have been paused between its two clocks.
   const bool stepped = std::exchange(differed_, differs) && differs;
   const Instant midnight = std::chrono::round<std::chrono::days>(reading.instant);
+  weigh_sensors(wall_offset, now.steady);
   if (differs && abs(wall_offset - offset_ + 1s) < leap_slack &&
       abs(reading.instant - midnight) < leap_slack) {
     RARE_PATH("gateway: leap second");
@@ -76,7 +80,7 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
     reading.moved = wall_offset - offset_;
     heard_ = {};
     sensors_.reset();
-  } else if (stepped && do_sensors_side_with(wall_offset) &&
+  } else if (stepped && !awaits_sensors_ && do_sensors_side_with(wall_offset) &&
              now.steady < first_sensor_at_ + sensors_remembered) {
     RARE_PATH("gateway: its first sensors undo the nodes' vote");
     reading.moved = wall_offset - offset_;
@@ -84,14 +88,16 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
   } else if (may_follow_step() && have_sensors_risen_too()) {
     RARE_PATH("gateway: its sensors step with its wall clock");
     reading.moved = wall_rise();
+    wall_rose_at_ = now.steady;
     proposed_ = 0ns;
-  } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
+  } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min && !awaits_sensors_) {
     // A pause of the gateway can mislead one hearing, so the next has to bear it out.
     Duration wanted = verdict(wall_offset) - offset_;
     if (have_nodes_jumped_back(wanted, wall_offset, now.steady)) {
       wanted = 0ns;
     } else {
       agreed_at_ = now.steady;
+      if (heard_.nodes.size() >= 2) nodes_ = middle_node().least;
     }
     const Duration before = std::exchange(proposed_, wanted);
     const bool waits = wanted <= -nodes_alone_min && !heard_.sensors && awaits_a_vote(now.steady);
@@ -133,8 +139,8 @@ bool OwnClock::may_follow_step() const { return wall_rise() >= rise_min; }
 // Then a time service has corrected both. That cannot wait for a hearing, which needs the nodes:
 // the records would be `future` meanwhile, and the other of a pair might save the same ones.
 bool OwnClock::have_sensors_risen_too() const {
-  const std::optional<Duration> shown =
-      heard_.sensors < wall_offset_ + nodes_alone_min ? heard_.sensors : heard_.sensors_within_wall;
+  std::optional<Duration> shown = heard_.sensors_within_wall;
+  if (heard_.sensors < wall_offset_ + nodes_alone_min) shown = std::max(shown, heard_.sensors);
   return shown && *shown - offset_ > std::max(disagreement_min, sensors_lead_ + wall_rise() / 2);
 }
 
@@ -144,12 +150,12 @@ bool OwnClock::have_sensors_risen_too() const {
 void OwnClock::review_wall_rise(Uptime now) {
   const Duration lead = std::max(wall_offset_ - offset_, 0ns);
   false_lead_ = std::min(false_lead_, lead);
-  wall_rose_at_ = may_follow_step() ? std::min(wall_rose_at_, now) : never;
+  rise_seen_at_ = may_follow_step() ? std::min(rise_seen_at_, now) : never;
   const Uptime heard =
       std::clamp(last_sensor_at_, heard_through_ - sensors_remembered, heard_through_);
-  if (heard - stepped_together >= wall_rose_at_ && now - heard_through_ < wall_rise() / 4) {
+  if (heard - stepped_together >= rise_seen_at_ && now - heard_through_ < wall_rise() / 4) {
     false_lead_ = lead;
-    wall_rose_at_ = never;
+    rise_seen_at_ = never;
   }
   if (sensors_ && wall_rise() < disagreement_min)
     sensors_lead_ = std::min(sensors_->offset - offset_, nodes_alone_min);
@@ -175,15 +181,15 @@ bool OwnClock::have_nodes_jumped_back(Duration wanted, Duration wall_offset, Upt
   // Sensors that are read late seem to have gone back too.
   if (!sensors_ || now > sensors_->at + sensors_remembered || heard_through_ < now + wanted / 4)
     return !wall_has_gone;
+  // They were that far behind all along, and the sensors that outvoted them no longer do.
+  if (nodes_ && *nodes_ < halfway &&
+      !sensor_votes_.are_past(*nodes_ + nodes_alone_min, wall_rose_at_, now))
+    return false;
   // Sensors that are much further back may only have a slow path.
   return sensors_->offset >= halfway || (!wall_has_gone && sensors_->offset <= halfway + wanted);
 }
 
-// The offset to go on with: the middle one of its own, the nodes' and the sensors'.
-Duration OwnClock::verdict(Duration wall_offset) const {
-  // One wild node must not move this clock, or it would then accept the wild seals that follow.
-  const std::size_t count = heard_.nodes.size();
-  if (count < 2) return offset_;
+OwnClock::Bounds OwnClock::middle_node() const {
   std::vector<Duration> least;
   std::vector<Duration> most;
   for (const auto& [node, bounds] : heard_.nodes) {
@@ -192,10 +198,29 @@ Duration OwnClock::verdict(Duration wall_offset) const {
   }
   std::ranges::sort(least);
   std::ranges::sort(most);
-  const Duration nodes = least[(count - 1) / 2];
+  return {least[(least.size() - 1) / 2], most[most.size() / 2]};
+}
+
+// The earliest sensor speaks for all, unless it is far ahead of the nodes and the others are not.
+void OwnClock::weigh_sensors(Duration wall_offset, Uptime now) {
+  awaits_sensors_ = awaits_sensors_ && sensor_votes_.are_coming_in(now);
+  const bool is_due = now >= hearing_end_ && heard_.rows >= rows_min && heard_.nodes.size() >= 2;
+  const std::optional<Duration> nodes = is_due ? middle_node().least : nodes_;
+  if (!nodes || !heard_.sensors || *heard_.sensors - nodes_alone_min <= *nodes) return;
+  awaits_sensors_ = sensor_votes_.are_coming_in(now) && wall_offset - nodes_alone_min > *nodes;
+  if (!awaits_sensors_ && !sensor_votes_.are_past(*nodes + nodes_alone_min, wall_rose_at_, now))
+    heard_.sensors = nodes;
+}
+
+// The offset to go on with: the middle one of its own, the nodes' and the sensors'.
+Duration OwnClock::verdict(Duration wall_offset) const {
+  // One wild node must not move this clock, or it would then accept the wild seals that follow.
+  if (heard_.nodes.size() < 2) return offset_;
+  const Bounds middle = middle_node();
+  const Duration nodes = middle.least;
   const Duration low = std::min(nodes, heard_.sensors.value_or(nodes));
   const Duration latest = std::max(nodes, heard_.sensors.value_or(nodes));
-  const Duration high = std::max(latest, most[count / 2]);
+  const Duration high = std::max(latest, middle.most);
   const auto error_of = [&](Duration offset) {
     return abs(std::clamp(offset, low, high) - offset);
   };
@@ -268,8 +293,9 @@ void OwnClock::discount_replica(GroupId group, NodeId node) {
   if (!confirmed_) count_vote(group, node, false, true);
 }
 
-void OwnClock::hear_sensor(Instant its_clock, Uptime now) {
+void OwnClock::hear_sensor(SensorId sensor, Instant its_clock, Uptime now) {
   const Duration offset = offset_of(its_clock, now);
+  sensor_votes_.hear(sensor, offset, now);
   heard_.sensors = std::max(heard_.sensors.value_or(offset), offset);
   if (offset < wall_offset_ + nodes_alone_min)
     heard_.sensors_within_wall = std::max(heard_.sensors_within_wall.value_or(offset), offset);

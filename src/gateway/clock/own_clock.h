@@ -6,7 +6,7 @@
 #include <boost/container/flat_set.hpp>
 #include <optional>
 
-#include "base/host.h"
+#include "gateway/clock/sensor_votes.h"
 
 namespace freezeframe::gateway {
 
@@ -45,7 +45,10 @@ class OwnClock {
   bool may_follow_step() const;
 
   // What a sensor's clock showed at some time before `now`.
-  void hear_sensor(Instant its_clock, Uptime now);
+  void hear_sensor(SensorId sensor, Instant its_clock, Uptime now);
+
+  // The first sensor sides with the wall clock against the nodes, and the others are awaited.
+  bool awaits_sensors() const { return awaits_sensors_; }
 
   // The wall clock minus this one. Zero unless the wall clock has stepped or is wrong.
   Duration wall_error() const { return wall_error_; }
@@ -84,6 +87,8 @@ class OwnClock {
   bool have_sensors_risen_too() const;
   void review_wall_rise(Uptime now);
   bool do_sensors_side_with(Duration wall_offset) const;
+  Bounds middle_node() const;
+  void weigh_sensors(Duration wall_offset, Uptime now);
   Duration verdict(Duration wall_offset) const;
   bool awaits_a_vote(Uptime now) const;
   bool agrees_with(Instant its_clock, Uptime not_before, Uptime now) const;
@@ -95,8 +100,9 @@ class OwnClock {
   Duration wall_error_{};
   Duration wall_offset_;   // At the last reading.
   Duration false_lead_{};  // So much of the wall clock's lead, the sensors have not borne out.
-  Uptime wall_rose_at_ = never;  // When it was first seen to lead by enough more than that.
-  Duration sensors_lead_{};      // Over this clock, before that rise.
+  Uptime wall_rose_at_ = long_ago;  // By a step, or as far as the sensors could show.
+  Uptime rise_seen_at_ = never;     // When it was first seen to lead by enough more than that.
+  Duration sensors_lead_{};         // Over this clock, before that rise.
   Uptime heard_through_ = long_ago;
   Uptime last_sensor_at_ = long_ago;
   Duration proposed_{};  // The move that the last hearing called for.
@@ -109,6 +115,9 @@ class OwnClock {
   Uptime first_sensor_at_ = never;
   std::optional<Instant> leap_midnight_;
   Testimony heard_;
+  SensorVotes sensor_votes_;
+  bool awaits_sensors_ = false;
+  std::optional<Duration> nodes_;  // What they showed when a hearing last believed them.
   Duration hearing_length_;
   Uptime hearing_end_;
   Uptime agreed_at_;  // When a hearing last ended with no such jump.
