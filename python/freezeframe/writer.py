@@ -54,6 +54,12 @@ Cause = Union[Receipt, Picture, str]
 _NO_CAUSES: tuple[Cause, ...] = ()
 
 
+def _tokens_of(causes: Iterable[Cause]) -> list[str]:
+    if isinstance(causes, (str, Receipt, Picture)):
+        raise TypeError("causes is a list of receipts, pictures or tokens")
+    return [cause if isinstance(cause, str) else cause.token for cause in causes]
+
+
 def _implied_channel(name: str, value: Any) -> Channel:
     """As for the `write` command: a plain number is a float64."""
     if np.asarray(value).dtype.kind == "U":
@@ -106,10 +112,7 @@ class Writer:
         if sensor not in self._current:
             self._take_on([sensor], values)
         sensor_id, dtype = self._sensors[sensor]
-        if isinstance(causes, str):
-            raise TypeError("causes is a list of receipts, pictures or tokens")
-        tokens = None if causes is _NO_CAUSES else [
-            cause if isinstance(cause, str) else cause.token for cause in causes]
+        tokens = None if causes is _NO_CAUSES else _tokens_of(causes)
         nanos = None if time is None else to_nanos(time, self._zone)
         receipt = self._native.append_plain(sensor_id, nanos, values, tokens)
         if receipt is None:  # Some value needs converting, or refusing.
@@ -119,13 +122,14 @@ class Writer:
 
     def append_many(
         self, sensors: str | Sequence[str], values: Mapping[str, npt.ArrayLike], *,
-        time: Instant | npt.ArrayLike | None = None
+        time: Instant | npt.ArrayLike | None = None, causes: Iterable[Cause] = _NO_CAUSES
     ) -> None:
         """Appends a record for each row of the arrays in `values`.
 
         `sensors` and `time` are each one for all rows, or one for each. The sensors must all have
-        the same channels.
+        the same channels. Every row is an effect of all the `causes`.
         """
+        tokens = _tokens_of(causes)
         names = [sensors] if isinstance(sensors, str) else sensors
         if len(names) == 0:
             return
@@ -140,7 +144,7 @@ class Writer:
             times = each_to_nanos(time, self._zone)
             if times.shape != ids.shape:
                 raise Invalid(f"there are {len(times)} times for {len(ids)} records")
-        self._native.append_many(ids, times, pack(values, dtype, len(ids)))
+        self._native.append_many(ids, times, pack(values, dtype, len(ids)), tokens)
 
     def flush(self) -> None:
         """Waits for every verdict. Raises Rejected if any since the last flush is a rejection."""

@@ -20,6 +20,13 @@ struct Receipt {
   std::shared_ptr<Outcome> outcome;
 };
 
+std::vector<Token> parse_tokens(const std::vector<std::string>& texts) {
+  std::vector<Token> tokens;
+  tokens.reserve(texts.size());
+  for (const std::string& text : texts) tokens.push_back(unwrap(parse_token(text)));
+  return tokens;
+}
+
 // A Gateway, and its verdicts as Python wants them. The gateway's thread never takes the GIL, so
 // a busy interpreter cannot hold back a seal.
 class Writer {
@@ -66,9 +73,7 @@ class Writer {
 
   Receipt append(std::uint32_t sensor, std::optional<std::int64_t> time, const std::string& values,
                  const std::vector<std::string>& causes) {
-    std::vector<Token> tokens;
-    tokens.reserve(causes.size());
-    for (const std::string& cause : causes) tokens.push_back(unwrap(parse_token(cause)));
+    const std::vector<Token> tokens = parse_tokens(causes);
     Offer offer = offer_of(SensorId{sensor}, time,
                            {reinterpret_cast<const std::uint8_t*>(values.data()), values.size()});
     offer.causes = tokens;
@@ -102,14 +107,15 @@ class Writer {
 
   // With no times, the records take the gateway's clock.
   void append_many(const py::buffer& sensors, const std::optional<py::buffer>& times,
-                   const py::buffer& values) {
+                   const py::buffer& values, const std::vector<std::string>& causes) {
+    const std::vector<Token> tokens = parse_tokens(causes);
     const Items<SensorId> ids(sensors);
     const Items<std::uint8_t> bytes(values);
     std::optional<Items<std::int64_t>> nanos;
     if (times) nanos.emplace(*times);
     if (nanos && nanos->span().size() != ids.span().size()) throw py::value_error("lengths differ");
     without_gil([&] {
-      return append_rows(ids.span(), nanos ? nanos->span().data() : nullptr, bytes.span());
+      return append_rows(ids.span(), nanos ? nanos->span().data() : nullptr, bytes.span(), tokens);
     });
   }
 
@@ -153,13 +159,14 @@ class Writer {
   }
 
   Result<> append_rows(std::span<const SensorId> sensors, const std::int64_t* times,
-                       ByteSpan values) {
+                       ByteSpan values, std::span<const Token> causes) {
     std::vector<Offer> offers;
     for (std::size_t row = 0; row < sensors.size(); ++row) {
       const std::size_t width = values.size() / sensors.size();
       offers.push_back(offer_of(sensors[row],
                                 times != nullptr ? std::optional(times[row]) : std::nullopt,
                                 values.subspan(row * width, width)));
+      offers.back().causes = causes;
       if (offers.size() == offers_per_call || row + 1 == sensors.size()) {
         TRY(gateway_->append(offers));
         offers.clear();
