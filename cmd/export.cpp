@@ -123,7 +123,8 @@ Result<> run(Reading& reading, const Arguments& arguments) {
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   const auto arguments = std::make_shared<Arguments>();
-  for (const char* flag : {"--json", "--format"}) app.remove_option(app.get_option(flag));
+  for (const char* flag : {"--json", "--format", "--counts"})
+    app.remove_option(app.get_option(flag));
   reading->add_span(app, "The start, which is left out unless an archive's sensor begins there");
   app.add_option("--out", arguments->folder, "The folder for a .cfg and a .dat of each sensor")
       ->type_name("DIR");

@@ -49,6 +49,8 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
                    "Only channels whose name matches, and sensors that have one; may be repeated")
         ->type_name("GLOB")
         ->allow_extra_args(false);
+    app.add_flag("--counts", reading->arguments_.counts,
+                 "Give scaled channels as the device's counts, not in their units");
     app.add_flag("--current-names", reading->arguments_.current_names,
                  "Select and print by the present names, tags and rates, not those of the instant");
   }

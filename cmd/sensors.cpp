@@ -28,11 +28,20 @@ Result<Channel> parse_channel(const std::string& given) {
   using enum ChannelType;
   const std::size_t colon = given.rfind(':');
   if (colon == std::string::npos) return Channel{given, field_of(float64)};
-  if (const auto type = channel_type_named(given.substr(colon + 1), boolean)) {
-    return Channel{given.substr(0, colon), field_of(*type)};
+  const std::size_t star = given.find('*', colon);
+  const auto type = channel_type_named(given.substr(colon + 1, star - colon - 1));
+  if (!type || is_bytes(*type)) {
+    return fail(ErrorCode::usage,
+                "--add {}: the types are float32, float64, int16, int32, int64, uint16 and bool",
+                given);
   }
-  return fail(ErrorCode::usage, "--add {}: the types are float32, float64, int64, uint16 and bool",
-              given);
+  Channel channel{given.substr(0, colon), field_of(*type)};
+  if (star == std::string::npos) return channel;
+  char* rest = nullptr;
+  channel.scaling.scale = std::strtod(&given[star + 1], &rest);
+  if (*rest == '+' || *rest == '-') channel.scaling.offset = std::strtod(rest, &rest);
+  if (*rest == '\0' && channel.scaling.scale != 0) return channel;
+  return fail(ErrorCode::usage, "--add {}: write a scale and an offset as in int16*0.1-40", given);
 }
 
 Result<std::vector<SensorId>> add(const Options& options, Admin& admin) {
@@ -111,7 +120,7 @@ Action define(CLI::App& app) {
       ->allow_extra_args(false);
   CLI::App* change = app.add_option_group("Changes")->require_option(0, 1);
   CLI::Option* add = change->add_option("--add", options->add, "Register them, with these channels")
-                         ->type_name("NAME[:TYPE],...")
+                         ->type_name("NAME[:TYPE[*SCALE[+OFFSET]]],...")
                          ->delimiter(',')
                          ->allow_extra_args(false);
   change->add_option("--rename", options->rename, "Give one sensor a new name")->type_name("NAME");

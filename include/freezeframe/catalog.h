@@ -27,6 +27,13 @@ struct Transformer {
 
 enum class AngleUnit : std::uint8_t { none, radians, degrees };
 
+// What the counts of an int16 or int32 channel mean: each value is `count * scale + offset`.
+struct Scaling {
+  double scale = 1;
+  double offset = 0;
+  auto operator<=>(const Scaling&) const = default;
+};
+
 // Whatever is left empty is unknown.
 struct Channel {
   std::string name;
@@ -38,7 +45,13 @@ struct Channel {
   Duration skew{};                   // How long after a record's time it was sampled.
   std::optional<bool> normal_state;  // Of a boolean, while its equipment is in steady service.
   std::optional<std::uint8_t> bit;   // Of a boolean that repeats a bit of the last word before it.
+  Scaling scaling;
   auto operator<=>(const Channel&) const = default;
+
+  bool is_scaled() const { return scaling != Scaling(); }
+
+  // As a read gives it, unless that asks for counts: a scaled channel becomes a float64.
+  Channel in_units() const;
 
   // A channel is an angle if its unit is one, such as "rad", "deg" or "°".
   AngleUnit angle_unit() const;

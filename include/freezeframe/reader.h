@@ -50,6 +50,10 @@ struct ReadOptions {
   bool with_late = false;
   std::optional<Instant> revision;
 
+  // A scaled channel is read as a float64 in its unit. This gives the device's counts instead, as
+  // they are stored; conditions and summaries are then in counts too.
+  bool counts = false;
+
   bool is_with_late() const { return with_late || revision; }
 };
 

@@ -17,7 +17,24 @@ using Bytes = std::vector<std::uint8_t>;
 using ByteSpan = std::span<const std::uint8_t>;
 
 // The numbers are stored, so new types go at the end.
-enum class ChannelType : std::uint8_t { float32, float64, int64, uint16, boolean, blob, text };
+enum class ChannelType : std::uint8_t {
+  float32,
+  float64,
+  int64,
+  uint16,
+  boolean,
+  blob,
+  text,
+  int16,
+  int32
+};
+
+constexpr bool is_known(ChannelType type) { return type <= ChannelType::int32; }
+
+// Such a channel holds a device's counts, and the catalogue may give it a scale and an offset.
+constexpr bool is_counts(ChannelType type) {
+  return type == ChannelType::int16 || type == ChannelType::int32;
+}
 
 // A blob is any bytes, and text is UTF-8 padded with zeros. Each such channel has a size of its
 // own.

@@ -43,7 +43,7 @@ class Dataset:
 class ReadOptions:
     def __init__(
         self, globs: list[str], tags: dict[str, str], wait: int, replica: int | None,
-        channels: list[str], current_names: bool
+        channels: list[str], current_names: bool, counts: bool
     ) -> None: ...
     def without_channels(self) -> ReadOptions: ...
     def with_sensors(self, sensors: npt.NDArray[Any]) -> ReadOptions: ...
@@ -111,7 +111,7 @@ class Writer:
 
     def declare(
         self, names: list[str], channels: list[_Channel], tags: dict[str, str], rate: float,
-        units: dict[str, str]
+        units: dict[str, str], scales: dict[str, tuple[float, float]]
     ) -> Buffer: ...
     def adopt(self, sensors: npt.NDArray[Any]) -> None: ...
 

@@ -15,6 +15,7 @@ Channel = tuple[str, str, int]  # Its name, its type and its size in bytes.
 
 _FORMATS = {"float32": "<f4", "float64": "<f8", "int64": "<i8", "uint16": "<u2", "bool": "?"}
 _TYPES = {np.dtype(code): name for name, code in _FORMATS.items()}
+_FORMATS.update(int16="<i2", int32="<i4")  # Only a channel that is given a scale gets these.
 
 
 def dtype_of(channels: Sequence[Channel]) -> np.dtype[np.void]:
@@ -36,6 +37,13 @@ def channel_of(name: str, dtype: npt.DTypeLike) -> Channel:
     if given not in _TYPES:
         raise Invalid(f"channel {name!r} is of type {given}, not a number, text or bytes")
     return name, _TYPES[given], given.itemsize
+
+
+def counts_channel_of(name: str, dtype: npt.DTypeLike) -> Channel:
+    given = np.dtype(dtype)
+    if given.name not in ("int16", "int32"):
+        raise Invalid(f"channel {name!r} has a scale, so it must be int16 or int32, not {given}")
+    return name, given.name, given.itemsize
 
 
 def _convert(name: str, values: Array, target: np.dtype[Any]) -> Array:

@@ -47,10 +47,10 @@ def _globs(sensors: Sensors) -> list[str]:
 
 def _options(
     wait: Duration, replica: int | None, sensors: Sensors = None, tags: Tags = None,
-    channels: Sensors = None, current_names: bool = False
+    channels: Sensors = None, current_names: bool = False, counts: bool = False
 ) -> _native.ReadOptions:
     return _native.ReadOptions(_globs(sensors), dict(tags or {}), duration_to_nanos(wait), replica,
-                               _globs(channels), current_names)
+                               _globs(channels), current_names, counts)
 
 
 def _following_the_name(read: _Read) -> _Read:
@@ -75,7 +75,7 @@ class Store:
     long the instant may take to become stable, and `replica` to ask one roster position only.
     `channels` takes globs too. Names, tags and rates are those of the instant, or of a span's end,
     unless `current_names`. `with_late` adds the records that came too late, and `revision` only
-    those that had been logged by then.
+    those that had been logged by then. `counts` gives scaled channels as they are stored.
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
@@ -89,12 +89,12 @@ class Store:
     def at(
         self, instant: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
-        channels: Sensors = None, current_names: bool = False,
+        channels: Sensors = None, current_names: bool = False, counts: bool = False,
         with_late: bool = False, revision: Instant | None = None
     ) -> Picture:
         """What each sensor showed at an instant."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
         at = self._nanos(instant, source, options)
         options = self._view(source, at, options, with_late, revision)
         return Picture(source, options, at, source.reader.at(at, options))
@@ -103,7 +103,8 @@ class Store:
     def subscribe(
         self, rate: float, *, after: Instant | None = None, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
-        replica: int | None = None, channels: Sensors = None, current_names: bool = False
+        replica: int | None = None, channels: Sensors = None, current_names: bool = False,
+        counts: bool = False
     ) -> Subscription:
         """One picture for each report of devices that report `rate` times a second, on the second.
 
@@ -112,7 +113,7 @@ class Store:
         """
         source = self._source(dataset)
         options = _options("1s" if wait is None else wait, replica, sensors, tags, channels,
-                           current_names)
+                           current_names, counts)
         start = None if after is None else self._nanos(after, source, options)
         stream = source.reader.subscribe(rate, start, options, wait is not None)
         return Subscription(source, options, stream)
@@ -121,12 +122,12 @@ class Store:
     def range(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
-        channels: Sensors = None, current_names: bool = False,
+        channels: Sensors = None, current_names: bool = False, counts: bool = False,
         with_late: bool = False, revision: Instant | None = None
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         by_present_names = current_names and (_globs(sensors) or tags)
@@ -138,6 +139,7 @@ class Store:
         self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
+        counts: bool = False,
         with_late: bool = False, revision: Instant | None = None
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
@@ -147,7 +149,7 @@ class Store:
         if not 0 < points < 2**32:
             raise Invalid(f"a summary cannot have {points} points")
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         return read_summary(source, span, points, options)
@@ -157,11 +159,12 @@ class Store:
         self, start: Instant, end: Instant, *, where: str | Sequence[str] = (),
         dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
+        counts: bool = False,
         with_late: bool = False, revision: Instant | None = None
     ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
         conditions = [where] if isinstance(where, str) else list(where)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
@@ -182,11 +185,11 @@ class Store:
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, channels: Sensors = None,
-        current_names: bool = False
+        current_names: bool = False, counts: bool = False
     ) -> Table:
         """The late log: records that were rejected, each with its reason."""
         source = self._source(dataset)
-        options = _options("1s", None, sensors, tags, channels, current_names)
+        options = _options("1s", None, sensors, tags, channels, current_names, counts)
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
         return read_rejected(source, (first, last), options)

@@ -11,7 +11,7 @@ import numpy.typing as npt
 
 from . import _native
 from .catalog import as_array
-from .channels import Channel, channel_of, dtype_of, pack
+from .channels import Channel, channel_of, counts_channel_of, dtype_of, pack
 from .errors import Invalid, Rejected
 from .forks import OfThisProcess
 from .instants import Instant, each_to_nanos, to_nanos
@@ -86,16 +86,25 @@ class Writer:
     def declare(
         self, sensors: str | Sequence[str], channels: Mapping[str, npt.DTypeLike], *,
         rate: float = 0, tags: Mapping[str, str] | None = None,
-        units: Mapping[str, str] | None = None
+        units: Mapping[str, str] | None = None,
+        scales: Mapping[str, float | tuple[float, float]] | None = None
     ) -> None:
-        """Registers sensors with typed channels, such as {"hz": "float32", "open": bool}."""
-        typed = [channel_of(name, dtype) for name, dtype in channels.items()]
-        if strays := set(units or ()) - set(channels):
-            raise Invalid(f"there is a unit for {sorted(strays)}, but no such channel")
+        """Registers sensors with typed channels, such as {"hz": "float32", "open": bool}.
+
+        `scales` gives an int16 or int32 channel its scale, or its scale and offset. Such a channel
+        is written as counts, and read in its unit.
+        """
+        scalings = {name: given if isinstance(given, tuple) else (given, 0.0)
+                    for name, given in (scales or {}).items()}
+        typed = [(counts_channel_of if name in scalings else channel_of)(name, dtype)
+                 for name, dtype in channels.items()]
+        for fact, named in (("unit", set(units or ())), ("scale", set(scalings))):
+            if strays := named - set(channels):
+                raise Invalid(f"there is a {fact} for {sorted(strays)}, but no such channel")
         names = [sensors] if isinstance(sensors, str) else list(sensors)
         if not self._sensors.keys().isdisjoint(names):  # Its sensor may just have been renamed.
             self._native.fetch_catalog()
-        self._declare(names, typed, rate, tags, units)
+        self._declare(names, typed, rate, tags, units, scalings)
 
     def append(
         self, sensor: str, values: Mapping[str, Any], *, time: Instant | None = None,
@@ -172,9 +181,11 @@ class Writer:
 
     def _declare(
         self, names: list[str], channels: list[Channel], rate: float = 0,
-        tags: Mapping[str, str] | None = None, units: Mapping[str, str] | None = None
+        tags: Mapping[str, str] | None = None, units: Mapping[str, str] | None = None,
+        scales: dict[str, tuple[float, float]] | None = None
     ) -> None:
-        declared = self._native.declare(names, channels, dict(tags or {}), rate, dict(units or {}))
+        declared = self._native.declare(names, channels, dict(tags or {}), rate, dict(units or {}),
+                                        scales or {})
         ids = as_array(declared, np.uint32)
         dtype = dtype_of(channels)
         self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))

@@ -16,7 +16,7 @@ std::vector<ChannelTuple> channels_of(const Schema& schema) {
 }
 
 ChannelType type_named(const std::string& name) {
-  if (const auto type = channel_type_named(name, ChannelType::text)) return *type;
+  if (const auto type = channel_type_named(name)) return *type;
   throw py::value_error("there is no channel type " + name);
 }
 

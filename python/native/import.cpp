@@ -70,7 +70,7 @@ struct Namesakes {
          without_gil([&] { return Result<std::vector<Sensor>>(find(name)); })) {
       Tags& units = found.emplace_back();
       for (const Channel& channel : known.schema->channels)
-        units[channel.name] = unit_label(channel);
+        units[channel.name] = unit_label(channel.in_units());
     }
     return found;
   }

@@ -29,6 +29,10 @@ bool put_integer(std::string& out, ChannelType type, std::int64_t value) {
       return put(out, value);
     case ChannelType::uint16:
       return within(0, UINT16_MAX) && put(out, static_cast<std::uint16_t>(value));
+    case ChannelType::int16:
+      return within(INT16_MIN, INT16_MAX) && put(out, static_cast<std::int16_t>(value));
+    case ChannelType::int32:
+      return within(INT32_MIN, INT32_MAX) && put(out, static_cast<std::int32_t>(value));
     case ChannelType::boolean:
       return within(0, 1) && put(out, static_cast<std::uint8_t>(value));
     case ChannelType::float32:

@@ -230,12 +230,13 @@ void bind_reader(py::module_& module) {
   py::class_<ReadOptions>(module, "ReadOptions")
       .def(py::init([](std::vector<std::string> globs, const Tags& tags, std::int64_t wait,
                        std::optional<unsigned> replica, std::vector<std::string> channels,
-                       bool current_names) {
+                       bool current_names, bool counts) {
         return ReadOptions{.filter = {std::move(globs), tags_of(tags)},
                            .wait = Duration(wait),
                            .replica = replica,
                            .channels = std::move(channels),
-                           .current_names = current_names};
+                           .current_names = current_names,
+                           .counts = counts};
       }))
       .def_property_readonly("revision",
                              [](const ReadOptions& options) {

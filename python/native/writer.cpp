@@ -42,11 +42,14 @@ class Writer {
   }
 
   Buffer declare(const std::vector<std::string>& names, const std::vector<ChannelTuple>& channels,
-                 const Tags& tags, double rate, const Tags& units) {
+                 const Tags& tags, double rate, const Tags& units,
+                 const std::map<std::string, std::pair<double, double>>& scales) {
     std::vector<SensorSpec> specs = specs_of(names, channels, tags, rate);
     for (SensorSpec& spec : specs) {
       for (Channel& channel : spec.channels) {
         if (units.contains(channel.name)) channel.unit = units.at(channel.name);
+        if (const auto given = scales.find(channel.name); given != scales.end())
+          channel.scaling = {given->second.first, given->second.second};
       }
     }
     return Buffer::of(without_gil([&]() -> Result<std::vector<SensorId>> {

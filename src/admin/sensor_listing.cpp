@@ -57,6 +57,10 @@ void append_channels(std::string& out, const std::vector<Channel>& channels) {
     fmt::format_to(std::back_inserter(out), R"({}{{"name":{},"type":"{}","unit":{})",
                    &channel == channels.data() ? "" : ",", json_text(channel.name),
                    name_of(channel.field.type), json_text(channel.unit));
+    if (is_counts(channel.field.type)) {
+      fmt::format_to(std::back_inserter(out), R"(,"scale":{},"offset":{})", channel.scaling.scale,
+                     channel.scaling.offset);
+    }
     append_if_known(out, "phase", channel.phase);
     append_if_known(out, "circuit", channel.circuit);
     if (const auto& ratio = channel.transformer) {

@@ -21,7 +21,8 @@ std::string_view name_of(ErrorCode code) {
 }
 
 std::string_view name_of(ChannelType type) {
-  return pick(type, std::array{"float32", "float64", "int64", "uint16", "bool", "blob", "text"});
+  return pick(type, std::array{"float32", "float64", "int64", "uint16", "bool", "blob", "text",
+                               "int16", "int32"});
 }
 
 std::string_view name_of(Verdict verdict) {

@@ -19,6 +19,10 @@ inline double number_at(const std::uint8_t* value, ChannelType type) {
       return static_cast<double>(load<std::int64_t>(value));
     case ChannelType::uint16:
       return load<std::uint16_t>(value);
+    case ChannelType::int16:
+      return load<std::int16_t>(value);
+    case ChannelType::int32:
+      return load<std::int32_t>(value);
     case ChannelType::boolean:
       return *value;
     default:
@@ -33,7 +37,9 @@ constexpr std::size_t number_size(ChannelType type) {
     case ChannelType::int64:
       return 8;
     case ChannelType::float32:
+    case ChannelType::int32:
       return 4;
+    case ChannelType::int16:
     case ChannelType::uint16:
       return 2;
     case ChannelType::boolean:

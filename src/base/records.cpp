@@ -44,7 +44,9 @@ Field field_of(ChannelType type, std::uint32_t blob_size) {
     case ChannelType::boolean:
       return {type, 1};
     case ChannelType::uint16:
+    case ChannelType::int16:
       return {type, 2};
+    case ChannelType::int32:
     case ChannelType::float32:
       return {type, 4};
     case ChannelType::float64:

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "client/timing.h"
+#include "reader/units.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 
@@ -87,6 +88,30 @@ Result<Covered> DatasetReads::cover_known(const ReadOptions& options, Instant na
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
   return matcher_.chooser().view(latest, at, options.current_names, options.channels);
+}
+
+DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
+  const DatasetPtr stored = view(latest, at, options);
+  return options.counts ? stored : matcher_.chooser().in_units(stored);
+}
+
+// Channels never change, so the names of any instant will do.
+Result<Records> DatasetReads::shown(const Records& records, const ReadOptions& options) {
+  return in_units(records, *matcher_.chooser().view(dataset(), {}, true, options.channels));
+}
+
+Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
+                            const std::function<Result<>(const Records&)>& each) {
+  if (options.counts || !has_counts(records)) return each(records);
+  const SensorId newest = std::ranges::max(records.sensor);
+  if (dataset()->find(newest) == nullptr) TRY(dataset_with({&newest, 1}));
+  return each(TRY(shown(records, options)));
+}
+
+void DatasetReads::await_sensors(const Records& records, const ReadOptions& options,
+                                 std::function<void()> then) {
+  if (dataset()->find(std::ranges::max(records.sensor)) != nullptr) return then();
+  loops.refresh_within(terms_of(options), std::move(then));
 }
 
 Result<DatasetPtr> DatasetReads::dataset_with(std::span<const SensorId> sensors) {

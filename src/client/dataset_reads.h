@@ -71,6 +71,16 @@ class DatasetReads {
 
   DatasetPtr view(const DatasetPtr& latest, Instant at, const ReadOptions& options);
 
+  // That view as the caller gets it, and records of it likewise.
+  DatasetPtr shown(const DatasetPtr& latest, Instant at, const ReadOptions& options);
+  Result<Records> shown(const Records& records, const ReadOptions& options);
+  Result<> show(const Records& records, const ReadOptions& options,
+                const std::function<Result<>(const Records&)>& each);
+
+  // Calls `then` once the catalogue has the records' sensors, or has been fetched in vain.
+  void await_sensors(const Records& records, const ReadOptions& options,
+                     std::function<void()> then);
+
   // One that has these sensors, which are sorted, and whatever a read has told of their labels.
   Result<DatasetPtr> dataset_with(std::span<const SensorId> sensors);
 

@@ -23,6 +23,7 @@ bool is_filtered(const ReadOptions& options) {
 Wanted wanted_by(const ReadOptions& options) {
   Wanted wanted{options.sensors, options.sensors ? SensorFilter() : options.filter,
                 options.channels, options.current_names};
+  wanted.counts = options.counts;
   if (Selection& ids = wanted.ids) {
     std::ranges::sort(*ids);
     ids->erase(std::unique(ids->begin(), ids->end()), ids->end());

@@ -9,6 +9,7 @@
 #include "reader/events.h"
 #include "reader/summaries.h"
 #include "reader/totals.h"
+#include "reader/units.h"
 #include "runtime/clock.h"
 
 namespace freezeframe {
@@ -87,12 +88,32 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
+  if (!options.counts) {
+    done = [impl = impl_.get(),
+            wanted = ReadOptions{.wait = options.wait, .channels = options.channels},
+            done = std::move(done)](Result<Picture> picture) {
+      if (!picture || !has_counts(*picture->records)) return done(std::move(picture));
+      impl->await_sensors(*picture->records, wanted, [=]() mutable {
+        Result<Records> records = impl->shown(*picture->records, wanted);
+        if (!records) return done(fail(records.error()));
+        picture->records = std::make_shared<const Records>(std::move(*records));
+        done(std::move(picture));
+      });
+    };
+  }
   if (!options.is_with_late()) return impl_->read_at(at, options, false, std::move(done));
   impl_->read_with_late(at, options, std::move(done));
 }
 
 void Reader::async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
   if (const Result<> valid = check_span(from, to); !valid) return done(fail(valid.error()));
+  if (!options.counts) {
+    done = [impl = impl_.get(), options, done = std::move(done)](Result<Records> read) {
+      if (!read || !has_counts(*read)) return done(std::move(read));
+      const auto records = std::make_shared<const Records>(std::move(*read));
+      impl->await_sensors(*records, options, [=] { done(impl->shown(*records, options)); });
+    };
+  }
   impl_->pin(to, options,
              [impl = impl_.get(), from, to, done = std::move(done)](Result<ReadOptions> pinned) {
                pinned ? impl->collect_range(from, to, *pinned, done) : done(fail(pinned.error()));
@@ -118,7 +139,8 @@ Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
                        const std::function<Result<>(const Records&)>& each) {
   TRY(check_span(from, to));
   const ReadOptions pinned = TRY(with_revision(to, options));
-  return impl_->read_range(TRY(impl_->cover(to, pinned)).range(from, to), pinned, each);
+  return impl_->read_range(TRY(impl_->cover(to, pinned)).range(from, to), pinned,
+                           [&](const Records& page) { return impl_->show(page, options, each); });
 }
 
 Result<ReadOptions> Reader::with_revision(Instant to, const ReadOptions& options) {
@@ -143,8 +165,10 @@ Result<> Reader::rejected(
     const std::function<Result<>(const Records&, std::span<const Verdict>)>& each) {
   TRY(check_span(from, to));
   const auto scan = TRY(impl_->scan_rejected(from, to, options));
-  return impl_->stream(*scan, to,
-                       [&](const Scan::Page& page) { return each(page.records, page.reasons); });
+  return impl_->stream(*scan, to, [&](const Scan::Page& page) {
+    return impl_->show(page.records, options,
+                       [&](const Records& records) { return each(records, page.reasons); });
+  });
 }
 
 Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const ReadOptions& given,
@@ -162,8 +186,7 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
   const auto ask = [&](const Question& question) {
     return impl_->await(impl_->ask(question, options), to);
   };
-  return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), choice->narrowed, ask,
-                         each);
+  return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), *choice, ask, each);
 }
 
 Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>& conditions,
@@ -175,7 +198,8 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
   for (const std::string& text : conditions) parsed.push_back(TRY(parse_condition(text)));
   const ReadOptions options = TRY(with_revision(to, given));
   const ChoicePtr choice = TRY(impl_->choose(to, options));
-  EventFinder finder = TRY(EventFinder::of(*choice, std::move(parsed), options.channels));
+  EventFinder finder =
+      TRY(EventFinder::of(*choice, std::move(parsed), options.channels, options.counts));
   const auto changes = [&](RangeQuery query, const EventFinder::Take& take) -> Result<> {
     query.revision = impl_->revision_for(options);
     const PictureQuery last{.at = query.to, .sensors = query.sensors, .revision = query.revision};
@@ -188,6 +212,7 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
     ReadOptions whole = options;
     whole.sensors = std::move(sensors);
     whole.channels.clear();
+    whole.counts = true;
     return TRY(this->at(instant, whole)).records;
   };
   if (from > beginning_of_time) TRY(finder.start(from, {changes, picture}));
@@ -202,7 +227,8 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
   const ChoicePtr choice = TRY(impl_->choose(to, of_final_view(options)));
   Gaps found{.dataset = effort.rates_of ? effort.rates_of : choice->dataset};
   if (choice->sensors.empty() || from == to) return found;
-  ReadOptions plain{.sensors = choice->sensors, .wait = options.wait, .replica = options.replica};
+  ReadOptions plain{
+      .sensors = choice->sensors, .wait = options.wait, .replica = options.replica, .counts = true};
   if (found.dataset->find(choice->sensors.back()) == nullptr)
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
   GapFinder finder(*found.dataset, choice->sensors, from, to);
@@ -303,7 +329,7 @@ Result<CatalogView> Reader::catalog_at(Instant at, const ReadOptions& options) {
 
 Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture,
                                                           const ReadOptions& options) {
-  return impl_->view(TRY(impl_->dataset_with(picture.records->sensor)), picture.at, options);
+  return impl_->shown(TRY(impl_->dataset_with(picture.records->sensor)), picture.at, options);
 }
 
 Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
@@ -314,13 +340,13 @@ Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
     TRY(impl_->choose(dataset()->archive ? beginning_of_time : TRY(stable(all)), all));
   }
   const ChoicePtr choice = TRY(impl_->choose_known(options));
-  return CatalogView{choice->narrowed, choice->sensors};
+  return CatalogView{choice->shown, choice->sensors};
 }
 
 Result<CatalogView> Reader::catalog_of_rejected(Instant to, const ReadOptions& options) {
   impl_->refresh();
   const ChoicePtr choice = TRY(impl_->choose_known(options, to));
-  return CatalogView{choice->narrowed, choice->sensors};
+  return CatalogView{choice->shown, choice->sensors};
 }
 
 }  // namespace freezeframe

@@ -14,7 +14,8 @@ Result<Comparison::Finding> Comparison::compare(const Route& route, SensorId sen
   const Finding unproven =
       writer == Writer::stranger ? Finding::other_source : Finding::same_source;
   if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1));
-  const ReadOptions options{.sensors = {{sensor}}, .wait = directory::timing::brief_wait};
+  const ReadOptions options{
+      .sensors = {{sensor}}, .wait = directory::timing::brief_wait, .counts = true};
   const Duration span =
       timing::compared_span + 2 * c37::StreamConfig{.data_rate = route.pmu.data_rate}.period();
   const Instant stable = TRY(reader_->stable(options));

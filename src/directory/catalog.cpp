@@ -29,19 +29,27 @@ AngleUnit Channel::angle_unit() const {
   const auto is_any_of = [this](std::initializer_list<std::string_view> names) {
     return std::ranges::any_of(names, [this](auto each) { return boost::iequals(unit, each); });
   };
-  if (is_bytes(field.type) || field.type == ChannelType::boolean) return AngleUnit::none;
+  if (is_bytes(field.type) || field.type == ChannelType::boolean || is_scaled())
+    return AngleUnit::none;
   if (is_any_of({"rad", "rads", "radian", "radians"})) return AngleUnit::radians;
   if (is_any_of({"deg", "degs", "degree", "degrees", "°"})) return AngleUnit::degrees;
   return AngleUnit::none;
+}
+
+Channel Channel::in_units() const {
+  Channel shown = *this;
+  if (is_scaled()) shown.field = field_of(ChannelType::float64);
+  shown.scaling = {};
+  return shown;
 }
 
 bool Channel::agrees_with(const Channel& other) const {
   const auto agree = []<class Fact>(const Fact& one, const Fact& another) {
     return one == another || one == Fact{} || another == Fact{};
   };
-  return name == other.name && field == other.field && agree(unit, other.unit) &&
-         agree(transformer, other.transformer) && agree(phase, other.phase) &&
-         agree(circuit, other.circuit) && agree(bit, other.bit);
+  return name == other.name && field == other.field && scaling == other.scaling &&
+         agree(unit, other.unit) && agree(transformer, other.transformer) &&
+         agree(phase, other.phase) && agree(circuit, other.circuit) && agree(bit, other.bit);
 }
 
 Layout layout_of(const std::vector<Channel>& channels) {

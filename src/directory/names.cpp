@@ -37,8 +37,16 @@ Result<> check_channel_list(const std::vector<Channel>& channels) {
     if (!names.insert(name).second) {
       return fail(ErrorCode::invalid, "two channels are named '{}'", name);
     }
-    if (field.type > ChannelType::text || field != field_of(field.type, field.size)) {
+    if (!is_known(field.type) || field != field_of(field.type, field.size)) {
       return fail(ErrorCode::invalid, "channel '{}' has no known type", name);
+    }
+    if (const auto [scale, offset] = channel.scaling;
+        channel.is_scaled() && (!is_counts(field.type) || !std::isnormal(scale) ||
+                                !std::isfinite(std::abs(scale) * 0x1p31 + std::abs(offset)))) {
+      return fail(ErrorCode::invalid,
+                  "channel '{}' cannot be scaled so: it must be an int16 or int32, with a scale "
+                  "that is not zero, and finite values",
+                  name);
     }
   }
   if (const std::size_t size = size_of(layout_of(channels)); size > values_size_max) {
@@ -107,6 +115,8 @@ std::string describe_channels(const std::vector<Channel>& channels) {
   for (const Channel& channel : channels) {
     text +=
         fmt::format("{}{}:{}", text.empty() ? "" : ", ", channel.name, name_of(channel.field.type));
+    if (channel.is_scaled())
+      text += fmt::format("*{}{:+}", channel.scaling.scale, channel.scaling.offset);
     for (const std::string& fact : {channel.unit, channel.phase, channel.circuit}) {
       if (!fact.empty()) text += " " + fact;
     }

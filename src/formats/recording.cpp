@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "base/scaling.h"
 #include "text/cells.h"
 #include "text/channel_columns.h"
 
@@ -70,8 +71,9 @@ Result<std::vector<std::size_t>> match(const std::vector<Channel>& wanted,
     }
     Channel other = given[found->second];
     other.field = channel.field;
+    other.scaling = channel.scaling;
     // A channel that states no ratio is taken for primary by all who read it.
-    const bool loses_its_side = !channel.transformer && unit_label(other) != other.unit;
+    const bool loses_its_side = !channel.transformer && unit_label(other.in_units()) != other.unit;
     // A file that states ratios states skews too.
     const bool other_skew =
         other.skew != channel.skew && (other.skew != Duration() || other.transformer);
@@ -87,15 +89,20 @@ Result<std::vector<std::size_t>> match(const std::vector<Channel>& wanted,
 }
 
 // `to` is zeroed. False if it cannot hold the value.
-bool convert(const std::uint8_t* from, Field given, std::uint8_t* to, Field wanted) {
-  if (given.type == wanted.type) {
+bool convert(const std::uint8_t* from, const Channel& source, std::uint8_t* to,
+             const Channel& target) {
+  const Field given = source.field;
+  const Field wanted = target.field;
+  if (given.type == wanted.type && source.scaling == target.scaling) {
     const std::size_t size = std::min(given.size, wanted.size);
     std::memcpy(to, from, size);
     return given.size == wanted.size ||
            (given.type == ChannelType::text && (size == given.size || from[size] == 0));
   }
   if (is_bytes(given.type) || is_bytes(wanted.type)) return false;
-  const double number = number_at(from, given.type);
+  double number = number_at(from, given.type);
+  if (source.is_scaled()) number = Scaler(source.scaling).value_of(number);
+  if (is_counts(wanted.type)) return Scaler(target.scaling).store_count(number, wanted.type, to);
   if (given.type == ChannelType::int64 && std::abs(number) >= 0x1p53) return false;
   const auto store_whole = [&]<class Whole>(Whole /*type*/, double least, double greatest) {
     const bool fits = number >= least && number <= greatest && number == std::trunc(number);
@@ -292,7 +299,9 @@ Result<std::vector<Channel>> common_channels(const std::vector<Channel>& first,
   for (std::size_t i = 0; i < common.size(); ++i) {
     Channel& channel = common[i];
     const Channel& other = second[matches[i]];
-    const auto field = common_field(channel.field, other.field);
+    const bool alike = channel.scaling == other.scaling && channel.field == other.field;
+    if (!alike) channel = channel.in_units();
+    const auto field = common_field(channel.field, alike ? other.field : other.in_units().field);
     if (!field) {
       return fail(ErrorCode::invalid, "its channel '{}' is {}, not {}", channel.name,
                   name_of(other.field.type), name_of(channel.field.type));
@@ -314,7 +323,8 @@ Result<std::vector<Channel>> common_channels(const std::vector<Channel>& first,
 Result<> fit(Recording& recording, const std::vector<Channel>& channels) {
   const std::vector<Channel>& given = recording.sensor.channels;
   const std::vector<std::size_t> matches = TRY(match(channels, given));
-  if (!std::ranges::is_sorted(matches) || layout_of(given) != layout_of(channels)) {
+  if (!std::ranges::is_sorted(matches) || layout_of(given) != layout_of(channels) ||
+      !std::ranges::equal(given, channels, {}, &Channel::scaling, &Channel::scaling)) {
     const std::vector<std::size_t> from = offsets_of(given);
     const std::vector<std::size_t> to = offsets_of(channels);
     Bytes values(recording.size() * to.back());
@@ -322,7 +332,7 @@ Result<> fit(Recording& recording, const std::vector<Channel>& channels) {
       for (std::size_t i = 0; i < channels.size(); ++i) {
         const std::uint8_t* value = recording.values.data() + row * from.back() + from[matches[i]];
         const Field field = given[matches[i]].field;
-        if (convert(value, field, values.data() + row * to.back() + to[i], channels[i].field))
+        if (convert(value, given[matches[i]], values.data() + row * to.back() + to[i], channels[i]))
           continue;
         std::string text;
         append_value(text, field, {value, field.size}, Notation::table);

@@ -61,18 +61,19 @@ bool agree_in(std::span<const std::pair<std::uint32_t, std::uint32_t>> pairs, co
 // thing by it: volts for kilovolts, or degrees for radians. The channels fit in all else.
 Result<> check_units_are_known(const Recording& recording, const Sensor& sensor) {
   std::unordered_map<std::string_view, std::string> units;
-  for (const Channel& channel : sensor.schema->channels) units[channel.name] = unit_label(channel);
+  for (const Channel& channel : sensor.schema->channels)
+    units[channel.name] = unit_label(channel.in_units());
   const auto describe = [](const std::string& unit) {
     return unit.empty() ? "has no unit" : fmt::format("is in '{}'", unit);
   };
   for (const Channel& channel : recording.sensor.channels) {
     const auto unit = units.find(channel.name);
-    if (unit == units.end() || unit->second == unit_label(channel)) continue;
+    if (unit == units.end() || unit->second == unit_label(channel.in_units())) continue;
     return fail(ErrorCode::invalid,
                 "{}: its channel '{}' {}, and that of sensor '{}' {}. An amendment cannot be "
                 "undone: give --same-units if the file's values are in the sensor's units",
-                recording.origin, channel.name, describe(unit_label(channel)), sensor.name,
-                describe(unit->second));
+                recording.origin, channel.name, describe(unit_label(channel.in_units())),
+                sensor.name, describe(unit->second));
   }
   return {};
 }
@@ -322,7 +323,8 @@ class Amendment {
   }
 
   ReadOptions patient() const {
-    return {.wait = Admin::default_patience + dataset().lateness + dataset().max_skew};
+    return {.wait = Admin::default_patience + dataset().lateness + dataset().max_skew,
+            .counts = true};
   }
 
   Result<> mark_stored(Cursor& cursor) {

@@ -32,7 +32,8 @@ void adopt_namesake(formats::Recording& recording, const formats::Namesakes& nam
     std::vector<Channel> channels;
     for (const Channel& channel : known.schema->channels) {
       const auto own = std::ranges::find(given, channel.name, &Channel::name);
-      if (own == given.end() || (!own->unit.empty() && own->unit != unit_label(channel))) continue;
+      if (own == given.end() || (!own->unit.empty() && own->unit != unit_label(channel.in_units())))
+        continue;
       channels.push_back(channel);
       recording.sensor.channels[own - given.begin()].unit = channel.unit;
     }

@@ -33,13 +33,12 @@ std::vector<Channel> wanted_of(const std::vector<Channel>& all,
   return channels;
 }
 
-void keep_wanted_channels(Dataset& dataset, const std::vector<std::string>& globs,
-                          Chooser::Narrowed& narrowed) {
+void change_channels(Dataset& dataset, Chooser::Narrowed& narrowed, auto change) {
   for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
     std::shared_ptr<const Schema>& schema = dataset.sensors.edit(id).schema;
     std::shared_ptr<const Schema>& narrow = narrowed[schema];
     if (!narrow) {
-      const std::vector<Channel> channels = wanted_of(schema->channels, globs);
+      const std::vector<Channel> channels = change(schema->channels);
       narrow = std::make_shared<const Schema>(Schema{channels, layout_of(channels)});
     }
     schema = narrow;
@@ -123,6 +122,11 @@ Result<Choice> complete(Choice choice, const Dataset& latest, const Wanted& want
 
 }  // namespace
 
+tl::unexpected<Error> not_as_stored(SensorId sensor) {
+  return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
+              raw(sensor));
+}
+
 bool is_wanted(const Channel& channel, std::span<const std::string> globs) {
   return globs.empty() || std::ranges::any_of(globs, [&](const std::string& glob) {
            return glob == channel.name || glob_matches(glob, channel.name);
@@ -167,12 +171,37 @@ DatasetPtr Chooser::view(const DatasetPtr& latest, Instant at, bool current_name
     }
   }
   auto dataset = std::make_shared<Dataset>(latest->as_of(at));
-  if (!channels.empty()) keep_wanted_channels(*dataset, channels, made.narrowed);
+  if (!channels.empty())
+    change_channels(*dataset, made.narrowed, [&](auto& all) { return wanted_of(all, channels); });
   made.dataset = dataset;
   lock.lock();
   if (DatasetPtr first = find_kept()) return first;  // Another thread made the same meanwhile.
   keep(views_, std::move(made));
   return dataset;
+}
+
+DatasetPtr Chooser::in_units(const DatasetPtr& view) {
+  const std::lock_guard lock(mutex_);
+  const auto kept = std::ranges::find(in_units_, view, &View::latest);
+  if (kept != in_units_.end()) return kept->dataset;
+  View made{.latest = view, .dataset = view};
+  const Schema* last = nullptr;
+  const auto is_scaled = [&](const Sensor& sensor) {
+    return std::exchange(last, sensor.schema.get()) != sensor.schema.get() &&
+           std::ranges::any_of(last->channels, &Channel::is_scaled);
+  };
+  if (std::any_of(view->sensors.begin(), view->sensors.end(), is_scaled)) {
+    if (!in_units_.empty()) made.narrowed = std::move(in_units_.front().narrowed);
+    std::erase_if(made.narrowed, [](const auto& each) { return each.first.use_count() == 1; });
+    auto dataset = std::make_shared<Dataset>(*view);
+    change_channels(*dataset, made.narrowed, [](std::vector<Channel> channels) {
+      for (Channel& channel : channels) channel = channel.in_units();
+      return channels;
+    });
+    made.dataset = dataset;
+  }
+  keep(in_units_, std::move(made));
+  return in_units_.front().dataset;
 }
 
 Result<ChoicePtr> Chooser::choose(const DatasetPtr& latest, Instant at, const Wanted& wanted) {
@@ -184,7 +213,10 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& latest, Instant at, const Wa
     if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
   }
   lock.unlock();
-  auto choice = std::make_shared<const Choice>(TRY(complete({dataset, narrowed}, *latest, wanted)));
+  const Choice begun{.dataset = dataset,
+                     .narrowed = narrowed,
+                     .shown = wanted.counts ? narrowed : in_units(narrowed)};
+  auto choice = std::make_shared<const Choice>(TRY(complete(begun, *latest, wanted)));
   lock.lock();
   keep(chosen_, {wanted, choice});
   return choice;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/fail.h"
 #include "wire/query.h"
 
 namespace freezeframe::reads {
@@ -18,6 +19,7 @@ struct Wanted {
   bool current_names = false;
   // Globs of the filter that count as patterns although each is a sensor's name.
   std::vector<std::string> also_patterns;
+  bool counts = false;
   bool operator==(const Wanted&) const = default;
 };
 
@@ -26,8 +28,11 @@ struct Choice {
   DatasetPtr narrowed;            // Here they have only those that are wanted.
   std::vector<SensorId> sensors;  // Sorted. Each has a channel that is wanted, if any are named.
   ChannelPlan plan;               // Those channels, and which of them are angles.
+  DatasetPtr shown;               // As `narrowed`, but with the channels as the caller gets them.
 };
 using ChoicePtr = std::shared_ptr<const Choice>;
+
+tl::unexpected<Error> not_as_stored(SensorId sensor);
 
 // Whether the channel is among those that the globs name. With no glob, all are.
 bool is_wanted(const Channel& channel, std::span<const std::string> globs);
@@ -49,6 +54,9 @@ class Chooser {
   DatasetPtr view(const DatasetPtr& latest, Instant at, bool current_names,
                   const std::vector<std::string>& channels = {});
 
+  // That view, with its scaled channels in their units.
+  DatasetPtr in_units(const DatasetPtr& view);
+
   // Fails with `not_found` if nothing matches.
   Result<ChoicePtr> choose(const DatasetPtr& latest, Instant at, const Wanted& wanted);
 
@@ -68,6 +76,7 @@ class Chooser {
 
   std::mutex mutex_;
   std::deque<View> views_;
+  std::deque<View> in_units_;  // The `latest` of each is the view that it was made from.
   std::deque<Chosen> chosen_;
 };
 

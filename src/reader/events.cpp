@@ -3,8 +3,10 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <cmath>
+#include <numeric>
 
 #include "base/fail.h"
+#include "base/scaling.h"
 #include "reader/gatherer.h"
 #include "reader/timing.h"
 
@@ -25,6 +27,22 @@ double limit_for(ChannelType type, double limit) {
 double rest_for(ChannelType type, const Condition& condition) {
   const bool matters = type == ChannelType::int64 && may_be_rounded(condition.limit);
   return matters ? static_cast<double>(condition.fine_limit - condition.limit) : 0;
+}
+
+// The threshold on a scaled channel's counts that is met by just those whose values meet this one.
+Threshold on_counts(Threshold threshold, Scaling scaling) {
+  const Scaler scaler(scaling);
+  const auto meets = [&](double count) { return threshold.is_met_by(scaler.value_of(count)); };
+  double low = -0x1p31;
+  double high = 0x1p31;
+  const bool low_meets = meets(low);
+  while (high - low > 1) {
+    const double middle = std::midpoint(low, high);
+    (meets(middle) == low_meets ? low : high) = middle;
+  }
+  threshold.comparison = low_meets ? Comparison::at_most : Comparison::above;
+  threshold.limit = low;
+  return threshold;
 }
 
 template <class T>
@@ -80,13 +98,14 @@ Result<> ask_whole_for_shared_sensors(RangeQuery& query, const Parts& pictures) 
 }
 
 Result<EventFinder> EventFinder::of(const Choice& choice, std::vector<Condition> conditions,
-                                    const std::vector<std::string>& channels) {
+                                    const std::vector<std::string>& channels, bool counts) {
   if (conditions.size() > conditions_max) {
     return fail(ErrorCode::usage, "a read may have at most {} conditions", conditions_max);
   }
   EventFinder finder;
   std::size_t thresholds = 0;
   finder.dataset_ = choice.dataset;
+  finder.counts_ = counts;
   finder.conditions_ = std::move(conditions);
   std::vector<bool> used(finder.conditions_.size());
   for (const SensorId id : choice.sensors) {
@@ -133,6 +152,9 @@ EventFinder::Watch EventFinder::watch_for(const Schema& schema,
       watch.thresholds.push_back({place, offset, type, condition.comparison,
                                   limit_for(type, condition.limit), rest_for(type, condition)});
       watch.conditions.push_back(i);
+      if (!channel.is_scaled() || counts_) continue;
+      watch.thresholds.back() = on_counts(watch.thresholds.back(), channel.scaling);
+      watch.in_units.try_emplace(place, channel.in_units());
     }
   }
   return watch;
@@ -152,8 +174,7 @@ Result<EventFinder::Track*> EventFinder::track_of(const Records& records, std::s
   if (found != tracks_.end() && *records[row].layout == dataset_->find(id)->schema->layout) {
     return &found->second;
   }
-  return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
-              raw(id));
+  return not_as_stored(id);
 }
 
 Result<> EventFinder::start(Instant from, const Past& past) {
@@ -230,6 +251,10 @@ Result<> EventFinder::take(const Records& records, const Each& each) {
   for (std::size_t row = 0; row < records.size();) {
     events_.clear();
     while (row < records.size() && events_.size() < events_at_once) TRY(take_row(records, row++));
+    for (Event& event : events_) {
+      if (event.stored.empty())
+        event.stored = {reinterpret_cast<const std::uint8_t*>(&event.value), sizeof event.value};
+    }
     if (!events_.empty()) TRY(each(events_));
   }
   return {};
@@ -252,6 +277,11 @@ Result<> EventFinder::take_row(const Records& records, std::size_t row) {
     events_.push_back({&sensor, &channel, condition, begins, records.stamp[row], records.time[row],
                        records.flags[row], value,
                        records.values_of(row).subspan(threshold.offset, channel.field.size)});
+    if (!channel.is_scaled() || counts_) return;
+    Event& event = events_.back();
+    event.channel = &track.watch->in_units.at(threshold.channel);
+    event.value = Scaler(channel.scaling).value_of(value);
+    event.stored = {};  // It is `value`, once the events have stopped moving.
   });
   if (in_doubt == nullptr) return {};
   return fail(ErrorCode::expired,

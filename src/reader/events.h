@@ -43,7 +43,7 @@ class EventFinder {
   // Watches the conditions or, with none, the booleans; among `channels`, if any are named. Fails
   // with `not_found` if a condition fits no channel.
   static Result<EventFinder> of(const Choice& choice, std::vector<Condition> conditions,
-                                const std::vector<std::string>& channels);
+                                const std::vector<std::string>& channels, bool counts = false);
 
   // Those that have anything to watch.
   const std::vector<SensorId>& sensors() const { return sensors_; }
@@ -63,7 +63,8 @@ class EventFinder {
   // What is watched in the sensors of one schema.
   struct Watch {
     std::vector<Threshold> thresholds;
-    std::vector<std::size_t> conditions;  // Of each threshold, unless booleans are watched.
+    std::vector<std::size_t> conditions;        // Of each threshold, unless booleans are watched.
+    std::map<std::uint32_t, Channel> in_units;  // Its scaled channels, by their places.
   };
   struct Track {
     const Watch* watch = nullptr;
@@ -79,6 +80,7 @@ class EventFinder {
   Result<> take_row(const Records& records, std::size_t row);
 
   DatasetPtr dataset_;
+  bool counts_ = false;
   std::vector<Condition> conditions_;
   std::map<const Schema*, Watch> watches_;
   std::vector<SensorId> sensors_;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/fail.h"
+#include "base/scaling.h"
 #include "reader/gatherer.h"
 
 namespace freezeframe::reads {
@@ -68,34 +69,48 @@ SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
   return both;
 }
 
+// A node has averaged the counts as plain numbers, which for an angle is right only if they do not
+// wrap round.
+Summary::Cell in_units(Summary::Cell cell, const Channel& channel) {
+  const Scaler scaler(channel.scaling);
+  cell = {cell.count, scaler.value_of(cell.min), scaler.value_of(cell.mean),
+          scaler.value_of(cell.max)};
+  if (channel.scaling.scale < 0) std::swap(cell.min, cell.max);
+  const AngleUnit angle = channel.in_units().angle_unit();
+  if (angle != AngleUnit::none && cell.max - cell.min >= full_turn(angle) / 2) cell.mean = NAN;
+  return cell;
+}
+
 Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
-                        const std::shared_ptr<const Dataset>& dataset) {
-  const Sensor* sensor = dataset->find(summary.sensor);
-  if (sensor == nullptr || sensor->schema->layout != summary.layout) {
-    return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
-                raw(summary.sensor));
-  }
+                        const Choice& choice) {
+  const Sensor* sensor = choice.narrowed->find(summary.sensor);
+  if (sensor == nullptr || sensor->schema->layout != summary.layout)
+    return not_as_stored(summary.sensor);
   std::vector<AngleUnit> angles;
   for (const Channel& channel : sensor->schema->channels) angles.push_back(channel.angle_unit());
   Summary result{.sensor = summary.sensor,
                  .bad = summary.bad,
-                 .dataset = dataset,
+                 .dataset = choice.shown,
                  .integers = summary.integers};
   for (const std::uint32_t window : summary.windows) {
     result.windows.push_back({query.edge(window), query.edge(window + 1)});
   }
   for (const Aggregate& cell : summary.cells) {
     const bool any = cell.min <= cell.max;
-    const AngleUnit angle = angles[result.cells.size() % angles.size()];
+    const std::size_t place = result.cells.size() % angles.size();
+    const AngleUnit angle = angles[place];
     const double mean = angle == AngleUnit::none ? cell.mean() : cell.mean_angle(angle);
     result.cells.push_back({cell.count, any ? cell.min : NAN, mean, any ? cell.max : NAN});
+    const Channel& channel = sensor->schema->channels[place];
+    if (channel.is_scaled() && choice.shown != choice.narrowed)
+      result.cells.back() = in_units(result.cells.back(), channel);
   }
   return result;
 }
 
 }  // namespace
 
-Result<> merge_summaries(Parts parts, const std::shared_ptr<const Dataset>& dataset, const Ask& ask,
+Result<> merge_summaries(Parts parts, const Choice& choice, const Ask& ask,
                          const std::function<Result<>(const Summary&)>& each) {
   if (parts.empty()) return {};
   const SummaryQuery query = std::get<SummaryQuery>(parts.front().question.query);
@@ -120,7 +135,7 @@ Result<> merge_summaries(Parts parts, const std::shared_ptr<const Dataset>& data
       whole = whole ? join(*whole, *head) : std::move(*head);
       feed.pop();
     }
-    TRY(each(TRY(present(*whole, query, dataset))));
+    TRY(each(TRY(present(*whole, query, choice))));
   }
 }
 

@@ -87,6 +87,10 @@ void append_value(std::string& out, Field field, ByteSpan bytes, Notation notati
       return append_digits(out, load<std::int64_t>(bytes.data()));
     case ChannelType::uint16:
       return append_digits(out, load<std::uint16_t>(bytes.data()));
+    case ChannelType::int16:
+      return append_digits(out, load<std::int16_t>(bytes.data()));
+    case ChannelType::int32:
+      return append_digits(out, load<std::int32_t>(bytes.data()));
     case ChannelType::boolean:
       out += bytes[0] != 0 ? "true" : "false";
       return;
@@ -159,8 +163,8 @@ std::optional<std::uint32_t> flag_named(std::string_view name) {
   return std::uint32_t{word} << flag::device_shift;
 }
 
-std::optional<ChannelType> channel_type_named(std::string_view name, ChannelType last) {
-  for (std::uint8_t type = 0; type <= raw(last); ++type) {
+std::optional<ChannelType> channel_type_named(std::string_view name) {
+  for (std::uint8_t type = 0; is_known(ChannelType{type}); ++type) {
     if (name_of(ChannelType{type}) == name) return ChannelType{type};
   }
   return std::nullopt;

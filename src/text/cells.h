@@ -35,7 +35,7 @@ std::vector<std::string> flag_names(std::uint32_t flags);
 // The bits that one of those names stands for.
 std::optional<std::uint32_t> flag_named(std::string_view name);
 
-// The reverse of `name_of`, among the types up to `last`.
-std::optional<ChannelType> channel_type_named(std::string_view name, ChannelType last);
+// The reverse of `name_of`.
+std::optional<ChannelType> channel_type_named(std::string_view name);
 
 }  // namespace freezeframe

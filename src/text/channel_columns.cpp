@@ -5,6 +5,7 @@
 namespace freezeframe {
 
 std::string unit_label(const Channel& channel) {
+  if (channel.is_scaled()) return "counts";
   const std::optional<Transformer>& ratio = channel.transformer;
   if (!ratio || ratio->side == Transformer::Side::primary || ratio->primary == ratio->secondary) {
     return channel.unit;

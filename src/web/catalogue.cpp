@@ -17,7 +17,7 @@ Result<> serve_sensors(Call& call) {
   TRY(call.query.finish());
 
   const std::shared_ptr<const Dataset> dataset =
-      TRY(TRY(call.site.reader_of(name))->catalog_now()).dataset;
+      TRY(TRY(call.site.reader_of(name))->catalog_now({.counts = true})).dataset;
   TRY(reads::check_filter(*dataset, filter));
   const std::vector<SensorId> all = dataset->select(filter);
   const auto rest = std::span(all).subspan(std::min(offset, all.size()));

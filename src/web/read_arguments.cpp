@@ -33,7 +33,8 @@ Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
                       .replica = replica,
                       .channels = channels,
                       .current_names = current_names,
-                      .with_late = with_late};
+                      .with_late = with_late,
+                      .counts = counts};
   if (!revision.empty()) {
     const Zone in_zone = TRY(as_usage(parse_zone(zone)));
     const Result<Instant> parsed = parse_instant(revision, in_zone, wall_now());

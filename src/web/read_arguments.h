@@ -18,6 +18,7 @@ struct ReadArguments {
   bool current_names = false;
   bool with_late = false;
   std::string revision;
+  bool counts = false;
 
   // `zone` is as for Moments.
   Result<ReadOptions> parse(const std::string& zone = {}) const;

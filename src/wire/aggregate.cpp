@@ -134,7 +134,7 @@ void add_reals(Aggregate& into, const std::uint8_t* first, std::size_t stride, s
     const std::uint8_t* from = first + done * stride;
     const std::size_t count = std::min(bits.size(), values - done);
     for (std::size_t i = 0; i < count; ++i) {
-      bits[i] = std::bit_cast<std::int64_t>(double{load<T>(from + i * stride)});
+      bits[i] = std::bit_cast<std::int64_t>(static_cast<double>(load<T>(from + i * stride)));
     }
     std::fill(bits.begin() + count, bits.end(), 0);
     if (!add_alike(into, bits, count)) add_numbers<T>(into, from, stride, count);
@@ -155,6 +155,10 @@ void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t str
       return add_numbers<std::int64_t>(*this, first, stride, values);
     case ChannelType::uint16:
       return add_numbers<std::uint16_t>(*this, first, stride, values);
+    case ChannelType::int16:
+      return add_numbers<std::int16_t>(*this, first, stride, values);
+    case ChannelType::int32:
+      return add_reals<std::int32_t>(*this, first, stride, values);
     case ChannelType::boolean:
       return add_numbers<std::uint8_t>(*this, first, stride, values);
     case ChannelType::blob:

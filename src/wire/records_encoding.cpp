@@ -154,7 +154,7 @@ bool get_layout(codec::Reader& in, Layout& layout) {
   layout.clear();
   while (layout.size() < fields && in.ok()) {
     const auto type = in.next<ChannelType>();
-    if (type > ChannelType::text) return false;
+    if (!is_known(type)) return false;
     layout.push_back(field_of(type, is_bytes(type) ? in.next<std::uint32_t>() : 0));
   }
   return in.ok() && size_of(layout) <= values_size_max;

@@ -98,7 +98,7 @@ std::optional<TableView> TableView::of(ByteSpan bytes) {
   view.layout_.reserve(fields);
   while (view.layout_.size() < fields) {
     const auto type = in.next<ChannelType>();
-    if (!in.ok() || type > ChannelType::text) return {};
+    if (!in.ok() || !is_known(type)) return {};
     view.layout_.push_back(field_of(type, is_bytes(type) ? in.next<std::uint32_t>() : 0));
   }
   // The column of layout numbers is all zeros.

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "base/scaling.h"
 #include "directory/names.h"
 #include "text/cells.h"
 #include "write/json_record.h"
@@ -109,7 +110,20 @@ Result<> append_padded(const Value& value, std::size_t size, Bytes& out) {
   return {};
 }
 
-Result<> append_value(const Value& value, Field field, Bytes& out) {
+// It is given in its unit, as a read prints it.
+Result<> append_count(const Value& value, const Channel& channel, Bytes& out) {
+  const Result<double> number = float_of<double>(value, ChannelType::float64);
+  const auto [type, size] = channel.field;
+  out.resize(out.size() + size);
+  const Scaler scaler(channel.scaling);
+  if (number && scaler.store_count(*number, type, &out[out.size() - size])) return {};
+  const double end = std::ldexp(0.5, static_cast<int>(8 * size));
+  return fail(ErrorCode::invalid, "must be from {} to {}, in steps of {}", scaler.value_of(-end),
+              scaler.value_of(end - 1), channel.scaling.scale);
+}
+
+Result<> append_value(const Value& value, const Channel& channel, Bytes& out) {
+  const Field field = channel.field;
   using Int64 = std::numeric_limits<std::int64_t>;
   if (value.kind == Value::Kind::null && field.type != ChannelType::float32 &&
       field.type != ChannelType::float64) {
@@ -125,6 +139,9 @@ Result<> append_value(const Value& value, Field field, Bytes& out) {
       return append_number(integer_of(value, Int64::min(), Int64::max()), out);
     case ChannelType::uint16:
       return append_number(integer_of<std::uint16_t>(value, 0, 0xFFFF), out);
+    case ChannelType::int16:
+    case ChannelType::int32:
+      return append_count(value, channel, out);
     case ChannelType::boolean:
       return append_number(integer_of<std::uint8_t>(value, 0, 1), out);
     case ChannelType::text:
@@ -136,9 +153,11 @@ Result<> append_value(const Value& value, Field field, Bytes& out) {
 }
 
 Result<ChannelType> type_named(const std::string& name) {
-  if (const auto type = channel_type_named(name, ChannelType::blob)) return *type;
-  return fail(ErrorCode::invalid,
-              "\"{}\" is not a type; use float32, float64, int64, uint16, bool or blob", name);
+  if (const auto type = channel_type_named(name); type && type != ChannelType::text) return *type;
+  return fail(
+      ErrorCode::invalid,
+      "\"{}\" is not a type; use float32, float64, int16, int32, int64, uint16, bool or blob",
+      name);
 }
 
 const std::string* entry_for(const std::vector<Tag>& entries, const std::string& key) {
@@ -195,11 +214,11 @@ Result<> pack_values(const JsonRecord& record, const std::vector<Channel>& chann
           mismatch(record, channels, fmt::format("has no {} \"{}\"", *declared, channel.name)));
     }
     if (const std::string* unit = entry_for(record.units, channel.name);
-        unit != nullptr && !channel.agrees_with({channel.name, channel.field, *unit})) {
+        unit != nullptr && !unit->empty() && !channel.unit.empty() && *unit != channel.unit) {
       return fail(
           mismatch(record, channels, fmt::format("has no \"{}\" in {}", channel.name, *unit)));
     }
-    if (const Result<> packed = append_value(*value, channel.field, out); !packed) {
+    if (const Result<> packed = append_value(*value, channel, out); !packed) {
       return fail(ErrorCode::invalid, "\"{}\" of {} {}", channel.name, record.sensor,
                   packed.error().message);
     }

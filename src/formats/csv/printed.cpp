@@ -36,6 +36,8 @@ bool store_cell(std::string_view cell, Field field, NumberStyle style, std::uint
   if (field.type != ChannelType::text) cell = trim(cell);
   if (field.type == ChannelType::int64) return store_number<std::int64_t>(cell, to);
   if (field.type == ChannelType::uint16) return store_number<std::uint16_t>(cell, to);
+  if (field.type == ChannelType::int16) return store_number<std::int16_t>(cell, to);
+  if (field.type == ChannelType::int32) return store_number<std::int32_t>(cell, to);
   if (field.type == ChannelType::text) {
     const std::string text = unguarded(text_of_cell(cell));
     std::copy_n(text.begin(), std::min<std::size_t>(text.size(), field.size), to);
@@ -259,14 +261,14 @@ class PrintedTable {
       const auto match = by_name.find(columns_[i].name);
       if (match == by_name.end()) continue;
       const std::string unit = unit_of(columns_[i], sensor);
-      if (!unit.empty() && unit != unit_label(*match->second)) continue;
+      if (!unit.empty() && unit != unit_label(match->second->in_units())) continue;
       if (!sensor.filled[i] && match->second->field.type != ChannelType::text) continue;
       found.emplace_back(match->second, columns_[i].index);
       filled += sensor.filled[i] ? 1 : 0;
     }
     if (std::cmp_not_equal(filled, std::ranges::count(sensor.filled, true))) return std::nullopt;
     std::ranges::sort(found);
-    for (const auto& [channel, index] : found) sources.emplace_back(*channel, index);
+    for (const auto& [channel, index] : found) sources.emplace_back(channel->in_units(), index);
     return sources;
   }
 
