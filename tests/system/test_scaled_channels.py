@@ -37,8 +37,8 @@ def test_every_read_gives_units_or_counts(filled: Cluster) -> None:
     assert record["values"] == {"ia": 2**31 - 1, "oil": -1, "taps": -7}
     oil = json.loads(site.get("sensors"))["sensors"][0]["channels"][1]
     assert (oil["type"], oil["scale"], oil["offset"]) == ("int16", -0.5, -40)
-    for args, expected in (([], (-40, -9, 22)), (["--counts"], (-124, -62, 0))):
-        [cell] = rows(filled, "summary", "@1", "now", "--channels", "oil", *args)
+    for args, expected in (("", (-40, -9, 22)), ("--counts", (-124, -62, 0))):
+        [cell] = rows(filled, "summary", "@1", "now", "--channels", "oil", *args.split())
         assert (cell["min"], cell["mean"], cell["max"]) == expected
 
 
