@@ -98,8 +98,11 @@ void GroupWriter::take_early(std::uint32_t index, const Held& early) {
 
 void GroupWriter::take_judging(std::uint32_t index, Offer offer, Instant base,
                                const Arrival& arrival) {
-  if (!is_untimed(offer.flags)) group_.sensors.judge_arrival(index, offer, base);
-  offer.flags &= ~came_in_another_boot;
+  if (is_untimed(offer.flags)) {
+    offer.flags &= ~came_in_another_boot;
+  } else {
+    group_.sensors.judge_arrival(index, offer, base);
+  }
   take_observed(index, offer, base, arrival);
 }
 

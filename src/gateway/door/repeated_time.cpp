@@ -7,9 +7,10 @@ namespace {
 
 // Whether it came when its time was due, and so is not the `future` one whatever its values. The
 // other of a pair may not find that one `future`, but then it is still early, or corrected further.
+// Frames that have waited together share the arrival of the last, so the flags say more than that.
 bool came_when_due(const Context& context, const Offer& frame, Instant base, const Arrival& arrival,
                    const Judged& first) {
-  return first.verdict == Verdict::future && (frame.flags & came_early) == 0 &&
+  return first.verdict == Verdict::future && (frame.flags & (came_early | came_before_due)) == 0 &&
          base <= context.clock_at(arrival.came_by()) + device_step_min &&
          base > first.record.stamp.instant - context.dataset->max_skew / 2;
 }

@@ -202,7 +202,17 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
   const ClockTracker& clock = clocks_[index];
   if (!corrected && !(is_tracked(index, offer) && clock.corrects())) return instant_of(offer.time);
   offer.flags |= flag::corrected;
-  return nearest_stampable(clock.base_of(offer.time, ClockClaim(offer.flags)));
+  const Instant base = nearest_stampable(clock.base_of(offer.time, ClockClaim(offer.flags)));
+  if ((offer.flags & unjudged) == 0) mark_if_before_due(index, offer, base, stamp);
+  return base;
+}
+
+void Sensors::mark_if_before_due(std::uint32_t index, Offer& offer, Instant base,
+                                 Instant came_from) const {
+  if (context_.setup.options.session_of && base > came_from + device_step_min &&
+      is_tracked(index, offer)) {
+    offer.flags |= came_before_due;
+  }
 }
 
 bool Sensors::is_tracked(std::uint32_t index, const Offer& offer) const {
@@ -237,7 +247,9 @@ void Sensors::judge_arrival(std::uint32_t index, Offer& offer, Instant base) con
   }
   const bool may_be_corrected =
       early && is_tracked(index, offer) && (offer.flags & flag::corrected) == 0 && !holds(index);
+  offer.flags &= ~came_in_another_boot;
   if (can_tell && !may_be_corrected) {
+    mark_if_before_due(index, offer, base, context_.shown_at(context_.came(offer)));
     offer.flags &= ~unjudged;
   } else {
     set_came(offer, context_.came(offer));

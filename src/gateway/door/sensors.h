@@ -224,6 +224,7 @@ class Sensors {
 
  private:
   bool is_tracked(std::uint32_t index, const Offer& offer) const;
+  void mark_if_before_due(std::uint32_t index, Offer& offer, Instant base, Instant came_from) const;
   bool is_early_to_all(std::uint32_t index, const Offer& offer) const;
 
   // A trusted clock is only watched, so one record in each spell of 34 ms is enough: it is all that

@@ -287,7 +287,7 @@ void LateLane::hand_to_writer(const Item& item) {
   RARE_PATH("gateway: a standby hands a record to the writer");
   handed_.push_back({offer.key,
                      offer.time,
-                     offer.flags & ~(flag::corrected | unjudged),
+                     offer.flags & ~(flag::corrected | unjudged | came_before_due),
                      {offer.values.begin(), offer.values.end()},
                      {offer.causes.begin(), offer.causes.end()}});
 }

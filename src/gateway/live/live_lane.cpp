@@ -178,7 +178,7 @@ Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
 }
 
 void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least) {
-  CHECK((offer.flags & own_flags) == 0,
+  CHECK((offer.flags & own_flags & ~came_before_due) == 0,
         "only a record that is known to have come in time is saved");
   Sensors& sensors = group_.sensors;
   const Instant seal = group_.drafts.seal();

@@ -116,6 +116,7 @@ void Draft::send(StreamWriter& writer, Instant seal) {
   BatchContent& content = context_.scratch.content;
   saved_.table.lend(content.saved);
   rejected_.table.lend(content.rejected);
+  drop_own_flags(content.saved);
   drop_own_flags(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
@@ -136,7 +137,7 @@ void Draft::report(GroupId group, const Keep& keep) {
     if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
     part->table.list_tickets(scratch.tickets);
     part->table.lend(records);
-    if (part != &saved_) drop_own_flags(records);
+    drop_own_flags(records);
     context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
                      group, seal_before_, part == &repeats_});
     part->table.take_back(records);

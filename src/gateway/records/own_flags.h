@@ -10,6 +10,10 @@ namespace freezeframe::gateway {
 // only as a reading of the clock, so it stands however this run's clock is moved.
 constexpr std::uint32_t came_in_another_boot = 1U << 8;
 
+// Once its arrival is judged, the same bit says that a tracked device's frame may have come before
+// its base time. So it may be the very frame that another gateway has found to be `future`.
+constexpr std::uint32_t came_before_due = came_in_another_boot;
+
 // Whether it came early cannot be told yet, since the gateway's clock or the sensor's is still to
 // be set. It is kept with the uptime at which it came, until `Sensors::base_again` judges it.
 constexpr std::uint32_t unjudged = 1U << 9;

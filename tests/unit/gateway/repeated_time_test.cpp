@@ -184,6 +184,53 @@ TEST_F(NearFalseTime, CostsNoneAfterAnOutage) {
   expect_all_kept(pair);
 }
 
+// Frames that wait together share one arrival, which is that of the last.
+class DisputedInAnOutage : public NearFalseTime {
+ protected:
+  void begin_outage(const std::vector<Station*>& hearing, Duration ahead) {
+    report(100, hearing, ahead);
+    rig.pause_group(0, true);
+  }
+
+  // The standby is slow to read the frame, though it knows when that came.
+  void expect_one_entry(Duration usual, Duration ahead) {
+    pair[1]->seat.paused = pair[1]->tells_waits = true;
+    report(1, pair, ahead);
+    const Reading frame = sent.back().first;
+    report(15, pair, usual);
+    pair[1]->seat.paused = false;
+    report(50, pair, usual);
+    rig.pause_group(0, false);
+    report(100, pair, usual);
+    rig.run_for(2s);
+    EXPECT_EQ(rig.verdict_in_group({sensor, 1, frame.seq}), Verdict::future);
+    EXPECT_EQ(rig.verdict_in_group(content_key_of(frame)), std::nullopt);
+    EXPECT_EQ(pair[1]->core().status().pending, 0U);
+  }
+
+  const std::vector<Station*> pair{&add_gateway(true), &add_gateway(true, false)};
+};
+
+TEST_F(DisputedInAnOutage, AFrameHasOneEntryThoughOneOfAPairHadNotMeasuredItsClock) {
+  begin_outage({pair[0]}, -90ms);
+  expect_one_entry(-90ms, 15ms);
+}
+
+// The writer finds it just short of `future`, and stamps it in a batch that is lost.
+TEST_F(DisputedInAnOutage, OrThoughOneHadStampedIt) {
+  report(100, pair, -90ms);
+  pair[0]->seat.mute = pair[0]->seat.deaf = true;
+  report(1, {pair[1]}, 20ms + Rig::tick / 2);
+  const Reading frame = sent.back().first;
+  pair[0]->send(frame);
+  report(50, pair, -90ms);
+  pair[0]->seat.mute = pair[0]->seat.deaf = false;
+  report(100, pair, -90ms);
+  rig.run_for(2s);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, frame.seq}), Verdict::future);
+  EXPECT_EQ(rig.verdict_in_group(content_key_of(frame)), std::nullopt);
+}
+
 TEST_F(NearFalseTime, ThatIsTakenForAStepCostsNoneEither) {
   const std::vector pair{&add_gateway(true), &add_gateway(true, false)};
   report(100, pair);

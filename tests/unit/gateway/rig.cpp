@@ -67,7 +67,8 @@ Source::Progress Station::poll(Instant now, Intake& intake) {
                   reading.flags | (reading.time ? 0 : flag::untimed),
                   values,
                   reading.causes,
-                  sent_ - arrived_.size()});
+                  sent_ - arrived_.size(),
+                  tells_waits ? rig_.now() - arrived_.front().first : 0ns});
   }
   if (arrived_.empty()) return {};
   return {.backlog = true, .offered_through = now - (rig_.now() - arrived_.front().first) - 1ns};

@@ -80,6 +80,7 @@ class Station final : public Source {
   std::map<std::uint64_t, Answer> answers;  // By ticket.
   std::map<Key, std::vector<std::pair<Verdict, Stamp>>> by_key;
   bool shares_tickets = false;  // Then only `by_key` is filled.
+  bool tells_waits = false;     // Otherwise a reading comes when it is offered.
   std::vector<Event> events;
   std::map<Key, Verdict> recovered;  // From an earlier run's spool.
   bool hears_catalog = true;
