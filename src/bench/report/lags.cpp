@@ -45,6 +45,7 @@ void Lags::on_live_answer(const LiveAnswer& answer) {
   figures_.answer.add(whole - at);
   figures_.stable.add(stable - at);
   note_live(at, whole - at);
+  recovery_.add(at, whole - at);
   raise_to(latest_answered_, at);
   raise_to(figures_.longest_stall, stable - at);
   if (stalled_since_ && at >= *stalled_since_) {
@@ -77,6 +78,7 @@ void Lags::on_refusal(bool live, Elapsed due, Elapsed now, const Error& error) {
   figures_.answer.add_failure(now - due);
   figures_.stable.add_failure(now - due);
   note_live(due, now - due);
+  recovery_.add(due, std::nullopt);
   if (due > latest_answered_) stalled_since_ = std::min(stalled_since_.value_or(due), due);
 }
 
@@ -88,6 +90,15 @@ std::vector<LiveAnswer> Lags::take_samples() {
 LagFigures Lags::finish(Elapsed now) {
   const std::lock_guard lock(mutex_);
   if (stalled_since_) raise_to(figures_.longest_stall, now - *stalled_since_);
+  const std::vector<Occurrence> faults = scenario_.occurrences();
+  for (const Occurrence& fault : faults) {
+    Elapsed next = forever;
+    for (const Occurrence& other : faults) {
+      if (other.from >= fault.until) next = std::min(next, other.from);
+    }
+    if (fault.until < scenario_.end())
+      raise_to(figures_.recovery, recovery_.after(fault.until, next));
+  }
   return figures_;
 }
 

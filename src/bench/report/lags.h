@@ -6,6 +6,7 @@
 
 #include "bench/check/downtime.h"
 #include "bench/report/histogram.h"
+#include "bench/report/recovery.h"
 
 namespace freezeframe::bench {
 
@@ -29,6 +30,7 @@ struct LagFigures {
   Histogram past_picture;  // Those of `history` that are pictures.
   Duration longest_stall{};
   Duration at_faults{};
+  Duration recovery{};  // The longest, after any fault.
   std::vector<Column> timeline{column_count};
 };
 
@@ -61,6 +63,7 @@ class Lags {
   std::vector<Elapsed> edges_;  // When events start and end, in order.
   std::mutex mutex_;
   LagFigures figures_;
+  Recovery recovery_;
   std::vector<LiveAnswer> samples_;
   std::optional<Elapsed> stalled_since_;  // The first refused instant that no answer has passed.
   Elapsed latest_answered_{};

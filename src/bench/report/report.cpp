@@ -184,7 +184,8 @@ std::string describe_reads(const Report& report) {
   if (stamp_error.max > 0ns) text += row("stamp error", stamp_error);
   text += fmt::format("\nStalls   longest {:.2f} ms", ms(longest_stall(report)));
   if (!report.scenario.events.empty()) {
-    text += fmt::format("; worst answer at an event {:.2f} ms", ms(report.reads.at_faults));
+    text += fmt::format("; worst answer at an event {:.2f} ms; recovery {:.0f} ms",
+                        ms(report.reads.at_faults), ms(report.reads.recovery));
   }
   return text + "\n";
 }
@@ -371,6 +372,7 @@ std::string as_json(const Report& report) {
                   {"lag_stages_ms", stage_quantiles(report.stages)},
                   {"longest_stall_ms", ms(longest_stall(report))},
                   {"fault_lag_ms", ms(report.reads.at_faults)},
+                  {"recovery_ms", ms(report.reads.recovery)},
                   {"lateness_ms", ms(scenario.cluster.lateness)},
                   {"read_ahead_ms", ms(sent_ahead(scenario))},
                   {"clock_error_bound_ms", ms(report.writes.clock_error_bound)},
