@@ -60,7 +60,7 @@ struct GroupState {
   Backlog backlog;
 
   MainStream stream;
-  Drafts drafts;
+  Outbox drafts;
   Waiting waiting;
   Claims claims;
 

@@ -242,7 +242,7 @@ void GroupWriter::spool(Uptime arrived_by) {
 // P10. One of a pair has the other to take over, and one that is behind has stopped sealing
 // already.
 void GroupWriter::let_drafts_leave_memory() {
-  Drafts& drafts = group_.drafts;
+  Outbox& drafts = group_.drafts;
   const bool begins = drafts.is_outgrowing_memory() && flowing_ && context_.policy.numbers_runs;
   if (begins || drafts.any_left_memory()) group_.stream.writer()->give_up(drafts.leave_memory());
 }

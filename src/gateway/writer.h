@@ -49,7 +49,7 @@ class Writer {
   const Sensors& sensors() const { return group_.sensors; }
   const MainStream& stream() const { return group_.stream; }
   const Claims& claims() const { return group_.claims; }
-  const Drafts& drafts() const { return group_.drafts; }
+  const Outbox& drafts() const { return group_.drafts; }
   bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
   Uptime acked_at() const { return acked_at_; }
   bool closed() const { return stream().writer() == nullptr && group_.side.closed(); }

@@ -1,5 +1,7 @@
 #include "bench/report/recovery.h"
 
+#include <algorithm>
+
 namespace freezeframe::bench {
 
 void Recovery::add(Elapsed instant, std::optional<Duration> lag) {

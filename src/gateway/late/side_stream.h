@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/late/untold.h"
+#include "gateway/outbox/outbox.h"
 
 namespace freezeframe::gateway {
 
@@ -46,8 +47,8 @@ class SideStream {
   // How many of its batches hold every record logged so far.
   std::uint64_t send_all();
 
-  Drafts& drafts() { return drafts_; }
-  const Drafts& drafts() const { return drafts_; }
+  Outbox& drafts() { return drafts_; }
+  const Outbox& drafts() const { return drafts_; }
 
  private:
   Instant logging_time() const;
@@ -58,7 +59,7 @@ class SideStream {
   Untold& untold_;
   std::optional<StreamWriter> writer_;
   Nonce nonce_{};
-  Drafts drafts_;  // Not of the batches that the writer cuts by itself, which are empty.
+  Outbox drafts_;  // Not of the batches that the writer cuts by itself, which are empty.
   Instant frontier_ = beginning_of_time;  // As last told.
   bool finishing_ = false;
   bool of_a_rival_ = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/door/sensors.h"
+#include "gateway/outbox/outbox.h"
 
 namespace freezeframe::gateway {
 
@@ -45,7 +46,7 @@ class Waiting {
     std::vector<Held> held_;
   };
 
-  Waiting(Context& context, Sensors& sensors, const Drafts& drafts)
+  Waiting(Context& context, Sensors& sensors, const Outbox& drafts)
       : context_(context), sensors_(sensors), drafts_(drafts) {}
 
   // A line's `wait` is `nothing` whenever it has a new first record.
@@ -117,7 +118,7 @@ class Waiting {
 
   Context& context_;
   Sensors& sensors_;
-  const Drafts& drafts_;
+  const Outbox& drafts_;
   std::vector<Line> lines_;  // Those past `count_` are kept for their memory.
   std::size_t count_ = 0;
   std::vector<std::uint32_t> places_;  // By sensor: one more than its place in `lines_`, or zero.

@@ -1,7 +1,6 @@
 // A batch as its gateway keeps it: from its first record until a little after its ack.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <utility>
 
@@ -120,13 +119,25 @@ class Draft {
   // The record at `link` if it has this key. Otherwise moves `link` to the one before.
   std::optional<Judged> match(Link& link, const Key& key) const;
 
-  // Gives up its records, with retries last. Their base times are their stamps, lifted or not.
-  void take_back(std::vector<Parcel>& parcels, Origin origin);
+  // What it saves, rejects and repeats, for the outbox to spool or take back. Base times are in the
+  // stamps, lifted or not.
+  static constexpr std::size_t parts = 3;
+  std::array<RunTable*, parts> tables() {
+    return {&saved_.table, &rejected_.table, &repeats_.table};
+  }
 
-  void spool(GroupId group, Uptime arrived_by);
+  // Of the rows of those, but for the first. A draft that is given both again can report them.
+  std::array<std::vector<Verdict>*, parts> verdicts() {
+    return {&saved_.verdicts, &rejected_.verdicts, &repeats_.verdicts};
+  }
+  Parcel label_of(const RunTable& table) const;
 
-  // False unless the spool has all its records. Afterwards it can only be taken back.
-  bool leave_memory();
+  void free_tables() {
+    for (Part* part : {&saved_, &rejected_, &repeats_}) *part = {RunTable(context_.layouts)};
+  }
+
+  // The spool has all that it holds so far.
+  void on_spooled() { arrival_.unspooled = sent_at_ == never ? context_.now.steady : never; }
 
  private:
   // With one more record of the largest size, a draft still encodes within `batch_size_max`.
@@ -137,9 +148,6 @@ class Draft {
     RunTable table;
     std::vector<Link> earlier;
     std::vector<Verdict> verdicts;
-    std::optional<Parcel> left;         // In place of the table, once only the spool has that.
-    std::size_t spooled = 0;            // Rows.
-    std::optional<SpoolExtent> extent;  // Of those.
   };
 
   Link link_to(const Part& part, std::size_t row) const {
@@ -147,7 +155,6 @@ class Draft {
             &part == &rejected_};
   }
   Link link_to_last(const Part& part) const { return link_to(part, part.table.size() - 1); }
-  Parcel label_of(const RunTable& table) const;
   void add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
                  std::uint32_t layout);
 
@@ -162,82 +169,6 @@ class Draft {
   bool urgent_ = false;
   Arrival arrival_;
   Uptime sent_at_ = never;
-};
-
-// The drafts of one stream, oldest first: some that are acked, those that are not, and the open
-// one.
-class Drafts {
- public:
-  explicit Drafts(Context& context);
-
-  Draft& open() { return *open_; }
-  const Draft& open() const { return *open_; }
-
-  // Of the last batch sent. Every new stamp must be above it.
-  Instant seal() const { return open_->seal_before(); }
-
-  // Forgets everything, for a new stream.
-  void restart(Instant floor);
-
-  // Sends the open draft, and opens the next.
-  void cut(StreamWriter& writer, Instant seal);
-
-  // The oldest that was sent and not acked has been acked now.
-  Draft& ack();
-
-  // Acked drafts are kept only so that a quick duplicate needs no look-up.
-  void forget_acked(Uptime sent_before);
-
-  // Searches a sensor's last few records. Finding nothing proves nothing.
-  std::optional<Judged> find(Link latest, const Key& key) const;
-
-  // G3: the records of all that are not acked, oldest first. Then it forgets everything.
-  std::vector<Parcel> take_back_unacked();
-
-  // Copies to the spool each that has a record which had arrived by then, and is not there yet.
-  void spool(GroupId group, Uptime arrived_by);
-
-  // A long deafness would fill the memory, and one that stopped the seal would make records late.
-  bool is_outgrowing_memory() const;
-
-  // Keeps only in the spool the oldest that are not acked. Gives how many more have left.
-  std::size_t leave_memory();
-
-  // Then they can be neither sent again nor reported, so their stream must be replaced.
-  bool any_left_memory() const { return left_ > 0; }
-
-  // How many batches hold every verdict given so far, once the open one is sent.
-  std::uint64_t count_with_open() const { return open_->number() - (open_->offers() > 0 ? 0 : 1); }
-  bool is_acked(std::uint64_t number) const { return number + unacked_batches() < open_->number(); }
-  bool unacked_for(Duration span) const;
-
-  // Whether no more should be judged until some are acked.
-  bool is_saturated() const;
-  void set_deaf(bool deaf) { deaf_ = deaf; }
-  void set_stuck(bool stuck) { stuck_ = stuck; }
-
-  std::size_t unacked_batches() const { return sent_.size() - acked_; }
-  std::size_t unacked_bytes() const { return unacked_bytes_ + open_->bytes(); }
-
-  // When that batch was sent, if it is still kept.
-  std::optional<Uptime> sent_at(std::uint64_t number) const;
-
-  // No record without a verdict was offered before this.
-  Uptime oldest() const;
-
- private:
-  const Draft* draft_of(Link link) const;
-  Draft& unacked(std::size_t nth) const;  // The last is the open one.
-
-  Context& context_;
-  std::unique_ptr<Draft> open_;
-  std::deque<std::unique_ptr<Draft>> sent_;
-  std::size_t acked_ = 0;  // How many of `sent_`.
-  std::size_t left_ = 0;   // How many after those are only in the spool.
-  std::size_t unacked_bytes_ = 0;
-  bool deaf_ = false;   // No replica is heard, so the batches may be delivered all the same.
-  bool stuck_ = false;  // An effect has waited for a grace, which a deaf stream does not outlast.
-  std::vector<std::unique_ptr<Draft>> spare_;
 };
 
 }  // namespace freezeframe::gateway
