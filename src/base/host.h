@@ -80,9 +80,17 @@ enum class Lane {
   upkeep,   // Checkpoints, rewriting, scrubbing and copying.
   keys,     // Look-ups of keys that nothing live waits for.
   scan,     // Ranges and summaries. They give way to everything live.
+  // Only these wait for an object store.
+  tier,         // Uploading, evicting and deleting.
+  tier_cuts,    // The directory's part of that.
+  tier_lookup,  // For `lookup`, `query` and `keys`, when a job needs a file that has been evicted.
+  tier_upkeep,  // Likewise for `upkeep`.
+  tier_scan,    // Likewise for `scan`.
 };
-inline constexpr std::array all_lanes{Lane::log,    Lane::archive, Lane::lookup, Lane::query,
-                                      Lane::upkeep, Lane::keys,    Lane::scan};
+inline constexpr std::array all_lanes{Lane::log,         Lane::archive,     Lane::lookup,
+                                      Lane::query,       Lane::upkeep,      Lane::keys,
+                                      Lane::scan,        Lane::tier,        Lane::tier_cuts,
+                                      Lane::tier_lookup, Lane::tier_upkeep, Lane::tier_scan};
 
 class Workers {
  public:
@@ -92,7 +100,7 @@ class Workers {
   // inside this call.
   virtual void run(Lane lane, std::function<void()> job, std::function<void()> done) = 0;
 
-  // For a job of the scan lane: calls `work` with each number below `count`, perhaps on several
+  // For a job of a scan lane: calls `work` with each number below `count`, perhaps on several
   // threads at once, and returns when all the calls have.
   virtual void share(std::size_t count, const std::function<void(std::size_t)>& work) {
     for (std::size_t number = 0; number < count; ++number) work(number);

@@ -1,11 +1,10 @@
 #include "history/base_change.h"
 
-#include <set>
-
 #include "history/block_writer.h"
 #include "history/expired_counts.h"
 #include "history/index.h"
 #include "history/late_writer.h"
+#include "history/strays.h"
 #include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
@@ -190,16 +189,10 @@ Result<std::vector<FileRef>> drop_expired(Base& next, Tree& tree, const Lapses& 
   return expired;
 }
 
-Result<> sweep(Tree tree) {
-  std::set<std::string> wanted;
-  const std::vector<FileRef> files = TRY(tree.list([](const FileRef&) { return true; }));
-  for (const FileRef& ref : files) wanted.insert(file_name(ref.name));
-  for (const FileRef& ref : tree.base().late.refs()) wanted.insert(file_name(ref.name));
+Result<> sweep(const Tree& tree) {
   const Folder& folder = tree.folder();
-  const std::vector<std::string> names = TRY(folder.disk->list(folder.path));
-  for (const std::string& name : names) {
-    if (!wanted.contains(name)) TRY(folder.disk->remove(folder.path_of(name)));
-  }
+  const Leftovers leftovers = TRY(find_leftovers(tree));
+  for (const std::string& name : leftovers.garbage) TRY(folder.disk->remove(folder.path_of(name)));
   return {};
 }
 

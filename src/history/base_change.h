@@ -57,7 +57,7 @@ Result<BaseChange> make_change(ChangeInputs& inputs);
 Result<std::vector<FileRef>> drop_expired(Base& next, Tree& tree, const Lapses& lapses);
 
 // Removes every file that is not in the tree.
-Result<> sweep(Tree tree);
+Result<> sweep(const Tree& tree);
 
 Result<> remove_all(const Folder& folder, const std::vector<FileRef>& files);
 

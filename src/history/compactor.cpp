@@ -1,5 +1,6 @@
 #include "history/compactor.h"
 
+#include <bit>
 #include "base/check.h"
 #include "history/timing.h"
 #include "log/twin_file.h"
@@ -9,6 +10,16 @@ namespace {
 
 constexpr Duration leap_second = 1s;
 constexpr std::ptrdiff_t closed_streams_max = 64;
+
+// The instant with the most zeros at the end of its binary form. Replicas whose bases differ soon
+// cut at the same one, given a third of a block to a whole one to choose from. Then they write the
+// same files again, and a tier stores those once.
+Instant roundest_in(Instant least, Instant greatest) {
+  const std::int64_t low = least.time_since_epoch().count() - 1;
+  const std::int64_t high = greatest.time_since_epoch().count();
+  const std::uint64_t step = std::bit_floor(static_cast<std::uint64_t>(low ^ high));
+  return Instant(Duration(high & ~static_cast<std::int64_t>(step - 1)));
+}
 
 }  // namespace
 
@@ -38,7 +49,8 @@ std::optional<BaseStep> Compactor::plan(Instant limit) const {
   const Base& base = *holdings_.base;
   if (has_revisions_ && base.late.through < base.at())
     return BaseStep{base.at(), false, base.horizon};
-  const std::optional<BaseStep> expiry = plan_expiry(limit);
+  const std::optional<BaseStep> expiry =
+      expiry_awaits_tier_ && is_tier_down() ? std::nullopt : plan_expiry(limit);
   return expiry ? expiry : plan_rewrite(limit);
 }
 
@@ -90,6 +102,9 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   const std::optional<Instant> crowded = due ? std::nullopt : past_closed_streams();
   if (!due && !crowded) return {};
   std::optional<Instant> cut = holdings_.index.cut(base.at(), shape.block_bytes, true);
+  if (cut && *cut <= limit && holdings_.remote)
+    cut = roundest_in(holdings_.index.cut(base.at(), shape.block_bytes / 3, true).value_or(*cut),
+                      *cut);
   if (crowded) cut = std::min(cut.value_or(end_of_time), *crowded);
   if (cut > limit && base.at() < peers_base_) cut = peers_base_;
   if (cut && *cut > limit) return {};
@@ -172,12 +187,17 @@ void Compactor::build(const BaseStep& step) {
     first_stamp = std::min(first_stamp, batch.stamps.least);
   busy_ = true;
   began_under_ = retention_.version();
-  holdings_.jobs.run(
-      Lane::upkeep, [inputs = std::move(inputs)]() mutable { return make_change(inputs); },
+  const Folder files = inputs.sources.tree.folder();
+  run_on_files(
+      holdings_.jobs, files, [inputs = std::move(inputs)]() mutable { return make_change(inputs); },
       [this, first_stamp](Result<BaseChange> change) {
         if (!change) return stop(change.error());
         if (change->damaged) on_damaged_(*change->damaged);
-        if (change->postponed) return rest("the late log waits for a file to be repaired");
+        if (change->postponed) {
+          expiry_awaits_tier_ = is_tier_down();
+          return rest(expiry_awaits_tier_ ? "the late log waits for the tier"
+                                          : "the late log waits for a file to be repaired");
+        }
         Base& next = change->base;
         if (next.at() > holdings_.base->at()) {
           next.streams = holdings_.index.prefixes_through(next.at());
@@ -238,10 +258,10 @@ void Compactor::commit(BaseChange change, bool adopted) {
   grown->kept = adopted ? next.kept : holdings_.base->kept;
   auto base = std::make_shared<Base>(std::move(next));
   using Expired = Result<std::vector<FileRef>>;
-  holdings_.jobs.run(
-      Lane::upkeep,
-      [folder = holdings_.folder, grown = Tree(holdings_.tree_folder, grown), base,
-       lapses = lapses()]() mutable {
+  const Folder files = holdings_.all_files();
+  run_on_files(
+      holdings_.jobs, files,
+      [folder = holdings_.folder, grown = Tree(files, grown), base, lapses = lapses()]() mutable {
         Expired expired = drop_expired(*base, grown, lapses);
         return std::pair(TwinFile(folder, base_name).save(serialize(*base)), std::move(expired));
       },
@@ -267,9 +287,8 @@ void Compactor::tidy(std::vector<FileRef> expired) {
   if (!busy_) return;
   holdings_.jobs.run(
       Lane::upkeep,
-      [tree = holdings_.tree(), expired = std::move(expired), swept = swept_] {
-        return swept ? remove_all(tree.folder(), expired) : sweep(tree);
-      },
+      [tree = Tree(holdings_.tree_folder, holdings_.base), expired = std::move(expired),
+       swept = swept_] { return swept ? remove_all(tree.folder(), expired) : sweep(tree); },
       [this](const Result<>& removed) {
         busy_ = false;
         swept_ = removed.has_value();

@@ -61,6 +61,7 @@ class Compactor {
   std::optional<BaseStep> plan_expiry(Instant limit) const;
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
   std::size_t log_budget() const;
+  bool is_tier_down() const { return holdings_.remote && holdings_.remote->outage(); }
   void fit_shape();
   std::optional<Instant> past_closed_streams() const;
   bool keeps_too_much() const;
@@ -86,6 +87,7 @@ class Compactor {
   Instant peers_base_ = beginning_of_time;
   std::deque<Rewrite> rewrites_;  // As many as make an index.
   Duration stamps_ahead_max_{};   // Of the seal of their batch.
+  bool expiry_awaits_tier_ = false;  // The log is still rewritten meanwhile.
   bool busy_ = false;
   bool swept_ = false;  // Whether files that a crash or a copy left behind have been removed.
   std::string trouble_;

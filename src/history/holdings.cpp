@@ -191,6 +191,11 @@ CheckpointRef Holdings::checkpoint_before(Instant at) const {
   return base_checkpoint_;
 }
 
+Folder Holdings::all_files() const {
+  return {tree_folder.disk, tree_folder.path,
+          remote ? std::make_shared<TierAccess>(remote) : nullptr};
+}
+
 Sources Holdings::sources_at(Instant at) const {
   Sources sources = sources_of({});
   if (at < base->at()) return sources;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "history/batch_digester.h"
+#include "history/remote_files.h"
 #include "history/shape.h"
 #include "history/sources.h"
 #include "log/log.h"
@@ -33,7 +34,9 @@ class Holdings {
   BatchReader reader;  // For this thread, so it stays in memory.
 
   std::shared_ptr<const Base> base;
-  std::uint64_t adoptions = 0;  // Of a peer's base.
+  std::uint64_t adoptions = 0;          // Of a peer's base.
+  std::shared_ptr<RemoteFiles> remote;  // Null unless there is a tier.
+  TieredFiles in_tier;                  // A peer that copies the base can do without these.
   Instant settled;
   // As the protocol last gave it. A peer's base raises `settled` but proves nothing about our own
   // batches, which may lie past an end that we have not heard of.
@@ -73,7 +76,9 @@ class Holdings {
     return adoptions != adoptions_then || !base->keeps(file);
   }
 
-  Tree tree() const { return {tree_folder, base}; }
+  // For one job. Unlike `tree_folder`, it also has the files that are only in the tier.
+  Folder all_files() const;
+  Tree tree() const { return {all_files(), base}; }
   Sources sources_at(Instant at) const;
   Sources sources_of(std::vector<BatchRef> batches) const;
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "history/remote_files.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -238,10 +239,7 @@ Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
 }
 
 Result<File*> StripReader::file_of(std::uint32_t child) {
-  const Folder& folder = tree_.folder();
-  if (!files_[child]) {
-    files_[child] = TRY(folder.disk->open(folder.path_of(file_name(blocks_[child].name))));
-  }
+  if (!files_[child]) files_[child] = TRY(open_file(tree_.folder(), blocks_[child]));
   return files_[child].get();
 }
 

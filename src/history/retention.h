@@ -28,6 +28,8 @@ class Retention {
 
   // Everything before this has outlived the retention, with the frontier at `stable`.
   Instant expiry(Instant stable) const;
+  // Everything up to this has been stable for so long.
+  Instant older_than(Duration age) const { return ages_.older_than(age); }
 
   // What has not outlived it, by this replica's count or by that of a peer's base, or is held.
   Spans spans_in_force(const Base& peers) const;

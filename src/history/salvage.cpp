@@ -59,7 +59,19 @@ Result<FileRef> describe(const Folder& folder, FileName name) {
   return ref;
 }
 
+std::optional<FileName> parse_name(const std::string& name) {
+  std::uint64_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number, 16);
+  return file_name(FileName{number}) == name ? std::optional(FileName{number}) : std::nullopt;
+}
+
 }  // namespace
+
+Result<FileRef> describe_file(const Folder& folder, const std::string& name) {
+  const std::optional<FileName> parsed = parse_name(name);
+  if (!parsed) return fail(ErrorCode::damaged, "it is no block and no index");
+  return describe(folder, *parsed);
+}
 
 Result<Spans> sound_spans(const Folder& folder, const FileRef& block) {
   Spans spans;
@@ -91,10 +103,9 @@ Result<Unlisted> Unlisted::in(const Tree& tree) {
   Unlisted unlisted;
   const std::vector<std::string> names = TRY(tree.folder().disk->list(tree.folder().path));
   for (const std::string& name : names) {
-    std::uint64_t number = 0;
-    std::from_chars(name.data(), name.data() + name.size(), number, 16);
-    if (file_name(FileName{number}) != name || listed.contains(FileName{number})) continue;
-    const Result<FileRef> ref = describe(tree.folder(), FileName{number});
+    const std::optional<FileName> parsed = parse_name(name);
+    if (!parsed || listed.contains(*parsed)) continue;
+    const Result<FileRef> ref = describe(tree.folder(), *parsed);
     if (ref) unlisted.files.push_back(*ref);
     if (!ref && !is_for_good(ref.error())) unlisted.all_read = false;
   }

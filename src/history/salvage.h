@@ -13,6 +13,9 @@ inline bool is_for_good(const Error& error) {
 // The spans of a block whose slices are sound.
 Result<Spans> sound_spans(const Folder& folder, const FileRef& block);
 
+// What a parent would say of the block or index that has this name.
+Result<FileRef> describe_file(const Folder& folder, const std::string& name);
+
 // The blocks and indexes in the folder that no readable index lists.
 struct Unlisted {
   std::vector<FileRef> files;

@@ -18,6 +18,11 @@ struct FileCheck {
   std::optional<FileRef> damaged;
 };
 
+// The tier's own rounds see whether it really has a file that is not here.
+bool is_for_the_tier(const Folder& folder, const FileRef& ref) {
+  return folder.tier && is_absent(folder, ref.name);
+}
+
 // Checks the first block that reaches past `after`, and any index that starts with it.
 FileCheck check_after(const Tree& tree, Instant after) {
   FileCheck check{tree.base().at()};
@@ -27,11 +32,12 @@ FileCheck check_after(const Tree& tree, Instant after) {
     if (next == files.end()) break;
     const FileRef ref = *next;
     check.through = ref.to;
+    if (is_for_the_tier(tree.folder(), ref)) break;
     const bool unchecked = ref.from >= after || ref.level == 0;
     if (unchecked) check.bytes += ref.size;
     Result<TreeFile> file = TreeFile::open(tree.folder(), ref);
     if (!file || (unchecked && !TreeFile::check(tree.folder(), ref))) {
-      check.damaged = ref;
+      if (!is_for_the_tier(tree.folder(), ref)) check.damaged = ref;
       break;
     }
     files = file->contents().children;
@@ -106,7 +112,10 @@ bool Scrubber::check_next_late_file() {
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [folder = holdings_.tree_folder, file = *next] { return TreeFile::check(folder, file); },
+      [folder = holdings_.all_files(), file = *next] {
+        const Result<> checked = TreeFile::check(folder, file);
+        return is_for_the_tier(folder, file) ? Result<>() : checked;
+      },
       [this, file = *next, adoptions = holdings_.adoptions](const Result<>& checked) {
         job_ = false;
         pause_ = time_for(file.size);

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <numeric>
 
+#include "history/remote_files.h"
+
 namespace freezeframe::storage {
 namespace {
 
 // Jobs that write these files run one at a time, so a crash leaves at most this one behind.
 constexpr std::string_view draft_name = "draft";
+// But one that reads from a tier may run beside a repair.
+constexpr std::string_view second_draft_name = "draft-2";
 
 Result<FileContents> parse_contents(const FileRef& ref, ByteSpan bytes) {
   if (FileName{checksum(bytes)} != ref.name) {
@@ -83,7 +87,7 @@ Result<FileRef> TreeFileWriter::save(const Folder& folder, std::uint8_t level, T
 
 Result<TreeFile> TreeFile::open(const Folder& folder, const FileRef& ref) {
   TreeFile file;
-  file.file_ = TRY(folder.disk->open(folder.path_of(file_name(ref.name))));
+  file.file_ = TRY(open_file(folder, ref));
   file.buffer_.resize(ref.contents_size);
   TRY(read_exactly(*file.file_, ref.size - ref.contents_size, file.buffer_));
   file.contents_ = TRY(parse_contents(ref, file.buffer_));
@@ -114,7 +118,7 @@ Result<> TreeFile::check(const Folder& folder, const FileRef& ref) {
 }
 
 Result<> TreeFile::save_copy(const Folder& folder, const FileRef& ref, ByteSpan bytes) {
-  return folder.replace(file_name(ref.name), bytes, draft_name);
+  return folder.replace(file_name(ref.name), bytes, folder.tier ? second_draft_name : draft_name);
 }
 
 Result<std::span<const ByteSpan>> TreeFile::read(std::size_t first, std::size_t last,

@@ -16,9 +16,12 @@ Result<> read_exactly(File& file, std::uint64_t offset, std::span<std::uint8_t> 
 Bytes wrap(ByteSpan payload);
 Result<ByteSpan> unwrap(ByteSpan wrapped);
 
+class TierAccess;
+
 struct Folder {
   Disk* disk = nullptr;
   std::string path;
+  std::shared_ptr<TierAccess> tier;  // If files of a history that are not here may be in a tier.
 
   std::string path_of(std::string_view name) const { return fmt::format("{}/{}", path, name); }
 

@@ -305,11 +305,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       running_.erase(job);
       running_bytes_ -= bytes;
       answer = if_it_fits(std::move(answer));
-      if (!answer) {
-        const ErrorCode code = answer.error().code;
-        return refuse(job.first, code == ErrorCode::unavailable ? ErrorCode::damaged : code,
-                      std::move(answer.error().message));
-      }
+      if (!answer) return refuse(job.first, answer.error().code, std::move(answer.error().message));
       if (may_compress) compress(std::get<PictureAnswer>(answer->body));
       answer->labels_version = labels;
       answer->omissions_version = omissions;

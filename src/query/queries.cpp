@@ -93,6 +93,20 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
   Line& line = lookup ? lookups_ : paced ? paced_ : urgent ? urgent_ : scans_;
   if ((urgent ? line.started : lookups_.queued.size() + scans_.queued.size()) >= jobs_max)
     return done(too_many());
+  start(line, urgent, std::move(sources), std::move(work), std::move(again), std::move(done));
+}
+
+template <class T, class Work, class Again>
+void Queries::start(Line& line, bool urgent, Sources sources, Work work, Again again,
+                    Done<T> done) {
+  const std::shared_ptr<TierAccess> tier = sources.tree.folder().tier;
+  std::function<void()> run_with_tier;
+  if (tier) {
+    run_with_tier = [=, this, &next = &line == &scans_ ? tier_scans_ : tier_lookups_] {
+      if (next.started + next.queued.size() >= jobs_max) return done(too_many());
+      start(next, urgent, sources, work, again, done);
+    };
+  }
   sources.workers = &workers_;
   const auto sign = std::make_shared<std::atomic<bool>>(true);
   sources.tree.show_progress(sign);
@@ -102,14 +116,21 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
     return std::pair(std::move(result), sources.tree.damaged());
   };
   using Outcome = std::pair<std::shared_ptr<Result<T>>, std::optional<FileRef>>;
-  auto finish = [this, &line, sign, adoptions = holdings_.adoptions, again = std::move(again),
+  auto finish = [this, &line, sign, tier, run_with_tier = std::move(run_with_tier),
+                 adoptions = holdings_.adoptions, again = std::move(again),
                  done = std::move(done)](const Outcome& outcome) {
     --line.started;
     std::erase(signs_, sign);
     line.start_jobs();
+    if (tier && tier->needs_second_run()) return run_with_tier();
     Result<T> result = *outcome.first;
     const std::optional<FileRef>& damaged = outcome.second;
     if (line.spent.size() < started_max) line.spent.push_back(outcome.first);
+    if (const std::optional<Error> failure = tier && !result ? tier->failure() : std::nullopt)
+      return done(fail(*failure));
+    // Otherwise it lacks a block that its base should have, and no file can be named.
+    if (!result && result.error().code == ErrorCode::unavailable)
+      return done(fail({ErrorCode::damaged, result.error().message}));
     if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
     if (damaged && holdings_.may_have_dropped(*damaged, adoptions)) {
       RARE_PATH("a query's file is deleted under it");
@@ -121,7 +142,7 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
     RARE_PATH("a read finds the log damaged");
     holdings_.on_failed(error);
   };
-  auto start = [this, &line, sign, urgent, job = std::move(job),
+  auto begin = [this, &line, sign, urgent, job = std::move(job),
                 finish = std::move(finish)]() mutable {
     ++line.started;
     if (!urgent) signs_.push_back(sign);
@@ -131,8 +152,8 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
     };
     jobs_.run(line.lane, std::move(tidy_job), std::move(finish));
   };
-  if (urgent) return start();
-  line.queued.emplace_back(std::move(start));
+  if (urgent) return begin();
+  line.queued.emplace_back(std::move(begin));
   line.start_jobs();
 }
 

@@ -62,6 +62,9 @@ class Queries {
   // base has changed meanwhile, it calls `again(done)` instead.
   template <class T, class Work, class Again>
   void run(Priority priority, Sources sources, Work work, Again again, Done<T> done);
+  // The part of that which is on a worker.
+  template <class T, class Work, class Again>
+  void start(Line& line, bool urgent, Sources sources, Work work, Again again, Done<T> done);
 
   template <class T, class Search>
   void search_keys(KeySought sought, Search search, Done<T> done);
@@ -87,6 +90,8 @@ class Queries {
   Line urgent_{Lane::query};
   Line scans_{Lane::scan};
   Line paced_{Lane::keys};
+  Line tier_lookups_{Lane::tier_lookup};
+  Line tier_scans_{Lane::tier_scan};
   std::vector<std::shared_ptr<std::atomic<bool>>> signs_;  // Of progress, from each reader's job.
   std::uint64_t rounds_ = 0;                               // In which all of those were set.
   std::deque<Parked> parked_;

@@ -21,6 +21,8 @@ constexpr int jobs_averaged = 16;
 // Eight reads at once keep a disk busy, and a node's other cores are left to the live path.
 constexpr std::size_t sharing_threads_max = 8;
 
+thread_local Lane lane_of_this_thread = Lane::scan;
+
 // A helper may wake after the work is all done, and then touches nothing but `next`.
 struct SharedWork {
   SharedWork(std::size_t count, const std::function<void(std::size_t)>& work)
@@ -46,6 +48,7 @@ class WorkerThreads::Thread {
   Thread(Lane lane, Mailbox& mailbox, bool must_be_heard = false)
       : thread_([this, lane, &mailbox, must_be_heard] {
           id_ = gettid();
+          lane_of_this_thread = lane;
           schedule_as_lane(lane, must_be_heard);
           loan_.begin();
           serve(lane, mailbox, must_be_heard);
@@ -136,12 +139,13 @@ void WorkerThreads::run(Lane lane, std::function<void()> job, std::function<void
 
 void WorkerThreads::share(std::size_t count, const std::function<void(std::size_t)>& work) {
   static const std::size_t cores = std::thread::hardware_concurrency();
+  const Lane lane = lane_of_this_thread;
+  auto& helpers = lane == Lane::tier_scan ? tier_helpers_ : helpers_;
   const auto shared = std::make_shared<SharedWork>(count, work);
   for (std::size_t helper = 0; helper + 1 < std::min({count, cores, sharing_threads_max});
        ++helper) {
-    if (helper == helpers_.size())
-      helpers_.push_back(std::make_unique<Thread>(Lane::scan, mailbox_));
-    helpers_[helper]->add({[shared] { shared->take_part(); }, {}});
+    if (helper == helpers.size()) helpers.push_back(std::make_unique<Thread>(lane, mailbox_));
+    helpers[helper]->add({[shared] { shared->take_part(); }, {}});
   }
   shared->take_part();
   shared->unfinished.wait();
@@ -206,6 +210,7 @@ Uptime WorkerThreads::lend_priority(Uptime now, bool held) {
 void WorkerThreads::stop() {
   for (std::unique_ptr<Thread>& thread : threads_) thread.reset();
   helpers_.clear();
+  tier_helpers_.clear();
   inline_jobs_.clear();
 }
 

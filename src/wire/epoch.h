@@ -8,6 +8,7 @@
 
 #include "wire/batch.h"
 #include "wire/running_sum.h"
+#include "wire/tier_facts.h"
 
 namespace freezeframe {
 
@@ -80,6 +81,7 @@ struct Settings {
   bool majority_frontier = false;  // D8
   // The `version` of the last such change that bears on which sensors a picture leaves out.
   std::uint64_t omissions_version = 0;
+  TierSettings tier;
 };
 
 struct Stream {

@@ -1,0 +1,13 @@
+// Objects as the files of a folder that every node has mounted.
+#pragma once
+
+#include <filesystem>
+
+#include "base/object_store.h"
+
+namespace freezeframe::runtime {
+
+// A process that is killed in mid-write leaves a draft, whose key is the object's and a suffix.
+std::shared_ptr<ObjectStore> open_folder_store(const std::filesystem::path& top);
+
+}  // namespace freezeframe::runtime

@@ -1,0 +1,20 @@
+// How long an object store is waited for.
+#pragma once
+
+#include "base/host.h"
+
+namespace freezeframe::runtime::store_timing {
+
+// A server that sends and takes nothing for this long is down.
+constexpr Duration silence_max = 5s;
+// So is one that moves less than 100 kB a second, which is a fiftieth of a busy group's history.
+constexpr Duration per_byte_max = 10us;
+
+// S3 asks that an error of its own be tried again. The pause doubles each time.
+constexpr int attempts_max = 4;
+constexpr Duration first_pause = 50ms;
+
+// The credentials file is read again this often, so that a key can be changed with no restart.
+constexpr Duration settings_life = 5s;
+
+}  // namespace freezeframe::runtime::store_timing
