@@ -66,6 +66,7 @@ class WorkerThreads final : public Workers {
   Starvation starvation_;
   std::array<std::unique_ptr<Thread>, all_lanes.size()> threads_;
   std::vector<std::unique_ptr<Thread>> helpers_;  // Of the scan lane, whose thread starts them.
+  std::vector<std::unique_ptr<Thread>> tier_helpers_;  // Likewise of the tier's.
 };
 
 }  // namespace freezeframe::runtime
