@@ -289,6 +289,13 @@ class Stage {
     if (what == "keeps") {
       return [this, id = node(line)] { return cluster_.keeps_holds(id, the_group); };
     }
+    if (what == "keeps-all") {
+      return [this, id = node(line)] {
+        if (!cluster_.keeps_holds(id, the_group)) return false;
+        const Keeping keeping = cluster_.answering(id, the_group)->history->keeping();
+        return keeping.inventory->without_records.empty();
+      };
+    }
     if (what == "expired") {
       const Instant at = world_.now() - line.duration_option("ago").value_or(0ms);
       return [this, id = node(line), at] {

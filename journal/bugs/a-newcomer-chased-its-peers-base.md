@@ -9,3 +9,5 @@ By then the first peer's base had moved on, and it all began again.
 
 **What is left.** Seeds 901 and 910 of that story fail otherwise, and 901 did before. The newcomer asks for a base that is no older than its own, the peer does not raise its own within the 2 s that it is given, and the next try asks for a newer one.
 The replacement then never ends, though nothing is lost. Seed 1715 on 0a95d5dc is akin: with chunks of 1 KB, a paced copy was slower than the history grew. Both belong with catching up.
+
+**Later.** A span is now [merged in](../repair-by-merging.md) without moving the base, and all of the first 1,000 seeds pass.

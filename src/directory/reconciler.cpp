@@ -66,6 +66,10 @@ bool is_finished(const Catalog& catalog, const Group& group) {
   return dataset != nullptr && dataset->state == Dataset::State::finished;
 }
 
+Duration last_call_length(const Catalog& catalog) {
+  return std::min(timing::status_life, quiet_interval(catalog));
+}
+
 Edit in_state(Group group, Group::State state) {
   group.state = state;
   return PutGroup{std::move(group)};
@@ -298,8 +302,9 @@ Edits Reconciler::review_dataset(const Catalog& catalog, const Dataset& dataset)
   return edits;
 }
 
-Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, const Watch& watch,
+Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch,
                                    Now now) {
+  const auto last_call = std::exchange(watch.last_call, std::nullopt);
   const auto is_dead = [&](NodeId node) {
     const auto found = watch.dead_for.find(node);
     return catalog.replace_after && found != watch.dead_for.end() &&
@@ -334,6 +339,11 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, c
     failed_to_join_.clear();  // Any may have room by now, so each is tried again in turn.
   }
   if (!joining) return {};
+  // All of that may be a round old, so the node must also leave new questions unanswered.
+  const bool was_called = last_call && last_call->first == *dead;
+  watch.last_call = was_called ? *last_call : std::pair(*dead, Duration{});
+  if (!was_called) hasten(group.id);
+  if (watch.last_call->second < last_call_length(catalog)) return {};
   RARE_PATH("directory: a dead replica is replaced");
   nodes_.unsettle(*joining, now);  // The dead node may be back before this one is moved on.
   Group with = group;
@@ -345,9 +355,8 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, c
 Edits Reconciler::review_spread(const Catalog& catalog, Now now) {
   if (PutNodes news = nodes_.news_for(catalog, now); !news.nodes.empty()) return {std::move(news)};
   const auto size_of = [&](const Group& group) { return size_if_idle(catalog, group); };
-  const auto keeper_of = [&](const Group& group) { return sole_keeper(watches_[group.id].status); };
   spread_at_ = now.steady + quiet_interval(catalog);
-  const std::optional<Group> moving = spreader_.next_step(catalog, nodes_, size_of, keeper_of, now);
+  const std::optional<Group> moving = spreader_.next_step(catalog, nodes_, size_of, now);
   if (!moving) return {};
   spreading_.insert(moving->id);
   spread_at_ = now.steady;
@@ -491,9 +500,11 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   }
   if (dataset != nullptr && dataset->groups.front() == group.id) seek_lost_group(catalog, *dataset);
   if (dataset != nullptr) seek_replicas(catalog, group, watch, now);
+  // Its first round began before the call did.
+  if (watch.last_call) watch.last_call->second += watch.last_call->second == 0ns ? 1ns : round;
   if (std::exchange(watch.hastened, false)) watch.interval = {};
 
-  const bool quiet = config != nullptr && group.state == Group::State::ready &&
+  const bool quiet = config != nullptr && group.state == Group::State::ready && !watch.last_call &&
                      is_one_of<AskStatus>(request) && losses_.has_heard(group.id) &&
                      (dataset == nullptr || !lacks_listing(watch.status, *dataset));
   if (quiet) {

@@ -44,6 +44,8 @@ class Reconciler {
     GroupStatus status;                     // Of the replicas that have answered lately.
     std::map<NodeId, Duration> silent_for;  // Since each last answered.
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
+    // A replica that is about to be replaced, and for how long it has been asked since.
+    std::optional<std::pair<NodeId, Duration>> last_call;
     std::optional<NodeId> joining;
     std::optional<Instant> listed_at;  // A bound of the anchor, once it lists this group.
     std::optional<Config> elsewhere;   // Of a replica on a node that the catalogue lacks.
@@ -62,7 +64,7 @@ class Reconciler {
   Edits review_losses(const Catalog& catalog, const Group& group, const Watch& watch);
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
-  Edits replace_the_dead(const Catalog& catalog, const Group& group, const Watch& watch, Now now);
+  Edits replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   Edits review_spread(const Catalog& catalog, Now now);
   std::optional<std::uint64_t> size_if_idle(const Catalog& catalog, const Group& group) const;
   static Uptime rests_until(const Catalog& catalog, const Group& group, const Watch& watch);

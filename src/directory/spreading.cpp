@@ -60,16 +60,6 @@ std::optional<std::uint64_t> size_if_well(const Group& group, const GroupStatus&
   return size;
 }
 
-std::optional<NodeId> sole_keeper(const GroupStatus& status) {
-  std::vector<std::pair<Instant, NodeId>> ranked;
-  for (const auto& [node, replica] : status) {
-    if (replica.keeping) ranked.emplace_back(replica.keeping->short_until, node);
-  }
-  std::ranges::sort(ranked);
-  if (ranked.size() < 2 || ranked[0].first == ranked[1].first) return std::nullopt;
-  return ranked[0].second;
-}
-
 // It grows while it is copied.
 bool has_room_for(std::uint64_t size, const NodeFacts& node) {
   return node.free_bytes >= size + size / 4 + room_to_spare;
@@ -135,8 +125,7 @@ bool SpreadPlanner::is_worth_it(const Group& group, const Group::Replacement& st
 }
 
 std::optional<Group::Replacement> SpreadPlanner::step_for(
-    const Group& group, const std::function<bool(NodeId)>& has_room,
-    std::optional<NodeId> stays) const {
+    const Group& group, const std::function<bool(NodeId)>& has_room) const {
   const auto found = of_dataset_.find(group.dataset);
   const auto beside = [&](NodeId node) {
     return found == of_dataset_.end() ? 0 : count_in(found->second, node);
@@ -152,7 +141,6 @@ std::optional<Group::Replacement> SpreadPlanner::step_for(
     return std::tuple(beside(node), ~count_in(all_, node), node);
   };
   std::vector<NodeId> leavers = group.roster;
-  if (stays) std::erase(leavers, *stays);
   std::ranges::sort(leavers, std::greater(), gain_by_leaving);
 
   const Crowding before = topology_.crowding(group.roster);
@@ -194,8 +182,7 @@ std::set<NodeId> Spreader::usable_nodes(const Catalog& catalog, const NodeWatch&
 }
 
 std::optional<Group> Spreader::next_step(const Catalog& catalog, const NodeWatch& nodes,
-                                         const SizeIfIdle& size_if_idle,
-                                         const SoleKeeper& keeper_of, Now now) {
+                                         const SizeIfIdle& size_if_idle, Now now) {
   if (!catalog.replace_after || catalog.restoring != 0) return std::nullopt;
   std::vector<Group::Replacement> under_way;
   for (const auto& [id, group] : catalog.groups) {
@@ -217,8 +204,7 @@ std::optional<Group> Spreader::next_step(const Catalog& catalog, const NodeWatch
     if (!size || passed_over_.contains(id) || !have_answered_for(group, settling)) continue;
     if (++tried > groups_tried_per_round) return std::nullopt;
     group.replacement = planner.step_for(
-        group, [&](NodeId node) { return has_room_for(*size, *nodes.find(node, now)->facts); },
-        keeper_of(group));
+        group, [&](NodeId node) { return has_room_for(*size, *nodes.find(node, now)->facts); });
     // The best step is waited for. A lesser one would have to be followed by another.
     const auto is_due = [&](const Group::Replacement& step) {
       const auto clashes = [&](const Group::Replacement& other) {

@@ -17,9 +17,6 @@ namespace freezeframe::directory {
 // The size of the group's largest replica, if all three have caught up.
 std::optional<std::uint64_t> size_if_well(const Group& group, const GroupStatus& status);
 
-// The replica that has more of a lengthened retention than each of the others, if there is one.
-std::optional<NodeId> sole_keeper(const GroupStatus& status);
-
 bool has_room_for(std::uint64_t size, const NodeFacts& node);
 
 // Chooses steps for one catalogue, in which it takes each replacement under way as done.
@@ -37,8 +34,7 @@ class SpreadPlanner {
 
   // The best step to a usable node that `has_room`, if any is worth taking.
   std::optional<Group::Replacement> step_for(const Group& group,
-                                             const std::function<bool(NodeId)>& has_room,
-                                             std::optional<NodeId> stays = {}) const;
+                                             const std::function<bool(NodeId)>& has_room) const;
 
   // Whether it doubles up only for the sake of racks, on a node that no swap will relieve.
   bool is_last_resort(const Group& group, const Group::Replacement& step) const;
@@ -67,12 +63,10 @@ class Spreader {
  public:
   // The size of a group's replicas, if it is fit to take a step.
   using SizeIfIdle = std::function<std::optional<std::uint64_t>(const Group&)>;
-  using SoleKeeper = std::function<std::optional<NodeId>(const Group&)>;
 
   // A group with its next step as its replacement, if one should begin now.
   std::optional<Group> next_step(const Catalog& catalog, const NodeWatch& nodes,
-                                 const SizeIfIdle& size_if_idle, const SoleKeeper& keeper_of,
-                                 Now now);
+                                 const SizeIfIdle& size_if_idle, Now now);
 
   // A replacement by this node was given up. It is left alone for longer each time.
   void on_given_up(NodeId joining, Now now);

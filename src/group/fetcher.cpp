@@ -10,9 +10,6 @@ namespace {
 // Sending this much keeps a peer's network thread for about 0.1 ms.
 constexpr std::size_t fetch_bytes = 256 << 10;
 
-// Three seconds' worth, or as many tries of the better peer, whose files may be damaged.
-constexpr unsigned bases_passed_over_max = 30;
-
 }  // namespace
 
 void Fetcher::on_fetch(Peer from, Fetch fetch) {
@@ -39,7 +36,6 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
   if (stored) {
     RARE_PATH("fetch: batches stored");
     failed_sources_.clear();
-    bases_passed_over_ = 0;
     resting_until_ = now.steady + rest_after(fetched);
     timeout_ = std::max(timeout_ * 3 / 4, timing::fetch_timeout_min);
     return;
@@ -47,21 +43,12 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
   give_up_on(from, now);
   if (fetched.beneath_base && state_.store.appended(fetched.stream).count < fetched.first) {
     RARE_PATH("fetch: beneath the peer's base");
-    copy_base(from, now);
+    copy_base(from);
     if (state_.store.copying()) copied_for_ = {from, {fetched.stream, fetched.first}, never};
   }
 }
 
-// E5. What a base lacks of a longer retention never comes back, so the next peer is tried first.
-void Fetcher::copy_base(NodeId source, Now now) {
-  if (state_.store.copying()) return;
-  const Config* config = goal();
-  if (config != nullptr && bases_passed_over_ < bases_passed_over_max &&
-      peers_.may_be_outkept(source, *config, now)) {
-    RARE_PATH("fetch: another peer may keep more");
-    if (bases_passed_over_++ > 0) resting_until_ = now.steady + timing::heartbeat;
-    return;
-  }
+void Fetcher::copy_base(NodeId source) {
   state_.store.copy_base(source, state_.committed ? &*state_.committed : nullptr);
 }
 
@@ -95,7 +82,7 @@ Uptime Fetcher::on_turn(Duration patience, Now now) {
     RARE_PATH("fetch: behind forgotten streams");
     const NodeId source = pick_source(*config, {});
     give_up_on(source, now);  // If this copy does not do it, try the next peer.
-    copy_base(source, now);
+    copy_base(source);
     return resting_until_;
   }
   const std::optional<Gap> gap = earliest_gap(*config);

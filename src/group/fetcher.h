@@ -37,7 +37,7 @@ class Fetcher {
   NodeId pick_source(const Config& config, Fetch fetch);
   Duration rest_after(const Fetched& fetched) const;
   void give_up_on(NodeId source, Now now);
-  void copy_base(NodeId source, Now now);
+  void copy_base(NodeId source);
 
   const ReplicaState& state_;
   const PeerTable& peers_;
@@ -45,7 +45,6 @@ class Fetcher {
   std::optional<Request> request_;
   std::optional<Request> copied_for_;  // The last that was beneath its source's base.
   Nodes failed_sources_;
-  unsigned bases_passed_over_ = 0;  // Since batches last came.
   Duration timeout_ = timing::fetch_timeout_min;
   Uptime resting_until_ = long_ago;
   Fetch awaited_;

@@ -6,35 +6,16 @@
 #include "group/row_tag.h"
 
 namespace freezeframe::protocol {
-namespace {
-
-std::uint64_t length_of(const std::vector<Hold>& spans) {
-  std::uint64_t length = 0;
-  for (const Hold& span : spans) {
-    length += static_cast<std::uint64_t>(span.to.time_since_epoch().count()) -
-              static_cast<std::uint64_t>(span.from.time_since_epoch().count());
-  }
-  return length;
-}
-
-bool lacks_all_that_it_does(const Keeping& one, const Keeping& other) {
-  return std::ranges::all_of(other.lacking, [&](const Hold& span) {
-    const auto around = std::ranges::lower_bound(one.lacking, span.to, {}, &Hold::to);
-    return around != one.lacking.end() && around->from <= span.from;
-  });
-}
-
-bool is_leaving(NodeId node, const Config& config) {
-  return !config.next_roster.empty() && !contains(config.next_roster, node);
-}
-
-}  // namespace
 
 void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
   Entry& peer = entries_[from];
   peer.hello = hello;
   peer.hello_at = now.steady;
   peer.cut_off = false;
+  answer(from, hello);
+}
+
+void PeerTable::answer(NodeId from, const Hello& hello) const {
   const Term mine = state_.committed_term();
   if (hello.committed < mine && state_.latest()->shares_branch(*state_.committed)) {
     state_.send(peer_of(from), Committed{*state_.committed});  // T6
@@ -61,36 +42,46 @@ void PeerTable::on_client_lagging(Peer client, Now now) {
 void PeerTable::on_any_message(NodeId from, Now now) { entries_[from].heard_at = now.steady; }
 
 Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
-  if (!state_.in_roster()) return never;
+  if (!state_.in_roster() && !state_.has_left) return never;
   const bool wanted = answers_wanted_in <= 0ns;
   if (wanted && !answers_wanted_) greet_all_now();
   answers_wanted_ = wanted;
-  const bool urgent = !state_.working() || wanted;
+  const bool urgent = (!state_.working() || wanted) && !state_.has_left;
   const auto next = [&] {
     const Uptime soon = greeted_at_ + timing::urgent_heartbeat;
     return urgent ? Heartbeat{soon, soon} : Heartbeat::after(greeted_at_, state_.group);
   };
   if (now.steady >= next().due) {
     greeted_at_ = now.steady;
-    greet_all(urgent);
+    greet_all(urgent || state_.has_left);
   }
   return std::min(next().overdue, wanted ? never : now.steady + answers_wanted_in);
 }
 
-void PeerTable::greet(NodeId node, bool answer_wanted) const {
+Hello PeerTable::own_hello() const {
   const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
-  Hello hello{state_.incarnation, state_.committed_term(),
-              state_.trusted(),   state_.intact(),
-              answer_wanted,      proposes ? Term{} : state_.vote.promised};
+  Hello hello{state_.incarnation,
+              state_.committed_term(),
+              state_.trusted() && !state_.has_left,
+              state_.intact(),
+              false,
+              proposes ? Term{} : state_.vote.promised};
   hello.knows_side_streams = true;
   hello.knows_wide_rows = true;
   hello.knows_given_way = true;
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
-  hello.keeping = state_.store.keeping();
+  hello.keeping = state_.store.keeping(state_.has_left ? &*state_.committed : nullptr);
+  hello.has_left = state_.has_left;
   hello.full = is_full(state_.self);
   hello.branch = state_.vote.origin.branch;
   hello.accepted = state_.accepted_term();
+  return hello;
+}
+
+void PeerTable::greet(NodeId node, bool answer_wanted) const {
+  Hello hello = own_hello();
+  hello.answer_wanted = answer_wanted;
   silence_.tell(hello);
   clock_.tell(hello);
   state_.send(peer_of(node), std::move(hello));
@@ -258,23 +249,6 @@ bool PeerTable::confirm_settings(std::uint64_t version, Now now) const {
   return is_quorum(*state_.latest(), voters, false);
 }
 
-std::optional<NodeId> PeerTable::better_keeper(Now now) const {
-  const Keeping own = state_.store.keeping();
-  std::optional<NodeId> best;
-  std::uint64_t least = length_of(own.lacking);
-  for (const auto& [node, peer] : entries_) {
-    const std::optional<Keeping>& theirs = peer.hello.keeping;
-    if (!peer.hello.verified || now.steady >= peer.hello_at + timing::presence || !theirs ||
-        theirs->settings_version != own.settings_version || length_of(theirs->lacking) >= least ||
-        !lacks_all_that_it_does(own, *theirs)) {
-      continue;
-    }
-    best = node;
-    least = length_of(theirs->lacking);
-  }
-  return best;
-}
-
 bool PeerTable::is_full(NodeId node) const {
   if (node == state_.self) return state_.store.room() == Store::Room::none;
   const auto found = entries_.find(node);
@@ -290,47 +264,6 @@ const Hello* PeerTable::last_hello(NodeId node) const {
   const auto peer = entries_.find(node);
   return peer != entries_.end() && peer->second.hello_at != long_ago ? &peer->second.hello
                                                                      : nullptr;
-}
-
-// A peer that stays counts while it is down, since it may have the only copy. One whose disk is not
-// intact does not, and one of an earlier release cannot tell.
-bool PeerTable::may_lack_a_hold(NodeId node, const Config& config, Now now) const {
-  if (config.settings.holds.empty()) return false;
-  const Hello own{.intact = state_.intact(), .keeping = state_.store.keeping()};
-  const auto word_of = [&](NodeId each) { return each == state_.self ? &own : last_hello(each); };
-  const Hello* subject = word_of(node);
-  // Until then it may yet take a base.
-  if (subject == nullptr || (subject != &own && !subject->intact)) return true;
-  if (!subject->keeping) return false;
-  const Keeping& kept = *subject->keeping;
-  if (kept.settings_version < config.settings.version) return true;
-  return !kept.lacking.empty() && std::ranges::any_of(config.replicas(), [&](NodeId other) {
-    const bool leaves = is_leaving(other, config);
-    if (other == node || (leaves && other != state_.self && !is_up(other, now))) return false;
-    const Hello* word = word_of(other);
-    if (word == nullptr) return contains(config.roster, other);
-    if (!word->intact || !word->keeping) return false;
-    if (word->keeping->settings_version != kept.settings_version) return true;
-    // A base that lacks something else cannot be taken, but nor may its only holder leave.
-    return !lacks_all_that_it_does(*word->keeping, kept) &&
-           (leaves || lacks_all_that_it_does(kept, *word->keeping));
-  });
-}
-
-bool PeerTable::may_be_outkept(NodeId node, const Config& config, Now now) const {
-  const auto loss_of = [](const Hello& hello) {
-    const Keeping& keeping = hello.keeping.value_or(Keeping());
-    return std::pair(length_of(keeping.lacking), keeping.short_until);
-  };
-  const Hello* subject = last_hello(node);
-  if (subject == nullptr) return true;
-  const auto loss = loss_of(*subject);
-  return loss != loss_of({}) && std::ranges::any_of(config.roster, [&](NodeId other) {
-           if (other == node || other == state_.self) return false;
-           const Hello* word = last_hello(other);
-           if (word == nullptr) return true;  // Even a leaver may have the only copy of a span.
-           return is_up(other, now) && word->intact && loss_of(*word) < loss;
-         });
 }
 
 bool PeerTable::lack_room(Now now) const {

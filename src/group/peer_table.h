@@ -15,6 +15,7 @@ class PeerTable {
       : state_(state), silence_(silence), clock_(clock) {}
 
   void on_hello(NodeId from, const Hello& hello, Now now);
+  void answer(NodeId from, const Hello& hello) const;
   void on_clock(NodeId from, Instant clock, Now now);
   void on_any_message(NodeId from, Now now);
   void on_disconnect(NodeId node);
@@ -76,16 +77,11 @@ class PeerTable {
   // E2. Whether a quorum knows of no settings later than these.
   bool confirm_settings(std::uint64_t version, Now now) const;
 
-  // E4. A peer that has lost less of the same holds.
-  std::optional<NodeId> better_keeper(Now now) const;
-
   bool is_full(NodeId node) const;  // This replica, or a peer by its last word.
 
-  // E5. Whether that replica, or this one, may lack a part of the config's holds that another has.
-  bool may_lack_a_hold(NodeId node, const Config& config, Now now) const;
-
-  // E5. Whether another peer may have more of the holds, or of the retention, than that one.
-  bool may_be_outkept(NodeId node, const Config& config, Now now) const;
+  bool is_up(NodeId node, Now now) const;
+  const Hello* last_hello(NodeId node) const;  // Null if it has not been heard.
+  Hello own_hello() const;
 
   // Whether some are full, and too few of the others are up to make a majority with this replica.
   bool lack_room(Now now) const;
@@ -100,8 +96,6 @@ class PeerTable {
   };
 
   Nodes those_that(bool Hello::*know) const;
-  bool is_up(NodeId node, Now now) const;
-  const Hello* last_hello(NodeId node) const;  // Null if it has not been heard.
 
   const ReplicaState& state_;
   const Silence& silence_;

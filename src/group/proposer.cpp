@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "group/span_exchange.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -214,7 +215,7 @@ Circumstances Proposer::circumstances(Now now) const {
         if (contains(config.roster, node)) return true;
         // In a quiet group even a full disk catches up. The directory then tries another spare.
         return (config.joint || !peers_.is_full(node)) &&
-               !peers_.may_lack_a_hold(node, config, now);  // E5
+               !may_lack_a_span(state_, peers_, node, config, now);  // E5
       })) {
     known.accepted_by_next_roster = state_.committed->term;
   }

@@ -218,6 +218,10 @@ bool Replica::would_count_side_streams(const GroupMessage& message) const {
 
 void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
   if (would_count_side_streams(message)) return;
+  if (const auto* hello = std::get_if<Hello>(&message); hello != nullptr && hello->has_left) {
+    spans_.on_leavers_hello(from, *hello, now);
+    return peers_.answer(from, *hello);
+  }
   peers_.on_any_message(from, now);
   std::visit(Overloaded{
                  [&](RowUpdate& update) {
@@ -298,7 +302,7 @@ Uptime Replica::on_turn(Now now) {
   if (stopped_) return never;
   const Now vouched = clock_.vouched(now);
   now = clock_.steadied(now);
-  copy_lost_holds(now);
+  spans_.on_turn(now);
   if (const std::optional<NodeId> teller = state_.listing.take_question(state_.running))
     state_.send(peer_of(*teller), AskListing{});
   // A side stream that sealed ahead of the clock would be refused.
@@ -332,16 +336,6 @@ void Replica::press_for_room(Now now) {
                        latest != nullptr && settings->kind == latest->settings.kind &&
                        peers_.confirm_settings(settings->version, now);
   state_.store.press(pressed ? settings : nullptr);
-}
-
-// E4
-void Replica::copy_lost_holds(Now now) {
-  const bool is_caught_up =
-      state_.working() || (state_.offered && state_.holds_cuts(*state_.offered));
-  if (now.steady < copy_holds_at_ || !is_caught_up) return;
-  const std::optional<NodeId> keeper = peers_.better_keeper(now);
-  copy_holds_at_ = now.steady + (keeper ? timing::copy_holds_every : timing::heartbeat);
-  if (keeper) state_.store.copy_holds(*keeper);
 }
 
 std::optional<Row> Replica::provisional_row(Instant at) const {

@@ -4,13 +4,14 @@
 //   Fetcher    gets the ones that were missed           Proposer   starts a term when one is needed
 //   Delivery   keeps the row, the view and the frontier PeerTable      knows which peers are up
 //   Publisher  sends the row to writers and peers       Silence    times each writer's grace
-//   Lives      keeps out what belongs to another life
+//   Lives      keeps out what belongs to another life   SpanExchange   saves last copies of spans
 #pragma once
 
 #include "group/farewells.h"
 #include "group/fetcher.h"
 #include "group/lives.h"
 #include "group/publisher.h"
+#include "group/span_exchange.h"
 #include "group/standing.h"
 #include "group/terms.h"
 
@@ -63,7 +64,7 @@ class Replica final : public Standing {
   void learn(const Config& committed, Now now) { terms_.on_committed(committed, now); }
 
   // It has been replaced, and its data may go. `committed` says by whom.
-  bool retired() const { return terms_.retired(); }
+  bool retired() const { return state_.has_left && spans_.has_handed_over(); }
   // Its data is of another life, or of an abandoned branch. It must be set aside.
   bool outlived() const { return terms_.abandoned() || lives_.disowned(); }
   void recall_retirement(Term term) { state_.retired_in = term; }
@@ -107,7 +108,6 @@ class Replica final : public Standing {
   void drop_unlisted(std::vector<SensorId>& claims);
   void on_append(Peer from, Append& append, Now now);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
-  void copy_lost_holds(Now now);
   void press_for_room(Now now);
   bool is_back_from_outage(Now now) const;
   bool is_old(const Append& append, Now now) const;
@@ -125,6 +125,7 @@ class Replica final : public Standing {
   Resumption resumption_{state_.store.blank()};
   Intake intake_{state_, resumption_};
   Fetcher fetcher_{state_, peers_, intake_};
+  SpanExchange spans_{state_, peers_};
   Delivery delivery_{state_};
   Publisher publisher_{state_, delivery_};
 
@@ -132,7 +133,6 @@ class Replica final : public Standing {
   Pace::Advice advice_;
   Publisher::Awaited awaited_;
   Instant revision_awaited_ = end_of_time;
-  Uptime copy_holds_at_ = long_ago;
   std::optional<Settings> urged_;  // By an Amend, which no term may have room to bring.
   Uptime urged_until_ = long_ago;
   Uptime out_since_ = long_ago;  // Or never, while it works.

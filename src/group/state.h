@@ -46,6 +46,7 @@ struct ReplicaState {
   std::optional<Config> committed;  // The highest known to be committed.
   std::optional<Config> current;    // The highest committed one whose cuts are held.
   Term retired_in;                  // R2. It outlasts the data that was deleted then.
+  bool has_left = false;            // R3. It was dropped from the roster, and still has its data.
   RowTable rows;
   std::set<StreamId> split;   // W2. Their writers have sent the replicas different batches.
   std::uint64_t rewinds = 0;  // How often it has dropped such batches.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "group/span_exchange.h"
 #include "wire/message.h"
 
 namespace freezeframe::protocol {
@@ -124,9 +125,10 @@ void Terms::on_committed(const Config& config, Now now) {
   Nodes peers = config.replicas();
   peers.erase(std::remove(peers.begin(), peers.end(), state_.self), peers.end());
   state_.store.learn(config.settings, peers);
-  if (was_in_roster && !state_.in_roster()) {
+  state_.has_left = (was_in_roster || state_.has_left) && !state_.in_roster();
+  if (state_.has_left) {
     RARE_PATH("replica: retired");
-    retired_ = true;
+    peers_.greet_all_now();
   }
   for (const Stream& stream : config.streams) {
     if (!stream.closed || state_.store.appended(stream.id).count <= stream.cut.count) continue;
@@ -194,7 +196,8 @@ void Terms::accept_offered(Now now) {
   // Fetch first. Whoever reports this config later vouches for its cuts.
   if (!may_accept || !holds_all_of(config)) return;
   // E5. Its disk may have been one of the majority that kept a hold.
-  if (!is_first && !state_.intact() && peers_.may_lack_a_hold(state_.self, config, now)) return;
+  if (!is_first && !state_.intact() && may_lack_a_span(state_, peers_, state_.self, config, now))
+    return;
   if (state_.store.damaged()) state_.store.mark_repaired();
   if (config.term > vote.promised) report_owed_ = false;
   Origin origin = vote.origin;

@@ -22,9 +22,6 @@ class Terms {
   // Begins a term if one is due.
   Uptime on_turn(Now now);
 
-  // A committed config has dropped this replica from the roster, so its data may go.
-  bool retired() const { return retired_; }
-
   // I4. The group has gone on by a branch that this replica's data is no part of.
   bool abandoned() const { return abandoned_; }
 
@@ -48,7 +45,6 @@ class Terms {
   Proposer& proposer_;
   Bytes vote_bytes_;
   bool report_owed_ = false;
-  bool retired_ = false;
   bool abandoned_ = false;
 };
 

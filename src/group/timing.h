@@ -106,8 +106,8 @@ constexpr int jump_outlasted = 10;
 // A writer that has jumped with the replicas may hold the frontier for as long as this, once.
 constexpr Duration jump_waited_out = 2s;
 
-// Between two tries to copy a held span from a peer.
-constexpr Duration copy_holds_every = 2s;
+// Between two tries to copy a span from a peer.
+constexpr Duration copy_spans_every = 2s;
 
 // A turn that comes later than it was due by more than this means that the process was paused.
 constexpr Duration turn_slack = 300us;

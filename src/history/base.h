@@ -6,7 +6,7 @@
 #include "history/outline.h"
 #include "history/sensor_tails.h"
 #include "history/tree_file.h"
-#include "wire/epoch.h"
+#include "log/spans.h"
 #include "wire/key_runs.h"
 
 namespace freezeframe::storage {
@@ -19,14 +19,6 @@ constexpr std::string_view base_name = "base";
 
 // The folder of the files beneath the base. It is apart so that a start need not list them.
 constexpr std::string_view tree_name = "history";
-
-// Closed spans of instants, in order, none touching the next.
-using Spans = std::vector<Hold>;
-
-Spans merged(std::vector<Hold> holds);
-Spans common(const Spans& a, const Spans& b);
-Spans without(const Spans& spans, const Spans& others);
-Spans either(Spans a, const Spans& b);
 
 inline Hold span_of(const FileRef& file) { return {file.from, file.to}; }
 Spans spans_of(const std::vector<FileRef>& files);

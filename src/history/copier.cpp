@@ -40,20 +40,6 @@ bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileNa
   return all_here;
 }
 
-// Those of `files` that are known to be no part of the tree.
-std::set<FileName> not_in(Tree& tree, const std::deque<FileRef>& files) {
-  std::set<FileName> absent;
-  for (const FileRef& file : files) {
-    const auto found =
-        file.is_late() ? tree.base().late.refs() : tree.list([&](const FileRef& ref) {
-          return ref.from <= file.from && file.to <= ref.to;
-        });
-    if (found && std::ranges::count(*found, file.name, &FileRef::name) == 0)
-      absent.insert(file.name);
-  }
-  return absent;
-}
-
 Result<> check_room(const Folder& folder, std::uint64_t bytes) {
   if (TRY(folder.disk->free_bytes()) >= bytes) return {};
   return fail({ErrorCode::no_space, {}});
@@ -69,29 +55,43 @@ Copier::Copier(Holdings& holdings, Retention& retention, Compactor& compactor,
       send_(std::move(send)),
       on_stopped_(std::move(on_stopped)) {}
 
-void Copier::copy_base(NodeId from, bool needed, Instant whole_through) {
+void Copier::catch_up(NodeId from, Instant whole_through) {
+  begin({.peer = from, .purpose = Purpose::catch_up, .whole_through = whole_through});
+}
+
+void Copier::fill(NodeId from, Spans wanted, Instant peer_through) {
+  begin({.peer = from,
+         .purpose = Purpose::fill,
+         .peer_through = peer_through,
+         .wanted = std::move(wanted)});
+}
+
+// Nothing after the horizon is missing here, so for a span the peer's base need not keep up with
+// this one, unless the blocks have the rejected records.
+Instant Copier::least_useful_base() const {
+  const Base& own = *holdings_.base;
+  if (!copy_ || copy_->purpose != Purpose::fill || own.late.through < own.at()) return own.at();
+  return std::min({own.horizon, own.at(), copy_->peer_through});
+}
+
+void Copier::begin(Copy copy) {
   if (copy_) return;
-  copy_ = Copy{.peer = from, .needed = needed, .whole_through = whole_through};
-  take_only_own_files_for_complete();
+  copy_ = std::move(copy);
+  copy_->complete = std::make_shared<std::set<FileName>>();
   download_.reset();
   ++task_;
 }
 
-void Copier::take_only_own_files_for_complete() {
-  copy_->complete = std::make_shared<std::set<FileName>>();
-  for (const FileRef& root : holdings_.base->roots) copy_->complete->insert(root.name);
-  for (const LateRef& late : holdings_.base->late.files) copy_->complete->insert(late.file.name);
-}
-
 void Copier::on_installed() {
   if (copy_ && copy_->adopting) {
-    std::erase_if(damaged_, [&](const FileRef& ref) { return copy_->outdated.contains(ref.name); });
+    std::erase_if(damaged_, [&](const FileRef& ref) {
+      return std::ranges::count(copy_->plan->damaged, ref.name, &FileRef::name) != 0;
+    });
     peers_asked_ = 0;
     repair_pause_ = damaged_.empty() ? timing::repair_pause
                                      : std::min(2 * repair_pause_, timing::repair_pause_max);
     copy_.reset();
     missing_with_.clear();
-    failed_merges_ = 0;
   }
 }
 
@@ -120,7 +120,7 @@ Uptime Copier::on_turn(Now now) {
     if (!download_ && !copy_ && !job_) start_repair_step(now);
     if (!download_) break;
     if (std::optional<AskChunk> ask = download_->on_turn(now)) {
-      ask->base = holdings_.base->at();
+      ask->base = least_useful_base();
       serial_ = download_->next_serial();
       send_(peer_of(download_->peer()), *ask);
     }
@@ -148,7 +148,7 @@ void Copier::start_copy_step(Now now) {
     const Duration gaining =
         file.is_late() ? copy_->pause : (file.to - file.from) / chunks / lead_over_ingest;
     download(copy_->peer, file.name, file.size, std::min(copy_->pause, gaining));
-  } else if (copy_->merges && !copy_->plan) {
+  } else if (!copy_->plan) {
     plan_a_merge();
   } else {
     find_lacking();
@@ -170,8 +170,7 @@ void Copier::start_repair_step(Now now) {
   if (now.steady < next_copy_) return;
   RARE_PATH("no peer has a damaged file, so its base is asked for");
   next_copy_ = now.steady + repair_pause_;
-  copy_base(peers_[whole_copies_++ % peers_.size()], false, holdings_.settled);
-  copy_->repairs = copy_->merges = true;
+  begin({peers_[repair_merges_++ % peers_.size()], Purpose::repair});
   start_copy_step(now);
 }
 
@@ -193,34 +192,18 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   };
   Result<Base> offer = parse();
   const Base& own = *holdings_.base;
-  if (!offer || offer->at() < own.at()) return stop_copy();
-  if (copy_->needed) retention_.inherit(*offer);
-  // Of what has expired here only a hold comes back, so the files of the rest are not needed.
+  if (!offer || offer->at() < least_useful_base()) return stop_copy();
+  if (copy_->purpose == Purpose::catch_up) retention_.inherit(*offer);
+  // The files of whatever else has expired here are not needed.
   offer->horizon = std::max(offer->horizon, own.horizon);
-  offer->kept = common(offer->kept, either(own.kept, retention_.holds()));
-  if (!without(offer->kept, own.kept).empty()) {
-    RARE_PATH("a held span comes back from a peer");
-    copy_->complete->clear();
-  }
+  offer->kept = common(offer->kept, either(either(own.kept, retention_.holds()), copy_->wanted));
   // The copy must gain on the ingest, however fast that is, so each further round is less polite.
   if (copy_->offer_outdated)
     copy_->pause = copy_->pause == timing::chunk_pause ? timing::chunk_pause / 4 : 0ns;
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;
-  choose_a_way();
-}
-
-void Copier::choose_a_way() {
-  // An index may have had all that a plan needed of it, and lack what is needed now.
-  if (std::exchange(copy_->plan, nullptr)) take_only_own_files_for_complete();
-  copy_->must_be_whole |= failed_merges_ >= std::max<std::size_t>(peers_.size(), 1);
-  const bool loses = would_lose(*copy_->offer, {});
-  copy_->merges = !copy_->must_be_whole && (copy_->merges || loses);
-  if (copy_->merges || !loses) return;
-  RARE_PATH("a peer's base can be neither merged nor taken");
-  failed_merges_ = 0;
-  stop_copy();
+  copy_->plan.reset();
 }
 
 // What this replica can answer for, of the retention and the holds.
@@ -230,7 +213,8 @@ Spans Copier::own_spans() const {
                 retention_.spans_in_force(*copy_->offer));
 }
 
-bool Copier::would_lose(const Base& next, const Losses& unavoidable) const {
+bool Copier::would_lose(const Base& next) const {
+  const Losses& unavoidable = copy_->plan->losses;
   const Spans records = without(own_spans(), unavoidable.records);
   const Spans late_view =
       without(records, either(holdings_.base->late.incomplete, unavoidable.late_view));
@@ -240,9 +224,9 @@ bool Copier::would_lose(const Base& next, const Losses& unavoidable) const {
 
 // E4. Every base but the compactor's own comes this way. Since the copy began, a hold may have been
 // added, or more of the log have become final.
-void Copier::adopt(Base next, const Losses& unavoidable) {
-  if (would_lose(next, unavoidable)) return stop_copy();
-  if (!copy_->repairs || !copy_->plan) retention_.heed(*copy_->offer);
+void Copier::adopt(Base next) {
+  if (would_lose(next)) return stop_copy();
+  retention_.heed(*copy_->offer);
   copy_->adopting = true;
   compactor_.adopt(std::move(next));
 }
@@ -258,7 +242,7 @@ bool Copier::may_find_a_better_peer(const MergePlan& plan) {
 }
 
 std::vector<BatchRef> Copier::rejections_beneath_offer() const {
-  if (copy_->repairs) return {};
+  if (copy_->purpose != Purpose::catch_up) return {};
   std::vector<BatchRef> batches = holdings_.index.with_rejections(copy_->offer->at());
   std::erase_if(batches, [&streams = copy_->offer->streams](const BatchRef& batch) {
     const auto beneath = std::ranges::find(streams, batch.stream, &StreamPrefix::stream);
@@ -269,25 +253,29 @@ std::vector<BatchRef> Copier::rejections_beneath_offer() const {
 
 void Copier::plan_a_merge() {
   copy_->goal = {.peers = copy_->offer,
-                 .rises = !copy_->repairs,
+                 .rises = copy_->purpose == Purpose::catch_up,
                  .own = own_spans(),
+                 .wanted = copy_->wanted,
+                 .damaged{damaged_.begin(), damaged_.end()},
                  .logged_through = std::max(holdings_.base->at(), holdings_.below_late_frontier()),
                  .log_has_entries = !rejections_beneath_offer().empty()};
-  if (copy_->repairs) copy_->goal.damaged.assign(damaged_.begin(), damaged_.end());
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep, [own = holdings_.tree(), goal = copy_->goal] { return plan_merge(own, goal); },
       [this](Result<MergePlan> plan) {
         job_ = false;
-        if (!plan && plan.error().code == ErrorCode::invalid) {
-          copy_->must_be_whole = true;
-          return choose_a_way();
-        }
-        if (!plan || (copy_->repairs && may_find_a_better_peer(*plan))) return stop_copy();
+        if (!plan) return stop_copy();
+        // If this copy fails, those that the plan has found are still to be repaired.
+        for (const FileRef& file : plan->damaged) repair(file);
+        if (!plan->rises && may_find_a_better_peer(*plan)) return stop_copy();
         // The log stays, so the offer does not age.
-        if (copy_->repairs) copy_->offered = never;
+        if (!plan->rises) copy_->offered = never;
         for (const FileRef& file : plan->damaged) copy_->unsound.insert(file.name);
-        copy_->complete->clear();
+        // An index may have had all that the last plan needed of it, and lack what is needed now.
+        const Spans& needed = plan->from_peer->kept;
+        if (!copy_->unsound.empty() || !common(copy_->complete_without, needed).empty())
+          copy_->complete->clear();
+        copy_->complete_without = without({{beginning_of_time, copy_->offer->at()}}, needed);
         copy_->plan = std::make_shared<const MergePlan>(std::move(*plan));
       });
 }
@@ -296,8 +284,8 @@ void Copier::find_lacking() {
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [tree = Tree(holdings_.tree_folder, copy_->plan ? copy_->plan->from_peer : copy_->offer),
-       complete = copy_->complete, unsound = copy_->unsound]() mutable {
+      [tree = Tree(holdings_.tree_folder, copy_->plan->from_peer), complete = copy_->complete,
+       unsound = copy_->unsound]() mutable {
         std::vector<FileRef> lacking;
         list_lacking(tree, tree.base().roots, *complete, unsound, lacking);
         list_lacking(tree, tree.base().late.refs(), *complete, unsound, lacking);
@@ -305,15 +293,8 @@ void Copier::find_lacking() {
       },
       [this](std::vector<FileRef> lacking) {
         job_ = false;
-        const auto is_here = [this](const FileRef& ref) {
-          return !ref.is_late() && ref.to <= holdings_.base->at();
-        };
-        if (!copy_->merges && !copy_->must_be_whole && std::ranges::any_of(lacking, is_here)) {
-          copy_->merges = true;
-          return;
-        }
         copy_->lacking = std::move(lacking);
-        if (copy_->lacking.empty()) copy_->plan ? merge_offer() : take_whole_offer();
+        if (copy_->lacking.empty()) merge_offer();
       });
 }
 
@@ -339,8 +320,9 @@ void Copier::merge_offer() {
         if (damaged) repair(*damaged);
         if (next) {
           RARE_PATH("a peer's history is merged with this replica's");
-          for (const FileRef& file : copy_->plan->damaged) copy_->outdated.insert(file.name);
-          return adopt(std::move(*next), copy_->plan->losses);
+          if (!without(next->kept, holdings_.base->kept).empty())
+            RARE_PATH("a deleted span comes back from a peer");
+          return adopt(std::move(*next));
         }
         const ErrorCode code = next.error().code;
         if (code == ErrorCode::no_space) return on_file(fail(next.error()));
@@ -348,29 +330,13 @@ void Copier::merge_offer() {
             code != ErrorCode::not_found) {
           return holdings_.on_failed(next.error());
         }
-        ++failed_merges_;
         stop_copy();
       });
 }
 
-void Copier::take_whole_offer() {
-  job_ = true;
-  holdings_.jobs.run(
-      Lane::upkeep,
-      [tree = Tree(holdings_.tree_folder, copy_->offer), damaged = damaged_]() mutable {
-        return not_in(tree, damaged);
-      },
-      [this](std::set<FileName> outdated) {
-        job_ = false;
-        RARE_PATH("a peer's base is adopted");
-        copy_->outdated = std::move(outdated);
-        adopt(*copy_->offer, {});
-      });
-}
-
 void Copier::save(const FileRef& file, Bytes bytes) {
-  // A whole base may be as large as all that is here, and must not cost the group a sound member.
-  const bool can_wait = copy_ && copy_->repairs && !copy_->plan;
+  // Such a gap is as large as all that is here, and must not cost the group a sound member.
+  const bool can_wait = repairs() && copy_->plan->rises;
   const std::uint64_t reserve = holdings_.shape.reserve_bytes;
   const std::uint64_t floor = can_wait ? 2 * reserve : reserve / 2;
   job_ = true;
@@ -400,7 +366,7 @@ void Copier::on_file(const Result<>& saved) {
     repair_pause_ = timing::repair_pause;
   } else if (saved) {
     const bool was_here = copy_->unsound.erase(copy_->lacking.back().name) > 0;
-    if (copy_->repairs && !was_here) copy_->added.push_back(copy_->lacking.back());
+    if (repairs() && !was_here) copy_->added.push_back(copy_->lacking.back());
     copy_->lacking.pop_back();
     copy_->setbacks = 0;
   } else if (saved.error().code == ErrorCode::no_space) {
@@ -417,7 +383,7 @@ void Copier::on_file(const Result<>& saved) {
 // hope, so it gives the room back.
 void Copier::wait_for_room(Now now) {
   RARE_PATH("a copy waits for room");
-  if (!copy_ || !copy_->repairs) {
+  if (!repairs()) {
     room_at_ = now.steady + timing::room_pause;
     return stop_copy();
   }

@@ -1,4 +1,4 @@
-// Brings files from peers: one file to repair ours, or those of a base that we lack.
+// Brings files from peers: one file to repair ours, or those that a merge of histories needs.
 #pragma once
 
 #include "history/copy_source.h"
@@ -16,8 +16,10 @@ class Copier {
 
   void set_peers(Nodes peers) { peers_ = std::move(peers); }
 
-  // It is `needed` to catch up, or else it is for a hold. The log is final up to `whole_through`.
-  void copy_base(NodeId from, bool needed, Instant whole_through);
+  // Raises the base to the peer's. The log is final up to `whole_through`.
+  void catch_up(NodeId from, Instant whole_through);
+
+  void fill(NodeId from, Spans wanted, Instant peer_through);  // As `Store::copy_spans`.
   bool copying() const { return copy_.has_value(); }
 
   // The copy waits for the disk to have room, so the compactor should go on.
@@ -35,16 +37,15 @@ class Copier {
   Uptime on_turn(Now now);
 
  private:
+  enum class Purpose { catch_up, fill, repair };
+
   struct Copy {
     NodeId peer{};
-    bool needed = false;
-    bool repairs = false;
-    Instant whole_through;
+    Purpose purpose{};
+    Instant peer_through = end_of_time;
+    Instant whole_through = beginning_of_time;
+    Spans wanted;
     std::shared_ptr<Base> offer;
-    // The offer is taken whole only if it lacks nothing that is here, and either has the same files
-    // or cannot be merged. Otherwise only what a plan needs is copied.
-    bool merges = false;
-    bool must_be_whole = false;
     MergeGoal goal;
     std::shared_ptr<const MergePlan> plan;
     std::set<FileName> unsound;  // Files that are here, but must be fetched all the same.
@@ -53,32 +54,32 @@ class Copier {
     std::vector<FileRef> lacking;
     std::vector<FileRef> added;                    // For a repair.
     std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
+    Spans complete_without;  // Beneath those, the files of these spans were not looked for.
     Duration pause = timing::chunk_pause;
     unsigned setbacks = 0;
-    std::set<FileName> outdated;  // Damaged files of ours that the offer does without.
     bool adopting = false;
   };
 
+  void begin(Copy copy);
+  Instant least_useful_base() const;
   void start_copy_step(Now now);
   void start_repair_step(Now now);
   void download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause);
   void finish_download(Now now);
   void take_offer(const Bytes& bytes, Now now);
   Spans own_spans() const;
-  bool would_lose(const Base& next, const Losses& unavoidable) const;
+  bool would_lose(const Base& next) const;
   bool may_find_a_better_peer(const MergePlan& plan);
-  void choose_a_way();
   void plan_a_merge();
   void find_lacking();
-  void take_only_own_files_for_complete();
   std::vector<BatchRef> rejections_beneath_offer() const;
   void merge_offer();
-  void take_whole_offer();
-  void adopt(Base next, const Losses& unavoidable);
+  void adopt(Base next);
   void save(const FileRef& file, Bytes bytes);
   void on_file(const Result<>& saved);
   void wait_for_room(Now now);
   void stop_copy();
+  bool repairs() const { return copy_ && copy_->purpose == Purpose::repair; }
 
   Holdings& holdings_;
   Retention& retention_;
@@ -93,8 +94,7 @@ class Copier {
   Uptime room_at_ = long_ago;
   std::deque<FileRef> damaged_;
   std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
-  std::size_t whole_copies_ = 0;
-  std::size_t failed_merges_ = 0;
+  std::size_t repair_merges_ = 0;
   Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;
   Uptime next_copy_ = long_ago;  // For a repair.

@@ -37,7 +37,7 @@ class Merger {
         tree_(inputs.sources.tree),
         own_(tree_.base()),
         peers_(*inputs.goal.peers),
-        next_(inputs.goal.rises ? peers_ : own_) {}
+        next_(plan_.rises ? peers_ : own_) {}
 
   Result<Base> run() && {
     describe_spans();
@@ -60,7 +60,7 @@ class Merger {
     if (plan_.late_from) {
       next_.horizon = std::max(next_.horizon, std::min(*plan_.late_from, next_.at()));
       // The peer knows the keys of the entries that it has let go.
-      if (!inputs_.goal.rises) next_.add_lapsed_of(peers_);
+      if (!plan_.rises) next_.add_lapsed_of(peers_);
     }
     for (const Base* base : {&own_, &peers_}) {
       if (base->expired_counts.horizon == next_.expired_through())
@@ -91,7 +91,25 @@ class Merger {
     if (ref.level == 0) return cut_from(ref, common(plan_.from_peer->kept, {span_of(ref)}));
     const TreeFile index = TRY(TreeFile::open(tree_.folder(), ref));
     for (const FileRef& child : index.contents().children) TRY(take_from_peer(child, taken));
+    reuse_index(ref, index.contents().children);
     return {};
+  }
+
+  // Replicas nearly always cut their blocks alike, and then the peer's index fits ours.
+  void reuse_index(const FileRef& index, std::vector<FileRef> children) {
+    const auto is_beneath = [&](const FileRef& ref) {
+      return ref.from < index.to && index.from < ref.to;
+    };
+    const auto is_taken = [this](const FileRef& child) {
+      return std::ranges::count(files_, child.name, &FileRef::name) != 0;
+    };
+    std::erase_if(children, [this](const FileRef& child) { return !next_.keeps(child); });
+    if (std::ranges::count_if(files_, is_beneath) != std::ssize(children) ||
+        !std::ranges::all_of(children, is_taken)) {
+      return;
+    }
+    std::erase_if(files_, is_beneath);
+    files_.push_back(index);
   }
 
   Result<> check_room() const {
@@ -171,6 +189,11 @@ class Merger {
     fanout_ = inputs_.shape.fitted_to(checkpoint.latest.rows()).fanout;
     next_.roots.clear();
     for (const FileRef& ref : files_) TRY(add_root(ref));
+    // The peer's log moves on while every index of a long history is read.
+    if (plan_.rises && next_.kept == peers_.kept &&
+        std::ranges::equal(next_.roots, peers_.roots, {}, &FileRef::name, &FileRef::name)) {
+      return {};
+    }
     Tree merged(tree_.folder(),
                 std::make_shared<Base>(Base{.roots = next_.roots, .kept = next_.kept}));
     if (const auto all = merged.list([](const FileRef&) { return true; })) {

@@ -38,8 +38,9 @@ class Planner {
       : tree_(tree), own_(tree.base()), peers_(*goal.peers), goal_(goal) {}
 
   Result<MergePlan> run() && {
-    if (goal_.rises) TRY(check_that_entries_stay());
-    plan_.kept = goal_.rises ? either(goal_.own, peers_.kept) : own_.kept;
+    if (goal_.rises || !gained_.empty()) TRY(check_that_entries_stay());
+    plan_.rises = goal_.rises;
+    plan_.kept = goal_.rises ? either(goal_.own, peers_.kept) : either(own_.kept, gained_);
     plan_.damaged = goal_.damaged;
     for (const FileRef& root : own_.roots) TRY(survey(root, false));
     Base part = peers_;
@@ -160,13 +161,19 @@ class Planner {
       do_without(file);
       missing.push_back(file.times());
     }
-    plan_.late.incomplete = either(own_.late.incomplete, plan_.losses.late_view);
+    // This replica has every entry that was logged after its horizon, and needs the earlier ones.
+    const bool logs_meet = peers_.late.through >= std::min(own_.horizon, own_.late.through);
+    const Spans made_whole = logs_meet ? without(gained_, peers_.late.incomplete) : Spans();
+    plan_.late.incomplete =
+        either(without(without(plan_.kept, own_.kept_with_late_view()), made_whole),
+               plan_.losses.late_view);
     for (const LateRef& file : peers_.late.files) {
       const auto meets = [&](TimeSpan times) {
         return file.times().least <= times.greatest && times.least <= file.times().greatest;
       };
-      if (file.logged.least <= own_.late.through && std::ranges::any_of(missing, meets))
-        plan_.late_sources.push_back(file);
+      const bool is_needed = std::ranges::any_of(missing, meets) ||
+                             (!made_whole.empty() && file.logged.least <= own_.horizon);
+      if (is_needed && file.logged.least <= own_.late.through) plan_.late_sources.push_back(file);
     }
     return plan_.late_sources;
   }
@@ -175,16 +182,34 @@ class Planner {
   const Base& own_;
   const Base& peers_;
   const MergeGoal& goal_;
+  const Spans gained_ = common(common(goal_.wanted, peers_.kept),
+                               {{beginning_of_time, std::min(own_.at(), peers_.at())}});
   MergePlan plan_;
   std::vector<FileRef> damaged_blocks_;
   std::optional<Unlisted> unlisted_;
   bool in_doubt_ = false;  // A file that could not be read may be sound.
 };
 
+// A block has the rejected records of the batches that went into it, whatever their times. Two
+// histories are sure to have the same of those only from end to end, so the gap is that wide.
+Result<MergePlan> plan_one_gap(const Base& own, const MergeGoal& goal) {
+  const Base& peers = *goal.peers;
+  if (peers.at() < own.at() || !without(goal.own, peers.kept).empty())
+    return fail(ErrorCode::unavailable, "the peer lacks a part of what is here");
+  RARE_PATH("blocks with rejected records all come from one history");
+  return MergePlan{.rises = true,
+                   .kept = peers.kept,
+                   .damaged = goal.damaged,
+                   .from_peer = goal.peers,
+                   .late = peers.late};
+}
+
 }  // namespace
 
 Result<MergePlan> plan_merge(const Tree& own, const MergeGoal& goal) {
-  return Planner(own, goal).run();
+  Result<MergePlan> plan = Planner(own, goal).run();
+  if (!plan && plan.error().code == ErrorCode::invalid) return plan_one_gap(own.base(), goal);
+  return plan;
 }
 
 }  // namespace freezeframe::storage

@@ -10,7 +10,8 @@ struct MergeGoal {
   std::shared_ptr<const Base> peers;
   // The merged base is at the peer's instant, as for catching up. In a repair it stays where it is.
   bool rises = false;
-  Spans own;  // What is to stay of this replica's history. Above its base, the log has that.
+  Spans own;     // What is to stay of this replica's history. Above its base, the log has that.
+  Spans wanted;  // Deleted here, and to be taken back from the peer, though the base does not rise.
   std::vector<FileRef> damaged;
   Instant logged_through;        // It has every entry that was logged up to here.
   bool log_has_entries = false;  // Rejected records, in batches that are beneath the peer's base.
@@ -23,6 +24,7 @@ struct Losses {
 };
 
 struct MergePlan {
+  bool rises = false;
   Spans kept;
   std::vector<FileRef> sound;    // Of this replica, oldest first. They stay as they are.
   std::vector<FileRef> damaged;  // Those of the goal, and any that were found beside them.
@@ -39,8 +41,8 @@ struct MergePlan {
   Spans better_elsewhere;  // Another peer that keeps some of this would leave less missing.
 };
 
-// Blocks. Fails as `invalid` if rejected records would have to change blocks, since they lie in no
-// span of time. Fails as `unavailable` if an error of the disk, which may pass, would cause a loss.
+// Blocks. Fails as `unavailable` if something sound would be lost, or something that the disk will
+// not read for now.
 Result<MergePlan> plan_merge(const Tree& own, const MergeGoal& goal);
 
 }  // namespace freezeframe::storage

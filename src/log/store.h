@@ -105,7 +105,8 @@ class Store {
   // A config has committed. Its settings count at once, though its cuts may never be held.
   virtual void learn(const Settings& settings, const Nodes& peers) = 0;
 
-  virtual Keeping keeping() const = 0;
+  // `committed` may show that more of the log is final than the store knows by itself.
+  virtual Keeping keeping(const Config* committed = nullptr) const = 0;
 
   // The first `count` batches of the stream are held and delivered, so their verdicts are final.
   virtual void deliver(StreamId stream, std::uint64_t count) = 0;
@@ -142,8 +143,9 @@ class Store {
   virtual void copy_base(NodeId from, const Config* committed = nullptr) = 0;
   virtual bool copying() const = 0;
 
-  // The same, for a held span that the peer keeps and this replica lacks.
-  virtual void copy_holds(NodeId from) = 0;
+  // Merges in what the peer has of these spans, and leaves the base where it is. The peer is asked
+  // to raise its own as far as that needs, but not past `peer_through`.
+  virtual void copy_spans(NodeId from, std::vector<Hold> spans, Instant peer_through) = 0;
 };
 
 }  // namespace freezeframe

@@ -254,6 +254,7 @@ bool HostedGroup::lacks(Life life) const {
 bool HostedGroup::may_rest() const {
   if (phase_ != Phase::running) return phase_ == Phase::deleted;
   CHECK(parts_, "a running group has its parts");
+  if (parts_->replica.state().has_left) return false;
   const Config* config = parts_->replica.state().latest();
   return config == nullptr || (config->finished() && config->next_roster.empty());
 }

@@ -153,15 +153,18 @@ class StoredHistory final : public History {
     copier_.set_peers(peers);
   }
 
-  Keeping keeping() const override {
+  Keeping keeping(const Config* committed) const override {
     const Instant expiry = retention_.expiry(std::max(holdings_.below_frontier(), base()));
-    return {compactor_.settings_in_force(),
-            without(retention_.holds(), holdings_.base->kept_with_late_view()),
-            horizon() > expiry ? horizon_less_older_spans() : beginning_of_time};
+    const Spans in_force = either(retention_.holds(), {{expiry, end_of_time}});
+    const Spans whole = holdings_.base->kept_with_late_view();
+    return {compactor_.settings_in_force(), without(retention_.holds(), whole),
+            horizon() > expiry ? horizon_less_older_spans() : beginning_of_time,
+            Inventory{expiry, horizon(), holdings_.whole_through(committed),
+                      without(in_force, holdings_.base->kept), without(in_force, whole)}};
   }
 
   // One that was away while the retention was short has its peers' horizon, and its own spans
-  // beneath that. They must count, or a newcomer or a backup would copy a peer that lacks them.
+  // beneath that. They must count, or a backup would copy a peer that lacks them.
   Instant horizon_less_older_spans() const {
     const Spans older = without(common(holdings_.base->kept, {{beginning_of_time, horizon()}}),
                                 retention_.spans_for_holds());
@@ -201,9 +204,11 @@ class StoredHistory final : public History {
     return holdings_.index[stream].base.count;
   }
   void copy_base(NodeId from, const Config* committed) override {
-    copier_.copy_base(from, true, holdings_.whole_through(committed));
+    copier_.catch_up(from, holdings_.whole_through(committed));
   }
-  void copy_holds(NodeId from) override { copier_.copy_base(from, false, settled()); }
+  void copy_spans(NodeId from, Spans spans, Instant peer_through) override {
+    copier_.fill(from, std::move(spans), peer_through);
+  }
   bool copying() const override { return copier_.copying(); }
 
   void query(Query query, Done<QueryAnswer> done) override {

@@ -84,6 +84,15 @@ struct Lacking {
 
 // ---- Between replicas ----
 
+// Exactly what a replica has of the holds and the retention. The lists are nearly always empty.
+struct Inventory {
+  Instant expiry = beginning_of_time;   // The retention starts here, by its count.
+  Instant horizon = beginning_of_time;  // It has every late record that was logged after this.
+  Instant through = end_of_time;        // It can vouch for nothing later.
+  std::vector<Hold> without_records;
+  std::vector<Hold> without_late_view;  // Those, and spans of which it has only the saved records.
+};
+
 // What a replica's history says of the holds.
 struct Keeping {
   std::uint64_t settings_version = 0;  // It will delete nothing more by earlier ones.
@@ -91,6 +100,7 @@ struct Keeping {
   // Its horizon, less the length of any older spans that it has beside its holds, while that is
   // past what the retention would now let go.
   Instant short_until = beginning_of_time;
+  std::optional<Inventory> inventory;  // A release up to 0.6.0 gives none.
 };
 
 // What a peer's monotonic clock has at least come to, by its last Hello.
@@ -132,6 +142,7 @@ struct Hello {
   std::vector<Reprieve> reprieves;
   Instant recalled_ceiling = beginning_of_time;  // If it has none: as an earlier process left it.
   bool knows_given_way = false;                  // See `gives_way_across_groups`.
+  bool has_left = false;  // R3. It is in no roster, and only offers what it keeps.
 };
 
 // Also a replica's ack to a writer.

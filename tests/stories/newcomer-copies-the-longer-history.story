@@ -20,4 +20,4 @@ replace A D
 run 500ms
 heal
 expect roster DBC
-deny expired D ago=7000ms for=10ms
+expect keeps-all D within=10ms

@@ -347,7 +347,7 @@ TEST_F(LostHold, StrandsNoReplicaWhoseNewcomerIsAsFarBehind) {
 TEST_F(LostHold, ComesBackFromAPeer) {
   ASSERT_FALSE(has_event(loser));
   live(keeper, 1s);
-  loser->copy_holds(keeper.node);
+  loser->copy_spans(keeper.node, {event}, end_of_time);
   loser.run_with({&keeper}, 1s);
   loser.restart();
   EXPECT_TRUE(loser->keeping().lacking.empty());

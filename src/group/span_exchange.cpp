@@ -1,0 +1,170 @@
+#include "group/span_exchange.h"
+
+#include <algorithm>
+
+#include "group/timing.h"
+#include "log/spans.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+using storage::common;
+using storage::either;
+using storage::Spans;
+using storage::without;
+
+// What one replica has and another lacks.
+struct Surplus {
+  Spans records;
+  Spans late_view;
+
+  Spans all() const { return either(records, late_view); }
+};
+
+// An earlier release says only what it lacks of the holds, and where its horizon is.
+Inventory inventory_in(const Hello& hello) {
+  const Keeping keeping = hello.keeping.value_or(Keeping());
+  if (keeping.inventory) return *keeping.inventory;
+  Spans lacking = keeping.lacking;
+  if (keeping.short_until > beginning_of_time)
+    lacking = either(lacking, {{beginning_of_time, keeping.short_until}});
+  return {.without_records = lacking, .without_late_view = lacking};
+}
+
+// A span that has outlived the retention by either's count is left out, unless it is held.
+Surplus surplus_of(const Hello& giver, const Hello& taker, const Config& config) {
+  const Inventory has = inventory_in(giver);
+  const Inventory lacks = inventory_in(taker);
+  if (lacks.without_late_view.empty()) return {};
+  const Spans offered = common(either(config.settings.holds, {{has.expiry, end_of_time}}),
+                               {{beginning_of_time, has.through}});
+  Surplus surplus{without(common(offered, lacks.without_records), has.without_records)};
+  // Otherwise neither has the late records that were logged in between.
+  if (has.through >= lacks.horizon)
+    surplus.late_view = without(common(offered, lacks.without_late_view), has.without_late_view);
+  return surplus;
+}
+
+// Every replica fetches the holds. Any other span had outlived the retention of its day, and a
+// replica that deleted it may have needed the room. So that moves only where a copy would be lost:
+// to a replica that takes another's place, and from one that has left.
+Spans spans_to_fetch(const Hello& giver, const Hello& taker, bool taker_is_new,
+                     const Config& config) {
+  const Spans spans = surplus_of(giver, taker, config).all();
+  const bool can_take_all = taker.keeping && taker.keeping->inventory;
+  if (spans.empty() || giver.has_left ||
+      (taker_is_new && can_take_all && giver.verified && !giver.full)) {
+    return spans;
+  }
+  return common(spans, storage::merged(config.settings.holds));
+}
+
+std::uint64_t settings_of(const Hello& hello) {
+  return hello.keeping ? hello.keeping->settings_version : 0;
+}
+
+}  // namespace
+
+// A peer that stays counts for the holds while it is down, since it may have the only copy. One
+// whose disk is not intact does not, and one of an earlier release cannot tell.
+bool may_lack_a_span(const ReplicaState& state, const PeerTable& peers, NodeId node,
+                     const Config& config, Now now) {
+  const Hello own = peers.own_hello();
+  const auto word_of = [&](NodeId each) {
+    return each == state.self ? &own : peers.last_hello(each);
+  };
+  const Hello* subject = word_of(node);
+  // Until then it may yet take a base.
+  if (subject == nullptr || (subject != &own && !subject->intact)) return true;
+  if (!subject->keeping) return false;
+  if (settings_of(*subject) < config.settings.version) return true;
+  if (inventory_in(*subject).without_late_view.empty()) return false;
+  const bool lacks_a_hold = !subject->keeping->lacking.empty();
+  return std::ranges::any_of(config.replicas(), [&](NodeId other) {
+    const bool is_up = other == state.self || peers.is_up(other, now);
+    const bool leaves = !config.next_roster.empty() && !contains(config.next_roster, other);
+    if (other == node || (!is_up && (leaves || !lacks_a_hold))) return false;
+    const Hello* word = word_of(other);
+    if (word == nullptr) return contains(config.roster, other);
+    if (!word->intact || !word->keeping) return false;
+    if (settings_of(*word) != settings_of(*subject)) return lacks_a_hold || word->verified;
+    return !spans_to_fetch(*word, *subject, is_up, config).empty();
+  });
+}
+
+void SpanExchange::on_leavers_hello(NodeId from, const Hello& hello, Now now) {
+  leavers_[from] = {hello, now.steady};
+}
+
+void SpanExchange::on_turn(Now now) {
+  if (now.steady < look_at_ || !state_.committed || state_.store.copying()) return;
+  std::erase_if(leavers_, [&](const auto& each) {
+    return now.steady >= each.second.heard_at + timing::presence;
+  });
+  const bool copies = state_.has_left ? prepare_to_hand_over(now) : fetch_a_span(now);
+  look_at_ = now.steady + (copies ? timing::copy_spans_every : timing::heartbeat);
+}
+
+bool SpanExchange::fetch_a_span(Now now) {
+  if (!state_.working() && (!state_.offered || !state_.holds_cuts(*state_.offered))) return false;
+  const Config& config = *state_.committed;
+  const Hello own = peers_.own_hello();
+  const bool is_new = !own.intact || !contains(config.roster, state_.self);
+  std::vector<std::tuple<NodeId, Spans, Instant>> offers;
+  const auto consider = [&](NodeId node, const Hello& hello) {
+    if (!hello.keeping || settings_of(hello) != settings_of(own)) return;
+    const Spans spans = spans_to_fetch(hello, own, is_new, config);
+    // One that has left has no frontier to which it could raise its base.
+    if (!spans.empty())
+      offers.emplace_back(node, spans, hello.has_left ? spans.back().to : end_of_time);
+  };
+  for (const NodeId node : config.replicas()) {
+    if (peers_.is_up(node, now) && peers_.last_hello(node)->verified)
+      consider(node, *peers_.last_hello(node));
+  }
+  for (const auto& [node, leaver] : leavers_) consider(node, leaver.hello);
+  if (offers.empty()) return false;
+  auto& [source, spans, through] = offers[copies_++ % offers.size()];
+  state_.store.copy_spans(source, std::move(spans), through);
+  return true;
+}
+
+// A peer can copy only what is beneath the base. Catching up with its base puts the log there.
+bool SpanExchange::prepare_to_hand_over(Now now) {
+  const Hello own = peers_.own_hello();
+  Nodes takers;
+  for (const NodeId node : state_.committed->roster) {
+    const Hello* hello = peers_.last_hello(node);
+    if (peers_.is_up(node, now) && hello->verified &&
+        !surplus_of(own, *hello, *state_.committed).all().empty() &&
+        state_.store.base() < std::min(inventory_in(own).through, inventory_in(*hello).horizon)) {
+      takers.push_back(node);
+    }
+  }
+  if (takers.empty()) return false;
+  state_.store.copy_base(takers[copies_++ % takers.size()], &*state_.committed);
+  return true;
+}
+
+// A Hello from before this replica left does not count. Its sender may have left first, and have
+// erased its copy because this one had it.
+bool SpanExchange::has_handed_over() const {
+  if (state_.store.blank()) return true;
+  const Config& config = *state_.committed;
+  const Hello own = peers_.own_hello();
+  std::optional<Surplus> only_here;
+  for (const NodeId node : config.roster) {
+    const Hello* hello = peers_.last_hello(node);
+    if (hello == nullptr || !hello->intact || hello->committed < config.term ||
+        (hello->keeping && settings_of(*hello) != config.settings.version)) {
+      continue;
+    }
+    const Surplus surplus = surplus_of(own, *hello, config);
+    only_here = only_here ? Surplus{common(only_here->records, surplus.records),
+                                    common(only_here->late_view, surplus.late_view)}
+                          : surplus;
+  }
+  return only_here && only_here->all().empty();
+}
+
+}  // namespace freezeframe::protocol
