@@ -17,6 +17,9 @@ A merge whose digests differ now fails, where it used to end in a swap.
 The swap was also the quick way for a newcomer, and three things keep the merge as quick. A peer's index is used as it is when its children are the ones that are here. What is known to be complete is remembered from one offer to the next.
 And the size of a tree that equals the peer's is not counted again. Without the last two, each round would read every index of a long history while the peer's log moved on. That is reasoning: no history of weeks was tried.
 
+**The chase had a second cause.** With the fill alone, 12 of 107 seeds of `wiped-replica-has-the-holds-before-it-counts` stalled. A third replica was asking the same peer every 2 s, and each ask pinned the peer's base for the very second in which the first wanted it raised.
+A fill or a repair fetches no batches, so it now pins nothing. And a peer that is raising its base says so, where its silence used to look like death.
+
 **What remains of the swap.** An archive's blocks hold rejected records, which belong to a batch and not to a span of time. Two histories agree on those only between cuts that both have, and the only cuts that they surely share are the two ends.
 So `plan_one_gap` plans one gap from end to end. Finding nearer cuts would need the peer's indexes before the plan, and archives of one release are cut alike anyway.
 

@@ -11,7 +11,7 @@ import numpy.typing as npt
 
 from . import _native
 from .catalog import as_array
-from .channels import Channel, channel_of, dtype_of, pack
+from .channels import Channel, channel_of, counts_channel_of, dtype_of, pack
 from .errors import Invalid, Rejected
 from .forks import OfThisProcess
 from .instants import Instant, each_to_nanos, to_nanos
@@ -54,6 +54,12 @@ Cause = Union[Receipt, Picture, str]
 _NO_CAUSES: tuple[Cause, ...] = ()
 
 
+def _tokens_of(causes: Iterable[Cause]) -> list[str]:
+    if isinstance(causes, (str, Receipt, Picture)):
+        raise TypeError("causes is a list of receipts, pictures or tokens")
+    return [cause if isinstance(cause, str) else cause.token for cause in causes]
+
+
 def _implied_channel(name: str, value: Any) -> Channel:
     """As for the `write` command: a plain number is a float64."""
     if np.asarray(value).dtype.kind == "U":
@@ -86,16 +92,25 @@ class Writer:
     def declare(
         self, sensors: str | Sequence[str], channels: Mapping[str, npt.DTypeLike], *,
         rate: float = 0, tags: Mapping[str, str] | None = None,
-        units: Mapping[str, str] | None = None
+        units: Mapping[str, str] | None = None,
+        scales: Mapping[str, float | tuple[float, float]] | None = None
     ) -> None:
-        """Registers sensors with typed channels, such as {"hz": "float32", "open": bool}."""
-        typed = [channel_of(name, dtype) for name, dtype in channels.items()]
-        if strays := set(units or ()) - set(channels):
-            raise Invalid(f"there is a unit for {sorted(strays)}, but no such channel")
+        """Registers sensors with typed channels, such as {"hz": "float32", "open": bool}.
+
+        `scales` gives an int16 or int32 channel its scale, or its scale and offset. Such a channel
+        is written as counts, and read in its unit.
+        """
+        scalings = {name: given if isinstance(given, tuple) else (given, 0.0)
+                    for name, given in (scales or {}).items()}
+        typed = [(counts_channel_of if name in scalings else channel_of)(name, dtype)
+                 for name, dtype in channels.items()]
+        for fact, named in (("unit", set(units or ())), ("scale", set(scalings))):
+            if strays := named - set(channels):
+                raise Invalid(f"there is a {fact} for {sorted(strays)}, but no such channel")
         names = [sensors] if isinstance(sensors, str) else list(sensors)
         if not self._sensors.keys().isdisjoint(names):  # Its sensor may just have been renamed.
             self._native.fetch_catalog()
-        self._declare(names, typed, rate, tags, units)
+        self._declare(names, typed, rate, tags, units, scalings)
 
     def append(
         self, sensor: str, values: Mapping[str, Any], *, time: Instant | None = None,
@@ -106,10 +121,7 @@ class Writer:
         if sensor not in self._current:
             self._take_on([sensor], values)
         sensor_id, dtype = self._sensors[sensor]
-        if isinstance(causes, str):
-            raise TypeError("causes is a list of receipts, pictures or tokens")
-        tokens = None if causes is _NO_CAUSES else [
-            cause if isinstance(cause, str) else cause.token for cause in causes]
+        tokens = None if causes is _NO_CAUSES else _tokens_of(causes)
         nanos = None if time is None else to_nanos(time, self._zone)
         receipt = self._native.append_plain(sensor_id, nanos, values, tokens)
         if receipt is None:  # Some value needs converting, or refusing.
@@ -119,13 +131,14 @@ class Writer:
 
     def append_many(
         self, sensors: str | Sequence[str], values: Mapping[str, npt.ArrayLike], *,
-        time: Instant | npt.ArrayLike | None = None
+        time: Instant | npt.ArrayLike | None = None, causes: Iterable[Cause] = _NO_CAUSES
     ) -> None:
         """Appends a record for each row of the arrays in `values`.
 
         `sensors` and `time` are each one for all rows, or one for each. The sensors must all have
-        the same channels.
+        the same channels. Every row is an effect of all the `causes`.
         """
+        tokens = _tokens_of(causes)
         names = [sensors] if isinstance(sensors, str) else sensors
         if len(names) == 0:
             return
@@ -140,7 +153,7 @@ class Writer:
             times = each_to_nanos(time, self._zone)
             if times.shape != ids.shape:
                 raise Invalid(f"there are {len(times)} times for {len(ids)} records")
-        self._native.append_many(ids, times, pack(values, dtype, len(ids)))
+        self._native.append_many(ids, times, pack(values, dtype, len(ids)), tokens)
 
     def flush(self) -> None:
         """Waits for every verdict. Raises Rejected if any since the last flush is a rejection."""
@@ -172,9 +185,11 @@ class Writer:
 
     def _declare(
         self, names: list[str], channels: list[Channel], rate: float = 0,
-        tags: Mapping[str, str] | None = None, units: Mapping[str, str] | None = None
+        tags: Mapping[str, str] | None = None, units: Mapping[str, str] | None = None,
+        scales: dict[str, tuple[float, float]] | None = None
     ) -> None:
-        declared = self._native.declare(names, channels, dict(tags or {}), rate, dict(units or {}))
+        declared = self._native.declare(names, channels, dict(tags or {}), rate, dict(units or {}),
+                                        scales or {})
         ids = as_array(declared, np.uint32)
         dtype = dtype_of(channels)
         self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))

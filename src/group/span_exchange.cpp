@@ -97,12 +97,15 @@ void SpanExchange::on_leavers_hello(NodeId from, const Hello& hello, Now now) {
 }
 
 void SpanExchange::on_turn(Now now) {
-  if (now.steady < look_at_ || !state_.committed || state_.store.copying()) return;
+  if (!state_.committed || state_.store.copying()) return;
+  // Nothing expires during a copy, so one that keeps failing must leave time for that.
+  if (std::exchange(copying_, false)) look_at_ = now.steady + timing::between_span_copies;
+  if (now.steady < look_at_) return;
   std::erase_if(leavers_, [&](const auto& each) {
     return now.steady >= each.second.heard_at + timing::presence;
   });
-  const bool copies = state_.has_left ? prepare_to_hand_over(now) : fetch_a_span(now);
-  look_at_ = now.steady + (copies ? timing::copy_spans_every : timing::heartbeat);
+  copying_ = state_.has_left ? prepare_to_hand_over(now) : fetch_a_span(now);
+  look_at_ = now.steady + timing::heartbeat;
 }
 
 bool SpanExchange::fetch_a_span(Now now) {

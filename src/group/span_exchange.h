@@ -35,6 +35,7 @@ class SpanExchange {
   const PeerTable& peers_;
   std::map<NodeId, Leaver> leavers_;
   Uptime look_at_ = long_ago;
+  bool copying_ = false;
   std::size_t copies_ = 0;  // Peers take turns, since the files of one may be damaged.
 };
 

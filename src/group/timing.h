@@ -107,7 +107,7 @@ constexpr int jump_outlasted = 10;
 constexpr Duration jump_waited_out = 2s;
 
 // Between two tries to copy a span from a peer.
-constexpr Duration copy_spans_every = 2s;
+constexpr Duration between_span_copies = 1s;
 
 // A turn that comes later than it was due by more than this means that the process was paused.
 constexpr Duration turn_slack = 300us;

@@ -121,6 +121,8 @@ Uptime Copier::on_turn(Now now) {
     if (!download_) break;
     if (std::optional<AskChunk> ask = download_->on_turn(now)) {
       ask->base = least_useful_base();
+      ask->can_wait = true;
+      ask->needs_no_batches = copy_ && copy_->purpose != Purpose::catch_up;
       serial_ = download_->next_serial();
       send_(peer_of(download_->peer()), *ask);
     }

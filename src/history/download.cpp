@@ -9,6 +9,10 @@ void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
       chunk.offset != ask_.offset || (ask_.file != current_base && chunk.file != ask_.file)) {
     return;
   }
+  if (chunk.rising) {
+    if (waits_++ < timing::waits_for_a_base_max) unanswered_ = 0;
+    return;
+  }
   if (chunk.bytes.empty() || chunk.file_size > size_max_ ||
       bytes_.size() + chunk.bytes.size() > chunk.file_size) {
     state_ = State::missing;

@@ -36,6 +36,7 @@ class Download {
   State state_ = State::running;
   Bytes bytes_;
   Uptime due_ = long_ago;
+  unsigned waits_ = 0;
   unsigned unanswered_ = 0;
 };
 

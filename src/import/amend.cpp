@@ -61,18 +61,19 @@ bool agree_in(std::span<const std::pair<std::uint32_t, std::uint32_t>> pairs, co
 // thing by it: volts for kilovolts, or degrees for radians. The channels fit in all else.
 Result<> check_units_are_known(const Recording& recording, const Sensor& sensor) {
   std::unordered_map<std::string_view, std::string> units;
-  for (const Channel& channel : sensor.schema->channels) units[channel.name] = unit_label(channel);
+  for (const Channel& channel : sensor.schema->channels)
+    units[channel.name] = unit_label(channel.in_units());
   const auto describe = [](const std::string& unit) {
     return unit.empty() ? "has no unit" : fmt::format("is in '{}'", unit);
   };
   for (const Channel& channel : recording.sensor.channels) {
     const auto unit = units.find(channel.name);
-    if (unit == units.end() || unit->second == unit_label(channel)) continue;
+    if (unit == units.end() || unit->second == unit_label(channel.in_units())) continue;
     return fail(ErrorCode::invalid,
                 "{}: its channel '{}' {}, and that of sensor '{}' {}. An amendment cannot be "
                 "undone: give --same-units if the file's values are in the sensor's units",
-                recording.origin, channel.name, describe(unit_label(channel)), sensor.name,
-                describe(unit->second));
+                recording.origin, channel.name, describe(unit_label(channel.in_units())),
+                sensor.name, describe(unit->second));
   }
   return {};
 }
@@ -239,7 +240,7 @@ class Amendment {
     }
     const Result<> kept = finder_->check_is_kept(first, last);
     if (!kept) return fail(kept.error().code, "{}: {}", recording.origin, kept.error().message);
-    if (known != nullptr && !options_.true_times) TRY(check_clock(recording, *known, last));
+    if (known != nullptr) TRY(check_clock(recording, *known, last));
     report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
                              recording.size(), formats::count_shared_times(recording), first,
                              last});
@@ -254,6 +255,15 @@ class Amendment {
     if (correction < far_correction) return {};
     const StoredRows rows = TRY(finder_->find(recording, RowsByTime(recording), sensor.id));
     if (rows.found + rows.unseen == recording.size()) return {};
+    if (rows.follow_records) {
+      return fail(
+          ErrorCode::invalid,
+          "{}: its rows have the times and values of records of sensor '{}', so it has that "
+          "sensor's clock, which is off by {}, and not true times. Await the gateway's "
+          "backlog, or load an archive",
+          recording.origin, sensor.name, describe_duration(correction));
+    }
+    if (options_.true_times) return {};
     return fail(ErrorCode::invalid,
                 "{}: the clock of sensor '{}' is off by {}, and rows are not corrected. An "
                 "amendment cannot be undone: give --true-times if the file has a right clock's "
@@ -313,7 +323,8 @@ class Amendment {
   }
 
   ReadOptions patient() const {
-    return {.wait = Admin::default_patience + dataset().lateness + dataset().max_skew};
+    return {.wait = Admin::default_patience + dataset().lateness + dataset().max_skew,
+            .counts = true};
   }
 
   Result<> mark_stored(Cursor& cursor) {

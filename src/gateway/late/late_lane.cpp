@@ -287,7 +287,7 @@ void LateLane::hand_to_writer(const Item& item) {
   RARE_PATH("gateway: a standby hands a record to the writer");
   handed_.push_back({offer.key,
                      offer.time,
-                     offer.flags & ~(flag::corrected | unjudged),
+                     offer.flags & ~(flag::corrected | unjudged | came_before_due),
                      {offer.values.begin(), offer.values.end()},
                      {offer.causes.begin(), offer.causes.end()}});
 }
@@ -367,7 +367,7 @@ void LateLane::on_message(GroupId from, const KeyMessage& message) {
 Uptime LateLane::on_turn() {
   Uptime next = deferred_.empty() || retry_at_ <= context_.now.steady ? never : retry_at_;
   if (lookup_.idle() && !doubtful_.empty()) {
-    const bool due = context_.now.steady >= ask_at_ || context_.is_script() ||
+    const bool due = context_.now.steady >= ask_at_ || context_.policy.has_callers ||
                      doubtful_.bytes() >= verdicts_bytes_max;
     if (due) start_lookup();
     if (!due) next = std::min(next, ask_at_);
@@ -402,7 +402,7 @@ void LateLane::start_lookup() {
     std::vector<Key> keys;
     for (std::size_t nth = 0; nth < asked_; ++nth) {
       doubtful_.parcels()[nth].records->for_each(
-          [&](const Offer& offer, Instant, std::uint32_t) { keys.push_back(offer.key); });
+          [&](const Offer& offer, Instant, std::uint32_t) { add_keys_of(offer, keys); });
     }
     lookup_.ask(std::move(keys), scope);
   }
