@@ -25,10 +25,17 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   if (ask.file == current_base) {
     // The peer could not take this base, and pinning it would keep it from rising. The peer's own
     // stands while it asks again.
-    if (ask.base > holdings_.base->at()) return compactor_.raise_to(ask.base);
+    if (ask.base > holdings_.base->at()) {
+      compactor_.raise_to(ask.base);
+      if (ask.can_wait && ask.base <= holdings_.below_frontier())
+        send_(from, FileChunk{.serial = ask.serial, .rising = true});
+      return;
+    }
     // A base that is not pinned would have moved on by the end of the copy. The peer asks again.
-    if (!pins_base(now) && now.steady < pinned_until_ + timing::pin_rest) return;
-    if (!pins_base(now)) pinned_until_ = now.steady + timing::pin_time;
+    if (!ask.needs_no_batches && !pins_base(now)) {
+      if (now.steady < pinned_until_ + timing::pin_rest) return;
+      pinned_until_ = now.steady + timing::pin_time;
+    }
     waiting_[from] = ask;
   } else if (ask.file == offer_name_) {
     send_base(from, ask);
