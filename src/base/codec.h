@@ -9,9 +9,11 @@
 // struct may gain fields, and a variant alternatives, at the end and nowhere else.
 #pragma once
 
+#include <array>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <optional>
+#include <utility>
 #include <variant>
 
 #include "base/bytes.h"
@@ -47,6 +49,7 @@ struct Splice {
 class Writer {
  public:
   // Given `splices`, it adds long SharedBytes to those in place of copying them.
+  // NOLINTNEXTLINE(*-member-init): what is staged is written before it is read.
   explicit Writer(Bytes& out, std::vector<Splice>* splices = nullptr)
       : out_(out), splices_(splices) {}
 
@@ -55,53 +58,78 @@ class Writer {
 
   template <class T>
   void put(const T& value) {
-    if constexpr (Scalar<T>) {
-      put_raw(&value, sizeof value);
-    } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      put_shared(value);
-    } else if constexpr (List<T>) {
-      put_list(std::span(value.data(), value.size()));
-    } else if constexpr (is_a<T, std::optional>) {
-      put(value.has_value());
-      if (value) put(*value);
-    } else if constexpr (is_a<T, std::variant>) {
-      put(static_cast<std::uint8_t>(value.index()));
-      std::visit([this](const auto& alternative) { this->put(alternative); }, value);
-    } else {
-      const std::size_t start = out_.size();
-      put(std::uint32_t{0});
-      const std::size_t before = size();
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
-      store(&out_[start], static_cast<std::uint32_t>(size() - before));
-    }
+    stage(value);
+    unstage();
   }
 
  private:
+  // Growing a vector costs a call, which is far more than storing a number does.
+  static constexpr std::size_t staged_max = 512;
+
+  std::size_t end() const { return out_.size() + staged_size_; }
+
   template <class T>
-  void put_list(std::span<const T> items) {
-    put(static_cast<std::uint32_t>(items.size()));
+  void stage(const T& value) {
     if constexpr (Scalar<T>) {
-      put_raw(items.data(), items.size_bytes());
+      if (staged_size_ + sizeof value > staged_max) unstage();
+      store(staged_.data() + staged_size_, value);
+      staged_size_ += sizeof value;
+    } else if constexpr (std::is_same_v<T, SharedBytes>) {
+      stage_shared(value);
+    } else if constexpr (List<T>) {
+      stage_list(std::span(value.data(), value.size()));
+    } else if constexpr (is_a<T, std::optional>) {
+      stage(value.has_value());
+      if (value) stage(*value);
+    } else if constexpr (is_a<T, std::variant>) {
+      stage(static_cast<std::uint8_t>(value.index()));
+      std::visit([this](const auto& alternative) { this->stage(alternative); }, value);
     } else {
-      for (const T& item : items) put(item);
+      const std::size_t start = end();
+      stage(std::uint32_t{0});
+      const std::size_t before = end() + spliced_;
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->stage(field); });
+      store(start < out_.size() ? &out_[start] : staged_.data() + (start - out_.size()),
+            static_cast<std::uint32_t>(end() + spliced_ - before));
     }
   }
 
-  void put_shared(const SharedBytes& bytes) {
-    if (splices_ == nullptr || bytes.size() < Splice::size_min) return put_list(bytes.span());
-    put(static_cast<std::uint32_t>(bytes.size()));
-    splices_->push_back({out_.size(), bytes});
+  template <class T>
+  void stage_list(std::span<const T> items) {
+    stage(static_cast<std::uint32_t>(items.size()));
+    if constexpr (Scalar<T>) {
+      stage_bytes({reinterpret_cast<const std::uint8_t*>(items.data()), items.size_bytes()});
+    } else {
+      for (const T& item : items) stage(item);
+    }
+  }
+
+  void stage_shared(const SharedBytes& bytes) {
+    if (splices_ == nullptr || bytes.size() < Splice::size_min) return stage_list(bytes.span());
+    stage(static_cast<std::uint32_t>(bytes.size()));
+    splices_->push_back({end(), bytes});
     spliced_ += bytes.size();
   }
 
-  void put_raw(const void* data, std::size_t size) {
-    const auto* bytes = static_cast<const std::uint8_t*>(data);
-    out_.insert(out_.end(), bytes, bytes + size);
+  void stage_bytes(ByteSpan bytes) {
+    if (staged_size_ + bytes.size() > staged_max) {
+      unstage();
+      out_.insert(out_.end(), bytes.begin(), bytes.end());
+    } else {
+      std::ranges::copy(bytes, staged_.data() + staged_size_);
+      staged_size_ += bytes.size();
+    }
+  }
+
+  [[gnu::noinline]] void unstage() {
+    out_.insert(out_.end(), staged_.data(), staged_.data() + std::exchange(staged_size_, 0));
   }
 
   Bytes& out_;
   std::vector<Splice>* splices_;
   std::size_t spliced_ = 0;
+  std::size_t staged_size_ = 0;
+  std::array<std::uint8_t, staged_max> staged_;  // These follow `out`, within one `put`.
 };
 
 // Safe on any bytes. After the first fault it reads zeros, and `ok` is false.

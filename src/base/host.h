@@ -116,6 +116,10 @@ class File {
   // Returns how many bytes were read, which falls short only at the end of the file.
   virtual Result<std::size_t> read(std::uint64_t offset, std::span<std::uint8_t> into) = 0;
   virtual Result<> write(std::uint64_t offset, ByteSpan bytes) = 0;
+  virtual Result<> write_both(std::uint64_t offset, ByteSpan first, ByteSpan second) {
+    const Result<> written = write(offset, first);
+    return written && !second.empty() ? write(offset + first.size(), second) : written;
+  }
   virtual Result<> sync() = 0;
   virtual Result<std::uint64_t> size() = 0;
 

@@ -1,6 +1,7 @@
 // W1 to W3: how much of each stream the replicas are known to hold alike.
 #pragma once
 
+#include "base/few.h"
 #include "group/state.h"
 
 namespace freezeframe::protocol {
@@ -34,14 +35,14 @@ class Agreement {
   struct Source {
     NodeId node{};
     Term term;
-    std::vector<Claims> streams;  // By id.
+    Few<Claims, 2> streams;  // By id.
     bool waits = false;
   };
 
   void compare(Claims& claims, BatchSum& claim);
 
   ReplicaState& state_;
-  std::vector<Source> sources_;
+  Few<Source, 3> sources_;
   Term without_sums_in_;
   std::uint64_t rewinds_ = 0;
 };

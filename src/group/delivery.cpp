@@ -112,8 +112,7 @@ Pace::Advice Delivery::advance() {
 void Delivery::raise_frontier() {
   const Config& config = *state_.current;
   const bool new_term = std::exchange(delivered_term_, config.term) != config.term;
-  if (new_term)
-    std::erase_if(delivered_, [&](const auto& each) { return !config.find(each.first); });
+  if (new_term) erase_where(delivered_, [&](const auto& each) { return !config.find(each.first); });
   holds_undelivered_ = false;
   agreement_.advance();
   Instant agreed_seal = end_of_time;

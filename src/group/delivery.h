@@ -1,8 +1,7 @@
 // D3 to D6 and V1 to V5: this replica's row and view, and what the rows show to be delivered.
 #pragma once
 
-#include <map>
-
+#include "base/few.h"
 #include "group/agreement.h"
 #include "group/pace.h"
 
@@ -55,7 +54,7 @@ class Delivery {
   Pace pace_;
   Agreement agreement_;
   Row row_;
-  std::map<StreamId, std::uint64_t> delivered_;  // Of the streams in `delivered_term_`.
+  FewByKey<StreamId, std::uint64_t, 2> delivered_;  // Of the streams in `delivered_term_`.
   Term delivered_term_;
   Instant frontier_ = beginning_of_time;
   Instant late_frontier_ = beginning_of_time;

@@ -2,9 +2,9 @@
 // back, so the replicas share a ceiling that runs on monotonic time, and no wall clock passes it.
 #pragma once
 
-#include <map>
 #include <set>
 
+#include "base/few.h"
 #include "group/state.h"
 #include "group/witnesses.h"
 
@@ -106,7 +106,7 @@ class GroupClock {
   std::optional<Duration> highest_recalled() const;
 
   const ReplicaState& state_;
-  std::map<NodeId, Reading> readings_;
+  FewByKey<NodeId, Reading, 2> readings_;
   Now now_{beginning_of_time, long_ago};
   std::optional<Duration> ceiling_;  // An offset.
   Uptime passed_since_ = never;      // Two clocks have been past the ceiling since then,

@@ -40,7 +40,7 @@ Pace::Advice Pace::review(const Row& mine) {
   const Nodes replicas = state_.current->replicas();
   if (term_ != mine.epoch.term) {
     term_ = mine.epoch.term;
-    std::erase_if(runners_, [&](const auto& entry) { return !contains(replicas, entry.first); });
+    erase_where(runners_, [&](const auto& entry) { return !contains(replicas, entry.first); });
     for (auto& [node, runner] : runners_) runner.target.clear();  // Its streams have changed.
   }
   Advice advice;

@@ -1,8 +1,7 @@
 // V4: who keeps up, and so who should be a member. This is policy; any majority would be safe.
 #pragma once
 
-#include <map>
-
+#include "base/few.h"
 #include "group/state.h"
 #include "group/timing.h"
 
@@ -62,7 +61,7 @@ class Pace {
   Duration evict_after() const;
 
   const ReplicaState& state_;
-  std::map<NodeId, Runner> runners_;
+  FewByKey<NodeId, Runner, 3> runners_;
   Term term_;
   Duration usual_ack_time_ = timing::patience_min / 2;  // Of a majority, nine times in ten.
 };

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/few.h"
 #include "group/group_clock.h"
 #include "group/quorum.h"
 #include "group/silence.h"
@@ -100,7 +101,7 @@ class PeerTable {
   const ReplicaState& state_;
   const Silence& silence_;
   const GroupClock& clock_;
-  std::map<NodeId, Entry> entries_;
+  FewByKey<NodeId, Entry, 2> entries_;
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;
   std::map<Peer, Uptime> lags_until_;

@@ -35,7 +35,7 @@ void Publisher::follow(Peer writer, const Open& open, Now now) {
 }
 
 void Publisher::forget(Peer writer) {
-  std::erase_if(writers_, [&](const Writer& each) { return each.peer == writer; });
+  erase_where(writers_, [&](const Writer& each) { return each.peer == writer; });
 }
 
 std::optional<Peer> Publisher::writer_of(StreamId stream) const {
@@ -91,7 +91,7 @@ Uptime Publisher::on_turn(bool ask, Awaited awaited, Now now) {
 }
 
 void Publisher::tell_writers(const Row* row, bool new_epoch, const Awaited& awaited, Now now) {
-  std::erase_if(writers_, [&](const Writer& each) {
+  erase_where(writers_, [&](const Writer& each) {
     // One that has gone on by another connection may leave this one open.
     const Duration silence = now.steady - each.heard_at;
     return silence > timing::writer_lifetime ||

@@ -5,6 +5,7 @@
 // rows directly when that is too slow: in a new epoch, under suspicion, or for a waiting reader.
 #pragma once
 
+#include "base/few.h"
 #include "group/delivery.h"
 
 namespace freezeframe::protocol {
@@ -64,7 +65,7 @@ class Publisher {
 
   const ReplicaState& state_;
   const Delivery& delivery_;
-  std::vector<Writer> writers_;
+  Few<Writer, 2> writers_;
   Term config_told_;
   Epoch epoch_told_;
 

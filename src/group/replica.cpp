@@ -19,6 +19,7 @@ Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std
       next_turn_(now.steady) {}
 
 bool Replica::admits(Peer from, const Message& message, Now now) {
+  prefetch_whole(*this);
   if (outlived() || !lives_.admits(from, message, now)) return false;
   if (!stopped_) lives_.learn(from, message);
   const bool brings_data = std::get_if<Fetched>(std::get_if<GroupMessage>(&message.body)) ||

@@ -31,7 +31,7 @@ void Reprieves::count(const Stream& stream, const Prefix& appended, Duration sea
 }
 
 void Reprieves::forget_closed() {
-  std::erase_if(streams_, [this](const auto& entry) {
+  erase_where(streams_, [this](const auto& entry) {
     const Stream* stream = state_.current->find(entry.first);
     return stream == nullptr || stream->closed;
   });

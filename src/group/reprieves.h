@@ -6,8 +6,7 @@
 // passed on to a replica that was away.
 #pragma once
 
-#include <map>
-
+#include "base/few.h"
 #include "group/state.h"
 #include "wire/group_messages.h"
 
@@ -37,7 +36,7 @@ class Reprieves {
   };
 
   const ReplicaState& state_;
-  std::map<StreamId, Entry> streams_;
+  FewByKey<StreamId, Entry, 2> streams_;
 };
 
 }  // namespace freezeframe::protocol

@@ -1,6 +1,9 @@
 #include "group/row_tag.h"
 
-#include <openssl/evp.h>
+// The newer interface allocates twice for each hash, and takes several times as long on cold
+// caches.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
 
 #include <array>
 
@@ -21,7 +24,6 @@ struct Counts {
 
 // SHA-256 of the key and the row. So little of it is shown that it cannot be extended.
 RowTag tag_of(const Row& row, GroupId group, const RowKey& key) {
-  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   thread_local Bytes bytes;
   bytes.clear();
   codec::Writer writer(bytes);
@@ -40,9 +42,11 @@ RowTag tag_of(const Row& row, GroupId group, const RowKey& key) {
   }
   writer.put(row.sealed);
   writer.put(row.any_two);
-  std::array<std::uint8_t, EVP_MAX_MD_SIZE> digest{};
-  const int done = EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, sha256, nullptr);
-  CHECK(done == 1, "OpenSSL has SHA-256");
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256_CTX hash;
+  SHA256_Init(&hash);
+  SHA256_Update(&hash, bytes.data(), bytes.size());
+  SHA256_Final(digest.data(), &hash);
   return load<RowTag>(digest.data());
 }
 

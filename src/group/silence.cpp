@@ -23,7 +23,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
   if (std::exchange(was_working_, working) || working) worked_at_ = state_.running;
   const bool is_out = state_.running - worked_at_ > timing::outage;
 
-  std::erase_if(streams_, [&](const auto& entry) {
+  erase_where(streams_, [&](const auto& entry) {
     const Stream* stream = state_.current->find(entry.first);
     if (stream == nullptr || stream->closed) return true;
     // An outage starts each grace again. But a slow term does not excuse a writer that had missed

@@ -1,14 +1,33 @@
 // For how long each open stream has made no progress, in time that its writer can be blamed for.
 #pragma once
 
-#include <map>
-
+#include "base/few.h"
 #include "group/reprieves.h"
 #include "group/state.h"
 #include "group/timing.h"
 #include "wire/group_messages.h"
 
 namespace freezeframe::protocol {
+
+// What a replica has counted for one stream.
+struct StreamSilence {
+  struct Spell {
+    Duration length{};
+    Duration in_touch{};
+  };
+
+  std::uint64_t batches = 0;
+  std::uint64_t shown = 0;  // In a peer's row.
+  Spell spell;
+  Duration undelivered_for{};
+  bool stuck_by_own_fault = false;
+  std::optional<Duration> heard_at;  // In running time.
+
+  // A deaf writer is silent for as long as it has also held the frontier, or an effect.
+  std::optional<Duration> deaf_for;
+  Duration seal_age{};
+  Duration question_age{};
+};
 
 class Silence {
  public:
@@ -47,30 +66,13 @@ class Silence {
   Duration unheard_for(StreamId stream) const;
 
  private:
-  struct Spell {
-    Duration length{};
-    Duration in_touch{};
-  };
-
-  struct Entry {
-    std::uint64_t batches = 0;
-    std::uint64_t shown = 0;  // In a peer's row.
-    Spell spell;
-    Duration undelivered_for{};
-    bool stuck_by_own_fault = false;
-    std::optional<Duration> heard_at;  // In running time.
-
-    // A deaf writer is silent for as long as it has also held the frontier, or an effect.
-    std::optional<Duration> deaf_for;
-    Duration seal_age{};
-    Duration question_age{};
-  };
+  using Entry = StreamSilence;
 
   std::uint64_t most_shown(StreamId stream) const;
 
   const ReplicaState& state_;
   Reprieves reprieves_;
-  std::map<StreamId, Entry> streams_;
+  FewByKey<StreamId, Entry, 2> streams_;
   Duration counted_to_{};
   Duration worked_at_{};
   bool was_working_ = false;

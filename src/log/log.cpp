@@ -10,7 +10,7 @@ namespace {
 // Retention frees ten at once after a stall of four seconds, and new pages are costly.
 constexpr std::size_t spares_max = 10;
 
-// A longer body is cheaper to write with a system call of its own than to copy.
+// A longer body ends its system call, which is cheaper than to copy it.
 constexpr std::size_t copied_body_max = 8 << 10;
 
 // Each segment holds a file open, so those of a long log grow: one step for every 16 of them.
@@ -117,10 +117,7 @@ Result<> Log::perform(const Folder& folder, const std::vector<Write>& writes) {
       segment.file = TRY(folder.disk->create(segment.path));
       TRY(folder.disk->sync_folder(folder.path));
     }
-    TRY(segment.file->write(write->offset, write->bytes));
-    if (!write->tail.empty()) {
-      TRY(segment.file->write(write->offset + write->bytes.size(), write->tail.span()));
-    }
+    TRY(segment.file->write_both(write->offset, write->bytes, write->tail.span()));
     if (write + 1 == writes.end() || write[1].segment != write->segment) TRY(segment.file->sync());
   }
   return {};

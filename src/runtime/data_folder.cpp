@@ -62,6 +62,17 @@ class RealFile final : public File {
     return {};
   }
 
+  // If the one call falls short, the plain ones finish the work or find out why.
+  Result<> write_both(std::uint64_t offset, ByteSpan first, ByteSpan second) override {
+    const std::array pieces{iovec{const_cast<std::uint8_t*>(first.data()), first.size()},
+                            iovec{const_cast<std::uint8_t*>(second.data()), second.size()}};
+    const ssize_t put =
+        ::pwritev(file_.get(), pieces.data(), pieces.size(), static_cast<off_t>(offset));
+    if (put == std::ssize(first) + std::ssize(second)) return {};
+    if (put < 0 && errno != EINTR) return fail_errno("write", path_);
+    return File::write_both(offset, first, second);
+  }
+
   Result<> sync() override {
     if (!in_memory_ && ::fdatasync(file_.get()) != 0) return fail_errno("sync", path_);
     return {};

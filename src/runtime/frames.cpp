@@ -13,11 +13,17 @@ void empty_for_reuse(Bytes& bytes) {
   if (bytes.capacity() > 2 * chunk_size) bytes.shrink_to_fit();
 }
 
-// From this length on, a copy costs more than a second system call.
-constexpr std::size_t long_frame_size = 64 << 10;
+// From this length on, a copy costs more than finding memory for the frame before it has come.
+constexpr std::size_t long_frame_size = 16 << 10;
 
-// While frames are long, only so much is read before the next one's length is known.
-constexpr std::size_t head_size = 512;
+// No more than this is set aside for a frame whose length is not yet known.
+constexpr std::size_t guessed_size_max = 256 << 10;
+
+// Past a frame's end, so that a read which stops there shows that the socket is empty.
+constexpr std::size_t margin_size = 512;
+
+// A frame keeps the memory that it came in only if it fills one part in this many.
+constexpr std::size_t memory_per_byte_max = 4;
 
 }  // namespace
 
@@ -38,10 +44,18 @@ Result<std::size_t> FrameReader::frame_size(ByteSpan start) const {
 }
 
 std::span<std::uint8_t> FrameReader::room(std::span<std::uint8_t> common) {
-  if (capacity_ >= long_frame_size && size_ < capacity_) {
-    return {partial_.get() + size_, capacity_ - size_};
-  }
-  return size_ == 0 && recent_size_ >= long_frame_size ? common.first(head_size) : common;
+  if (capacity_ == 0 && recent_size_ >= long_frame_size)
+    grow_to(std::min(recent_size_ + recent_size_ / 2, guessed_size_max));
+  if (capacity_ < long_frame_size || size_ == capacity_) return common;
+  return {partial_.get() + size_, capacity_ - size_};
+}
+
+void FrameReader::grow_to(std::size_t capacity) {
+  // NOLINTNEXTLINE(*-avoid-c-arrays)
+  auto larger = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
+  std::copy_n(partial_.get(), size_, larger.get());
+  partial_ = std::move(larger);
+  capacity_ = capacity;
 }
 
 Result<> FrameReader::hand_over(ByteSpan frame, const Handler& handler) {
@@ -49,15 +63,11 @@ Result<> FrameReader::hand_over(ByteSpan frame, const Handler& handler) {
   return handler(FrameKind{frame[0]}, frame.subspan(frame_header_size));
 }
 
-// There is room past the frame's end, so that a read which stops there shows the socket is empty.
 void FrameReader::add_piece(ByteSpan piece, std::size_t frame_size) {
   const std::size_t needed = size_ + piece.size();
   if (needed > capacity_) {
-    capacity_ = std::min(frame_size + head_size, 4 * std::max(needed, recent_size_));
-    // NOLINTNEXTLINE(*-avoid-c-arrays)
-    auto larger = std::make_shared_for_overwrite<std::uint8_t[]>(capacity_);
-    std::copy_n(partial_.get(), size_, larger.get());
-    partial_ = std::move(larger);
+    grow_to(
+        std::min(frame_size + margin_size, memory_per_byte_max * std::max(needed, recent_size_)));
   }
   std::uint8_t* const end = partial_.get() + size_;
   if (piece.data() != end) std::ranges::copy(piece, end);
@@ -66,24 +76,26 @@ void FrameReader::add_piece(ByteSpan piece, std::size_t frame_size) {
 
 Result<> FrameReader::gather(ByteSpan& bytes, const Handler& handler) {
   while (true) {
-    const std::size_t size = TRY(frame_size({partial_.get(), size_}));
+    const std::size_t size =
+        size_ == 0 ? frame_header_size : TRY(frame_size({partial_.get(), size_}));
     if (size_ == size) break;
     if (bytes.empty()) return {};
     const ByteSpan piece = bytes.first(std::min(size - size_, bytes.size()));
     add_piece(piece, size);
     bytes = bytes.subspan(piece.size());
   }
-  gathered_ = SharedBytes(partial_, {partial_.get(), size_});
+  const SharedBytes frame(partial_, {partial_.get(), size_});
+  if (size_ >= capacity_ / memory_per_byte_max) gathered_ = frame;
   partial_.reset();
   size_ = capacity_ = 0;
-  Result<> handled = hand_over(gathered_.span(), handler);
+  Result<> handled = hand_over(frame.span(), handler);
   gathered_ = {};
   return handled;
 }
 
 Result<> FrameReader::feed(ByteSpan bytes, const Handler& handler) {
   const auto kept_alive = partial_;  // `bytes` may lie in it, and go on past its frame.
-  if (size_ > 0) TRY(gather(bytes, handler));
+  if (capacity_ > 0) TRY(gather(bytes, handler));
   while (!bytes.empty()) {
     const std::size_t size = TRY(frame_size(bytes));
     if (size > bytes.size()) {

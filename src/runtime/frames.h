@@ -28,14 +28,14 @@ struct Greeting {
   std::uint64_t secret = 0;  // From a client to a node (D10).
 };
 
-// Cuts a stream of bytes into frames. One that arrives in pieces is gathered in memory of its own,
-// which a batch can then keep. That memory is in proportion to the bytes that have really arrived,
-// of this frame or of a recent one, whatever length the frame claims.
+// Cuts a stream of bytes into frames. One that is long, or arrives in pieces, is gathered in memory
+// of its own, which a batch can then keep. That memory is in proportion to the bytes that have
+// really arrived, of this frame or of a recent one, whatever length the frame claims.
 class FrameReader {
  public:
   using Handler = std::function<Result<>(FrameKind, ByteSpan payload)>;
 
-  // Where to receive the next bytes, so that a long frame need not be copied: some or all of
+  // Where to receive the next bytes, so that a long frame need not be copied:
   // `common`, or the frame's own memory.
   std::span<std::uint8_t> room(std::span<std::uint8_t> common);
 
@@ -53,6 +53,7 @@ class FrameReader {
  private:
   Result<std::size_t> frame_size(ByteSpan start) const;
   Result<> gather(ByteSpan& bytes, const Handler& handler);
+  void grow_to(std::size_t capacity);
   void add_piece(ByteSpan piece, std::size_t frame_size);
   Result<> hand_over(ByteSpan frame, const Handler& handler);
 

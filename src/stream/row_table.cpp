@@ -1,14 +1,11 @@
 #include "stream/row_table.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 namespace freezeframe {
 namespace {
 
-// An epoch's last rows may arrive after the next has begun. Losing them costs time, never safety.
-constexpr std::size_t pages_max = 4;
 constexpr std::size_t rows_per_page_max = 8;
 
 bool same_streams(const Row& a, const Row& b) {
@@ -49,6 +46,18 @@ bool RowTable::Page::members_cover_marks() const {
   return !epoch.view.members.empty();
 }
 
+void RowTable::Page::sum_up() {
+  in_force = in_force || members_cover_marks();
+  if (!in_force) return;
+  Few<const Row*, 4> members;
+  for (const NodeId member : epoch.view.members) members.push_back(find(member));
+  sealed = std::min(end_of_time, std::ranges::min(members, {}, &Row::sealed)->sealed);
+  for (std::size_t place = 0; place < rows.front().entries.size(); ++place) {
+    const auto count = [place](const Row* row) { return row->entries[place].held; };
+    held[rows.front().entries[place].stream] = count(std::ranges::min(members, {}, count));
+  }
+}
+
 void RowTable::add(const Row& row) {
   auto page = std::ranges::lower_bound(pages_, row.epoch, std::less(), &Page::epoch);
   if (page == pages_.end() || page->epoch != row.epoch) page = pages_.insert(page, {row.epoch});
@@ -60,7 +69,8 @@ void RowTable::add(const Row& row) {
   } else if (page->rows.size() < rows_per_page_max) {
     page->rows.push_back(row);
   }
-  page->in_force = page->in_force || page->members_cover_marks();
+  page->any_two = page->any_two || row.any_two;
+  page->sum_up();
   if (pages_.size() > pages_max) pages_.erase(pages_.begin());
 }
 
@@ -73,6 +83,7 @@ Value RowTable::on_any_two(const Term& term, Value none, Measure measure) const 
   for (const Page& page : pages_) {
     if (page.epoch.term != term) continue;
     committed = committed || page.in_force || page.epoch.view.number > 0;
+    if (!page.any_two) continue;
     for (const Row& row : page.rows) {
       if (row.any_two && (best == nullptr || measure(row) > measure(*best))) best = &row;
     }
@@ -94,7 +105,7 @@ std::uint64_t RowTable::delivered(StreamId stream) const {
   std::uint64_t delivered = held_by_members(stream);
   Term counted;
   for (const Page& page : pages_) {
-    if (std::exchange(counted, page.epoch.term) == page.epoch.term) continue;
+    if (!page.any_two || std::exchange(counted, page.epoch.term) == page.epoch.term) continue;
     delivered = std::max(delivered, on_any_two(counted, std::uint64_t{0}, held));
   }
   return delivered;
@@ -103,12 +114,8 @@ std::uint64_t RowTable::delivered(StreamId stream) const {
 std::uint64_t RowTable::held_by_members(StreamId stream) const {
   std::uint64_t delivered = 0;
   for (const Page& page : pages_) {
-    if (!page.in_force) continue;
-    std::uint64_t least = std::numeric_limits<std::uint64_t>::max();
-    for (const NodeId member : page.epoch.view.members) {
-      least = std::min(least, page.find(member)->held(stream));
-    }
-    delivered = std::max(delivered, least);
+    const auto found = page.held.find(stream);
+    if (found != page.held.end()) delivered = std::max(delivered, found->second);
   }
   return delivered;
 }
@@ -116,12 +123,7 @@ std::uint64_t RowTable::held_by_members(StreamId stream) const {
 Instant RowTable::stable(const Term& term) const {
   Instant stable = on_any_two(term, beginning_of_time, [](const Row& row) { return row.sealed; });
   for (const Page& page : pages_) {
-    if (!page.in_force || page.epoch.term != term) continue;
-    Instant least = end_of_time;
-    for (const NodeId member : page.epoch.view.members) {
-      least = std::min(least, page.find(member)->sealed);
-    }
-    stable = std::max(stable, least);
+    if (page.epoch.term == term) stable = std::max(stable, page.sealed);
   }
   return stable;
 }
@@ -141,11 +143,10 @@ const Epoch* RowTable::latest_epoch() const {
 }
 
 const Row* RowTable::latest_row(NodeId node) const {
-  const Row* latest = nullptr;
-  for (const Page& page : pages_) {
-    if (const Row* row = page.find(node)) latest = row;
+  for (auto page = pages_.rbegin(); page != pages_.rend(); ++page) {
+    if (const Row* row = page->find(node)) return row;
   }
-  return latest;
+  return nullptr;
 }
 
 }  // namespace freezeframe

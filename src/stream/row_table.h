@@ -2,8 +2,7 @@
 // a writer waiting for an ack, or a reader waiting for an instant.
 #pragma once
 
-#include <vector>
-
+#include "base/few.h"
 #include "wire/epoch.h"
 
 namespace freezeframe {
@@ -32,19 +31,27 @@ class RowTable {
   const Row* latest_row(NodeId node) const;
 
  private:
+  // An epoch's last rows may arrive after the next has begun. Losing them costs time, never safety.
+  static constexpr std::size_t pages_max = 4;
+
   struct Page {
     Epoch epoch;
-    std::vector<Row> rows;
     bool in_force = false;
+    bool any_two = false;  // As in some row.
+    // The least that a member has shown, once the epoch is in force.
+    Instant sealed = beginning_of_time;
+    FewByKey<StreamId, std::uint64_t, 2> held;
+    Few<Row, 3> rows;
 
     const Row* find(NodeId node) const;
     bool members_cover_marks() const;
+    void sum_up();
   };
 
   template <class Value, class Measure>
   Value on_any_two(const Term& term, Value none, Measure measure) const;
 
-  std::vector<Page> pages_;  // By epoch.
+  Few<Page, pages_max + 1> pages_;  // By epoch.
 };
 
 }  // namespace freezeframe
