@@ -1,28 +1,18 @@
 #include "group/claim_check.h"
 
-#include <array>
-
 #include "base/fail.h"
 #include "base/sensor_search.h"
-#include "wire/table_view.h"
+#include "wire/batch_view.h"
 
 namespace freezeframe::protocol {
 namespace {
 
-Result<> check_possible(std::span<const SensorId> sensors) {
-  if (sensors.empty() || raw(std::ranges::max(sensors)) < sensors_max) return {};
-  return fail(ErrorCode::invalid, "no sensor can have the id {}", raw(std::ranges::max(sensors)));
+tl::unexpected<Error> impossible(SensorId sensor) {
+  return fail(ErrorCode::invalid, "no sensor can have the id {}", raw(sensor));
 }
 
-Result<> check_claimed(std::span<const SensorId> sensors, std::span<const SensorId> claims) {
-  std::size_t place = 0;
-  for (const SensorId sensor : sensors) {
-    place = place_of(claims, sensor, place + 1);
-    if (place == claims.size() || claims[place] != sensor) {
-      return fail(ErrorCode::invalid, "its stream has not claimed sensor {}", raw(sensor));
-    }
-  }
-  return check_possible(sensors);
+tl::unexpected<Error> unclaimed(SensorId sensor) {
+  return fail(ErrorCode::invalid, "its stream has not claimed sensor {}", raw(sensor));
 }
 
 // Records mostly come in the order of their sensors, and neighbours mostly have one layout.
@@ -66,19 +56,15 @@ Result<> check_layouts(const Records& records, const Scope& scope) {
   return fail(ErrorCode::invalid, "it has a layout that no record uses");
 }
 
-Result<> check_in_place(const TableView& table, const Scope& scope) {
-  const LayoutTag tag = tag_of(table.layout());
+Result<> check_sheet(const Sheet& sheet, const Scope& scope) {
+  const LayoutTag tag = tag_of(sheet.layout());
   LayoutCheck check(scope);
-  std::array<SensorId, 1024> buffer{};
-  for (std::size_t first = 0; first < table.size(); first += buffer.size()) {
-    const std::span sensors(buffer.data(), std::min(buffer.size(), table.size() - first));
-    table.sensors().unpack(first, sensors, [](std::size_t /*row*/, std::uint64_t entry) {
-      return static_cast<SensorId>(entry);
-    });
-    TRY(check_claimed(sensors, scope.claims));
-    for (const SensorId sensor : sensors) {
-      if (!check.fits(sensor, tag)) return misfit(sensor);
-    }
+  for (std::size_t i = 0, place = SIZE_MAX; i < sheet.size(); ++i) {
+    const SensorId sensor = sheet.sensor(i);
+    place = place_of(scope.claims, sensor, place + 1);
+    if (place == scope.claims.size() || scope.claims[place] != sensor) return unclaimed(sensor);
+    if (raw(sensor) >= sensors_max) return impossible(sensor);
+    if (!check.fits(sensor, tag)) return misfit(sensor);
   }
   return {};
 }
@@ -93,7 +79,9 @@ Result<> check_move(const SensorNote::Move& move, const Scope& scope) {
 }
 
 Result<> check_rejections(const BatchContent& content, const Scope& scope) {
-  TRY(check_possible(content.rejected.sensor));
+  for (const SensorId sensor : content.rejected.sensor) {
+    if (raw(sensor) >= sensors_max) return impossible(sensor);
+  }
   for (const Verdict reason : content.reasons) {
     if (reason == Verdict::saved || reason > Verdict::unknown)
       return fail(ErrorCode::invalid, "no record can be rejected for reason {}", raw(reason));
@@ -105,14 +93,15 @@ Result<> check_rejections(const BatchContent& content, const Scope& scope) {
   return {};
 }
 
-Result<> check_decoded(const BatchContent& content, const Scope& scope) {
-  TRY(check_claimed(content.saved.sensor, scope.claims));
+Result<> check_view(const BatchView& batch, const Scope& scope) {
+  for (const Sheet& sheet : batch.sheets()) TRY(check_sheet(sheet, scope));
+  const BatchContent& content = batch.rest();
   for (const SensorNote& note : content.notes) {
-    TRY(check_claimed({&note.sensor, 1}, scope.claims));
+    if (!is_among(scope.claims, note.sensor)) return unclaimed(note.sensor);
+    if (raw(note.sensor) >= sensors_max) return impossible(note.sensor);
     if (note.move) TRY(check_move(*note.move, scope));
   }
   TRY(check_rejections(content, scope));
-  TRY(check_layouts(content.saved, scope));
   return check_layouts(content.rejected, scope);
 }
 
@@ -120,10 +109,7 @@ Result<> check_decoded(const BatchContent& content, const Scope& scope) {
 
 Result<> check_claims(const Batch& batch, const Scope& scope) {
   if (batch.body.empty()) return {};
-  const std::optional<TableView> table = TableView::of(batch);
-  BatchContent content;
-  if (!table) TRY(decode_batch(batch, content));
-  const Result<> checked = table ? check_in_place(*table, scope) : check_decoded(content, scope);
+  const Result<> checked = check_view(*TRY(BatchView::of(batch)), scope);
   if (checked) return {};
   return fail(checked.error().code, "batch {} of stream {}: {}", batch.number, raw(batch.stream),
               checked.error().message);

@@ -1,8 +1,8 @@
 #include "history/checkpoint.h"
 
-#include "base/check.h"
+#include <boost/range/adaptor/reversed.hpp>
 
-#include "history/in_step.h"
+#include "base/check.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -20,18 +20,13 @@ CheckpointEntry Checkpoint::entry() const {
 }
 
 Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
-                             const Ring::Tables& tables, BatchReader& reader) {
+                             BatchReader& reader) {
   CHECK(to >= at, "a checkpoint cannot go back");
-  for (const BatchRef& batch : batches) {
-    if (batch.has_digest_for(at, to)) digest += *batch.digest;
-    if (!batch.matters_for(at, to)) continue;
-    const Records* round = batch.has_digest_for(at, to) ? last_round_of(batch) : nullptr;
-    const Records& records = round != nullptr ? *round : TRY(reader.read(batch))->saved;
-    if (!batch.has_digest_for(at, to)) digest += digest_of(records, at, to);
-    latest.offer(records, to);
+  for (const BatchRef& batch : boost::adaptors::reverse(batches)) {
+    const auto view = TRY(reader.view(batch));
+    digest += batch.has_digest_for(at, to) ? *batch.digest : digest_of(*view, at, to);
+    latest.offer(*view, to);
   }
-  for (const auto& table : tables) digest += digest_of(*table, at, to);
-  latest.offer_newest_first(tables, to);
   at = to;
   return {};
 }

@@ -3,7 +3,6 @@
 
 #include "history/digest.h"
 #include "history/latest.h"
-#include "history/ring.h"
 #include "log/batch_reader.h"
 
 namespace freezeframe::storage {
@@ -16,9 +15,8 @@ struct Checkpoint {
   static Result<Checkpoint> from(const CheckpointEntry& entry);
   CheckpointEntry entry() const;
 
-  // The batches and tables have each record of (at, to] once. On failure this is left half done.
-  Result<> advance(Instant to, const std::vector<BatchRef>& batches, const Ring::Tables& tables,
-                   BatchReader& reader);
+  // The batches have each record of (at, to] once. On failure this is left half done.
+  Result<> advance(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader);
 };
 
 // A checkpoint in memory, or else in the log.

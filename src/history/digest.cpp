@@ -62,9 +62,9 @@ void get_words(ByteSpan values, const LayoutFacts& facts, ValueWords& words) {
 
 // Two chains of 64 bits for each row, which differ in how they start.
 struct Hashes {
-  std::size_t count;
-  Column low;
+  alignas(64) Column low;
   Column high;
+  std::size_t count;
 
   // A few words in each pass stay in registers. All nine would leave the multipliers waiting.
   template <class... Word>
@@ -81,22 +81,26 @@ struct Hashes {
 
 using ValueColumns = std::array<Column, value_words>;
 
-// The usual table has one layout of whole words, end to end, which can be read a column at a time.
+// Records of one layout of whole words, end to end, can be read a column at a time. They go to rows
+// [first, end).
 template <std::size_t words = value_words>
 [[gnu::always_inline]] inline bool start_even_rows(const std::uint8_t* __restrict from,
-                                                   const LayoutFacts& facts, Hashes& hashes,
+                                                   const LayoutFacts& facts, std::size_t first,
+                                                   std::size_t end, Hashes& hashes,
                                                    ValueColumns& values) {
   constexpr std::size_t size = words * sizeof(std::uint64_t);
   if (facts.size != size) {
-    if constexpr (words > 1) return start_even_rows<words - 1>(from, facts, hashes, values);
+    if constexpr (words > 1)
+      return start_even_rows<words - 1>(from, facts, first, end, hashes, values);
     return false;
   }
-  for (std::size_t i = 0; i < hashes.count; ++i) {
-    hashes.low[i] = facts.seed;
-    hashes.high[i] = ~facts.seed;
+  const std::uint64_t seed = facts.seed;
+  for (std::size_t i = first; i < end; ++i, from += size) {
+    hashes.low[i] = seed;
+    hashes.high[i] = ~seed;
 #pragma GCC unroll 4
     for (std::size_t word = 0; word < value_words; ++word) {
-      values[word][i] = word < words ? load<std::uint64_t>(from + i * size + word * 8) : 0;
+      values[word][i] = word < words ? load<std::uint64_t>(from + word * 8) : 0;
     }
   }
   return true;
@@ -152,7 +156,8 @@ VECTORISED DigestSum digest_rows(const Records& records, std::size_t first,
   const std::size_t* offsets = &records.offset[first];
   const bool even = records.layouts.size() == 1 &&
                     offsets[hashes.count - 1] - offsets[0] == (hashes.count - 1) * layouts[0].size;
-  if (!even || !start_even_rows(records.values.data() + offsets[0], layouts[0], hashes, values)) {
+  if (!even || !start_even_rows(records.values.data() + offsets[0], layouts[0], 0, hashes.count,
+                                hashes, values)) {
     for (std::size_t i = 0; i < hashes.count; ++i) {
       start_row(i, ByteSpan(records.values).subspan(offsets[i]), layouts[records.layout[first + i]],
                 hashes, values);
@@ -170,49 +175,118 @@ VECTORISED DigestSum digest_rows(const Records& records, std::size_t first,
   });
 }
 
-VECTORISED DigestSum digest_table(const TableView& table, TimeSpan& stamps) {
-  const LayoutFacts facts = facts_of(table.layout());
-  std::array<Column, 7> columns;  // NOLINT(*-member-init): these are filled below.
-  Hashes hashes;                  // NOLINT(*-member-init)
-  ValueColumns values;
-  const auto& [sensor, session, seq, stamp, logical, lead, flags] = columns;
-  auto least = Duration::max().count();
-  auto greatest = Duration::min().count();
-  DigestSum sum;
-  for (std::size_t first = 0; first < table.size(); first += chunk_rows) {
-    hashes.count = std::min(chunk_rows, table.size() - first);
-    for (std::size_t each = 0; each < columns.size(); ++each) {
-      const TableView::Column& packed = table.columns()[each];
-      if (packed.width == 0 && first > 0) continue;  // It is the same throughout.
-      packed.unpack(first, std::span(columns[each].data(), hashes.count),
-                    [](std::size_t, std::uint64_t entry) { return entry; });
+// Spreads streaks over columns, and hashes those whenever they are full.
+class StreakDigester {  // NOLINT(*-member-init): a row is filled before it is read.
+ public:
+  void add(Streak streak) {
+    if (streak.layout != layout_) {
+      take_values();
+      facts_ = facts_of(*(layout_ = streak.layout));
     }
-    for (std::size_t i = 0; i < hashes.count; ++i) {
-      least = std::min(least, static_cast<Duration::rep>(stamp[i]));
-      greatest = std::max(greatest, static_cast<Duration::rep>(stamp[i]));
+    while (streak.count > 0) {
+      const auto count = std::min<std::uint32_t>(streak.count, chunk_rows - rows_);
+      spread(streak, count);
+      if (rows_ == chunk_rows) hash();
+      if (count == streak.count) return;
+      streak = streak.part(count, streak.count);
     }
-    const ByteSpan from = table.values().subspan(first * facts.size);
-    if (!start_even_rows(from.data(), facts, hashes, values)) {
-      for (std::size_t i = 0; i < hashes.count; ++i) {
-        start_row(i, from.subspan(i * facts.size), facts, hashes, values);
-      }
-    }
-    const auto time = [one = stamp.data(), other = lead.data()](std::size_t i) {
-      return one[i] + other[i];
-    };
-    absorb_rows(hashes, pair(sensor.data(), session.data()), plain(seq.data()), plain(stamp.data()),
-                pair(logical.data(), flags.data()), time, values);
-    sum += sum_of(hashes, [](std::size_t) { return true; });
   }
-  stamps.cover({Instant{Duration{least}}, Instant{Duration{greatest}}});
-  return sum;
+
+  DigestSum finish() {
+    hash();
+    return sum_;
+  }
+
+ private:
+  // Rows are set this many at a time, and the next streak writes over those that were too many.
+  static constexpr std::size_t lanes = 8;
+  using Lanes = std::uint64_t __attribute__((vector_size(lanes * sizeof(std::uint64_t))));
+  using LooseColumn = std::array<std::uint64_t, chunk_rows + lanes>;
+
+  void spread(const Streak& streak, std::size_t count) {
+    if (streak.values != values_end_) take_values();
+    values_end_ = streak.values + count * streak.values_size;
+    const std::size_t first = std::exchange(rows_, rows_ + count);
+    Lanes nth{0, 1, 2, 3, 4, 5, 6, 7};
+    for (std::size_t row = first; row < first + count; row += lanes, nth += lanes) {
+      const auto set = [row](LooseColumn& column, const Lanes& entries) {
+        std::memcpy(&column[row], &entries, sizeof entries);
+      };
+      set(sensor_and_session_,
+          Lanes{} + (raw(streak.sensor) | std::uint64_t{streak.session} << 32));
+      set(logical_and_flags_, Lanes{} + (streak.logical | std::uint64_t{streak.flags} << 32));
+      set(seq_, streak.seqs.first + nth * streak.seqs.step);
+      set(stamp_, streak.stamps.first + nth * streak.stamps.step);
+      set(time_, streak.times.first + nth * streak.times.step);
+    }
+    const auto add_wobble = [&](LooseColumn& column, const std::int8_t* wobble) {
+      for (std::size_t i = 0; wobble != nullptr && i < count; ++i)
+        column[first + i] += static_cast<std::uint64_t>(wobble[i]);
+    };
+    add_wobble(seq_, streak.seqs.wobble);
+    add_wobble(stamp_, streak.stamps.wobble);
+    add_wobble(time_, streak.times.wobble);
+  }
+
+  // Those of neighbouring streaks mostly lie end to end, and are then taken together.
+  void take_values() {
+    const std::size_t first = std::exchange(rows_with_values_, rows_);
+    if (first == rows_) return;
+    const ByteSpan from(values_end_ - (rows_ - first) * facts_.size, values_end_);
+    if (start_even_rows(from.data(), facts_, first, rows_, hashes_, values_)) return;
+    for (std::size_t row = first; row < rows_; ++row)
+      start_row(row, from.subspan((row - first) * facts_.size), facts_, hashes_, values_);
+  }
+
+  void hash() {
+    take_values();
+    hashes_.count = rows_;
+    absorb_rows(hashes_, plain(sensor_and_session_.data()), plain(seq_.data()),
+                plain(stamp_.data()), plain(logical_and_flags_.data()), plain(time_.data()),
+                values_);
+    sum_ += sum_of(hashes_, [](std::size_t) { return true; });
+    rows_ = rows_with_values_ = 0;
+  }
+
+  alignas(64) LooseColumn sensor_and_session_;
+  LooseColumn seq_;
+  LooseColumn stamp_;
+  LooseColumn logical_and_flags_;
+  LooseColumn time_;
+  ValueColumns values_;
+  Hashes hashes_;
+  const Layout* layout_ = nullptr;
+  LayoutFacts facts_;
+  std::size_t rows_ = 0;
+  std::size_t rows_with_values_ = 0;
+  const std::uint8_t* values_end_ = nullptr;  // Of the other rows.
+  DigestSum sum_;
+};
+
+VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant through) {
+  StreakDigester digester;
+  for (const Sheet& sheet : batch.sheets()) {
+    if (sheet.greatest() <= after || sheet.least() > through) continue;
+    const bool whole = sheet.least() > after && sheet.greatest() <= through;
+    for (std::size_t i = 0; i < sheet.size(); ++i)
+      digester.add(whole ? sheet[i] : sheet[i].within(after, through));
+  }
+  return digester.finish();
+}
+
+VECTORISED DigestSum digest_streaks(std::span<const Streak> streaks) {
+  StreakDigester digester;
+  for (const Streak& streak : streaks) digester.add(streak);
+  return digester.finish();
 }
 
 }  // namespace
 
-DigestSum digest_of(const TableView& table, TimeSpan& stamps) {
-  return digest_table(table, stamps);
+DigestSum digest_of(const BatchView& batch, Instant after, Instant through) {
+  return digest_batch(batch, after, through);
 }
+
+DigestSum digest_of(std::span<const Streak> streaks) { return digest_streaks(streaks); }
 
 DigestSum digest_of(const Records& records, Instant after, Instant through) {
   boost::container::small_vector<LayoutFacts, 4> layouts;

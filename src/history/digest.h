@@ -2,15 +2,15 @@
 #pragma once
 
 #include "log/entry.h"
+#include "wire/batch_view.h"
 #include "wire/query.h"
-#include "wire/table_view.h"
 
 namespace freezeframe::storage {
 
 // Of the records stamped in (after, through].
 DigestSum digest_of(const Records& records, Instant after, Instant through);
+DigestSum digest_of(const BatchView& batch, Instant after, Instant through);
 
-// Of a whole table, read where it lies. It also makes `stamps` cover the table's.
-DigestSum digest_of(const TableView& table, TimeSpan& stamps);
+DigestSum digest_of(std::span<const Streak> streaks);
 
 }  // namespace freezeframe::storage

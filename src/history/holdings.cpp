@@ -7,9 +7,9 @@
 namespace freezeframe::storage {
 namespace {
 
-// One step on the machine's thread takes about this much of the log: 25 ms of a group at full load,
-// in 0.2 ms.
-constexpr std::size_t least_step_bytes = 256 << 10;
+// One step on the machine's thread takes about this much of the log: 50 ms of a group at full load,
+// in under 0.1 ms.
+constexpr std::size_t least_step_bytes = 512 << 10;
 
 // A group of 6,000 sensors or more then keeps 8 MB of final batches in memory.
 constexpr std::size_t scale_max = 8;
@@ -20,16 +20,11 @@ std::size_t weight_of(const std::vector<BatchRef>& batches) {
   return weight;
 }
 
-// Whether those that matter can be decoded here without holding up the next batch.
-template <class Matters>
-bool at_hand(const std::vector<BatchRef>& batches, std::size_t step_bytes, Matters matters) {
-  std::size_t weight = 0;
-  for (const BatchRef& batch : batches) {
-    if (!matters(batch)) continue;
-    if (!batch.recent) return false;
-    weight += batch.weight();
-  }
-  return weight <= 3 * step_bytes;
+// Whether they can be read here without holding up the next batch.
+bool at_hand(const std::vector<BatchRef>& batches, std::size_t step_bytes) {
+  return weight_of(batches) <= 3 * step_bytes &&
+         std::ranges::all_of(batches,
+                             [](const BatchRef& batch) { return batch.recent != nullptr; });
 }
 
 }  // namespace
@@ -47,7 +42,6 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
       settled(base.at()),
       edge(std::make_shared<Checkpoint>(checkpoint)),
       sensor_tails(std::make_shared<SensorTails>(base.sensor_tails)),
-      ring_(shape.pending_bytes),
       caches_(std::make_shared<Caches>()) {
   for (const RecoveredEntry& found : recovered.entries) {
     if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
@@ -89,36 +83,16 @@ Instant Holdings::whole_through(const Config* committed) const {
 }
 
 Result<> Holdings::append(const Batch& batch) {
-  bool in_ring = false;
-  const std::deque<BatchRef>& earlier = index[batch.stream].batches;
-  const bool wide =
-      !batch.side && Ring::is_wide(batch, earlier.empty() ? batch.greatest : earlier.back().reach);
-  const auto digested = batch.side || wide ? std::nullopt : digester_.digest(batch);
-  if (digested) {
-    const BatchEntry entry{batch, digested->saved};
-    BatchRef& added = index.add(entry, log.append(entry));
-    added.digest = digested->digest;
-    for (const auto& [number, at] : digested->superseded) index.supersede(number, added, at);
-  } else {
-    const BatchContent& content = *TRY(reader.decode(batch));
-    const BatchEntry entry = entry_for(batch, content);
-    in_ring = wide && ring_.add(batch, content.saved);
-    index.add(entry, log.append(entry)).in_ring = in_ring;
-    note_moves(entry);
-  }
-  if (!batch.body.empty() && !batch.side && (!digested || !digested->steady)) {
-    Instant& until = in_ring ? tails_eager_until_ : eager_until_;
-    until = std::max({until, batch.greatest, batch.seal + 1ns});
-  }
+  const auto view = TRY(BatchView::of(batch));
+  const BatchEntry entry = entry_for(*view);
+  index.add(entry, log.append(entry), view, digest_of(*view, Instant::min(), Instant::max()));
+  note_moves(entry);
   return {};
 }
 
 void Holdings::discard(const EndEntry& entry) {
   index.discard(entry);
-  digester_.forget(entry.stream);
-  if (entry.rewinds) reader.forget();
   log.append(entry);
-  empty_ring();
   follow_moves();
 }
 
@@ -167,19 +141,11 @@ bool Holdings::base_has_false_moves() const {
 }
 
 void Holdings::forget(StreamId stream) {
-  if (!index[stream].batches.empty()) empty_ring();
   index.forget(stream);
   follow_moves();
   sections_.drop_missing(index);
-  digester_.forget(stream);
   std::erase_if(unshared(sensor_tails).progress,
                 [&](const SensorTails::Progress& progress) { return progress.stream == stream; });
-}
-
-// It cannot tell whose records it has, so those that remain are read from their batches again.
-void Holdings::empty_ring() {
-  ring_ = Ring(shape.pending_bytes);
-  index.leave_ring();
 }
 
 CheckpointRef Holdings::checkpoint_before(Instant at) const {
@@ -201,11 +167,8 @@ Sources Holdings::sources_at(Instant at) const {
   if (at < base->at()) return sources;
   sources.before = checkpoint_before(at);
   if (sources.before.at == at) return sources;
-  if (at > edge->at) {
-    sources.batches = index.outside_ring(edge->at, at);
-    sources.tables = ring_.through(at);
-  } else {
-    sources.batches = index.overlapping(sources.before.at, at);
+  sources.batches = index.overlapping(sources.before.at, at);
+  if (at <= edge->at) {
     // The edge is in memory, so it is the better one if the instant is recent.
     const auto next = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
     const bool old = next != checkpoints_.end() && next->place.ordinal < log.synced_ordinal() &&
@@ -273,8 +236,9 @@ std::vector<BatchRef> Holdings::not_in_tails(std::size_t bytes_max) const {
   std::vector<BatchRef> batches;
   for (const auto& [stream, state] : index.streams()) {
     if (state.batches.empty()) continue;
-    std::ranges::move(index.unsuperseded(stream, sensor_tails->count(stream), bytes_max),
-                      std::back_inserter(batches));
+    std::ranges::move(
+        index.slice(stream, sensor_tails->count(stream) + 1, state.delivered, bytes_max),
+        std::back_inserter(batches));
   }
   return batches;
 }
@@ -285,18 +249,22 @@ std::size_t Holdings::scale() const {
   return std::clamp<std::size_t>(wanted, 1, scale_max);
 }
 
+// A step of the edge or the sensor tails touches every sensor's row, so it waits for some batches.
+std::size_t Holdings::stride(bool awaited) const {
+  return settled == end_of_time ? 0 : shape.checkpoint_bytes / 8 * (awaited ? 3 : 2) * scale();
+}
+
+bool Holdings::edge_is_due(bool awaited) const {
+  return edge->at < settled && index.weight_between(edge->at, settled) >= stride(awaited);
+}
+
 bool Holdings::advance(bool awaited) {
   follow_delivery();
-  const std::size_t stride = shape.checkpoint_bytes / 4 * (awaited ? 3 : 2) * scale();
-  if (edge->at < eager_until_ || settled == end_of_time ||
-      index.weight_between(edge->at, settled) >= stride) {
-    const bool more_for_tails = advance_tails();
-    if (advance_edge() || more_for_tails) return true;
-  } else if (edge->at < tails_eager_until_ && advance_tails()) {
-    return true;
-  }
-  ring_.drop_through(edge->at);
-  index.evict(edge->at, settled, shape.recent_bytes * scale(), shape.pending_bytes * scale());
+  const bool more_for_tails =
+      index.delivered_weight() >= weight_in_tails_ + stride(awaited) && advance_tails();
+  const bool more_for_edge = edge_is_due(awaited) && advance_edge();
+  if (more_for_tails || more_for_edge) return true;
+  index.evict(edge->at, shape.recent_bytes * scale(), shape.pending_bytes * scale());
   return false;
 }
 
@@ -310,11 +278,12 @@ bool Holdings::advance_tails() {
   if (tails_job_) return false;
   const std::size_t step_bytes = least_step_bytes * scale();
   std::vector<BatchRef> batches = not_in_tails(step_bytes);
-  if (batches.empty()) return false;
-  if (at_hand(batches, step_bytes, [](const BatchRef&) { return true; })) {
-    CHECK(unshared(sensor_tails).add(batches, reader, base->expired_through()),
+  if (at_hand(batches, step_bytes)) {
+    CHECK(batches.empty() || unshared(sensor_tails).add(batches, reader, base->expired_through()),
           "a batch that was checked does not decode");
-    return !not_in_tails(1).empty();
+    const bool more = !batches.empty() && !not_in_tails(1).empty();
+    if (!more) weight_in_tails_ = index.delivered_weight();
+    return more;
   }
   tails_job_ = true;
   jobs.run(
@@ -335,38 +304,20 @@ bool Holdings::advance_tails() {
   return false;
 }
 
-// Tracked clocks spread a tick's stamps a little past its seal. A step that ended among them would
-// decode and hash that batch, and so would the next.
-Instant Holdings::between_batches_by(Instant instant) const {
-  if (instant == end_of_time || edge->at >= instant || edge->at < eager_until_) return instant;
-  const std::vector<BatchRef> cut = index.overlapping(instant - 1ns, instant);
-  if (cut.size() != 1 || cut.front().stamps.greatest <= instant) return instant;
-  const Instant before = cut.front().stamps.least - 1ns;
-  return before > edge->at && before < instant && index.overlapping(before - 1ns, before).empty()
-             ? before
-             : instant;
-}
-
-// Part of a table costs as much to hash as all of it.
-Instant Holdings::edge_goal() const { return between_batches_by(ring_.boundary_by(settled)); }
-
 bool Holdings::advance_edge() {
-  const Instant goal = edge_goal();
-  if (edge_job_ || edge->at >= goal) return false;
+  if (edge_job_ || edge->at >= settled) return false;
   const std::size_t step_bytes = least_step_bytes * scale();
-  // All the way, if that needs few batches; or else one step.
-  for (const std::size_t weight : {16 * step_bytes, step_bytes}) {
-    const Instant to =
-        index.weight_between(edge->at, goal) > weight ? *index.cut(edge->at, weight) : goal;
-    const std::vector<BatchRef> batches = index.outside_ring(edge->at, to);
-    const auto matters = [&](const BatchRef& batch) { return batch.matters_for(edge->at, to); };
-    if (!at_hand(batches, step_bytes, matters)) continue;
-    CHECK(unshared(edge).advance(to, batches, ring_.through(to), reader),
-          "a batch that was checked does not decode");
-    return to < goal;
+  const Instant to = index.weight_between(edge->at, settled) > step_bytes
+                         ? *index.cut(edge->at, step_bytes)
+                         : settled;
+  const std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  if (!at_hand(batches, step_bytes)) {
+    advance_edge_in_job();
+    return false;
   }
-  advance_edge_in_job();
-  return false;
+  reader.stay_in_memory(SIZE_MAX);
+  CHECK(unshared(edge).advance(to, batches, reader), "a batch that was checked does not decode");
+  return to < settled;
 }
 
 void Holdings::advance_edge_in_job() {
@@ -382,7 +333,7 @@ void Holdings::advance_edge_in_job() {
       [from = edge, to, batches = std::move(batches)]() -> Result<Checkpoint> {
         Checkpoint next = *from;
         BatchReader reader;
-        TRY(next.advance(to, batches, {}, reader));
+        TRY(next.advance(to, batches, reader));
         return next;
       },
       [this](Result<Checkpoint> next) {

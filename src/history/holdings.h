@@ -3,7 +3,6 @@
 
 #include <set>
 
-#include "history/batch_digester.h"
 #include "history/remote_files.h"
 #include "history/shape.h"
 #include "history/sources.h"
@@ -13,6 +12,13 @@
 #include "wire/query.h"
 
 namespace freezeframe::storage {
+
+// The value, to change in place: copied first if anyone else shares it.
+template <class T>
+T& unshared(std::shared_ptr<T>& value) {
+  if (value.use_count() > 1) value = std::make_shared<T>(*value);
+  return *value;
+}
 
 class Holdings {
  public:
@@ -106,8 +112,8 @@ class Holdings {
   // once. While a read is `awaited`, a step that is due may wait for a later batch.
   bool advance(bool awaited);
 
-  // Where the edge is going: `settled`, or a little before.
-  Instant edge_goal() const;
+  // Whether the edge will move though the frontier does not.
+  bool edge_is_due(bool awaited) const;
 
   // Delivers what the frontier proves, and brings the sensor tails forward even if it could wait.
   void infer_delivery();
@@ -139,24 +145,17 @@ class Holdings {
 
   void note_moves(const BatchEntry& entry);
   void follow_moves();
-  void empty_ring();
   void follow_delivery();
+  std::size_t stride(bool awaited) const;
   bool advance_tails();
-  Instant between_batches_by(Instant instant) const;
   bool advance_edge();
   void advance_edge_in_job();
 
   std::vector<MoveInLog> moves_in_log_;
   std::set<MovedSensor> false_moves_;
-  BatchDigester digester_;
-  Ring ring_;
   Sections sections_;
   const std::shared_ptr<Caches> caches_;
-  // The edge and the sensor tails wait for many batches at a time, since only the last will be
-  // decoded. But they keep up with every step until they have passed a batch that was not steady.
-  Instant eager_until_ = beginning_of_time;
-  // For a batch that is in the ring, only the tails do, while that is still decoded.
-  Instant tails_eager_until_ = beginning_of_time;
+  std::uint64_t weight_in_tails_ = 0;  // What had been delivered when they last caught up.
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::size_t checkpoint_size_ = 0;

@@ -1,117 +1,87 @@
 #include "history/latest.h"
 
-#include <boost/container/small_vector.hpp>
 #include <numeric>
-
-#include "base/bytes.h"
-#include "base/columns.h"
-#include "base/vectorised.h"
 
 namespace freezeframe::storage {
 namespace {
 
 constexpr Instant blank = Instant::min();
 
-constexpr std::uint32_t prefetch_ahead = 8;
-
-// Sensors with phases of their own come in no order, and thousands do not fit the cache.
-[[gnu::always_inline]] inline void prefetch(const Records& rows, SensorId sensor) {
-  constexpr std::size_t cached_rows_max = 1024;
-  if (rows.size() <= cached_rows_max) return;
-  const std::size_t likely = raw(sensor) - raw(rows.sensor[0]);
-  if (likely >= rows.size()) return;
-  __builtin_prefetch(&rows.sensor[likely]);
-  __builtin_prefetch(&rows.stamp[likely], 1);
-  __builtin_prefetch(&rows.layout[likely]);
-  __builtin_prefetch(&rows.offset[likely]);
+[[gnu::always_inline]] inline bool beats(const Record& record, const Records& rows,
+                                         std::size_t place) {
+  if (record.stamp.instant != rows.stamp[place]) return record.stamp.instant > rows.stamp[place];
+  return std::tuple(record.stamp.instant, record.stamp.logical, record.key.session,
+                    record.key.seq) > rows.rank(place);
 }
 
-// Whether every record is of a sensor in [first, first + count), and older than all of `stamps`.
-VECTORISED bool all_older(const Records& records, std::uint32_t first, std::size_t count,
-                          const std::vector<Instant>& stamps) {
-  std::uint32_t furthest = 0;
-  for (const SensorId sensor : records.sensor) furthest = std::max(furthest, raw(sensor) - first);
-  auto newest = Duration::min().count();
-  for (const Instant& stamp : records.stamp)
-    newest = std::max(newest, stamp.time_since_epoch().count());
-  auto oldest = Duration::max().count();
-  for (const Instant& stamp : stamps) oldest = std::min(oldest, stamp.time_since_epoch().count());
-  return furthest < count && newest < oldest;
+[[gnu::always_inline]] inline void overwrite(Records& rows, std::size_t place,
+                                             const Record& record) {
+  rows.session[place] = record.key.session;
+  rows.seq[place] = record.key.seq;
+  rows.stamp[place] = record.stamp.instant;
+  rows.logical[place] = record.stamp.logical;
+  rows.time[place] = record.time;
+  rows.flags[place] = record.flags;
+  copy_values(rows.values.data() + rows.offset[place], record.values.data(), record.values.size());
 }
 
 }  // namespace
 
-void Latest::offer(const Records& records, Instant through, const Selection& selection) {
-  if (!selection && take_whole(records, through)) return;
-  boost::container::small_vector<std::uint32_t, 8> layouts;
-  for (const Layout& layout : records.layouts) layouts.push_back(rows_.intern(layout));
-
-  std::vector<std::uint32_t> unplaced;
+// `for_each(consider)` calls `consider(sensor, stamp, get)` for each candidate. `get()` gives the
+// record, which is stamped no later than `stamp`, and is called only if that might win.
+template <class ForEach>
+[[gnu::flatten]] void Latest::offer_each(const Selection& selection, ForEach for_each) {
+  Records unplaced;
+  const Layout* last_layout = nullptr;
+  std::uint32_t layout = 0;
   std::size_t guess = 0;
-  // Backwards, so that a sensor's newest record is copied and the others lose at a glance.
-  for (std::uint32_t row = records.size(); row-- > 0;) {
-    if (row >= prefetch_ahead) prefetch(rows_, records.sensor[row - prefetch_ahead]);
-    if (records.stamp[row] > through) continue;
-    const SensorId sensor = records.sensor[row];
+  for_each([&](SensorId sensor, Instant stamp, auto get) {
     const std::size_t place = place_of(rows_.sensor, sensor, guess);
-    if (place == rows_.size() || rows_.sensor[place] != sensor) {
-      if (selects(selection, sensor)) unplaced.push_back(row);
-      continue;
+    const bool known = place < rows_.size() && rows_.sensor[place] == sensor;
+    guess = place + 1;
+    if (known ? stamp < rows_.stamp[place] : !selects(selection, sensor)) return;
+    const Record record = get();
+    if (known && !beats(record, rows_, place)) return;
+    if (record.layout != last_layout) layout = rows_.intern(*(last_layout = record.layout));
+    if (known && layout == rows_.layout[place]) return overwrite(rows_, place, record);
+    unplaced.push_back(Record(record));  // A copy, so that the record can stay in registers.
+  });
+  if (!unplaced.empty()) admit(unplaced);
+}
+
+void Latest::offer(const Records& records, Instant through, const Selection& selection) {
+  offer_each(selection, [&](auto consider) {
+    for (std::size_t row = 0; row < records.size(); ++row) {
+      if (records.stamp[row] > through) continue;
+      const bool next_is_later = row + 1 < records.size() &&
+                                 records.sensor[row + 1] == records.sensor[row] &&
+                                 records.stamp[row + 1] > records.stamp[row];
+      if (next_is_later && records.stamp[row + 1] <= through) continue;
+      consider(records.sensor[row], records.stamp[row], [&] { return records[row]; });
     }
-    guess = place - 1;
-    if (records.stamp[row] <= rows_.stamp[place] && records.rank(row) <= rows_.rank(place))
-      continue;
-    if (layouts[records.layout[row]] == rows_.layout[place]) {
-      overwrite(place, records, row);
-    } else {
-      unplaced.push_back(row);
-    }
-  }
-  if (!unplaced.empty()) admit(records, unplaced);
+  });
 }
 
-void Latest::offer_newest_first(std::span<const std::shared_ptr<const Records>> tables,
-                                Instant through, const Selection& selection) {
-  for (; !tables.empty(); tables = tables.first(tables.size() - 1)) {
-    if (!supersedes(*tables.back())) offer(*tables.back(), through, selection);
-  }
-}
-
-// It can tell only if its ids have no gaps, and it is worth asking only about a large table.
-bool Latest::supersedes(const Records& records) const {
-  if (rows_.empty() || 4 * records.size() < rows_.size()) return false;
-  const std::uint32_t first = raw(rows_.sensor.front());
-  return raw(rows_.sensor.back()) - first == rows_.size() - 1 &&
-         all_older(records, first, rows_.size(), rows_.stamp);
-}
-
-// Sensors that report in step give a batch that is the next picture, and can be copied by column.
-bool Latest::take_whole(const Records& records, Instant through) {
-  if (records.sensor != rows_.sensor) return false;
-  bool newer = true;
-  for (std::size_t row = 0; row < records.size(); ++row) {
-    newer &= records.stamp[row] > rows_.stamp[row] && records.stamp[row] <= through;
-  }
-  if (newer) rows_ = records;
-  return newer;
-}
-
-[[gnu::flatten]] inline void Latest::overwrite(std::size_t place, const Records& records,
-                                               std::size_t row) {
-  for_each_changing_column([&](auto column) { (rows_.*column)[place] = (records.*column)[row]; });
-  std::ranges::copy(records.values_of(row), rows_.values.data() + rows_.offset[place]);
+void Latest::offer(const BatchView& batch, Instant through, const Selection& selection) {
+  offer_each({}, [&](auto consider) {
+    batch.for_each_streak(selection, [&](const Streak& streak) {
+      if (streak.stamp(0) > through) return;
+      consider(streak.sensor, streak.stamp(streak.count - 1),
+               [&] { return streak[streak.count_through(through) - 1]; });
+    });
+  });
 }
 
 // New sensors, or new layouts, move the other rows, so the table is built again.
-void Latest::admit(const Records& records, std::span<const std::uint32_t> rows) {
-  rows_.append(records, rows);
+void Latest::admit(const Records& records) {
+  rows_.append(records, 0, records.size());
   std::vector<std::uint32_t> order(rows_.size());
   std::iota(order.begin(), order.end(), 0);
   const auto before = [this](std::uint32_t a, std::uint32_t b) {
     if (rows_.sensor[a] != rows_.sensor[b]) return rows_.sensor[a] < rows_.sensor[b];
     return rows_.rank(a) > rows_.rank(b);
   };
-  const auto added = order.end() - std::ssize(rows);
+  const auto added = order.end() - std::ssize(records);
   std::sort(added, order.end(), before);
   std::inplace_merge(order.begin(), added, order.end(), before);
   const auto same_sensor = [this](std::uint32_t a, std::uint32_t b) {

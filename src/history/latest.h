@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/sensor_search.h"
+#include "wire/batch_view.h"
 #include "wire/query.h"
 
 namespace freezeframe::storage {
@@ -25,9 +26,8 @@ class Latest {
   // Considers the selected records that are stamped at or before `through`.
   void offer(const Records& records, Instant through, const Selection& selection = {});
 
-  // The same for tables that are in order of time. Most of them need only a glance.
-  void offer_newest_first(std::span<const std::shared_ptr<const Records>> tables, Instant through,
-                          const Selection& selection = {});
+  // The same for a batch. Offer the newest first: a streak of the others then needs only a glance.
+  void offer(const BatchView& batch, Instant through, const Selection& selection = {});
 
   Latest only(const Selection& selection) const;
   Latest without(std::span<const Omission> omissions) const;
@@ -39,10 +39,9 @@ class Latest {
   void drop_blanks();
 
  private:
-  bool supersedes(const Records& records) const;
-  bool take_whole(const Records& records, Instant through);
-  void overwrite(std::size_t place, const Records& records, std::size_t row);
-  void admit(const Records& records, std::span<const std::uint32_t> rows);
+  template <class ForEach>
+  void offer_each(const Selection& selection, ForEach for_each);
+  void admit(const Records& records);
   Records pick(std::span<const std::uint32_t> places) const;
 
   Records rows_;

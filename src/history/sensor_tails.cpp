@@ -1,15 +1,11 @@
 #include "history/sensor_tails.h"
 
-#include "base/vectorised.h"
-#include "history/in_step.h"
 #include "history/latest.h"
 #include "wire/amendment_keys.h"
 #include "wire/key_runs.h"
 
 namespace freezeframe::storage {
 namespace {
-
-constexpr std::size_t prefetch_ahead = 12;
 
 template <class Item>
 const Item* find(const std::vector<Item>& items, SensorId sensor) {
@@ -56,13 +52,13 @@ void add_count(SensorTails& tails, SensorTails::Keys& keys, const Count& added, 
   if (!one_count && is_latest) keys.count_began = added.first;
 }
 
-void set_latest(SensorTails::Keys& keys, const Records& records, std::size_t row) {
-  keys.stamp = records.stamp[row];
-  keys.logical = records.logical[row];
-  keys.session = records.session[row];
-  keys.seq = records.seq[row];
-  keys.time = records.time[row];
-  keys.flags = records.flags[row];
+void set_latest(SensorTails::Keys& keys, const Record& record) {
+  keys.stamp = record.stamp.instant;
+  keys.logical = record.stamp.logical;
+  keys.session = record.key.session;
+  keys.seq = record.key.seq;
+  keys.time = record.time;
+  keys.flags = record.flags;
 }
 
 // Ends each count just before its first key in `left_out`, which is sorted. Automatic keys promise
@@ -83,29 +79,51 @@ void end_counts(Counts& counts, SensorId sensor, Instant at, const std::vector<K
   counts.kept = std::move(kept);
 }
 
-// An archive's stamps follow no order, so it has no use for counts. The records may stand for
-// others of their counts, from `first` on.
-VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved, bool live,
-                         Instant horizon, Instant first = end_of_time) {
+// An archive's stamps follow no order, so it has no use for counts.
+void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Streak& streak, bool live,
+                Instant horizon) {
+  const Record last = streak[streak.count - 1];
+  add_key(keys, last.key);
+  // Once one is the latest, each after it only takes its place.
+  for (std::uint32_t i = live ? 0 : streak.count - 1; i < streak.count; ++i) {
+    const Key key{streak.sensor, streak.session, streak.seqs[i]};
+    const Stamp stamp{streak.stamp(i), streak.logical};
+    const bool is_latest = std::tuple(stamp.instant, stamp.logical, key.session, key.seq) >
+                           std::tuple(keys.stamp, keys.logical, keys.session, keys.seq);
+    if (live) add_count(tails, keys, {key, stamp, stamp.instant}, is_latest, horizon);
+    if (is_latest) return set_latest(keys, last);
+  }
+}
+
+// All at once, since making room for one moves all those after it.
+[[gnu::noinline]] void add_new_sensors(std::vector<SensorTails::Keys>& all, const Sheet& sheet) {
+  const std::size_t known = all.size();
+  for (std::size_t i = 0, place = 0; i < sheet.size(); ++i) {
+    const SensorId sensor = sheet.sensor(i);
+    if (i > 0 && sheet.sensor(i - 1) == sensor) continue;
+    place = place_of(std::span(all).first(known), sensor, place + 1, &SensorTails::Keys::sensor);
+    if (place == known || all[place].sensor != sensor) all.push_back({sensor});
+  }
+  std::ranges::inplace_merge(all, all.begin() + static_cast<std::ptrdiff_t>(known), {},
+                             &SensorTails::Keys::sensor);
+}
+
+[[gnu::flatten]] void add_sheet(SensorTails& tails, const Sheet& sheet, bool live,
+                                Instant horizon) {
   std::vector<SensorTails::Keys>& all = tails.keys;
+  for (std::size_t i = 0, place = SIZE_MAX; i < sheet.size(); ++i) {
+    place = place_of(all, sheet.sensor(i), place + 1, &SensorTails::Keys::sensor);
+    // It is the least of the new ones, so it comes to lie just there.
+    if (place == all.size() || all[place].sensor != sheet.sensor(i)) add_new_sensors(all, sheet);
+    add_streak(tails, all[place], sheet[i], live, horizon);
+  }
+}
+
+void add_rejected(std::vector<SensorTails::Keys>& all, const Records& records) {
   std::size_t guess = 0;
   for (std::size_t row = 0; row < records.size(); ++row) {
-    // Sensors with phases of their own come in no order, and thousands do not fit the cache.
-    if (row + prefetch_ahead < records.size() && !all.empty()) {
-      const std::size_t likely = raw(records.sensor[row + prefetch_ahead]) - raw(all[0].sensor);
-      if (likely < all.size()) __builtin_prefetch(&all[likely], 1);
-    }
     const Key key{records.sensor[row], records.session[row], records.seq[row]};
-    if (!saved && is_amendment(key)) continue;
-    SensorTails::Keys& keys = find_or_add(all, key.sensor, guess);
-    add_key(keys, key);
-    if (!saved) continue;
-    const bool is_latest =
-        records.rank(row) > std::tie(keys.stamp, keys.logical, keys.session, keys.seq);
-    const Stamp stamp{records.stamp[row], records.logical[row]};
-    if (live)
-      add_count(tails, keys, {key, stamp, std::min(first, stamp.instant)}, is_latest, horizon);
-    if (is_latest) set_latest(keys, records, row);
+    if (!is_amendment(key)) add_key(find_or_add(all, key.sensor, guess), key);
   }
 }
 
@@ -150,14 +168,10 @@ Result<> SensorTails::add(const std::vector<BatchRef>& batches, BatchReader& rea
                           Instant horizon) {
   for (const BatchRef& batch : batches) {
     const bool live = batch.seal != beginning_of_time;
-    if (const Records* round = last_round_of(batch)) {
-      add_keys(*this, *round, true, live, horizon, batch.stamps.least);
-    } else {
-      const BatchContent& content = *TRY(reader.read(batch));
-      add_keys(*this, content.saved, true, live, horizon);
-      add_keys(*this, content.rejected, false, live, horizon);
-      add_notes(notes, content.notes, batch.seal);
-    }
+    const auto view = TRY(reader.view(batch));
+    for (const Sheet& sheet : view->sheets()) add_sheet(*this, sheet, live, horizon);
+    add_rejected(keys, view->rest().rejected);
+    add_notes(notes, view->rest().notes, batch.seal);
     const auto found = std::ranges::find(progress, batch.stream, &Progress::stream);
     (found == progress.end() ? progress.emplace_back() : *found) = {batch.stream, batch.number};
   }
@@ -174,7 +188,7 @@ void SensorTails::cut_back(Instant at, std::vector<Key> left_out, const Records&
     each.stamp = beginning_of_time;
     const auto row = std::ranges::lower_bound(picture.sensor, each.sensor);
     if (row != picture.sensor.end() && *row == each.sensor) {
-      set_latest(each, picture, row - picture.sensor.begin());
+      set_latest(each, picture[row - picture.sensor.begin()]);
       const Count* count = all.counts.find(each.count().greatest);
       each.count_began = count != nullptr ? count->first : beginning_of_time;
     }

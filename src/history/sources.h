@@ -23,10 +23,9 @@ struct Sources {
   CheckpointRef before;                // For an instant above the base: the last at or before it,
   std::optional<CheckpointRef> after;  // and the first after it.
   std::vector<BatchRef> batches;       // Those that matter.
-  Ring::Tables tables;             // For an instant above the edge: in place of the wide batches.
-  Instant through = end_of_time;   // `batches` may lack records stamped after this.
-  Workers* workers = nullptr;      // For a query that is worth several threads.
-  std::vector<MovedSensor> moves;  // For a range: those of its sensors.
+  Instant through = end_of_time;       // `batches` may lack records stamped after this.
+  Workers* workers = nullptr;          // For a query that is worth several threads.
+  std::vector<MovedSensor> moves;      // For a range: those of its sensors.
   SectionList saved;     // For keys: in place of all but the newest batches. Or for bounds.
   SectionList rejected;  // For whatever reads the late log.
   std::shared_ptr<Caches> caches;

@@ -46,14 +46,6 @@ constexpr unsigned waits_for_a_base_max = 30;  // Another peer's pin may hold it
 static_assert(pin_rest < unanswered_max * retry_download_after / 2,
               "a peer that is between two pins is not given up");
 
-// --- ring.cpp
-
-// A batch is wide if its stamps span this much past its seal. Any other is read once or twice.
-constexpr Duration wide_batch_min = 5ms;
-
-// A wider batch is a backlog or part of an archive.
-constexpr Duration wide_batch_max = 500ms;
-
 // --- sections.cpp
 
 // A stream that delivers nothing while others move on by this much has closed, or may as well have.

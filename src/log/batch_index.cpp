@@ -111,26 +111,14 @@ BatchRef* BatchIndex::find(StreamId stream, std::uint64_t number) {
   return &state.batches[number - state.base.count - 1];
 }
 
-BatchRef& BatchIndex::add(const BatchEntry& entry, const EntryPlace& place) {
+void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place,
+                     std::shared_ptr<const BatchView> view, DigestSum digest) {
   BatchRef& added = push(entry, place);
-  added.recent = entry.batch;
+  added.recent = std::move(view);
+  added.digest = digest;
   unsynced_.push_back({place.ordinal, {added.stream, entry.batch.prefix()}});
   recent_.push_back({added.stream, added.number, added.weight()});
   recent_bytes_ += added.weight();
-  return added;
-}
-
-void BatchIndex::supersede(std::uint64_t number, const BatchRef& by, Instant at) {
-  if (BatchRef* batch = find(by.stream, number)) {
-    batch->superseded_by = by.number;
-    batch->superseded_at = at;
-  }
-}
-
-void BatchIndex::leave_ring() {
-  for (auto& [stream, state] : streams_) {
-    for (BatchRef& batch : state.batches) batch.in_ring = false;
-  }
 }
 
 void BatchIndex::skip(const SkipEntry& entry, const EntryPlace& place) {
@@ -148,11 +136,6 @@ void BatchIndex::discard(const EndEntry& entry) {
   for (; !state.batches.empty() && state.batches.back().number > entry.end.count;
        state.batches.pop_back()) {
     weight_ -= state.batches.back().weight();
-  }
-  for (BatchRef& batch : state.batches) {
-    if (batch.superseded_by <= entry.end.count) continue;
-    batch.superseded_by = UINT64_MAX;
-    batch.superseded_at = Instant::max();
   }
   // Their sync says nothing of the batches that take their numbers.
   for (Unsynced& each : unsynced_) {
@@ -184,7 +167,12 @@ void BatchIndex::mark_synced(std::uint64_t synced_ordinal) {
 void BatchIndex::deliver(StreamId stream, std::uint64_t count) {
   if (const auto found = streams_.find(stream); found != streams_.end()) {
     StreamState& state = found->second;
-    state.delivered = std::max(state.delivered, std::min(count, state.held.count));
+    count = std::min(count, state.held.count);
+    if (count <= state.delivered) return;
+    const BatchRef* first = state.find(std::exchange(state.delivered, count) + 1);
+    const BatchRef* last = state.find(count);
+    if (first != nullptr && last != nullptr)
+      delivered_weight_ += last->weight_before + last->weight() - first->weight_before;
   }
 }
 
@@ -201,40 +189,28 @@ Instant BatchIndex::delivered_seal(StreamId stream) const {
   return state.batches[state.delivered - state.base.count - 1].seal;
 }
 
-void BatchIndex::evict(Instant edge, Instant settled, std::size_t final_bytes,
-                       std::size_t bytes_max) {
+void BatchIndex::evict(Instant edge, std::size_t final_bytes, std::size_t bytes_max) {
   for (; recent_bytes_ > final_bytes; recent_.pop_front()) {
     const Recent& oldest = recent_.front();
     if (BatchRef* batch = find(oldest.stream, oldest.number)) {
       if (batch->number > streams_[batch->stream].held.count) return;
-      const bool needed = batch->stamps.greatest > edge && batch->matters_for(edge, settled);
-      if (needed && recent_bytes_ <= bytes_max) return;
+      if (batch->stamps.greatest > edge && recent_bytes_ <= bytes_max) return;
       batch->recent.reset();
     }
     recent_bytes_ -= oldest.bytes;
   }
 }
 
-template <class Wanted>
-std::vector<BatchRef> BatchIndex::overlapping_if(Instant after, Instant through,
-                                                 Wanted wanted) const {
+std::vector<BatchRef> BatchIndex::overlapping(Instant after, Instant through) const {
   std::vector<BatchRef> found;
   for (const auto& [stream, state] : streams_) {
     if (state.side) continue;
     for (auto batch = first_past(state.batches, after); batch != state.batches.end(); ++batch) {
-      if (wanted(*batch) && batch->stamps.meets(after, through)) found.push_back(*batch);
+      if (batch->stamps.meets(after, through)) found.push_back(*batch);
       if (batch->seal >= through) break;
     }
   }
   return found;
-}
-
-std::vector<BatchRef> BatchIndex::overlapping(Instant after, Instant through) const {
-  return overlapping_if(after, through, [](const BatchRef&) { return true; });
-}
-
-std::vector<BatchRef> BatchIndex::outside_ring(Instant after, Instant through) const {
-  return overlapping_if(after, through, [](const BatchRef& batch) { return !batch.in_ring; });
 }
 
 std::vector<BatchRef> BatchIndex::with_rejections(Instant through) const {
@@ -257,20 +233,6 @@ std::vector<BatchRef> BatchIndex::slice(StreamId stream, std::uint64_t first, st
     found.push_back(state.batches[number - state.base.count - 1]);
     bytes += found.back().place.size;
     if (bytes >= bytes_max) break;
-  }
-  return found;
-}
-
-std::vector<BatchRef> BatchIndex::unsuperseded(StreamId stream, std::uint64_t count,
-                                               std::size_t bytes_max) const {
-  const StreamState& state = (*this)[stream];
-  std::vector<BatchRef> found;
-  std::size_t bytes = 0;
-  for (std::size_t i = count - std::min(count, state.base.count);
-       i < state.batches.size() && state.base.count + i < state.delivered && bytes < bytes_max;
-       ++i) {
-    if (state.batches[i].superseded_by <= state.delivered) continue;
-    bytes += found.emplace_back(state.batches[i]).weight();
   }
   return found;
 }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "log/recovery.h"
+#include "wire/batch_view.h"
 #include "wire/running_sum.h"
 
 namespace freezeframe::storage {
@@ -22,22 +23,12 @@ struct BatchRef {
   std::uint64_t checksum = 0;
   RunningSum sum{};
   std::uint32_t saved = 0;
-  bool in_ring = false;  // The owner has a copy of its saved records, sorted by time.
   EntryPlace place;
-  std::optional<Batch> recent;  // Kept at least until it is synced.
-
-  // Known only of a batch that was digested in this run: its digest, and by which batch of the
-  // stream, and by which instant, each of its sensors has a later record.
-  std::optional<DigestSum> digest;
-  std::uint64_t superseded_by = UINT64_MAX;
-  Instant superseded_at = Instant::max();
+  std::shared_ptr<const BatchView> recent;  // Kept at least until it is synced.
+  std::optional<DigestSum> digest;          // Known only of a batch that came in this run.
 
   bool has_digest_for(Instant after, Instant through) const {
     return digest && stamps.least > after && stamps.greatest <= through;
-  }
-  // Whether a checkpoint that moves from `after` to `through` must look at its records.
-  bool matters_for(Instant after, Instant through) const {
-    return superseded_at > through || !has_digest_for(after, through);
   }
 
   // Its size; but even an empty batch costs memory here, and time at a start.
@@ -81,9 +72,8 @@ class BatchIndex {
   const StreamState& operator[](StreamId stream) const;
   std::size_t weight() const { return weight_; }
 
-  BatchRef& add(const BatchEntry& entry, const EntryPlace& place);
-  void supersede(std::uint64_t number, const BatchRef& by, Instant at);
-  void leave_ring();
+  void add(const BatchEntry& entry, const EntryPlace& place, std::shared_ptr<const BatchView> view,
+           DigestSum digest);
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
   void relocate(StreamId stream, std::uint64_t number,
@@ -96,14 +86,15 @@ class BatchIndex {
   void deliver_through(Instant instant, Instant logged);
   Instant delivered_seal(StreamId stream) const;
 
+  // Of all the batches that were delivered in this run.
+  std::uint64_t delivered_weight() const { return delivered_weight_; }
+
   // Lets go of the oldest bodies that are synced: while more than `final_bytes` are in memory,
-  // those that a checkpoint at `edge` will not need to reach `settled`; and any while more than
-  // `bytes_max` are.
-  void evict(Instant edge, Instant settled, std::size_t final_bytes, std::size_t bytes_max);
+  // those that a checkpoint at `edge` has passed; and any while more than `bytes_max` are.
+  void evict(Instant edge, std::size_t final_bytes, std::size_t bytes_max);
 
   // Those with a saved record in (after, through].
   std::vector<BatchRef> overlapping(Instant after, Instant through) const;
-  std::vector<BatchRef> outside_ring(Instant after, Instant through) const;
   // Those that have a rejected record, and reach no further than this.
   std::vector<BatchRef> with_rejections(Instant through) const;
   // Those of a stream from number `first` to `last`, but none after `bytes_max` is reached.
@@ -112,10 +103,6 @@ class BatchIndex {
 
   // Of the batches whose reach is in (after, through], but for those of side streams.
   std::size_t weight_between(Instant after, Instant through) const;
-
-  // The delivered batches after the first `count`, less any that others of them supersede.
-  std::vector<BatchRef> unsuperseded(StreamId stream, std::uint64_t count,
-                                     std::size_t bytes_max) const;
 
   // The first instant by which batches reaching past `after` weigh this much. If that instant is
   // final, every replica finds the same one.
@@ -144,12 +131,11 @@ class BatchIndex {
   };
 
   BatchRef& push(const BatchEntry& entry, const EntryPlace& place);
-  template <class Wanted>
-  std::vector<BatchRef> overlapping_if(Instant after, Instant through, Wanted wanted) const;
   BatchRef* find(StreamId stream, std::uint64_t number);
 
   std::map<StreamId, StreamState> streams_;
   std::size_t weight_ = 0;
+  std::uint64_t delivered_weight_ = 0;
   std::deque<Unsynced> unsynced_;
   std::deque<Recent> recent_;
   std::size_t recent_bytes_ = 0;

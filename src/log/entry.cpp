@@ -4,6 +4,7 @@
 #include <array>
 
 #include "log/folder.h"
+#include "wire/batch_view.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -56,8 +57,9 @@ Result<LogEntry> read_unnamed(const EntryPlace& place) {
 
 }  // namespace
 
-BatchEntry entry_for(const Batch& batch, const BatchContent& content) {
-  BatchEntry entry{batch, static_cast<std::uint32_t>(content.saved.size())};
+BatchEntry entry_for(const BatchView& batch) {
+  const BatchContent& content = batch.rest();
+  BatchEntry entry{batch.batch(), static_cast<std::uint32_t>(batch.saved())};
   for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
   for (const SensorNote& note : content.notes) {
     if (note.move) entry.moves.push_back({note.sensor, note.move->group, note.move->after});

@@ -4,6 +4,10 @@
 #include "base/host.h"
 #include "wire/query.h"
 
+namespace freezeframe {
+class BatchView;
+}
+
 namespace freezeframe::storage {
 
 // A closed span of instants. Upside down if it is empty.
@@ -30,7 +34,7 @@ struct BatchEntry {
   std::vector<MovedSensor> moves;
 };
 
-BatchEntry entry_for(const Batch& batch, const BatchContent& content);
+BatchEntry entry_for(const BatchView& batch);
 
 // A clock stream has reached this prefix.
 struct SkipEntry {

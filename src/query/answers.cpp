@@ -1,7 +1,6 @@
 #include "query/answers.h"
 
 #include "base/check.h"
-#include "history/in_step.h"
 #include "query/late_view.h"
 #include "wire/records_encoding.h"
 
@@ -25,7 +24,7 @@ Result<Records> picture_between(Sources& sources, BatchReader& reader, const Pic
   const std::vector<SensorId> sought = latest.blank_after(query.at);
   for (const BatchRef& batch : sources.batches) {
     if (latest.least_stamp(sought) > batch.stamps.greatest) break;
-    latest.offer(TRY(reader.read(batch))->saved, query.at, query.sensors);
+    latest.offer(*TRY(reader.view(batch)), query.at, query.sensors);
   }
   if (latest.least_stamp(sought) <= sources.before.at) {
     const auto before = TRY(sources.before.load(reader.may_block()));
@@ -49,29 +48,19 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
   }
   CHECK(sources.before.at <= query.at && (!sources.after || sources.after->at >= query.at),
         "P3: a picture is built from the checkpoints around it");
-  std::erase_if(sources.batches,
-                [&](const BatchRef& batch) { return batch.superseded_at <= query.at; });
   // Newest first, so that most records of the other batches lose at a glance.
   std::ranges::sort(sources.batches, std::greater(),
                     [](const BatchRef& batch) { return batch.stamps.greatest; });
   if (sources.after) return picture_between(sources, reader, query);
   Latest latest = start_from(*TRY(sources.before.load(reader.may_block())), query);
   for (const BatchRef& batch : sources.batches) {
-    latest.offer(TRY(reader.read(batch))->saved, query.at, query.sensors);
+    latest.offer(*TRY(reader.view(batch)), query.at, query.sensors);
   }
-  latest.offer_newest_first(sources.tables, query.at, query.sensors);
   return std::move(latest).rows();
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query) {
   if (query.revision && !query.last_only) return answer_with_late(sources, reader, query);
-  const bool whole = !query.sensors && !query.last_only &&
-                     std::ranges::all_of(query.omissions, [&](const Omission& omission) {
-                       return omission.through <= sources.before.at;
-                     });
-  if (auto round = whole ? picture_in_step(sources, query.at) : std::nullopt) {
-    return PictureAnswer{SharedBytes(std::move(*round))};
-  }
   Records picture = TRY(picture_at(sources, reader, query));
   if (query.last_only && !picture.empty()) {
     const Records all = std::exchange(picture, {});

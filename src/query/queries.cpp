@@ -191,7 +191,7 @@ bool Queries::is_far_ahead(const Query& query) const {
   const std::size_t backlog_max = holdings_.shape.backlog_bytes * holdings_.scale();
   // The edge may rest a little short of the frontier, which need never move again.
   return holdings_.index.weight_between(holdings_.edge->at, at) > backlog_max &&
-         (at > holdings_.settled || holdings_.edge->at < holdings_.edge_goal());
+         (at > holdings_.settled || holdings_.edge_is_due(true));
 }
 
 bool Queries::resume() {

@@ -31,6 +31,9 @@ class RowTable {
   const Epoch* latest_epoch() const;
   const Row* latest_row(NodeId node) const;
 
+  // Whether each has shown that it reads sheets. They came with the same release as sums.
+  bool all_read_sheets(const Nodes& replicas) const;
+
  private:
   struct Page {
     Epoch epoch;
@@ -45,6 +48,7 @@ class RowTable {
   Value on_any_two(const Term& term, Value none, Measure measure) const;
 
   std::vector<Page> pages_;  // By epoch.
+  Nodes with_sums_;
 };
 
 }  // namespace freezeframe

@@ -69,6 +69,26 @@ struct BatchContent {
   void clear();
 };
 
+// An encoded BatchContent, with the span of its saved records' stamps.
+struct Body {
+  SharedBytes bytes;
+  Instant least = end_of_time;
+  Instant greatest = beginning_of_time;
+};
+
+class SheetWriter;
+
+// Finishes the writer, whose sheets stand in place of `rest.saved`.
+Body encode_body(SheetWriter& saved, const BatchContent& rest);
+
+// The saved records decode by layout and sensor, and otherwise in the order given. `order` gets the
+// row of `content.saved` for each of them.
+Body encode_body(const BatchContent& content, std::vector<std::uint32_t>* order = nullptr);
+
+// The same body, as 0.6.0 reads it.
+Body with_a_table(Body body);
+
+Batch make_batch(StreamId stream, std::uint64_t number, Instant seal, Body body, bool side = false);
 Batch encode_batch(StreamId stream, std::uint64_t number, Instant seal, const BatchContent& content,
                    bool side = false);
 
@@ -77,5 +97,6 @@ bool checksum_matches(const Batch& batch);
 // Replaces `content`, reusing its memory. Safe on any bytes. Fails if a stamp lies outside the
 // batch's span. Does not look at the checksum.
 Result<> decode_batch(const Batch& batch, BatchContent& content);
+Result<> decode_body(const SharedBytes& body, BatchContent& content);
 
 }  // namespace freezeframe

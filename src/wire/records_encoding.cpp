@@ -8,10 +8,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/vectorised.h"
-
-// A column is stored as its least value and each entry's distance from that, in the fewest of 0, 1,
-// 2, 4 or 8 bytes. Sensors that report together share their time, count and flags, so most columns
-// of a live batch take no bytes at all.
+#include "wire/narrow_column.h"
 
 namespace freezeframe {
 namespace {
@@ -40,47 +37,14 @@ T from_bits(std::uint64_t bits) {
   }
 }
 
-// Calls `use` with a value of the unsigned type that is `width` bytes wide, if there is one.
-template <class Use>
-void with_width(std::uint8_t width, Use use) {
-  if (width == 1) use(std::uint8_t{});
-  if (width == 2) use(std::uint16_t{});
-  if (width == 4) use(std::uint32_t{});
-  if (width == 8) use(std::uint64_t{});
-}
-
 using Tables = std::span<const Records* const>;
 
 // `entries_of(table)` gives the function from a row of that table to its entry.
 template <class EntriesOf>
 void put_column(Bytes& out, Tables tables, std::uint8_t width_min, EntriesOf entries_of) {
-  using Unsigned = decltype(entries_of(0)(0));
-  using Signed = std::make_signed_t<Unsigned>;
-  Signed least = std::numeric_limits<Signed>::max();
-  Signed greatest = std::numeric_limits<Signed>::min();
-  for (std::size_t table = 0; table < tables.size(); ++table) {
-    const auto entry = entries_of(table);
-    for (std::size_t i = 0, count = tables[table]->size(); i < count; ++i) {
-      least = std::min(least, static_cast<Signed>(entry(i)));
-      greatest = std::max(greatest, static_cast<Signed>(entry(i)));
-    }
-  }
-  const auto base = static_cast<Unsigned>(least);
-  const unsigned bytes = (std::bit_width(static_cast<Unsigned>(greatest) - base) + 7U) / 8;
-  const auto width = static_cast<std::uint8_t>(bytes == 0 ? width_min : std::bit_ceil(bytes));
-  codec::Writer writer(out);
-  writer.put(width);
-  writer.put(std::uint64_t{base});
-  with_width(width, [&]<class Packed>(Packed) {
-    for (std::size_t table = 0; table < tables.size(); ++table) {
-      const auto entry = entries_of(table);
-      const std::size_t count = tables[table]->size();
-      out.resize(out.size() + count * width);
-      std::uint8_t* __restrict to = out.data() + out.size() - count * width;
-      for (std::size_t i = 0; i < count; ++i) {
-        store(to + i * sizeof(Packed), static_cast<Packed>(entry(i) - base));
-      }
-    }
+  put_narrow_column<decltype(entries_of(0)(0))>(out, width_min, [&](auto use) {
+    for (std::size_t table = 0; table < tables.size(); ++table)
+      use(tables[table]->size(), entries_of(table));
   });
 }
 
@@ -96,10 +60,11 @@ void put_column(Bytes& out, Tables tables, std::vector<T> Records::*column,
 // False if the column is malformed.
 template <class T>
 bool get_column(codec::Reader& in, std::size_t count, std::vector<T>& column) {
-  const auto width = in.next<std::uint8_t>();
-  const auto base = in.next<std::uint64_t>();
-  const std::uint8_t* __restrict from = in.take(count * width).data();
-  if (!in.ok() || width > sizeof(T) || std::popcount(width) > 1) return false;
+  NarrowColumn packed;
+  if (!packed.get(in, count, sizeof(T))) return false;
+  const std::uint8_t width = packed.width;
+  const std::uint64_t base = packed.base;
+  const std::uint8_t* __restrict from = packed.distances;
   column.resize(count);
   T* __restrict to = column.data();
   if (width == 0) std::fill_n(to, count, from_bits<T>(base));
@@ -109,14 +74,6 @@ bool get_column(codec::Reader& in, std::size_t count, std::vector<T>& column) {
     }
   });
   return true;
-}
-
-void put_layout(codec::Writer& writer, const Layout& layout) {
-  writer.put(static_cast<std::uint32_t>(layout.size()));
-  for (const Field& field : layout) {
-    writer.put(field.type);
-    if (is_bytes(field.type)) writer.put(field.size);
-  }
 }
 
 // Numbers the layouts in order of first use and leaves out the unused, to be canonical.
@@ -137,7 +94,7 @@ void put_layouts(Bytes& out, Tables tables) {
   }
   codec::Writer writer(out);
   writer.put(static_cast<std::uint32_t>(used.size()));
-  for (const Layout* layout : used) put_layout(writer, *layout);
+  for (const Layout* layout : used) put_layout(out, *layout);
   if (used.size() == 1) {  // A column of zeros.
     writer.put(std::uint8_t{0});
     writer.put(std::uint64_t{0});
@@ -146,18 +103,6 @@ void put_layouts(Bytes& out, Tables tables) {
   put_column(out, tables, 0, [&](std::size_t table) {
     return [&, table](std::size_t i) { return numbers[table][tables[table]->layout[i]]; };
   });
-}
-
-bool get_layout(codec::Reader& in, Layout& layout) {
-  const auto fields = in.next<std::uint32_t>();
-  if (fields > fields_max) return false;
-  layout.clear();
-  while (layout.size() < fields && in.ok()) {
-    const auto type = in.next<ChannelType>();
-    if (!is_known(type)) return false;
-    layout.push_back(field_of(type, is_bytes(type) ? in.next<std::uint32_t>() : 0));
-  }
-  return in.ok() && size_of(layout) <= values_size_max;
 }
 
 bool get_layouts(codec::Reader& in, std::size_t count, Records& records) {
@@ -235,6 +180,28 @@ VECTORISED bool get_table(codec::Reader& in, std::size_t count, Records& records
 }
 
 }  // namespace
+
+void put_layout(Bytes& out, const Layout& layout) {
+  codec::Writer writer(out);
+  writer.put(static_cast<std::uint32_t>(layout.size()));
+  for (const Field& field : layout) {
+    writer.put(field.type);
+    if (is_bytes(field.type)) writer.put(field.size);
+  }
+}
+
+bool get_layout(codec::Reader& in, Layout& layout) {
+  const auto fields = in.next<std::uint32_t>();
+  if (fields > fields_max) return false;
+  layout.clear();
+  layout.reserve(std::min<std::size_t>(fields, in.left()));
+  while (layout.size() < fields && in.ok()) {
+    const auto type = in.next<ChannelType>();
+    if (!is_known(type)) return false;
+    layout.push_back(field_of(type, is_bytes(type) ? in.next<std::uint32_t>() : 0));
+  }
+  return in.ok() && size_of(layout) <= values_size_max;
+}
 
 void encode_records(const Records& records, Bytes& out) {
   encode_tables(std::array{&records}, out);

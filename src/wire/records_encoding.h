@@ -3,8 +3,7 @@
 // It is canonical: equal records in equal order give equal bytes, however the table was built.
 #pragma once
 
-#include "freezeframe/error.h"
-#include "freezeframe/records.h"
+#include "base/codec.h"
 
 namespace freezeframe {
 
@@ -20,5 +19,8 @@ Bytes encoded(std::span<const Records* const> tables);
 
 // Replaces the contents of `records`, reusing its memory. Safe on any bytes.
 Result<> decode_records(ByteSpan bytes, Records& records);
+
+void put_layout(Bytes& out, const Layout& layout);
+bool get_layout(codec::Reader& in, Layout& layout);  // False if it is malformed.
 
 }  // namespace freezeframe

@@ -72,7 +72,7 @@ Result<storage::BatchEntry> restored(Batch batch, Instant logged, const Cut& cut
     changed = true;
   }
   if (changed) batch = encode_batch(batch.stream, batch.number, batch.seal, content, batch.side);
-  return storage::entry_for(batch, content);
+  return storage::entry_for(*TRY(BatchView::of(batch)));
 }
 
 // Gives the keys of the saved records that it has left out.

@@ -1,0 +1,96 @@
+// A sheet: a batch's streaks of one layout, in order of sensor, read where they lie.
+// docs/formats.md has the bytes.
+#pragma once
+
+#include <array>
+
+#include "wire/narrow_column.h"
+#include "wire/streak.h"
+
+namespace freezeframe {
+
+// The columns, which have an entry for each streak.
+namespace head {
+enum Column : std::uint8_t {
+  sensor,
+  end,  // How many records the sheet has, up to and with this streak.
+  session,
+  logical,
+  flags,
+  wobbles,  // A bit for each line that has one.
+  seq,
+  seq_step,
+  stamp,
+  stamp_step,
+  lead,  // The time less the stamp.
+  lead_step,
+  columns
+};
+}  // namespace head
+
+// Of seqs, stamps and times, in that order.
+constexpr std::size_t streak_lines = 3;
+
+// How a sheet has the wobble of a line, with a byte for each record.
+enum class WobbleForm : std::uint8_t { none, own, as_the_last };
+
+// Ends a sheet, so that no read of a column passes it.
+constexpr std::size_t sheet_padding = 8;
+
+class Sheet {
+ public:
+  // Safe on any bytes, which must outlive it. False if they are malformed.
+  bool get(codec::Reader& in);
+
+  const Layout& layout() const { return layout_; }
+  std::size_t size() const { return streaks_; }
+  std::size_t records() const { return records_; }
+  Instant least() const { return least_; }
+  Instant greatest() const { return greatest_; }
+
+  SensorId sensor(std::size_t i) const { return static_cast<SensorId>(columns_[head::sensor][i]); }
+
+  // The first streak from `first` on whose sensor is not below this one.
+  std::size_t lower_bound(SensorId sensor, std::size_t first = 0) const;
+
+  // Inlined, so that a caller pays only for the fields that it uses.
+  [[gnu::always_inline]] Streak operator[](std::size_t i) const {
+    const auto narrow = [&](head::Column column) {
+      return static_cast<std::uint32_t>(columns_[column][i]);
+    };
+    const std::size_t start = i == 0 ? 0 : columns_[head::end][i - 1];
+    const auto wobble = [&](std::size_t line) -> const std::int8_t* {
+      const bool has = wobbles_[line] != nullptr && (narrow(head::wobbles) >> line & 1) != 0;
+      return has ? wobbles_[line] + start : nullptr;
+    };
+    const Line stamps{columns_[head::stamp][i], columns_[head::stamp_step][i], wobble(1)};
+    return {sensor(i),
+            narrow(head::session),
+            narrow(head::logical),
+            narrow(head::flags),
+            static_cast<std::uint32_t>(narrow(head::end) - start),
+            {columns_[head::seq][i], columns_[head::seq_step][i], wobble(0)},
+            stamps,
+            {stamps.first + columns_[head::lead][i], stamps.step + columns_[head::lead_step][i],
+             wobble(2)},
+            &layout_,
+            values_size_,
+            values_ + start * values_size_};
+  }
+
+ private:
+  bool get_wobbles(codec::Reader& in);
+  bool check_streaks();
+
+  Layout layout_;
+  std::size_t values_size_ = 0;
+  std::size_t records_ = 0;
+  std::size_t streaks_ = 0;
+  const std::uint8_t* values_ = nullptr;
+  std::array<NarrowColumn, head::columns> columns_;
+  std::array<const std::int8_t*, streak_lines> wobbles_{};
+  Instant least_ = Instant::max();
+  Instant greatest_ = Instant::min();
+};
+
+}  // namespace freezeframe
