@@ -325,12 +325,16 @@ TEST_F(Damage, NoBaseIsOfferedInTheRestBetweenTwoPins) {
   EXPECT_TRUE(is_offered());
 }
 
-// The parameter is how far apart the damaged bytes of a file are.
-class SpreadDamage : public Damage, public testing::WithParamInterface<std::size_t> {};
+struct Spread {
+  std::size_t apart = 0;  // The damaged bytes of a file.
+  bool in_tables = false;
+};
+class SpreadDamage : public Damage, public testing::WithParamInterface<Spread> {};
 constexpr std::size_t one_byte_only = 1 << 30;
-INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage, testing::Values(500, one_byte_only));
+INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage, testing::Values(Spread{500, true}, Spread{one_byte_only, true}, Spread{500}));
 
 TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
+  traffic.in_tables = GetParam().in_tables;
   fill(100);
   rig->save_vote({1});
   rig.run();
@@ -346,9 +350,9 @@ TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
     hurt.stop();
     for (const auto& [other, same] : files) hurt.disk.put(other, same);
     Bytes flipped = bytes;
-    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam()) flipped[offset] ^= 1;
+    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam().apart) flipped[offset] ^= 1;
     hurt.disk.put(path, flipped);
-    if (path == "group/base" && GetParam() != one_byte_only)
+    if (path == "group/base" && GetParam().apart != one_byte_only)
       hurt.disk.put("group/base.twin", flipped);
     hurt.restart();
     hurt.configure(traffic.config);
@@ -356,7 +360,7 @@ TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
       return std::tuple(of->vote(), of->base(), of->held(StreamId{1}), of->held(StreamId{2}));
     };
     EXPECT_TRUE(hurt->damaged() || state(hurt) == state(rig)) << path;
-    if (path.starts_with("group/base") && GetParam() == one_byte_only) {
+    if (path.starts_with("group/base") && GetParam().apart == one_byte_only) {
       EXPECT_TRUE(!hurt->damaged() && state(hurt) == state(rig)) << path;
     }
     losses += state(hurt) == state(rig) ? 0 : 1;
@@ -406,6 +410,7 @@ TEST_F(Damage, TheLastBatchOfAnIdleArchiveIsNoTornWrite) {
 }
 
 TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
+  traffic.in_tables = true;
   fill(100);
   // A base has only gained fields at its end, so the sum starts from that of the first release.
   Bytes first_base = serialize(Base());

@@ -54,6 +54,8 @@ class Traffic {
   std::vector<std::vector<Batch>> streams;  // Stream i + 1.
   int answered = 0;
   int expired = 0;
+  // Its batches are as 0.6.0 wrote them. Their sizes decide where files are cut.
+  bool in_tables = false;
 
  private:
   void add_batch(std::size_t stream);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "wire/records_encoding.h"
 
@@ -127,7 +128,12 @@ TEST_F(BatchTest, ReadsWhatItWrote) {
   BatchContent read;
   ASSERT_TRUE(checksum_matches(batch));
   ASSERT_TRUE(decode_batch(batch, read));
-  expect_same(read.saved, content.saved);
+  std::vector<std::uint32_t> order;
+  encode_body(content, &order);
+  Records by_sensor;
+  by_sensor.append(content.saved, order);
+  expect_same(read.saved, by_sensor);
+  EXPECT_EQ(std::set(order.begin(), order.end()).size(), content.saved.size());
   expect_same(read.rejected, content.rejected);
   EXPECT_EQ(read.reasons, content.reasons);
   EXPECT_EQ(read.notes.at(0).move->group, GroupId{2});
