@@ -53,7 +53,7 @@ void print_totals(const DeviceGateway::Totals& totals, bool json) {
       Count{"damaged_frames", totals.frames.damaged, "frames were damaged"},
       Count{"dropped_frames", totals.frames.undescribed, "frames had no configuration"},
       Count{"foreign_frames", totals.frames.foreign, "frames were another host's or stream's"},
-      Count{"kernel_dropped", totals.frames.kernel, "datagrams were dropped by the kernel"}};
+      Count{"kernel_dropped", totals.frames.kernel, "frames were dropped by the kernel"}};
   nlohmann::ordered_json report{
       {"state", "stopped"}, {"saved", totals.records.saved}, {"rejected", totals.records.rejected}};
   std::string text = fmt::format("stopped: {} records saved and {} rejected", totals.records.saved,
@@ -65,22 +65,43 @@ void print_totals(const DeviceGateway::Totals& totals, bool json) {
   fmt::print("{}", json ? json_line(report) : text + "\n");
 }
 
-Result<> run(const Arguments& arguments) {
+Result<devices::GatewaySettings> read_settings(const Arguments& arguments) {
   auto settings = TRY(devices::parse_settings(TRY(read_whole_file(arguments.file)), arguments.file,
                                               arguments.standby));
   if (settings.dataset.empty() || arguments.dataset_option->count() > 0)
     settings.dataset = arguments.dataset;
+  return settings;
+}
 
+// Gives how many devices it has from now on, unless it is left as it was.
+std::optional<std::size_t> reload(DeviceGateway& gateway, const Arguments& arguments) {
+  const auto settings = read_settings(arguments);
+  if (const Result<> done = settings ? gateway.reload(*settings) : fail(settings.error()); !done) {
+    log_event(Level::error, "reload_refused", {{"why", done.error().message}});
+    return std::nullopt;
+  }
+  const std::size_t devices = settings->devices.size() + settings->taps.size();
+  log_event(Level::info, "reloaded", {{"devices", std::to_string(devices)}});
+  return devices;
+}
+
+Result<> run(const Arguments& arguments) {
+  const auto settings = TRY(read_settings(arguments));
+  std::size_t devices =
+      settings.devices.size() + settings.taps.size() + settings.bad_devices.size();
   const bench::Interruptions interruptions;
   start_logging();
   for (const devices::BadDevice& bad : settings.bad_devices)
     log_event(Level::error, "device_refused", {{"device", bad.place}, {"why", bad.why}});
   const auto gateway = TRY(DeviceGateway::open(arguments.cluster, settings));
   Result<> outcome;
-  for (bool announced = false; outcome && interruptions.sleep(step_period);) {
+  for (bool announced = false; outcome;) {
+    const int signal = interruptions.next(step_period);
+    if (signal != 0 && signal != SIGHUP) break;
+    if (signal == SIGHUP) devices = reload(*gateway, arguments).value_or(devices);
     outcome = gateway->step();
     if (gateway->ready() && !std::exchange(announced, true))
-      print_ready(*gateway, settings.devices.size() + settings.bad_devices.size(), arguments.json);
+      print_ready(*gateway, devices, arguments.json);
   }
   const DeviceGateway::Totals totals = gateway->finish();
   if (outcome || gateway->ready()) print_totals(totals, arguments.json);
@@ -90,8 +111,10 @@ Result<> run(const Arguments& arguments) {
 
 Action define(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  app.add_option("CONFIG", arguments->file,
-                 R"(A TOML file, such as: devices = ["10.0.0.5:4712", "udp://10.0.0.6/241"])")
+  app.add_option(
+         "CONFIG", arguments->file,
+         R"(A TOML file, such as: devices = ["10.0.0.5:4712", { protocol = "sv", interface = "eth1" }]. )"
+         "SIGHUP reads it again")
       ->required();
   add_cluster_option(app, arguments->cluster);
   add_dataset_option(app, arguments->dataset);
@@ -102,7 +125,7 @@ Action define(CLI::App& app) {
   return [arguments] { return run(*arguments); };
 }
 
-const Command command(Section::write, "gateway", "Take records from C37.118 devices",
+const Command command(Section::write, "gateway", "Record C37.118 devices, Sampled Values and GOOSE",
                       "freezeframe gateway north.toml", define);
 
 }  // namespace

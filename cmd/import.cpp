@@ -6,11 +6,13 @@
 
 #include "command.h"
 #include "formats/files.h"
+#include "formats/iec61850/sample_rate.h"
 #include "import/amend.h"
 #include "import/namesakes.h"
 #include "import/stranded_spool.h"
 #include "operator.h"
 #include "runtime/clock.h"
+#include "runtime/whole_file.h"
 #include "text/json_line.h"
 #include "text/table.h"
 
@@ -19,6 +21,7 @@ namespace {
 
 using formats::DateOrder;
 using formats::TimeUnit;
+namespace iec61850 = formats::iec61850;
 
 const std::map<std::string, DateOrder> date_orders{
     {"dmy", DateOrder::dmy}, {"mdy", DateOrder::mdy}, {"ymd", DateOrder::ymd}};
@@ -36,6 +39,8 @@ struct Arguments {
   std::string separator;
   std::string date_order;
   std::string time_unit;
+  std::string scl;
+  std::string clock_error;
   bool amend = false;
   bool json = false;
 };
@@ -67,6 +72,18 @@ class Progress {
 Result<formats::FileOptions> file_options(const Arguments& arguments) {
   formats::FileOptions options = arguments.file;
   if (!arguments.zone.empty()) options.zone = TRY(parse_zone(arguments.zone));
+  if (const std::string& path = arguments.scl; !path.empty()) {
+    options.scl =
+        TRY(iec61850::parse_scl(TRY(read_whole_file(path, iec61850::scl_size_max)), path));
+  }
+  if (!arguments.clock_error.empty()) {
+    options.clock_error = TRY(parse_duration(arguments.clock_error));
+    if (std::chrono::abs(*options.clock_error) > std::chrono::years(100))
+      return fail(ErrorCode::usage, "--clock-error is at most 100 years");
+  }
+  if (const double rate = arguments.import.rate.value_or(0);
+      rate >= 1 && rate <= iec61850::sample_rate_max)
+    options.sample_rate = static_cast<std::uint32_t>(rate);
   if (!arguments.start.empty()) {
     const Instant now = wall_now();
     const auto start_in = [&](Zone zone) { return parse_instant(arguments.start, zone, now); };
@@ -216,8 +233,9 @@ void add_csv_options(CLI::App& app, Arguments& arguments) {
 Action define(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   take_as_typed(
-      app.add_option("FILE", arguments->files,
-                     "CSV, COMTRADE (.cfg or .cff), a C37.118 capture or a gateway's spool"))
+      app.add_option(
+          "FILE", arguments->files,
+          "CSV, COMTRADE (.cfg or .cff), a capture of C37.118 or IEC 61850, or a gateway's spool"))
       ->required();
   add_cluster_option(app, arguments->cluster);
   std::string& dataset = arguments->import.dataset;
@@ -253,6 +271,12 @@ Action define(CLI::App& app) {
   app.add_flag("--same-config", arguments->file.same_config,
                "A captured device kept its configuration, where the capture does not show it")
       ->needs(amend);
+  app.add_option("--scl", arguments->scl,
+                 "The names and scales of a capture's Sampled Values and GOOSE")
+      ->type_name("FILE");
+  app.add_option("--clock-error", arguments->clock_error,
+                 "How far the clock that captured those was ahead, such as 485ms or -2s")
+      ->type_name("DURATION");
   app.add_option("--encoding", arguments->file.encoding, "Of the files' text (default: UTF-8)")
       ->type_name("NAME");
   app.add_flag("--json", arguments->json, "Print the report as JSON");
@@ -269,7 +293,7 @@ Action define(CLI::App& app) {
 }
 
 const Command command(Section::write, "import",
-                      "Load CSV, COMTRADE or C37.118 captures into an archive or a late log",
+                      "Load CSV, COMTRADE or packet captures into an archive or a late log",
                       "freezeframe import sag/*.csv --dataset sag", define);
 
 }  // namespace

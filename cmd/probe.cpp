@@ -5,6 +5,7 @@
 #include "devices/feed.h"
 #include "formats/c37/data.h"
 #include "operator.h"
+#include "probe_bus.h"
 #include "runtime/clock.h"
 #include "text/json_line.h"
 #include "text/table.h"
@@ -23,6 +24,7 @@ struct Arguments {
   std::string interface;
   std::optional<std::uint16_t> id;
   std::string encoding;
+  std::string scl;
   double seconds = 2;
   bool udp = false;
   bool config2 = false;
@@ -33,7 +35,7 @@ struct Arguments {
 Result<DeviceSettings> settings_of(const Arguments& arguments) {
   DeviceSettings settings;
   if (arguments.address.empty() && arguments.listen.empty())
-    return fail(ErrorCode::usage, "give a device's ADDRESS, or --listen");
+    return fail(ErrorCode::usage, "give a device's ADDRESS, --listen or --interface");
   const bool add_scheme = arguments.udp && arguments.address.find("://") == std::string::npos;
   if (!arguments.address.empty())
     settings = TRY(devices::parse_device((add_scheme ? "udp://" : "") + arguments.address));
@@ -170,13 +172,18 @@ void print_text(const Device& device) {
 }
 
 Result<> run(const Arguments& arguments) {
+  const auto span = std::chrono::round<Duration>(std::chrono::duration<double>(arguments.seconds));
+  if (!arguments.interface.empty() && arguments.listen.empty()) {
+    if (!arguments.address.empty())
+      return fail(ErrorCode::usage, "beside an ADDRESS, --interface requires --listen");
+    return probe_bus(arguments.interface, arguments.scl, span, arguments.json);
+  }
   const auto settings = settings_of(arguments);
   if (!settings) return fail(ErrorCode::usage, "{}", settings.error().message);
   // It measures every frame, and keeps none.
   const auto feed = TRY(devices::Feed::open({*settings}, {.measuring_time = Duration::max()}));
   const Device& device = *feed->visit([](auto& state) { return state.devices.front().get(); });
-  TRY(listen(*feed, device,
-             std::chrono::round<Duration>(std::chrono::duration<double>(arguments.seconds))));
+  TRY(listen(*feed, device, span));
   (arguments.json ? print_json : print_text)(device);
   return {};
 }
@@ -188,9 +195,13 @@ Action define(CLI::App& app) {
   app.add_option("--id", arguments->id, "The stream's IDCODE, which commands carry (default: 1)");
   app.add_option("--listen", arguments->listen, "Where the device sends its datagrams")
       ->type_name("HOST:PORT");
-  app.add_option("--interface", arguments->interface, "Where a multicast group is joined")
-      ->type_name("NAME")
-      ->needs("--listen");
+  app.add_option("--interface", arguments->interface,
+                 "List the Sampled Values and GOOSE there; or with --listen, join its group there")
+      ->type_name("NAME");
+  app.add_option("--scl", arguments->scl, "The names and scales of those streams")
+      ->type_name("FILE")
+      ->needs("--interface")
+      ->excludes("--listen");
   app.add_flag("--cfg2", arguments->config2, "Ask only for CFG-2");
   app.add_flag("--cfg3", arguments->config3, "Ask only for CFG-3")->excludes("--cfg2");
   app.add_option("--encoding", arguments->encoding, "Of the names in CFG-2 (default: UTF-8)")
@@ -201,9 +212,10 @@ Action define(CLI::App& app) {
   return [arguments] { return run(*arguments); };
 }
 
-const Command command(Section::write, "probe",
-                      "Listen to one C37.118 device, and report its channels, delay and clock",
-                      "freezeframe probe 10.0.0.5:4712/241", define);
+const Command command(
+    Section::write, "probe",
+    "Report the channels, delay and clock of a C37.118 device or a substation's bus",
+    "freezeframe probe 10.0.0.5:4712/241\n  freezeframe probe --interface eth1", define);
 
 }  // namespace
 }  // namespace freezeframe

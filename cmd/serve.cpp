@@ -41,7 +41,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command(Section::read, "serve", "Serve reads over HTTP, and a console for a browser",
+const Command command(Section::read, "serve",
+                      "Serve reads and writes over HTTP, and a console for a browser",
                       "freezeframe serve --listen 127.0.0.1:7380", define);
 
 }  // namespace

@@ -58,7 +58,11 @@ Result<> follow(Simulation& simulation, const bench::Interruptions& interruption
 }
 
 Result<> run(Options& options) {
-  if (!options.devices.address.empty()) return options.devices.run(options.scenario.seconds);
+  if (options.devices.are_wanted()) return options.devices.run(options.scenario.seconds);
+  for (const char* flag : {"--devices", "--rate"}) {
+    if (options.devices.command->count(flag) > 0)
+      return fail(ErrorCode::usage, "{} requires --c37118 or --sv", flag);
+  }
   if (options.cluster_file.empty()) {
     return fail(ErrorCode::usage, "give --cluster, or set FREEZEFRAME_CLUSTER");
   }

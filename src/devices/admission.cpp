@@ -46,6 +46,15 @@ void log_wild_clock(const std::string& device, const Measurement& measured) {
                                  middle > 0s ? "behind" : "ahead")}});
 }
 
+void note_slowness(Feed::State& state, const std::map<std::uint64_t, std::string>& slowness) {
+  for (Heard* heard : state.all_heard()) {
+    const auto why = slowness.find(heard->number);
+    if (why != slowness.end() && std::exchange(heard->too_slow, why->second).empty() &&
+        !why->second.empty())
+      log_event(Level::error, "device_too_slow", {{"device", heard->label}, {"why", why->second}});
+  }
+}
+
 }  // namespace
 
 Admission::Admission(const GatewaySettings& settings, std::set<std::string> names,
@@ -58,8 +67,7 @@ Admission::Admission(const GatewaySettings& settings, std::set<std::string> name
       gateway_(gateway),
       delays_(delays),
       doubts_(doubts),
-      comparison_(std::move(cluster_file), settings.dataset, feed),
-      fits_(settings.devices.size()) {}
+      comparison_(std::move(cluster_file), settings.dataset, feed) {}
 
 Duration Admission::lateness() const {
   const CatalogPtr catalog = admin_.cached();
@@ -245,7 +253,8 @@ void Admission::shut(const RoutePtr& route, State state, const std::string& why)
 // It goes by a device's first frames, so that few are late, and again by its first second.
 void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>& requests) {
   struct Measured {
-    std::size_t device = 0;
+    std::uint64_t device = 0;
+    std::string label;
     Fit fit{};
     Measurement measurement;
   };
@@ -256,21 +265,22 @@ void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>&
   };
   std::vector<Measured> all;
   feed_.visit([&](Feed::State& state) {
-    for (std::size_t index = 0; index < state.devices.size(); ++index) {
-      const Device& device = *state.devices[index];
+    for (const Heard* heard : state.all_heard()) {
+      const Heard& device = *heard;
       const Fit fit = device.measured() ? Fit::whole : Fit::first_frames;
-      if ((fit > fits_[index] || !device.too_slow.empty()) && device.measurement.frames() > 0 &&
-          std::ranges::any_of(device.routes(), is_wanted)) {
-        all.push_back({index, fit, device.measurement});
+      if ((fit > fits_[device.number] || !device.too_slow.empty()) &&
+          device.measurement.frames() > 0 && std::ranges::any_of(device.routes(), is_wanted)) {
+        all.push_back({device.number, device.label, fit, device.measurement});
       }
     }
   });
 
   const Measured* slowest = nullptr;
+  std::map<std::uint64_t, std::string> slowness;
   Duration wanted = dataset.lateness;
   for (const Measured& each : all) {
     const Measurement& measured = each.measurement;
-    const std::string label = settings_.devices[each.device].label();
+    const std::string& label = each.label;
     // One bad clock must not hold everyone's frontier back.
     if (!settings_.correction_max && is_wild(measured, dataset)) {
       if (each.fit == Fit::whole) log_wild_clock(label, measured);
@@ -278,14 +288,9 @@ void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>&
     }
     const Duration needed = measured.lateness_needed();
     const Duration advised = measured.lateness_advised();
-    const std::string too_slow = dataset.lateness_pinned && needed > dataset.lateness
-                                     ? explain_pinned(measured, dataset)
-                                     : "";
-    const std::string before = feed_.visit([&](Feed::State& state) {
-      return std::exchange(state.devices[each.device]->too_slow, too_slow);
-    });
-    if (before.empty() && !too_slow.empty())
-      log_event(Level::error, "device_too_slow", {{"device", label}, {"why", too_slow}});
+    slowness[each.device] = dataset.lateness_pinned && needed > dataset.lateness
+                                ? explain_pinned(measured, dataset)
+                                : "";
     // After a restart the first frames should not have to wait for a little more room.
     const bool will_do =
         each.fit == Fit::first_frames && (needed + advised) / 2 <= dataset.lateness;
@@ -294,6 +299,7 @@ void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>&
       slowest = &each;
     }
   }
+  feed_.visit([&](Feed::State& state) { note_slowness(state, slowness); });
   if (slowest != nullptr) {
     const Result<> raised = admin_.raise_lateness(dataset.name, wanted);
     if (!raised) return try_again(raised.error());
@@ -302,7 +308,7 @@ void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>&
               {{"dataset", dataset.name},
                {"from", format_duration(dataset.lateness)},
                {"to", format_duration(wanted)},
-               {"device", settings_.devices[slowest->device].label()},
+               {"device", slowest->label},
                {"why", describe_slowness(slowest->measurement)}});
   }
   for (const Measured& each : all) fits_[each.device] = each.fit;
@@ -410,12 +416,15 @@ void Admission::release_unused(const Dataset& dataset) {
   if (!unused.empty()) gateway_.release(unused);
 
   idle_.insert(unused.begin(), unused.end());
+  released_.insert(unused.begin(), unused.end());
   std::erase_if(idle_, [&](SensorId sensor) { return adopted_.contains(sensor); });
   if (idle_.empty()) return void(holds_departed_ = false);
   const SensorChooser chooser(dataset, settings_, names_);
   holds_departed_ = std::ranges::any_of(idle_, [&](SensorId id) {
     const Sensor* sensor = dataset.find(id);
-    return sensor != nullptr && !sensor->retired && chooser.has_left(*sensor);
+    if (sensor == nullptr || sensor->retired) return false;
+    // Letting go makes some records of the other sensors late, which a reload must not.
+    return released_.contains(id) ? !chooser.is_own(*sensor) : chooser.has_left(*sensor);
   });
 }
 

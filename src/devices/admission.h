@@ -84,9 +84,10 @@ class Admission {
   std::set<SensorId> partners_;  // That the other of this pair was seen to write.
 
   std::set<SensorId> adopted_;
-  std::set<SensorId> idle_;  // The gateway has them, but no route does.
+  std::set<SensorId> idle_;      // The gateway has them, but no route does.
+  std::set<SensorId> released_;  // Those that a route of this run had.
   bool holds_departed_ = false;
-  std::vector<Fit> fits_;                                // By device.
+  std::map<std::uint64_t, Fit> fits_;                    // By `Heard::number`.
   std::map<std::string, Uptime> awaiting_sender_since_;  // By device.
   std::uint64_t catalog_version_ = 0;
   Uptime retry_at_ = never;

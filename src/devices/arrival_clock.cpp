@@ -4,6 +4,7 @@ namespace freezeframe::devices {
 namespace {
 
 constexpr Duration step_min = 5ms;
+constexpr Duration reading_time_max = 1ms;
 
 // No sum of three of these overflows.
 constexpr Duration stored_max = std::chrono::years(95);
@@ -14,6 +15,14 @@ Duration bounded(Duration stored) { return std::clamp(stored, -stored_max, store
 
 ArrivalClock::ArrivalClock(const Setting& stored)
     : setting_{stored.boot, bounded(stored.less_uptime), bounded(stored.gateways_lead)} {}
+
+Duration ArrivalClock::wall_lead() const {
+  for (;;) {
+    const Instant before = now();
+    const Instant wall = wall_now();
+    if (const Instant after = now(); after - before < reading_time_max) return wall - after;
+  }
+}
 
 Instant ArrivalClock::take_over(Instant arrival, const ArrivalClock& earlier) const {
   if (is_of_another_boot(arrival)) return arrival;

@@ -34,6 +34,9 @@ class ArrivalClock {
     return std::min(std::max(latest - age, not_before), latest);
   }
 
+  // How far the wall clock is ahead of this one. A pause between the two readings does not count.
+  Duration wall_lead() const;
+
   // An arrival that an earlier run timed. The monotonic clock carries it over exactly, but not
   // across a boot. Then it keeps what the gateway's clock had shown, however this run's is moved.
   Instant take_over(Instant arrival, const ArrivalClock& earlier) const;

@@ -6,14 +6,9 @@
 
 namespace freezeframe::devices {
 
-bool is_same(const SensorSpec& one, const SensorSpec& other) {
-  return one.name == other.name && one.channels == other.channels && one.tags == other.tags &&
-         one.timing == other.timing && one.installation == other.installation;
-}
-
 Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time)
-    : settings(std::move(given)),
-      label(settings.label()),
+    : Heard(given.label()),
+      settings(std::move(given)),
       link(settings, host, *this),
       router_(router),
       measuring_time_(measuring_time) {
@@ -24,10 +19,7 @@ SensorSpec Device::spec_of(const c37::StreamConfig& told, std::size_t place) con
   SensorSpec spec = sensor_of(told.pmus[place], told);
   if (!settings.name.empty())
     spec.name = settings.name + (told.pmus.size() == 1 ? "" : "/" + spec.name);
-  spec.tags.insert(spec.tags.end(), settings.tags.begin(), settings.tags.end());
-  const bool taken = std::ranges::count(spec.tags, origin_tag, &Tag::key) > 0;
-  spec.tags.push_back(
-      {std::string(taken ? spare_origin_tag : origin_tag), settings.label_from(link.sender())});
+  add_tags(spec, settings.tags, settings.label_from(link.sender()));
   spec.timing.clock = settings.clock;
   spec.timing.path_delay = settings.path_delay;
   return spec;
@@ -163,6 +155,23 @@ Pace Device::take_pace() {
 void Device::gather_for(Duration span, Duration lateness) {
   gathering_ = span;
   lateness_ = lateness;
+}
+
+void Device::change_settings(DeviceSettings changed) {
+  const auto of_link = [](const DeviceSettings& each) {
+    return std::tie(each.listen, each.from, each.interface, each.asks_for, each.encoding);
+  };
+  if (listed && of_link(changed) != of_link(settings)) unlist();
+  settings = std::move(changed);
+  if (!std::exchange(listed, true)) link.reopen();
+  routed_ = false;
+}
+
+void Device::unlist() {
+  listed = false;
+  link.close();
+  missing.restart();
+  leave_routes();
 }
 
 void Device::change_sender(const std::string& host) {

@@ -34,13 +34,22 @@ void add(LinkLosses& sum, const LinkLosses& more) {
          sum.kernel + more.kernel};
 }
 
-void await_config3s(Feed& feed, const SensorChooser& chooser) {
+void await_config3s(Feed& feed, const SensorChooser& chooser,
+                    const std::set<std::string>& running = {}) {
   const std::set<std::string> labels = chooser.scaled_by_config3();
   feed.visit([&](Feed::State& state) {
     for (const auto& device : state.devices) {
-      if (labels.contains(device->label)) device->link.need_config3();
+      if (labels.contains(device->label) && !running.contains(device->label))
+        device->link.need_config3();
     }
   });
+}
+
+std::optional<Duration> correction_max_of(const GatewaySettings& settings, const Dataset* dataset) {
+  if (settings.correction_max ||
+      std::ranges::count(settings.taps, iec61850::Protocol::sv, &TapSettings::protocol) == 0)
+    return settings.correction_max;
+  return std::max(timing::free_sample_error_max, dataset != nullptr ? dataset->max_skew : 0s);
 }
 
 }  // namespace
@@ -56,7 +65,8 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   self->had_dataset_ = self->former_->had_dataset();
   if (const Result<> usable = check_spool(own.spool); !usable)
     log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
-  self->feed_ = TRY(Feed::open(own.devices, {timing::measuring_time, queued_bytes_max}));
+  self->feed_ = TRY(Feed::open({}, {timing::measuring_time, queued_bytes_max}));
+  self->feed_->listen_to(own.devices, own.taps);
   if (self->former_->left_no_spool()) {
     log_event(Level::info, "spool_begun",
               {{"spool", own.spool.string()},
@@ -131,22 +141,24 @@ Result<> DeviceGateway::connect() {
   };
   former_->take_over_spools();
   inherited_.emplace();
-  gateway_ = TRY(Gateway::open(
-      cluster_file_, {.dataset = settings_.dataset,
-                      .slot = settings_.slot,
-                      .standby = settings_.standby,
-                      .correction_max = settings_.correction_max,
-                      .on_verdicts =
-                          [this](const Verdicts& verdicts) {
-                            note_inherited(verdicts);
-                            log_rejections(verdicts);
-                          },
-                      .metrics_address = settings_.metrics,
-                      .hooks = &hooks_,
-                      .spool = settings_.spool,
-                      .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
-                      .evenly_spaced = true,
-                      .session_of = session_of_frame}));
+  gateway_ = TRY(
+      Gateway::open(cluster_file_,
+                    {.dataset = settings_.dataset,
+                     .slot = settings_.slot,
+                     .standby = settings_.standby,
+                     .correction_max = correction_max_of(settings_, known->find(settings_.dataset)),
+                     .on_verdicts =
+                         [this](const Verdicts& verdicts) {
+                           note_inherited(verdicts);
+                           note_rejected(verdicts);
+                           log_rejections(verdicts);
+                         },
+                     .metrics_address = settings_.metrics,
+                     .hooks = &hooks_,
+                     .spool = settings_.spool,
+                     .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
+                     .evenly_spaced = true,
+                     .session_of = session_of_frame}));
   explainer_ = gateway_.get();
   had_dataset_ = true;
   const CatalogPtr catalog = gateway_->catalog();
@@ -201,13 +213,17 @@ Result<> DeviceGateway::step() {
   TRY(let_go_of_departed(status));
   if (!admission_) return {};
 
+  tell_bus_of_rejections();
+
   const Uptime now = steady_now();
   if (now - opened_ < timing::first_frames_wait &&
       !all_devices([](const Device& device) { return device.frames > 0; })) {
     return {};
   }
   // These are read first, so that the step has dealt with whatever they show.
-  const bool measured = ready_ || all_devices([](const Device& each) { return each.measured(); });
+  const bool measured =
+      ready_ || (all_devices([](const Device& each) { return each.measured(); }) &&
+                 feed_->visit([](Feed::State& state) { return state.bus.measured(); }));
   const std::size_t sensors = admission_->sensors();
   admission_->step();
   const bool writing = sensors == admission_->sensors() &&
@@ -219,6 +235,61 @@ Result<> DeviceGateway::step() {
   ready_ = ready_ || (settled && now >= admission_->on_time_from() &&
                       ((measured && writing) || now - connected_ >= timing::start_wait_max));
   return {};
+}
+
+Result<> DeviceGateway::reload(GatewaySettings changed) {
+  if (!changed.bad_devices.empty())
+    return fail(ErrorCode::invalid, "{}", changed.bad_devices.front().why);
+  // A default slot follows from the devices, and the next start finds its former self anyway.
+  const bool names_slot = changed.names_slot || settings_.names_slot;
+  for (const auto& [key, differs] :
+       {std::pair("dataset", changed.dataset != settings_.dataset),
+        {"slot", names_slot && changed.slot != settings_.slot},
+        {"standby", changed.standby != settings_.standby},
+        {"metrics", changed.metrics != settings_.metrics},
+        {"correction_max", changed.correction_max != settings_.correction_max},
+        {"spool", changed.spool != settings_.spool},
+        {"spool_bytes", changed.spool_bytes != settings_.spool_bytes}}) {
+    if (differs) return fail(ErrorCode::invalid, "only a restart can change `{}`", key);
+  }
+  feed_->listen_to(changed.devices, changed.taps);
+  feed_->visit([&](Feed::State&) {
+    settings_.devices.swap(changed.devices);
+    settings_.taps.swap(changed.taps);
+    settings_.bad_devices.clear();
+  });
+  const CatalogPtr catalog = gateway_ ? gateway_->catalog() : nullptr;
+  if (const Dataset* dataset = catalog ? catalog->find(settings_.dataset) : nullptr) {
+    std::set<std::string> running;
+    for (const DeviceSettings& former : changed.devices) running.insert(former.label());
+    await_config3s(*feed_, SensorChooser(*dataset, settings_, former_->gateways()), running);
+  }
+  return {};
+}
+
+// Verdicts may come while the feed is locked, so the bus is told later.
+void DeviceGateway::note_rejected(const Verdicts& verdicts) {
+  const Records& records = verdicts.records;
+  for (std::size_t row = 0; row < verdicts.size(); ++row) {
+    if (verdicts.verdicts[row] == Verdict::saved ||
+        std::cmp_not_equal(records.seq[row], records.time[row].time_since_epoch().count()))
+      continue;
+    const std::lock_guard lock(rejected_mutex_);
+    rejected_.emplace_back(records.sensor[row], records.time[row]);
+  }
+}
+
+void DeviceGateway::tell_bus_of_rejections() {
+  std::unique_lock lock(rejected_mutex_);
+  const auto rejected = std::exchange(rejected_, {});
+  lock.unlock();
+  const CatalogPtr catalog = gateway_->catalog();
+  const Dataset* dataset = catalog->find(settings_.dataset);
+  for (const auto& record : rejected) {
+    const Sensor* sensor = dataset != nullptr ? dataset->find(record.first) : nullptr;
+    if (sensor == nullptr || sensor->timing.rate > 0) continue;
+    feed_->visit([&](Feed::State& state) { state.bus.on_rejected(record.first, record.second); });
+  }
 }
 
 void DeviceGateway::note_inherited(const Verdicts& verdicts) {
@@ -263,7 +334,8 @@ Result<> DeviceGateway::close_gateway() {
 
 bool DeviceGateway::all_devices(bool (*test)(const Device&)) {
   return feed_->visit([&](Feed::State& state) {
-    return std::ranges::all_of(state.devices, [&](const auto& device) { return test(*device); });
+    return std::ranges::all_of(
+        state.devices, [&](const auto& device) { return !device->listed || test(*device); });
   });
 }
 
@@ -272,9 +344,13 @@ std::size_t DeviceGateway::devices_admitted() {
     return route->state == Route::State::admitted;
   };
   return feed_->visit([&](Feed::State& state) {
-    return std::ranges::count_if(state.devices, [&](const auto& device) {
-      return std::ranges::any_of(device->routes(), is_admitted);
-    });
+    std::set<const Tap*> taps;
+    for (const HeardStream* heard : state.bus.streams()) {
+      if (std::ranges::any_of(heard->routes(), is_admitted)) taps.insert(&heard->tap());
+    }
+    return std::ssize(taps) + std::ranges::count_if(state.devices, [&](const auto& device) {
+             return std::ranges::any_of(device->routes(), is_admitted);
+           });
   });
 }
 
@@ -288,10 +364,11 @@ void DeviceGateway::keep(const std::stop_token& stop) {
       store_waiting(timing::store_after);
     }
     if (const Uptime now = steady_now(); now >= write_metrics_at) {
-      write_metrics_at = now + std::max(timing::store_every, timing::metrics_age_per_device *
-                                                                 std::ssize(settings_.devices));
+      const std::vector<DeviceReport> reports = report_devices(*feed_, settings_);
+      write_metrics_at =
+          now + std::max(timing::store_every, timing::metrics_age_per_device * std::ssize(reports));
       Metrics page;
-      add_metrics(page, report_devices(*feed_, settings_));
+      add_metrics(page, reports);
       const std::lock_guard lock(metrics_mutex_);
       std::swap(page, metrics_);
     }
@@ -358,6 +435,12 @@ DeviceGateway::Totals DeviceGateway::finish() {
       totals.unoffered.lost += device->losses.lost;
       totals.unoffered.retired += device->losses.retired;
       totals.missing_frames += device->missing.count();
+    }
+    for (const Tap& tap : state.bus.taps()) {
+      add(totals.frames, losses_of(tap));
+      totals.unoffered.lost += tap.losses.lost;
+      totals.unoffered.retired += tap.losses.retired;
+      totals.missing_frames += tap.missing;
     }
   });
   return totals;

@@ -32,6 +32,10 @@ class DeviceGateway {
   // recorded until an operator acts, and `finish` should still be called then.
   Result<> step();
 
+  // Takes the devices of a file that has been read again. It fails, and changes nothing, if any
+  // entry is bad or a key has changed that only a restart can apply.
+  Result<> reload(GatewaySettings changed);
+
   // Every device that answered has been measured, and each frame from now on is offered on time.
   bool ready() const { return ready_; }
 
@@ -51,6 +55,8 @@ class DeviceGateway {
   Result<> close_gateway();
   Result<> let_go_of_departed(const GatewayStatus& status);
   void note_inherited(const Verdicts& verdicts);
+  void note_rejected(const Verdicts& verdicts);
+  void tell_bus_of_rejections();
   bool all_devices(bool (*test)(const Device&));
   void keep(const std::stop_token& stop);
   void store_waiting(Duration waited);
@@ -80,6 +86,8 @@ class DeviceGateway {
   std::mutex inherited_mutex_;
   // The sensors of its verdicts, for as long as it is sending what an earlier run left.
   std::optional<boost::unordered_flat_set<SensorId>> inherited_;
+  std::mutex rejected_mutex_;
+  std::vector<std::pair<SensorId, SensorTime>> rejected_;  // That may be of GOOSE.
   GatewayStatus earlier_;  // The counts of the gateways that this run has closed.
   std::atomic<const Gateway*> explainer_ = nullptr;
 

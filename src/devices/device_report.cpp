@@ -7,6 +7,16 @@ namespace {
 
 constexpr std::size_t alarms_max = 12;
 
+void add_troubles(DeviceReport& report, const Heard& device, const std::string& trouble) {
+  bool retired = !device.routes().empty();
+  for (const RoutePtr& route : device.routes()) {
+    if (route->state == Route::State::refused) report.refusal = route->refusal;
+    retired = retired && route->state == Route::State::retired;
+  }
+  if (!trouble.empty() && !retired) report.troubles.push_back(trouble);
+  if (!device.too_slow.empty()) report.troubles.push_back(device.too_slow);
+}
+
 DeviceReport report_of(const Device& device) {
   DeviceReport report{.device = device.label,
                       .up = device.up(),
@@ -18,13 +28,7 @@ DeviceReport report_of(const Device& device) {
                       .link = device.link.losses(),
                       .records = device.losses};
   if (device.frames > 0) report.last_arrival = device.last_arrival;
-  bool retired = !device.routes().empty();
-  for (const RoutePtr& route : device.routes()) {
-    if (route->state == Route::State::refused) report.refusal = route->refusal;
-    retired = retired && route->state == Route::State::retired;
-  }
-  if (!device.link.trouble().empty() && !retired) report.troubles.push_back(device.link.trouble());
-  if (!device.too_slow.empty()) report.troubles.push_back(device.too_slow);
+  add_troubles(report, device, device.link.trouble());
   if (!device.misread.empty()) report.troubles.push_back(device.misread);
   if (const auto& others = device.link.refused_senders(); !others.empty()) {
     report.troubles.push_back(fmt::format(
@@ -33,6 +37,34 @@ DeviceReport report_of(const Device& device) {
         device.link.sender().empty() ? "no host yet" : device.link.sender()));
   }
   return report;
+}
+
+// One for each entry, with what belongs to no stream; and one for each name of a stream.
+void add_reports(std::vector<DeviceReport>& reports, const Feed::State& state) {
+  for (const Tap& tap : state.bus.taps()) {
+    if (!tap.listed) continue;
+    reports.push_back({.device = tap.settings.label(),
+                       .up = tap.frames > 0 && tap.trouble.empty(),
+                       .link = losses_of(tap),
+                       .records = tap.losses});
+    if (!tap.trouble.empty()) reports.back().troubles.push_back(tap.trouble);
+  }
+  std::map<std::string_view, DeviceReport> by_label;
+  for (const HeardStream* heard : state.bus.streams()) {
+    DeviceReport& report = by_label[heard->label];
+    report.device = heard->label;
+    report.frames += heard->stream.frames;
+    report.missing += heard->count_missing();
+    const Instant arrival = state.router.retimed(heard->stream.last_arrival);
+    if (arrival > report.last_arrival) {
+      report.up = !heard->silent && !heard->routes().empty();
+      report.locked = heard->locked;
+      report.last_arrival = arrival;
+      report.last_delay = heard->last_delay;
+    }
+    add_troubles(report, *heard, heard->trouble);
+  }
+  for (auto& [label, report] : by_label) reports.push_back(std::move(report));
 }
 
 void add_alarms(std::vector<std::string>& alarms, const DeviceReport& device) {
@@ -53,13 +85,19 @@ void add_alarms(std::vector<std::string>& alarms, const DeviceReport& device) {
 
 }  // namespace
 
+LinkLosses losses_of(const Tap& tap) {
+  return {.damaged = tap.port.damaged, .undescribed = tap.port.dropped, .kernel = tap.kernel_drops};
+}
+
 std::vector<DeviceReport> report_devices(Feed& feed, const GatewaySettings& settings) {
   std::vector<DeviceReport> reports;
-  reports.reserve(settings.devices.size() + settings.bad_devices.size());
-  for (const BadDevice& bad : settings.bad_devices)
-    reports.push_back({.device = bad.place, .refusal = bad.why});
   feed.visit([&](Feed::State& state) {
-    for (const auto& device : state.devices) reports.push_back(report_of(*device));
+    for (const BadDevice& bad : settings.bad_devices)
+      reports.push_back({.device = bad.place, .refusal = bad.why});
+    for (const auto& device : state.devices) {
+      if (device->listed) reports.push_back(report_of(*device));
+    }
+    add_reports(reports, state);
   });
   for (DeviceReport& report : reports) {
     report.slot = settings.slot;

@@ -24,6 +24,9 @@ struct DeviceReport {
   std::string dataset;
 };
 
+LinkLosses losses_of(const Tap& tap);
+
+// The settings' lists are read under the feed's lock, where a reload changes them.
 std::vector<DeviceReport> report_devices(Feed& feed, const GatewaySettings& settings);
 
 void add_metrics(Metrics& metrics, const std::vector<DeviceReport>& devices);

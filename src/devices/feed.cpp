@@ -12,17 +12,48 @@ constexpr std::size_t devices_per_wait = 512;
 }  // namespace
 
 Feed::Feed(std::unique_ptr<runtime::Poller> poller, Limits limits)
-    : host_{std::move(poller)}, state_{Router(host_.clock, limits.queued_bytes_max)} {}
+    : host_{std::move(poller)},
+      state_(host_.clock, limits),
+      measuring_time_(limits.measuring_time) {}
 
 Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& settings,
                                          Limits limits) {
   allow_many_descriptors();
   std::unique_ptr<Feed> feed(new Feed(TRY(runtime::Poller::create()), limits));
-  for (const DeviceSettings& each : settings) {
-    feed->state_.devices.push_back(
-        std::make_unique<Device>(each, feed->host_, feed->state_.router, limits.measuring_time));
-  }
+  feed->listen_to(settings, {});
   return feed;
+}
+
+// No device leaves the list, so that each keeps its place in it.
+void Feed::listen_to(const std::vector<DeviceSettings>& devices,
+                     const std::vector<TapSettings>& taps) {
+  Bus::Rings rings = Bus::open_rings(taps, std::exchange(taps_, taps));
+  const std::lock_guard lock(mutex_);
+  state_.router.begin(nullptr, {});
+  std::map<std::string, Device*> former;
+  for (const auto& device : state_.devices) former[device->label] = device.get();
+  for (const DeviceSettings& each : devices) {
+    if (const auto known = former.extract(each.label())) {
+      known.mapped()->change_settings(each);
+    } else {
+      state_.devices.push_back(
+          std::make_unique<Device>(each, host_, state_.router, measuring_time_));
+    }
+  }
+  for (const auto& [label, device] : former) {
+    if (device->listed) device->unlist();
+  }
+  state_.bus.listen_to(taps, rings);
+  state_.router.note_news();
+}
+
+std::vector<Heard*> Feed::State::all_heard() const {
+  std::vector<Heard*> all;
+  for (const auto& device : devices) {
+    if (device->listed) all.push_back(device.get());
+  }
+  std::ranges::copy(bus.streams(), std::back_inserter(all));
+  return all;
 }
 
 Source::Progress Feed::poll(Instant now, Intake& intake) {
@@ -51,7 +82,8 @@ Instant Feed::offered_through() const {
 void Feed::listen() {
   const std::lock_guard lock(mutex_);
   state_.router.begin(nullptr, {});
-  while (!closed_ && !sweep(nullptr)) {
+  const Instant began = host_.clock.now();
+  while (!closed_ && !sweep(nullptr) && host_.swept < began) {
   }
 }
 
@@ -66,6 +98,7 @@ void Feed::close() {
     device->link.close();
     device->missing.settle();
   }
+  state_.bus.close();
 }
 
 // Reads every link that was readable when the sweep began. False if it has to go on next time.
@@ -82,26 +115,32 @@ bool Feed::sweep(const Intake* intake) {
          !resting.empty() && (closing_ || resting.top().first <= began); resting.pop())
       resting.top().second->wake();
   }
+  const auto must_stop = [&] {
+    return steady_now() - began > timing::reading_time_max || (intake != nullptr && intake->full());
+  };
   while (next_readable_ < host_.readable.size()) {
     host_.readable[next_readable_++]->read();
-    if (steady_now() - began > timing::reading_time_max || (intake != nullptr && intake->full()))
-      break;
+    if (must_stop()) break;
   }
+  const bool bus_is_read = state_.bus.read(must_stop);
   if (next_readable_ < host_.readable.size()) return false;
   host_.readable.clear();
   next_readable_ = 0;
-  host_.swept = sweep_began_;
-  state_.read_through = sweep_began_ - timing::gathering_max;
+  host_.swept = std::max(host_.swept, std::min(sweep_began_, state_.bus.unread_from()));
+  state_.read_through = host_.swept - timing::gathering_max;
   // A link that had nothing then was silent until then, however long this process has paused since.
   if (host_.sweep_began >= tick_at_) {
     tick_at_ = host_.sweep_began + timing::tick_period;
-    for (const auto& device : state_.devices) device->link.tick(host_.sweep_began);
+    for (const auto& device : state_.devices) {
+      if (device->listed) device->link.tick(host_.sweep_began);
+    }
+    state_.bus.tick(host_.swept);
   }
   if (host_.sweep_began >= plan_at_) {
     plan_at_ = host_.sweep_began + timing::plan_period;
     plan();
   }
-  return true;
+  return bus_is_read;
 }
 
 void Feed::plan() {

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "devices/bus/bus.h"
 #include "devices/device.h"
 
 namespace freezeframe::devices {
@@ -16,7 +17,14 @@ class Feed : public Source {
 
   // What other threads may see and change, through `visit`.
   struct State {
+    State(const ArrivalClock& clock, Limits limits)
+        : router(clock, limits.queued_bytes_max), bus(clock, router, limits.measuring_time) {}
+
+    // The devices that are listed, and the streams of the bus.
+    std::vector<Heard*> all_heard() const;
+
     Router router;
+    Bus bus;
     std::vector<std::unique_ptr<Device>> devices;
     RouteLosses inherited;          // Of records that an earlier run left waiting.
     std::uint64_t undescribed = 0;  // Frames that it left, of devices that are no longer listed.
@@ -27,6 +35,9 @@ class Feed : public Source {
 
   static Result<std::unique_ptr<Feed>> open(const std::vector<DeviceSettings>& settings,
                                             Limits limits);
+
+  // From now on it hears just these. Those that it had already go on with no gap.
+  void listen_to(const std::vector<DeviceSettings>& devices, const std::vector<TapSettings>& taps);
 
   Progress poll(Instant now, Intake& intake) override;
 
@@ -59,6 +70,8 @@ class Feed : public Source {
   std::mutex mutex_;
   LinkHost host_;
   State state_;
+  Duration measuring_time_;
+  std::vector<TapSettings> taps_;  // Only `listen_to` uses them.
   std::size_t next_readable_ = 0;  // Of a sweep that is under way.
   Instant sweep_began_;
   Instant offered_through_ = beginning_of_time;

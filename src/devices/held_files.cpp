@@ -99,6 +99,10 @@ Result<> HeldFiles::store(Duration waited) {
   const Now now = clock.gateways_now();
   const Instant arrived_by = waited > 0s && inherited_.empty() ? clock.now() - waited : end_of_time;
   feed_.visit([&](Feed::State& state) {
+    // Devices may have been added since.
+    while (labels_.size() < state.devices.size())
+      labels_.push_back(state.devices[labels_.size()]->label);
+    progress_.resize(labels_.size());
     for (std::size_t device = 0; device < progress_.size(); ++device) {
       const Link& link = state.devices[device]->link;
       Progress& progress = progress_[device];

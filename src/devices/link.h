@@ -74,8 +74,9 @@ class Link {
   bool rested() const { return resting_; }
   void wake();
 
-  // Lets go of the device for good.
+  // Lets go of the device. It must then get no `tick`, until it is opened again.
   void close();
+  void reopen();
 
   // Before the first tick: holds again the frames of an earlier run, which had to leave out so many
   // more. They are left out too if another sender is heard.

@@ -67,7 +67,8 @@ bool is_named_after(const Sensor& sensor, const std::string& name) {
 std::string_view origin_of(const std::vector<Tag>& tags) {
   const std::string_view spare = value_of(tags, spare_origin_tag);
   const std::string_view origin = spare.empty() ? value_of(tags, origin_tag) : spare;
-  return origin.starts_with("tcp://") || origin.starts_with("udp://") ? origin : "";
+  return origin.starts_with("tcp://") || origin.starts_with("udp://") || is_of_bus(origin) ? origin
+                                                                                           : "";
 }
 
 std::string numeric_host_of(const std::vector<Tag>& tags) {
@@ -85,7 +86,7 @@ bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other) {
 
 SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& settings,
                              const std::set<std::string>& gateways)
-    : dataset_(dataset), gateway_(settings.gateway), gateways_(gateways) {
+    : dataset_(dataset), gateway_(settings.gateway), gateways_(gateways), taps_(settings.taps) {
   for (const DeviceSettings& device : settings.devices) devices_[device.label()] = &device;
   for (std::uint32_t id = 0; id < dataset.sensors.size(); ++id) {
     const Sensor& sensor = *dataset.find(SensorId{id});
@@ -132,6 +133,9 @@ void SensorChooser::note_sharers(Choice& choice) const {
 // Empty unless it was last heard from one of this gateway's devices.
 std::string SensorChooser::device_of(const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
+  for (const TapSettings& tap : taps_) {
+    if (origin.starts_with(name_of(tap.protocol))) return tap.label();
+  }
   auto device = devices_.find(origin);
   if (device == devices_.end()) device = devices_.find(split_label(origin).first);
   return device != devices_.end() ? device->first : "";
@@ -165,6 +169,12 @@ SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sen
   const std::string_view origin = origin_of(sensor.tags);
   const auto device = devices_.find(pmu.device);
   if (origin.empty()) return Match::gateway;
+  // No two substations have one MAC address, so a stream is the same wherever it is heard.
+  if (is_of_bus(pmu.device) || is_of_bus(origin)) {
+    const bool is_it = origin == origin_of(pmu.spec.tags) &&
+                       sensor.installation.station == pmu.spec.installation.station;
+    return is_it ? Match::both : Match::nothing;
+  }
   const std::string_view gateway = value_of(sensor.tags, gateway_tag);
   const bool own =
       is_own(sensor) || (gateway.empty() ? !device_of(sensor).empty()
@@ -258,6 +268,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
       if (planned == planned_.end()) break;
       const SensorSpec& other = planned->second;
       if (!continues(pmu.spec, other.channels, other.tags, other.timing)) continue;
+      if (is_of_bus(pmu.device) && origin_of(other.tags) != origin_of(pmu.spec.tags)) continue;
       same_retired = last_retired = false;
       break;
     }
@@ -296,7 +307,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
 std::string SensorChooser::rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const {
   if (const auto holder = holders_.find(choice.spec.name); holder != holders_.end()) {
     const auto& [device, is_current] = holder->second;
-    const bool has_moved = current && !devices_.contains(device);
+    const bool has_moved = (current || is_of_bus(device)) && !devices_.contains(device);
     const bool shares = (device == pmu.device || has_moved) && !(current && is_current);
     return shares ? "" : device;
   }

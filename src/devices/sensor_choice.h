@@ -43,7 +43,8 @@ class SensorChooser {
   // Whether it has been given to another gateway, or its device is no longer one of this gateway's.
   bool has_left(const Sensor& sensor) const { return !is_own(sensor) || device_of(sensor).empty(); }
 
-  // Whether any sensor was last heard by this gateway.
+  // Whether that sensor, or any, was last heard by this gateway.
+  bool is_own(const Sensor& sensor) const;
   bool has_own_sensors() const;
 
   // The labels of this gateway's devices that have a sensor whose scales only a CFG-3 gives.
@@ -83,7 +84,6 @@ class SensorChooser {
   Choice find_by_either_frame(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
-  bool is_own(const Sensor& sensor) const;
   bool is_shared(const Sensor& sensor) const;
   void note_sharers(Choice& choice) const;
   bool has_former_name(const Sensor& sensor) const;
@@ -93,6 +93,7 @@ class SensorChooser {
   const std::string& gateway_;
   const std::set<std::string>& gateways_;
   std::map<std::string, const DeviceSettings*, std::less<>> devices_;  // By label.
+  const std::vector<TapSettings>& taps_;
   // Those that a device was heard for, by station and id.
   std::multimap<std::pair<std::string_view, std::string_view>, const Sensor*> by_station_;
   std::map<std::string, SensorSpec> planned_;  // Those that are not in the catalogue.

@@ -8,7 +8,9 @@
 #include <set>
 
 #include "formats/characters.h"
+#include "formats/iec61850/sample_rate.h"
 #include "runtime/toml_fields.h"
+#include "runtime/whole_file.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
@@ -116,7 +118,7 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
     return fail_at(entry.source(), "a device is an address in quotes, or a table");
   const toml::table& table = *entry.as_table();
   TRY(check_keys(table, {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding",
-                         "tags", "clock", "path_delay", "formerly"}));
+                         "tags", "clock", "path_delay", "formerly", "protocol"}));
   DeviceSettings device =
       TRY(parsed<DeviceSettings>(table, "address", parse_device)).value_or(DeviceSettings());
   device.listen = TRY(parsed<Address>(
@@ -149,6 +151,68 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   return device;
 }
 
+bool is_tap(const toml::node& entry) {
+  const auto protocol = toml::node_view(entry)["protocol"];
+  return protocol && protocol != "c37118";
+}
+
+// Reads each file once, however many entries name it.
+class SclFiles {
+ public:
+  explicit SclFiles(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  Result<iec61850::SclPtr> operator()(const std::string& name) {
+    const std::string path = folder_ / name;
+    iec61850::SclPtr& scl = read_[path];
+    if (!scl)
+      scl = TRY(iec61850::parse_scl(TRY(read_whole_file(path, iec61850::scl_size_max)), path));
+    return scl;
+  }
+
+ private:
+  std::filesystem::path folder_;
+  std::map<std::string, iec61850::SclPtr> read_;
+};
+
+Result<iec61850::PortOptions> parse_port_options(const toml::table& table, SclFiles& files) {
+  iec61850::PortOptions options;
+  options.scl = TRY(parsed<iec61850::SclPtr>(table, "scl", std::ref(files))).value_or(nullptr);
+  if (const toml::node* streams = table.get("streams")) {
+    if (!streams->is_array() || !streams->is_homogeneous(toml::node_type::string))
+      return fail_at(streams->source(), R"("streams" is a list such as ["MU01", "Bay2*"])");
+    for (const toml::node& glob : *streams->as_array())
+      options.streams.emplace_back(glob.value_or(""));
+  }
+  const auto number = [&](std::string_view key, double greatest) -> Result<double> {
+    const double value = table[key].value_or(0.0);
+    if (!table.contains(key) || (value >= 1 && value <= greatest)) return value;
+    return fail_at(table.get(key)->source(),
+                   fmt::format(R"("{}" is a number from 1 to {})", key, greatest));
+  };
+  options.rate = static_cast<std::uint32_t>(TRY(number("rate", iec61850::sample_rate_max)));
+  options.nominal_hertz = TRY(number("nominal_hz", 1000));
+  return options;
+}
+
+Result<TapSettings> parse_tap(const toml::table& table, const std::string& interface,
+                              SclFiles& files) {
+  using enum iec61850::Protocol;
+  const auto protocol = TRY(field<std::string>(table, "protocol"));
+  if (protocol != name_of(sv) && protocol != name_of(goose))
+    return fail_at(table.get("protocol")->source(), R"(a protocol is "c37118", "sv" or "goose")");
+  TRY(check_keys(table, {"protocol", "interface", "scl", "streams", "rate", "nominal_hz", "name",
+                         "tags", "path_delay"}));
+  TapSettings tap{protocol == name_of(sv) ? sv : goose};
+  tap.interface = TRY(field<std::string>(table, "interface", interface));
+  if (tap.interface.empty())
+    return fail_at(table.source(), R"(it needs an "interface", such as "eth1")");
+  tap.options = TRY(parse_port_options(table, files));
+  tap.name = TRY(field<std::string>(table, "name", ""));
+  tap.tags = TRY(parse_tags(table));
+  tap.path_delay = TRY(parsed<Duration>(table, "path_delay", parse_span));
+  return tap;
+}
+
 bool hear_each_other(const DeviceSettings& one, const DeviceSettings& other) {
   const auto sender = [](const DeviceSettings& device) {
     return device.from.value_or(device.address.value_or(Address())).host;
@@ -157,7 +221,33 @@ bool hear_each_other(const DeviceSettings& one, const DeviceSettings& other) {
          sender(one) == sender(other) && (!one.id || !other.id || one.id == other.id);
 }
 
+Result<> add_entry(GatewaySettings& settings, const toml::node& entry, const std::string& interface,
+                   std::set<std::string>& labels, SclFiles& files) {
+  const auto add = [&](auto& list, auto device) -> Result<> {
+    if (!labels.insert(device.label()).second)
+      return fail_at(entry.source(), device.label() + " is listed twice");
+    list.push_back(std::move(device));
+    return {};
+  };
+  if (is_tap(entry)) return add(settings.taps, TRY(parse_tap(*entry.as_table(), interface, files)));
+  const DeviceSettings device = TRY(parse_entry(entry, interface));
+  if (labels.contains(device.label()) ||
+      std::ranges::none_of(settings.devices, std::bind_front(hear_each_other, device)))
+    return add(settings.devices, device);
+  return fail_at(entry.source(),
+                 "another device of this host sends to the same `listen`, and their frames "
+                 "cannot be told apart: give each a port of its own");
+}
+
 }  // namespace
+
+std::string TapSettings::label() const {
+  return fmt::format("{}://{}", name_of(protocol), interface);
+}
+
+bool is_of_bus(std::string_view label) {
+  return label.starts_with("sv://") || label.starts_with("goose://");
+}
 
 std::string DeviceSettings::label() const {
   const std::string place = address ? address->text() : listen.value_or(Address()).text();
@@ -217,30 +307,20 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
     return fail_at(top.source(), R"(there must be a list such as devices = ["10.0.0.5:4712"])");
   }
   std::set<std::string> labels;
-  for (const toml::node& entry : *list) {
-    Result<DeviceSettings> device = parse_entry(entry, interface);
-    if (device && labels.contains(device->label()))
-      device = fail_at(entry.source(), device->label() + " is listed twice");
-    if (device &&
-        std::ranges::any_of(settings.devices, std::bind_front(hear_each_other, *device))) {
-      device = fail_at(entry.source(),
-                       "another device of this host sends to the same `listen`, and their frames "
-                       "cannot be told apart: give each a port of its own");
-    }
-    if (device) {
-      labels.insert(device->label());
-      settings.devices.push_back(std::move(*device));
-    } else {
-      const std::size_t number = settings.devices.size() + settings.bad_devices.size() + 1;
-      settings.bad_devices.push_back({fmt::format("entry {}", number), device.error().message});
-    }
+  SclFiles files(settings.file.parent_path());
+  for (std::size_t place = 0; place < list->size(); ++place) {
+    if (const Result<> added = add_entry(settings, (*list)[place], interface, labels, files);
+        !added)
+      settings.bad_devices.push_back({fmt::format("entry {}", place + 1), added.error().message});
   }
   if (labels.empty()) return fail(ErrorCode::invalid, "{}", settings.bad_devices.front().why);
   // A restart must find its former self, and two gateways must not meet by chance. A file's name
   // would let them, so the default follows from the devices. Two substations may well have the
   // same private addresses, so it has the machine's name too. A pair's two share no such name.
+  if (!settings.devices.empty()) std::erase_if(labels, is_of_bus);
   const std::string first = labels.begin()->substr(0, labels.begin()->find(' '));
-  const std::string stem = "devices-at-" + first.substr(first.find("//") + 2);
+  const std::string stem = "devices-at-" + first.substr(first.find("//") + 2) +
+                           (is_of_bus(first) ? "-" + first.substr(0, first.find(':')) : "");
   if (settings.standby && !top.contains("slot")) {
     return fail(ErrorCode::invalid,
                 "{}: a pair needs a `slot`, since another substation may have the same addresses: "
@@ -250,6 +330,7 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
   }
   settings.slot = TRY(field<std::string>(top, "slot", stem + "@" + host_name()));
   if (settings.slot.empty()) return fail_at(top.get("slot")->source(), "a slot needs a name");
+  settings.names_slot = top.contains("slot");
   settings.gateway = settings.slot;
   return settings;
 }

@@ -3,10 +3,13 @@
 
 #include <filesystem>
 
+#include "formats/iec61850/stream.h"
 #include "freezeframe/catalog.h"
 #include "runtime/address.h"
 
 namespace freezeframe::devices {
+
+namespace iec61850 = formats::iec61850;
 
 // Only a CFG-3 has the scales of analogs and floats, but the standard lets a device lack it.
 enum class Asking { both, config2, config3 };
@@ -39,6 +42,21 @@ struct DeviceSettings {
 // Undoes `label_from`.
 std::pair<std::string_view, std::string_view> split_label(std::string_view label);
 
+// An entry that hears all the Sampled Values, or all the GOOSE, of one network interface.
+struct TapSettings {
+  iec61850::Protocol protocol{};
+  std::string interface;
+  iec61850::PortOptions options;
+  std::string name;  // A prefix for its sensors.
+  std::vector<Tag> tags;
+  std::optional<Duration> path_delay;
+
+  std::string label() const;  // Such as "sv://eth1".
+};
+
+// Whether that is the label of such an entry, or the origin of one of its streams.
+bool is_of_bus(std::string_view label);
+
 // An entry that could not be read. The other devices go on without it.
 struct BadDevice {
   std::string place;  // In the file.
@@ -48,12 +66,14 @@ struct BadDevice {
 struct GatewaySettings {
   std::string dataset;  // Empty if the file does not say.
   std::string slot;
-  bool standby = false;  // `GatewayOptions::standby` says what it gains, and when.
+  bool names_slot = false;  // Otherwise that is the default.
+  bool standby = false;     // `GatewayOptions::standby` says what it gains, and when.
   std::string metrics;
   std::optional<Duration> correction_max;
   std::filesystem::path spool;
   std::optional<std::uint64_t> spool_bytes;
   std::vector<DeviceSettings> devices;
+  std::vector<TapSettings> taps;
   std::vector<BadDevice> bad_devices;
 
   std::filesystem::path file;

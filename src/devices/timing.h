@@ -19,6 +19,22 @@ constexpr Duration former_sender_wait = 2s;
 constexpr Duration watch_partner_every = 20ms;
 constexpr Duration partner_silence_max = 200ms;
 
+// --- bus/
+
+constexpr Duration look_after_taps_every = 250ms;
+
+// A GOOSE publisher repeats its state at least this often.
+constexpr Duration goose_period_max = 1min;
+
+// From the kernel's stamp on a frame until the frame is in a ring.
+constexpr Duration handover_max = 100ms;
+
+// A merging unit that follows a local clock is taken at its word if it is this near the gateway's.
+constexpr Duration local_clock_error_max = 50ms;
+
+// Without a clock, its second may begin at any moment. It is put up to 0.6 s from the true one.
+constexpr Duration free_sample_error_max = 700ms;
+
 // --- comparison.cpp
 // A gateway that has stored nothing of a sensor for this long, and two periods, does not hear it.
 constexpr Duration compared_span = 1s;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/iec61850/scl.h"
 #include "freezeframe/catalog.h"
 #include "text/time_text.h"
 
@@ -25,6 +26,12 @@ struct FileOptions {
   std::string encoding;      // UTF-8 if empty, unless a byte-order mark says otherwise.
   // Of a capture: frames that may follow a change are those of the configuration before them.
   bool same_config = false;
+
+  // ---- Captures of IEC 61850 only ----
+
+  iec61850::SclPtr scl;
+  std::optional<Duration> clock_error;  // How far the capturing clock was ahead.
+  std::uint32_t sample_rate = 0;        // Of Sampled Values that do not show theirs.
 
   // ---- CSV only, but for the order of dates. A column is given by its heading, or by its number
   // from 1 ----

@@ -1,5 +1,7 @@
 #include "formats/files.h"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/interprocess/file_mapping.hpp>
 #include <boost/interprocess/mapped_region.hpp>
@@ -11,6 +13,8 @@
 #include "formats/characters.h"
 #include "formats/comtrade/comtrade.h"
 #include "formats/csv/csv.h"
+#include "formats/iec61850/capture.h"
+#include "formats/packet_file.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -90,6 +94,35 @@ Result<Contents> read_comtrade_pair(const fs::path& path, std::string_view cfg,
   return comtrade::read_pair(cfg, dat->view(), dat_name, name, options);
 }
 
+// A substation's network may carry both protocols.
+Result<Contents> read_either_protocol(ByteSpan file, const FileOptions& options) {
+  Result<Contents> phasors = c37::read_capture(file, options);
+  if (!is_packet_capture(file)) return phasors;
+  Contents all = TRY(iec61850::read_capture(file, options));
+  if (phasors) {
+    std::ranges::move(phasors->recordings, std::back_inserter(all.recordings));
+    std::ranges::move(phasors->notes, std::back_inserter(all.notes));
+    std::ranges::move(phasors->guesses, std::back_inserter(all.guesses));
+    return all;
+  }
+  if (all.recordings.empty() && all.notes.empty()) return phasors;
+  if (phasors.error().message != c37::no_frames) all.notes.push_back(phasors.error().message);
+  if (!all.recordings.empty()) return all;
+  return fail(ErrorCode::invalid, "it has no Sampled Values or GOOSE that can be used: {}",
+              fmt::join(all.notes, "; "));
+}
+
+Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
+  Contents contents = TRY(read_either_protocol(file, options));
+  if (options.sensor.empty()) return contents;
+  for (Recording& recording : contents.recordings) {
+    const bool alone = contents.recordings.size() == 1;
+    recording.sensor.name = options.sensor + (alone ? "" : "/" + recording.sensor.name);
+    recording.station = alone ? "" : options.sensor + "/" + recording.station;
+  }
+  return contents;
+}
+
 Result<Contents> read_any(const fs::path& path, FileOptions options) {
   const FileBytes file = TRY(FileBytes::open(path));
   const std::string_view bytes = file.view();
@@ -99,7 +132,7 @@ Result<Contents> read_any(const fs::path& path, FileOptions options) {
       options.sensor.empty() ? TRY(to_utf8(path.stem().string())) : options.sensor;
   if (extension_of(path) == ".cfg") return read_comtrade_pair(path, bytes, name, options);
   if (extension_of(path) == ".cff") return comtrade::read_combined(bytes, name, options);
-  if (c37::is_capture(as_bytes(bytes))) return c37::read_capture(as_bytes(bytes), options);
+  if (c37::is_capture(as_bytes(bytes))) return read_capture(as_bytes(bytes), options);
   TRY(refuse_other_formats(bytes));
   Result<Contents> table = read_csv(bytes, name, options);
   if (!table && extension_of(path) == ".dat") {
@@ -120,6 +153,8 @@ bool has_garbled_name(const Recording& recording) {
 std::vector<std::string_view> FileOptions::flags() const {
   std::vector<std::string_view> given;
   for (const auto& [flag, is_given] : {std::pair("--tz", zone.has_value()),
+                                       {"--scl", scl != nullptr},
+                                       {"--clock-error", clock_error.has_value()},
                                        {"--separator", separator.has_value()},
                                        {"--decimal", decimal_mark.has_value()},
                                        {"--time", !time_columns.empty()},

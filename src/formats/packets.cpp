@@ -25,6 +25,11 @@ constexpr std::size_t early_segments_max = 4096;
 
 constexpr std::int64_t window_usual = 1 << 20;
 
+// A packet says its own version too, so a link that has no EtherType may give either.
+constexpr std::uint16_t ip4_type = 0x0800;
+constexpr std::uint16_t ip6_type = 0x86DD;
+
+static_assert(ethernet_link == DLT_EN10MB);
 constexpr int raw_in_files = 101;  // libpcap turns it into DLT_RAW.
 
 ByteSpan after(ByteSpan bytes, std::size_t size) {
@@ -32,43 +37,6 @@ ByteSpan after(ByteSpan bytes, std::size_t size) {
 }
 ByteSpan up_to(ByteSpan bytes, std::size_t size) {
   return bytes.first(std::min(size, bytes.size()));
-}
-
-// The IP packet inside a frame, which is empty if it holds something else. Nothing if the link is
-// of a kind that is not known.
-std::optional<ByteSpan> strip_link(int link_type, ByteSpan frame) {
-  std::size_t type_at = 12;
-  std::size_t size = 14;
-  switch (link_type) {
-    case DLT_NULL:
-    case DLT_LOOP:
-      return after(frame, 4);
-    case DLT_RAW:
-    case raw_in_files:
-    case DLT_IPV4:
-    case DLT_IPV6:
-      return frame;
-    case DLT_LINUX_SLL:
-      type_at = 14;
-      size = 16;
-      break;
-    case DLT_LINUX_SLL2:
-      type_at = 0;
-      size = 20;
-      break;
-    case DLT_EN10MB:
-      break;
-    default:
-      return std::nullopt;
-  }
-  for (; size <= frame.size(); type_at = size - 2) {
-    const unsigned type = load_big_u16(&frame[type_at]);
-    if (type == 0x0800 || type == 0x86DD) return after(frame, size);
-    const bool vlan = type == 0x8100 || type == 0x88A8 || type == 0x9100;
-    if (!vlan && type != 0x892F) break;  // That is the tag of HSR, a substation's ring.
-    size += vlan ? 4 : 6;
-  }
-  return ByteSpan();
 }
 
 // What an IP packet carries. Only `bytes` of its `size` may have been captured.
@@ -277,6 +245,43 @@ class Flows {
 
 }  // namespace
 
+std::optional<LinkFrame> open_link(int link_type, ByteSpan frame) {
+  std::size_t type_at = 12;
+  std::size_t sender_at = 6;
+  std::size_t size = 14;
+  switch (link_type) {
+    case DLT_NULL:
+    case DLT_LOOP:
+      return LinkFrame{ip4_type, 0, after(frame, 4)};
+    case DLT_RAW:
+    case raw_in_files:
+    case DLT_IPV4:
+    case DLT_IPV6:
+      return LinkFrame{ip4_type, 0, frame};
+    case DLT_LINUX_SLL:
+      type_at = 14;
+      size = 16;
+      break;
+    case DLT_LINUX_SLL2:
+      type_at = 0;
+      sender_at = 12;
+      size = 20;
+      break;
+    case DLT_EN10MB:
+      break;
+    default:
+      return std::nullopt;
+  }
+  for (; size <= frame.size(); type_at = size - 2) {
+    const std::uint16_t type = load_big_u16(&frame[type_at]);
+    const bool vlan = type == 0x8100 || type == 0x88A8 || type == 0x9100;
+    if (!vlan && type != 0x892F)  // That is the tag of HSR, a substation's ring.
+      return LinkFrame{type, boost::endian::load_big_u48(&frame[sender_at]), after(frame, size)};
+    size += vlan ? 4 : 6;
+  }
+  return LinkFrame();
+}
+
 Result<std::vector<std::string>> read_payloads(ByteSpan file,
                                                const std::function<void(const Payload&)>& each) {
   std::set<std::size_t> disordered;
@@ -284,9 +289,10 @@ Result<std::vector<std::string>> read_payloads(ByteSpan file,
   for (const auto& listener : {std::function<void(const Payload&)>(), each}) {
     Flows flows(listener, file.size(), disordered);
     unknown.clear();
-    TRY(read_packets(file, [&](int link_type, ByteSpan frame) {
-      const std::optional<ByteSpan> packet = strip_link(link_type, frame);
-      packet ? flows.take_ip(*packet) : void(++unknown[link_type]);
+    TRY(read_packets(file, [&](int link_type, ByteSpan bytes, Instant) {
+      const std::optional<LinkFrame> frame = open_link(link_type, bytes);
+      if (!frame) return void(++unknown[link_type]);
+      if (frame->type == ip4_type || frame->type == ip6_type) flows.take_ip(frame->bytes);
     }));
     flows.finish();
   }

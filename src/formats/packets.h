@@ -2,12 +2,25 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "freezeframe/error.h"
 #include "freezeframe/records.h"
 
 namespace freezeframe::formats {
+
+// What a link's frame carries, inside any tags of VLANs or HSR.
+struct LinkFrame {
+  std::uint16_t type = 0;    // Its EtherType.
+  std::uint64_t sender = 0;  // Its MAC address, if the link has those.
+  ByteSpan bytes;
+};
+
+constexpr int ethernet_link = 1;
+
+// Nothing if the link is of a kind that is not known.
+std::optional<LinkFrame> open_link(int link_type, ByteSpan frame);
 
 // Some bytes of one direction of one conversation.
 struct Payload {

@@ -2,7 +2,9 @@
 
 #include <poll.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
@@ -28,20 +30,35 @@ constexpr std::chrono::seconds patience{60};
 constexpr std::size_t head_size_max = 64 << 10;
 
 // The console may load only what this server has, and no other site may frame it.
-constexpr std::array<std::pair<const char*, const char*>, 4> common_headers{{
+constexpr std::array<std::pair<const char*, const char*>, 3> common_headers{{
     {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
     {"X-Content-Type-Options", "nosniff"},
     {"Cache-Control", "no-store"},
-    {"Allow", "GET, HEAD"},
 }};
 
-Result<Request> request_in(const http::request<http::empty_body>& message) {
+// Browsers add these headers, and no page can leave them out. An old one may lack them, but there a
+// page can send JSON only as one of these types.
+bool may_be_from_a_page(const http::fields& headers) {
+  const std::string_view type = headers[http::field::content_type];
+  return headers.count(http::field::origin) > 0 || headers.count("Sec-Fetch-Site") > 0 ||
+         boost::istarts_with(type, "text/plain") || boost::istarts_with(type, "multipart/");
+}
+
+Result<Request> request_in(const http::request<http::string_body>& message) {
   runtime::HttpTarget target = TRY(runtime::parse_http_target(message.target()));
   return Request{
       .reads = message.method() == http::verb::get || message.method() == http::verb::head,
       .host = target.host.empty() ? std::string(message[http::field::host]) : target.host,
       .path = std::move(target.path),
-      .query = std::move(target.query)};
+      .query = std::move(target.query),
+      .posts = message.method() == http::verb::post,
+      .may_be_from_a_page = may_be_from_a_page(message)};
+}
+
+tl::unexpected<Error> fail_to_parse(beast::error_code error) {
+  if (error == http::error::body_limit)
+    return fail(ErrorCode::usage, "a body may have at most {} MiB: split it", body_size_max >> 20U);
+  return fail(ErrorCode::usage, "this is not an HTTP request: {}", error.message());
 }
 
 // Belongs to the server's thread. A handler's thread reaches it through a Reply.
@@ -85,12 +102,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_request() {
     set_idle(true);
     parser_.emplace().header_limit(head_size_max);
+    parser_->body_limit(body_size_max);
     tcp_.expires_after(patience);
     auto then = [self = shared_from_this()](beast::error_code error, std::size_t) {
       self->on_request(error);
     };
     tls_ ? http::async_read_header(*tls_, input_, *parser_, std::move(then))
          : http::async_read_header(tcp_, input_, *parser_, std::move(then));
+  }
+
+  void read_body(bool invite, Sent done) {
+    static constexpr std::string_view invitation = "HTTP/1.1 100 Continue\r\n\r\n";
+    tcp_.expires_after(patience);
+    auto then = [this, invite, done = std::move(done)](beast::error_code error,
+                                                       std::size_t) mutable {
+      invite && !error ? read_body(false, std::move(done)) : done.set_value(error);
+    };
+    const auto start = [&](auto& stream) {
+      invite ? asio::async_write(stream, asio::buffer(invitation), std::move(then))
+             : http::async_read(stream, input_, *parser_, std::move(then));
+    };
+    tls_ ? start(*tls_) : start(tcp_);
   }
 
   void on_request(beast::error_code error);
@@ -149,7 +181,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   runtime::KeyWear wear_;
   const X509* client_ = nullptr;  // Owned by `tls_`.
   beast::flat_buffer input_;
-  std::optional<http::request_parser<http::empty_body>> parser_;
+  std::optional<http::request_parser<http::string_body>> parser_;
   std::optional<decltype(Connections::idle)::iterator> idle_place_;
 };
 
@@ -159,7 +191,7 @@ class Connection::Reply final : public Response {
     const auto& request = connection.parser_->get();
     const bool understood = connection.parser_->is_header_done();
     message_.version(understood ? request.version() : 11);
-    // A body is never read, so nothing can follow a request that has one.
+    // Nothing can follow a request whose body is not read.
     message_.keep_alive(connection.parser_->is_done() && request.keep_alive());
     head_only_ = understood && request.method() == http::verb::head;
   }
@@ -167,6 +199,19 @@ class Connection::Reply final : public Response {
   bool client_has_gone() const override {
     pollfd watched{.fd = connection_.descriptor_, .events = POLLRDHUP};
     return ::poll(&watched, 1, 0) > 0;
+  }
+
+  Result<std::string> read_body() override {
+    auto& request = connection_.parser_->get();
+    Sent done;
+    std::future<beast::error_code> outcome = done.get_future();
+    asio::post(connection_.tcp_.get_executor(), [&, done = std::move(done)]() mutable {
+      connection_.read_body(boost::iequals(request[http::field::expect], "100-continue"),
+                            std::move(done));
+    });
+    if (const beast::error_code error = outcome.get()) return fail_to_parse(error);
+    message_.keep_alive(request.keep_alive());
+    return std::move(request.body());
   }
 
   // Gives what the connection must do next.
@@ -230,9 +275,10 @@ void Connection::on_request(beast::error_code error) {
   if (error && !malformed) return;
   set_idle(false);
   if (tls_) client_ = SSL_get0_peer_certificate(tls_->native_handle());
-  Result<Request> request =
-      malformed ? fail(ErrorCode::usage, "this is not an HTTP request: {}", error.message())
-                : request_in(parser_->get());
+  Result<Request> request = malformed ? fail_to_parse(error) : request_in(parser_->get());
+  if (request && tls_)
+    request->may_write =
+        request->posts && identity_in(*client_).value_or(Identity()).role >= Role::writer;
   try {
     std::thread(answer, shared_from_this(), std::move(request)).detach();
   } catch (const std::system_error&) {

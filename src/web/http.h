@@ -15,7 +15,14 @@ struct Request {
   std::string host;
   std::string path;
   std::multimap<std::string, std::string> query;  // Decoded.
+  bool posts = false;
+  bool may_be_from_a_page = false;  // A browser may have sent it, at any site's bidding.
+  bool may_write = true;            // By its credential.
 };
+
+// The one page that takes a POST.
+constexpr std::string_view write_path = "/v1/write";
+constexpr std::size_t body_size_max = 32 << 20;
 
 constexpr std::string_view json_type = "application/json";
 constexpr std::string_view text_type = "text/plain; charset=utf-8";
@@ -39,6 +46,9 @@ class Response {
 
   // For a handler that waits with nothing to write.
   virtual bool client_has_gone() const = 0;
+
+  // The request's body is read only for a handler that wants it, and only before it writes.
+  virtual Result<std::string> read_body() = 0;
 
   // Puts `{"error": ..., "message": ...}` in the place of whatever is held.
   void refuse(const Error& error);

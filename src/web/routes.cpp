@@ -69,9 +69,10 @@ Result<> run(std::string_view path, Call& call) {
 Result<> route(Site& site, const Request& request, Response& response) {
   ++site.counts.requests;
   Call call{site, Query(request), response};
-  Result<> outcome = run(request.path, call);
+  Result<> outcome = request.posts ? serve_write(request, call) : run(request.path, call);
   // The dataset may have been dropped since its reader connected, and another given its name.
-  if (!outcome && outcome.error().code == ErrorCode::lost && response.untouched()) {
+  if (!outcome && outcome.error().code == ErrorCode::lost && response.untouched() &&
+      request.reads) {
     site.forget_reader(Query(request).take("dataset").value_or(site.default_dataset()));
     call.query = Query(request);
     outcome = run(request.path, call);

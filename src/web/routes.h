@@ -18,6 +18,9 @@ Result<> serve_gaps(Call& call);
 Result<> serve_digest(Call& call);
 Result<> serve_verify(Call& call);
 
+// write.cpp
+Result<> serve_write(const Request& request, Call& call);
+
 // watch.cpp
 Result<> serve_watch(Call& call);
 

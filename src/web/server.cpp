@@ -97,8 +97,11 @@ class Server::Impl {
   [[noreturn]] void run(Handler handler) {
     connections_.handler = [this, handler = std::move(handler)](const Request& request,
                                                                 Response& response) -> Result<> {
-      if (!request.reads) {
-        response.refuse({ErrorCode::usage, "this server only reads"});
+      if (const bool writes = request.path == write_path;
+          writes ? !request.posts : !request.reads) {
+        const std::string allowed = writes ? "POST" : "GET, HEAD";
+        response.refuse({ErrorCode::usage, "this page takes only " + allowed});
+        response.headers.emplace_back("Allow", allowed);
         response.status = 405;
         return {};
       }

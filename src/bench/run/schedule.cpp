@@ -18,11 +18,17 @@ Interruptions::~Interruptions() {
   ::pthread_sigmask(SIG_SETMASK, &former_, nullptr);
 }
 
-Result<> Interruptions::sleep(Duration span) const {
+int Interruptions::next(Duration span) const {
   span = std::max(span, 0ns);
   const timespec timeout{span / 1s, (span % 1s).count()};
-  if (::sigtimedwait(&signals_, nullptr, &timeout) < 0) return {};
+  const int signal = ::sigtimedwait(&signals_, nullptr, &timeout);
+  if (signal < 0) return 0;
   taken_ = true;
+  return signal;
+}
+
+Result<> Interruptions::sleep(Duration span) const {
+  if (next(span) == 0) return {};
   return fail(ErrorCode::failed, "interrupted");
 }
 

@@ -20,6 +20,9 @@ class Interruptions {
   // Fails if one of those signals comes, or has come.
   Result<> sleep(Duration span) const;
 
+  // Waits as long for one, and gives its number or zero.
+  int next(Duration span) const;
+
   // Any thread may ask.
   bool have_come() const;
 

@@ -281,8 +281,8 @@ class CaptureReader {
     if (frames_ == 0 &&
         std::ranges::any_of(flows_, [](const auto& each) { return each.second.lost > 0; }))
       contents.notes.emplace_back("its packets are not whole, as with a short snapshot length");
-    return fail(ErrorCode::invalid, "it has no C37.118 data frames that can be used{}{}",
-                contents.notes.empty() ? "" : ": ", fmt::join(contents.notes, "; "));
+    return fail(ErrorCode::invalid, "{}{}{}", no_frames, contents.notes.empty() ? "" : ": ",
+                fmt::join(contents.notes, "; "));
   }
 
  private:
@@ -383,12 +383,6 @@ Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
   if (options.same_config) {
     for (Guess& guess : std::exchange(contents.guesses, {}))
       contents.notes.push_back(std::move(guess.note));
-  }
-  if (options.sensor.empty()) return contents;
-  for (Recording& recording : contents.recordings) {
-    const bool alone = contents.recordings.size() == 1;
-    recording.sensor.name = options.sensor + (alone ? "" : "/" + recording.sensor.name);
-    recording.station = alone ? "" : options.sensor + "/" + recording.station;
   }
   return contents;
 }

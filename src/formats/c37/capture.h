@@ -12,6 +12,9 @@ constexpr std::string_view host_tag = "host";
 // And the TCP port that it serves there, since a terminal server has one for each device.
 constexpr std::string_view port_tag = "port";
 
+// The whole of the error for a capture that has no sign of C37.118.
+constexpr std::string_view no_frames = "it has no C37.118 data frames that can be used";
+
 // Also true of raw bytes that start in the middle of a frame.
 bool is_capture(ByteSpan file);
 

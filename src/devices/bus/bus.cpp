@@ -1,0 +1,204 @@
+#include "devices/bus/bus.h"
+
+#include <set>
+
+#include "devices/timing.h"
+#include "runtime/log.h"
+
+namespace freezeframe::devices {
+namespace {
+
+using iec61850::Protocol;
+
+// With 4,096 blocks: four seconds of up to 30 merging units, or 0.65 s of 200.
+constexpr std::size_t sampled_block_size = 32 << 10;
+constexpr std::size_t goose_block_size = 4 << 10;
+
+HeardStream& heard_of(const iec61850::Stream& stream) {
+  return static_cast<HeardStream&>(*stream.sink);
+}
+
+bool lists(const std::vector<TapSettings>& all, const std::string& label) {
+  return std::ranges::count(all, label, &TapSettings::label) > 0;
+}
+
+void report(const std::string& label, std::string& logged, const std::string& trouble) {
+  if (trouble == logged) return;
+  logged = trouble;
+  if (trouble.empty()) return log_event(Level::info, "device_heard", {{"device", label}});
+  log_event(Level::warning, "device_trouble", {{"device", label}, {"why", trouble}});
+}
+
+}  // namespace
+
+Bus::Bus(const ArrivalClock& clock, Router& router, Duration measuring_time)
+    : clock_(clock),
+      measured_at_(clock.now() + timing::measuring_time),
+      decoder_([this, &router, measuring_time](const iec61850::Stream& stream) {
+        return std::make_unique<HeardStream>(stream, taps_, router, measuring_time);
+      }),
+      read_through_(clock.now()) {}
+
+Bus::Rings Bus::open_rings(const std::vector<TapSettings>& wanted,
+                           const std::vector<TapSettings>& had) {
+  Rings rings;
+  for (const TapSettings& each : wanted) {
+    if (lists(had, each.label())) continue;
+    rings.emplace(each.label(), PacketRing::open(raw(each.protocol), each.protocol == Protocol::sv
+                                                                         ? sampled_block_size
+                                                                         : goose_block_size));
+  }
+  return rings;
+}
+
+void Bus::listen_to(const std::vector<TapSettings>& wanted, Rings& rings) {
+  for (Tap& tap : taps_) {
+    if (!tap.listed || lists(wanted, tap.settings.label())) continue;
+    look_after(tap, read_through_);
+    tap.listed = false;
+    rings.emplace(tap.settings.label(), std::move(tap.ring));
+  }
+  for (const TapSettings& settings : wanted) {
+    const std::string label = settings.label();
+    const auto known =
+        std::ranges::find(taps_, label, [](const Tap& each) { return each.settings.label(); });
+    Tap& tap =
+        known != taps_.end() ? *known : taps_.emplace_back(Tap{.port = {.number = taps_.size()}});
+    tap.settings = settings;
+    tap.listed = true;
+    tap.port.options = settings.options;
+    tap.port.wanted.clear();
+    if (auto opened = rings.extract(label)) {
+      tap.last_arrival = clock_.now();
+      opened.mapped() ? void(tap.ring = std::move(*opened.mapped()))
+                      : report(label, tap.trouble, opened.mapped().error().message);
+    }
+    look_after(tap, read_through_);
+  }
+  decoder_.describe_again();
+}
+
+// A block of each in turn, so that the two copies of a redundant network stay close together.
+bool Bus::read(const std::function<bool()>& must_stop) {
+  if (taps_.empty()) return true;
+  const Duration lead = clock_.setting().gateways_lead;
+  const Duration wall_lead = clock_.wall_lead();
+  for (bool more = true; std::exchange(more, false);) {
+    for (Tap& tap : taps_) {
+      Instant now = beginning_of_time;
+      const auto take = [&](ByteSpan bytes, Instant stamp) {
+        const formats::LinkFrame frame =
+            formats::open_link(formats::ethernet_link, bytes).value_or(formats::LinkFrame());
+        if (frame.type != raw(tap.settings.protocol)) return;
+        if (now == beginning_of_time) now = clock_.now();
+        ++tap.frames;
+        // If the wall clock has stepped since, the arrival is still held to what is possible.
+        tap.last_arrival = std::clamp(stamp - wall_lead, read_through_ - timing::handover_max, now);
+        decoder_.take(frame, {tap.last_arrival, lead}, tap.port);
+      };
+      more = (tap.ring && tap.ring->read_block(take)) || more;
+    }
+    if (more && must_stop()) return false;
+  }
+  return true;
+}
+
+Instant Bus::unread_from() const {
+  Instant from = end_of_time;
+  for (const Tap& tap : taps_) {
+    if (const auto stamp = tap.ring ? tap.ring->unread_from() : std::nullopt)
+      from = std::min(from, clock_.arrival_of(stamp, read_through_));
+  }
+  return from;
+}
+
+void Bus::tick(Instant read_through) {
+  read_through_ = std::max(read_through_, read_through);
+  for (const auto& stream : decoder_.streams())
+    stream->tick({read_through_, clock_.setting().gateways_lead});
+  if (steady_now() < look_after_at_) return;
+  look_after_at_ = steady_now() + timing::look_after_taps_every;
+  for (Tap& tap : taps_) look_after(tap, read_through_);
+  for (HeardStream* heard : streams()) {
+    const iec61850::Stream& stream = heard->stream;
+    if (stream.identity.protocol == Protocol::sv)
+      heard->silent = read_through_ - stream.last_arrival > timing::silence_max;
+    report(heard->label, heard->trouble, heard->silent ? "it has fallen silent" : stream.trouble);
+  }
+  // A sensor that is still expected makes every answer wait out the lateness.
+  end_streams([this](const HeardStream& heard) {
+    return heard.silent &&
+           (heard.stream.identity.simulated || !heard.stream.described || has_successor(heard));
+  });
+}
+
+bool Bus::has_successor(const HeardStream& heard) const {
+  return std::ranges::any_of(decoder_.streams(), [&](const auto& other) {
+    return other->id == heard.stream.id && !other->identity.simulated && !heard_of(*other).silent;
+  });
+}
+
+void Bus::end_streams(const std::function<bool(const HeardStream&)>& has_ended) {
+  std::set<const iec61850::Stream*> ended;
+  for (HeardStream* heard : streams()) {
+    if (!has_ended(*heard)) continue;
+    heard->missing.settle();
+    heard->tap().missing += heard->count_missing();
+    heard->leave_route();
+    ended.insert(&heard->stream);
+  }
+  decoder_.end_if([&](const iec61850::Stream& stream) { return ended.contains(&stream); });
+}
+
+void Bus::look_after(Tap& tap, Instant now) {
+  if (!tap.ring) return;
+  const std::string label = tap.settings.label();
+  const Result<> attached = tap.ring->attach(tap.settings.interface);
+  const Duration patience =
+      tap.settings.protocol == Protocol::sv ? timing::silence_max : timing::goose_period_max;
+  report(label, tap.trouble,
+         !attached                           ? attached.error().message
+         : now - tap.last_arrival > patience ? "nothing arrives"
+                                             : "");
+  if (const std::uint64_t drops = tap.ring->take_drops(); drops > 0) {
+    tap.kernel_drops += drops;
+    log_event(Level::error, "kernel_dropped",
+              {{"device", label}, {"frames", std::to_string(drops)}});
+  }
+  if (tap.port.damaged == tap.logged_damage || steady_now() < tap.log_damage_at) return;
+  tap.log_damage_at = steady_now() + timing::log_rejections_every;
+  const std::uint64_t more = tap.port.damaged - std::exchange(tap.logged_damage, tap.port.damaged);
+  log_event(Level::warning, "frames_damaged",
+            {{"device", label}, {"frames", std::to_string(more)}, {"why", tap.port.last_damage}});
+}
+
+void Bus::on_rejected(SensorId sensor, SensorTime time) {
+  for (const auto& stream : decoder_.streams()) {
+    if (stream->identity.protocol != Protocol::goose) continue;
+    for (const RoutePtr& route : heard_of(*stream).routes()) {
+      if (route->sensor == sensor) static_cast<iec61850::GooseStream&>(*stream).on_rejected(time);
+    }
+  }
+}
+
+void Bus::close() {
+  end_streams([](const HeardStream&) { return true; });
+  for (Tap& tap : taps_) {
+    tap.log_damage_at = long_ago;
+    look_after(tap, read_through_);
+  }
+}
+
+bool Bus::measured() const {
+  return taps_.empty() ||
+         (read_through_ >= measured_at_ && std::ranges::all_of(streams(), &Heard::measured));
+}
+
+std::vector<HeardStream*> Bus::streams() const {
+  std::vector<HeardStream*> all;
+  all.reserve(decoder_.streams().size());
+  for (const auto& stream : decoder_.streams()) all.push_back(&heard_of(*stream));
+  return all;
+}
+
+}  // namespace freezeframe::devices

@@ -1,0 +1,105 @@
+// The Sampled Values and GOOSE that a gateway hears on its network interfaces.
+#pragma once
+
+#include <deque>
+
+#include "devices/bus/packet_ring.h"
+#include "devices/heard.h"
+#include "devices/settings.h"
+#include "formats/iec61850/decoder.h"
+
+namespace freezeframe::devices {
+
+// One protocol on one interface.
+struct Tap {
+  TapSettings settings;
+  bool listed = true;  // Otherwise it is kept only for its counts, and in case it is listed again.
+  std::unique_ptr<PacketRing> ring;
+  iec61850::Port port;
+  std::string trouble;  // Why nothing is heard there.
+  std::uint64_t frames = 0;
+  std::uint64_t kernel_drops = 0;
+  std::uint64_t missing = 0;  // Of its streams that have ended.
+  RouteLosses losses;
+  Instant last_arrival;
+  std::uint64_t logged_damage = 0;
+  Uptime log_damage_at = long_ago;
+};
+
+// Puts one stream's records on its route.
+class HeardStream final : public Heard, public iec61850::Sink {
+ public:
+  HeardStream(const iec61850::Stream& heard, std::deque<Tap>& taps, Router& router,
+              Duration measuring_time);
+
+  void on_described(const iec61850::Stream& /*stream*/) override;
+  std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) override;
+  void leave_route();
+
+  Tap& tap() const { return taps_[stream.port->number]; }
+  std::uint64_t count_missing() const;
+
+  const iec61850::Stream& stream;
+  bool silent = false;
+  std::string trouble;  // As last logged.
+
+ private:
+  void follow_sample(SensorTime time, Instant came, std::uint32_t& flags);
+
+  std::deque<Tap>& taps_;
+  Router& router_;
+  Duration measuring_time_;
+  std::uint64_t samples_ = 0;
+  Duration least_delay_ = Duration::max();  // In this stretch of samples,
+  Duration usual_delay_ = Duration::max();  // and in it or the last.
+};
+
+class Bus {
+ public:
+  using Rings = std::map<std::string, Result<std::unique_ptr<PacketRing>>>;  // By label.
+
+  Bus(const ArrivalClock& clock, Router& router, Duration measuring_time);
+
+  // Those of `wanted` that are not among `had`. It is slow, so no lock should be held.
+  static Rings open_rings(const std::vector<TapSettings>& wanted,
+                          const std::vector<TapSettings>& had = {});
+
+  // From now on it hears just these. It takes their new rings, and leaves there those that it is
+  // done with.
+  void listen_to(const std::vector<TapSettings>& wanted, Rings& rings);
+
+  // Reads what has arrived, until `must_stop`. False if it had to.
+  bool read(const std::function<bool()>& must_stop);
+
+  // No frame that came before this is still to be read.
+  Instant unread_from() const;
+
+  // Call it every few milliseconds, with an arrival up to which all has been read.
+  void tick(Instant read_through);
+
+  // That record of a sensor was not saved.
+  void on_rejected(SensorId sensor, SensorTime time);
+
+  // No more will be read.
+  void close();
+
+  // Whether it has listened for long enough to know its streams and their delays.
+  bool measured() const;
+
+  const std::deque<Tap>& taps() const { return taps_; }
+  std::vector<HeardStream*> streams() const;
+
+ private:
+  static void look_after(Tap& tap, Instant now);
+  void end_streams(const std::function<bool(const HeardStream&)>& has_ended);
+  bool has_successor(const HeardStream& heard) const;
+
+  const ArrivalClock& clock_;
+  const Instant measured_at_;
+  std::deque<Tap> taps_;
+  iec61850::Decoder decoder_;
+  Instant read_through_;
+  Uptime look_after_at_ = long_ago;
+};
+
+}  // namespace freezeframe::devices

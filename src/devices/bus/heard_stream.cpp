@@ -1,0 +1,86 @@
+#include "devices/bus/bus.h"
+#include "devices/timing.h"
+
+namespace freezeframe::devices {
+namespace {
+
+// A quarter of a second or less.
+constexpr std::uint64_t stretch_size = 1024;
+
+// It shares no factor with the number of samples in a frame, whose first has waited longest.
+constexpr std::uint64_t measure_every = 17;
+
+// The code of a clock that is within a millisecond, which the gateway never corrects.
+constexpr std::uint32_t taken_at_its_word = 7U << flag::clock_quality_shift;
+
+}  // namespace
+
+HeardStream::HeardStream(const iec61850::Stream& heard, std::deque<Tap>& taps, Router& router,
+                         Duration measuring_time)
+    : Heard(taps[heard.port->number].settings.label() + "/" + heard.name()),
+      stream(heard),
+      taps_(taps),
+      router_(router),
+      measuring_time_(measuring_time) {}
+
+// Its origin names no interface, since the other of a pair may hear it on another.
+void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
+  const TapSettings& settings = tap().settings;
+  const iec61850::Identity& identity = stream.identity;
+  SensorSpec spec = stream.sensor;
+  if (!settings.name.empty()) spec.name = settings.name + "/" + spec.name;
+  add_tags(spec, settings.tags,
+           fmt::format("{}://{}/{:04x}", name_of(identity.protocol),
+                       iec61850::format_mac(identity.sender), identity.app_id));
+  spec.timing.path_delay = settings.path_delay;
+  if (!routes_.empty() && is_same(routes_.front()->pmu.spec, spec)) return;
+  leave_route();
+  missing.restart();
+  const auto rate = static_cast<std::int16_t>(spec.timing.rate <= INT16_MAX ? spec.timing.rate : 0);
+  routes_ = {router_.add_route({std::move(spec), settings.label(), rate}, tap().losses)};
+}
+
+void HeardStream::leave_route() {
+  for (const RoutePtr& route : std::exchange(routes_, {})) route->current = false;
+  router_.note_news();
+}
+
+std::uint8_t* HeardStream::add(SensorTime time, Instant arrival, std::uint32_t flags) {
+  const Instant came = router_.retimed(arrival);
+  last_delay = came.time_since_epoch() - time.time_since_epoch();
+  locked = (flags & flag::unlocked) == 0;
+  if (stream.identity.protocol == iec61850::Protocol::sv) [[likely]] {
+    follow_sample(time, came, flags);
+  } else {
+    silent = (flags & iec61850::status::silent) != 0;
+    // Its times show no delay, and a change that is late is observed instead.
+    if (std::exchange(measuring_, false)) measurement.add(time + last_delay, came, !locked);
+  }
+  return router_.add(*routes_.front(), {time, arrival, flags});
+}
+
+void HeardStream::follow_sample(SensorTime time, Instant came, std::uint32_t& flags) {
+  least_delay_ = std::min(least_delay_, last_delay);
+  usual_delay_ = std::min(usual_delay_, last_delay);
+  if (++samples_ % stretch_size == 0) usual_delay_ = std::exchange(least_delay_, Duration::max());
+  // Devices say "local" beside a good master too. A correction would pull apart samples that were
+  // taken together.
+  const bool is_believed = (flags & iec61850::status::local_clock) != 0 &&
+                           std::chrono::abs(usual_delay_) <= timing::local_clock_error_max;
+  if (is_believed) flags |= taken_at_its_word;
+  if (const std::int16_t rate = routes_.front()->pmu.data_rate; rate != 0)
+    missing.add(report_number(time, rate), last_delay, Duration(1'000'000'000 / rate));
+  if (measuring_ && samples_ % measure_every == 1) [[unlikely]] {
+    // The error of a clock that is corrected needs no lateness.
+    measurement.add(locked || is_believed ? time : time + usual_delay_, came, !locked);
+    measuring_ = measurement.span() < measuring_time_;
+    if (!measuring_) router_.note_news();
+  }
+}
+
+std::uint64_t HeardStream::count_missing() const {
+  const auto* goose = dynamic_cast<const iec61850::GooseStream*>(&stream);
+  return goose != nullptr ? goose->missed_states() : missing.count();
+}
+
+}  // namespace freezeframe::devices

@@ -1,0 +1,160 @@
+#include "formats/iec61850/capture.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "formats/c37/capture.h"
+#include "formats/iec61850/decoder.h"
+#include "formats/packet_file.h"
+
+namespace freezeframe::formats::iec61850 {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A capturing clock that is further off than this may as well be off by a second less, the other
+// way.
+constexpr Duration trusted_error_max = 250ms;
+
+class CapturedRows : public Sink {
+ public:
+  void on_described(const Stream& stream) override {
+    recordings.push_back({.sensor = stream.sensor, .station = stream.sensor.name});
+    row_size_ = recordings.back().row_size();
+  }
+
+  std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) override {
+    least_error = std::min(least_error, std::chrono::abs(arrival - stamp_for(time, 0)));
+    Recording& recording = recordings.back();
+    recording.times.push_back(time);
+    recording.flags.push_back(flags);
+    return &*recording.values.insert(recording.values.end(), row_size_, 0);
+  }
+
+  std::vector<Recording> recordings;
+  Duration least_error = Duration::max();  // Between a record's time and its arrival.
+
+ private:
+  std::size_t row_size_ = 0;
+};
+
+// Gives how many there were.
+std::size_t drop_repeats(Recording& recording) {
+  sort_by_time(recording);
+  std::vector<std::uint32_t> kept;
+  for (std::uint32_t row = 0; row < recording.size(); ++row) {
+    if (row == 0 || recording.times[row] != recording.times[row - 1] ||
+        !std::ranges::equal(recording.values_of(row), recording.values_of(row - 1)))
+      kept.push_back(row);
+  }
+  const std::size_t repeats = recording.size() - kept.size();
+  if (repeats > 0) recording = recording.select(kept);
+  return repeats;
+}
+
+// A device may send one stream from two ports, or under two APPIDs.
+bool is_copy(const Recording& one, const Recording& other) {
+  return one.sensor.installation == other.sensor.installation &&
+         one.sensor.channels == other.sensor.channels && one.sensor.timing == other.sensor.timing &&
+         std::ranges::any_of(
+             other.times,
+             [&](SensorTime time) { return std::ranges::binary_search(one.times, time); }) &&
+         !contradict(one, other);
+}
+
+class Collector {
+ public:
+  explicit Collector(const FileOptions& options) : options_(options) {}
+
+  void add(Stream& stream) {
+    const std::string name = stream.name();
+    auto& rows = static_cast<CapturedRows&>(*stream.sink);
+    auto* sampled = dynamic_cast<SampledStream*>(&stream);
+    if (sampled != nullptr && sampled->guess_rate()) {
+      const std::string doubt = fmt::format("'{}' is too short to show its rate", name);
+      contents.guesses.push_back(
+          {fmt::format("{}, which by its pace is {} a second (--rate gives another)", doubt,
+                       stream.sensor.timing.rate),
+           doubt + ": give --scl"});
+    }
+    stream.finish();
+    if (!stream.trouble.empty()) {
+      contents.notes.push_back(fmt::format("'{}': {}{}", name, stream.trouble,
+                                           stream.described ? "" : "; give --rate or --scl"));
+    } else if (options_.scl && stream.described &&
+               std::ranges::count(stream.sensor.tags, "ied", &Tag::key) == 0) {
+      contents.notes.push_back(fmt::format("'{}' is not in the SCL file", name));
+    }
+    if (sampled != nullptr && !rows.recordings.empty() && rows.least_error > trusted_error_max &&
+        !options_.clock_error) {
+      const std::string doubt = fmt::format(
+          "the samples of '{}' give no second, and the capture's clock is {} from theirs", name,
+          describe_duration(rows.least_error));
+      contents.guesses.push_back(
+          {doubt + ", so each is put in the nearest second (--clock-error settles it)",
+           doubt + ": give --clock-error, with how far it is ahead"});
+    }
+    if (sampled != nullptr) repeats += stream.repeats;
+    for (Recording& recording : rows.recordings) add(std::move(recording));
+  }
+
+  Contents contents;
+  std::uint64_t repeats = 0;
+
+ private:
+  void add(Recording recording) {
+    if (recording.size() == 0) return;
+    repeats += drop_repeats(recording);
+    std::vector<std::size_t>& namesakes = places_[recording.station];
+    for (const std::size_t place : namesakes) {
+      Recording& first = contents.recordings[place];
+      if (!is_copy(first, recording)) continue;
+      first.times.insert(first.times.end(), recording.times.begin(), recording.times.end());
+      first.flags.insert(first.flags.end(), recording.flags.begin(), recording.flags.end());
+      first.values.insert(first.values.end(), recording.values.begin(), recording.values.end());
+      repeats += drop_repeats(first);
+      return;
+    }
+    namesakes.push_back(contents.recordings.size());
+    recording.sensor.name = c37::numbered_name(recording.station, namesakes.size());
+    contents.recordings.push_back(std::move(recording));
+  }
+
+  const FileOptions& options_;
+  std::map<std::string, std::vector<std::size_t>> places_;  // In the contents, by name.
+};
+
+}  // namespace
+
+Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
+  Port port{{.scl = options.scl, .rate = options.sample_rate}};
+  Decoder decoder([](const Stream&) { return std::make_unique<CapturedRows>(); });
+  Arrival last{.lead = -options.clock_error.value_or(0s)};
+  std::uint64_t number = 0;
+  std::string first_damage;
+  TRY(read_packets(file, [&](int link_type, ByteSpan bytes, Instant captured) {
+    ++number;
+    last.at = std::max(last.at, captured);
+    const std::optional<LinkFrame> frame = open_link(link_type, bytes);
+    if (frame && is_iec61850(*frame)) decoder.take(*frame, {captured, last.lead}, port);
+    if (port.damaged > 0 && first_damage.empty())
+      first_damage = fmt::format("packet {}, {}", number, port.last_damage);
+  }));
+
+  Collector collector(options);
+  for (const auto& stream : decoder.streams()) {
+    if (stream->identity.protocol == Protocol::goose) stream->tick(last);
+    collector.add(*stream);
+  }
+  Contents& contents = collector.contents;
+  const auto note = [&](std::uint64_t count, const std::string& what) {
+    if (count > 0) contents.notes.push_back(fmt::format("{}, left out: {}", what, count));
+  };
+  note(port.damaged, "damaged frames of IEC 61850 (the first is " + first_damage + ")");
+  note(port.dropped, "samples or frames of IEC 61850 that could not be timed or read");
+  note(collector.repeats, "samples that came again");
+  if (!decoder.streams().empty()) contents.flags_used = {"--scl", "--clock-error"};
+  return std::move(contents);
+}
+
+}  // namespace freezeframe::formats::iec61850

@@ -1,0 +1,205 @@
+#include "formats/iec61850/sampled_stream.h"
+
+#include <fmt/format.h>
+
+#include <boost/endian/conversion.hpp>
+#include <cmath>
+
+#include "base/bytes.h"
+#include "formats/recording.h"
+
+namespace freezeframe::formats::iec61850 {
+namespace {
+
+using boost::endian::load_big_u32;
+using namespace std::chrono_literals;
+
+// Three seconds of 200 merging units.
+constexpr std::size_t held_bytes_max = 256 << 20;
+constexpr Duration held_for_max = 3s;
+
+// A stray frame makes no sensor.
+constexpr std::size_t first_samples = 3;
+
+// Near half a second, jitter would put neighbouring samples in different seconds. So a stream keeps
+// to its choice until it is this far off.
+constexpr Duration delay_max = 600ms;
+
+constexpr std::uint32_t word_size = 4;
+
+// Without SCL a sample is taken for pairs of a count and its quality. Only 9-2LE's have a meaning.
+std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edition) {
+  constexpr std::array names{"Ia", "Ib", "Ic", "In", "Va", "Vb", "Vc", "Vn"};
+  std::vector<Attribute> attributes;
+  const std::size_t pairs = size / word_size / 2;
+  for (std::size_t i = 0; i < pairs; ++i) {
+    Attribute value{fmt::format("value{}", i + 1), "INT32"};
+    if (may_be_light_edition && pairs == names.size())
+      value = {names[i], "INT32", i < 4 ? "A" : "V", {i < 4 ? 0.001 : 0.01}};
+    attributes.push_back(value);
+    attributes.push_back({value.name + ".q", "Quality"});
+  }
+  return attributes;
+}
+
+}  // namespace
+
+void SampledStream::take(const Sample& sample, Arrival arrival) {
+  const std::uint32_t seen = finder_.take({sample.count, arrival.at});
+  if (seen != 0) [[unlikely]] {
+    described = std::exchange(rate_, seen) == seen && described;
+    rate_was_seen_ = true;
+  }
+  if (described && sample.count < rate_) [[likely]]
+    return give({sample.count, sample.synch, arrival}, sample.data);
+  hold(sample, arrival);  // The next wrap shows whether a count past the rate was a stray.
+  if (described) return;
+  own_rate_ = sample.rate;
+  own_rate_unit_ = sample.rate_unit;
+  if (!rate_was_seen_) rate_ = stated_rate();
+  if (rate_ != 0 && frames >= first_samples) release_held();
+}
+
+std::uint32_t SampledStream::stated_rate() const {
+  double rate = own_rate_unit_ == 1 ? own_rate_ : 0;
+  if (const ControlBlock* block = find_block();
+      rate == 0 && block != nullptr && block->revision == identity.revision) {
+    const double hertz =
+        block->nominal_hertz > 0 ? block->nominal_hertz : port->options.nominal_hertz;
+    rate = block->samples_a_second + std::round(block->samples_a_cycle * hertz);
+  }
+  return rate >= 1 && rate <= sample_rate_max ? static_cast<std::uint32_t>(rate)
+                                              : port->options.rate;
+}
+
+void SampledStream::describe() {
+  const ControlBlock* block = begin_description();
+  if (block != nullptr && !name_channels(*block->attributes)) {
+    distrust_scl(
+        fmt::format("its data set is not {} bytes of INT32, FLOAT32 and Quality", identity.shape));
+    block = nullptr;
+  }
+  if (block == nullptr && !name_channels(usual_attributes(identity.shape, trouble.empty()))) {
+    trouble =
+        fmt::format("its samples of {} bytes cannot be read without an SCL file that fits them",
+                    identity.shape);
+    return sensor.channels.clear();
+  }
+  sensor.timing.rate = rate_;
+  const double in_a_cycle = own_rate_unit_ == 0 && own_rate_ != 0 ? own_rate_
+                            : block != nullptr                    ? block->samples_a_cycle
+                                                                  : 0;
+  const double cycles = in_a_cycle > 0 ? rate_ / in_a_cycle : 0;
+  for (const double hertz :
+       {cycles == 50 || cycles == 60 ? cycles : 0, block != nullptr ? block->nominal_hertz : 0,
+        port->options.nominal_hertz, usual_hertz_at(rate_)}) {
+    if (sensor.installation.nominal_hertz == 0) sensor.installation.nominal_hertz = hertz;
+  }
+  sink->on_described(*this);
+}
+
+// The values come first, and then the quality words. False if they do not fit its samples.
+bool SampledStream::name_channels(const std::vector<Attribute>& attributes) {
+  std::vector<Channel> qualities;
+  sensor.channels.clear();
+  values_at_.clear();
+  qualities_at_.clear();
+  for (std::uint32_t at = 0; const auto& [name, type, unit, scaling] : attributes) {
+    const std::string stem = name.substr(0, name.rfind(".instMag."));
+    if (type == "Quality") {
+      qualities.push_back({name, field_of(ChannelType::uint16)});
+    } else if (type == "INT32") {
+      sensor.channels.push_back(
+          {.name = stem, .field = field_of(ChannelType::int32), .unit = unit, .scaling = scaling});
+    } else if (type == "FLOAT32") {
+      sensor.channels.push_back({stem, field_of(ChannelType::float32), unit});
+    } else {
+      return false;
+    }
+    (type == "Quality" ? qualities_at_ : values_at_).push_back(std::exchange(at, at + word_size));
+  }
+  sensor.channels.insert(sensor.channels.end(), qualities.begin(), qualities.end());
+  make_names_distinct(sensor.channels);
+  return !attributes.empty() && attributes.size() * word_size == identity.shape;
+}
+
+void SampledStream::hold(const Sample& sample, Arrival arrival) {
+  if (held_bytes_ >= held_bytes_max) return void(++port->dropped);
+  held_bytes_ += sizeof(Held) + sample.data.size();
+  held_.push_back({sample.count, sample.synch, arrival});
+  held_data_.insert(held_data_.end(), sample.data.begin(), sample.data.end());
+}
+
+void SampledStream::release_held() {
+  describe();
+  for (std::size_t i = 0; i < held_.size(); ++i) {
+    held_[i].count < rate_
+        ? give(held_[i], ByteSpan(held_data_).subspan(i * identity.shape, identity.shape))
+        : void(++port->dropped);
+  }
+  forget_held();
+}
+
+void SampledStream::drop_held() {
+  if (held_.empty()) return;
+  port->dropped += held_.size();
+  if (rate_ == 0)
+    trouble =
+        "its rate is not known, since its smpCnt has not been seen to start again each second";
+  forget_held();
+}
+
+void SampledStream::forget_held() {
+  held_bytes_ -= held_.size() * sizeof(Held) + held_data_.size();
+  held_ = std::vector<Held>();
+  held_data_ = Bytes();
+}
+
+void SampledStream::tick(Arrival now) {
+  if (!held_.empty() && now.at - held_.front().arrival.at > held_for_max) drop_held();
+}
+
+bool SampledStream::guess_rate() {
+  if (described || held_.empty()) return false;
+  const bool is_guess = rate_ == 0;
+  if (is_guess) {
+    rate_ = rate_by_pace({held_.front().count, held_.front().arrival.at},
+                         {held_.back().count, held_.back().arrival.at});
+  }
+  if (rate_ != 0) release_held();
+  return is_guess && rate_ != 0;
+}
+
+SensorTime SampledStream::time_of(std::uint32_t count, Arrival arrival) {
+  const Duration within((std::int64_t{count} * 1'000'000'000 + rate_ / 2) / rate_);
+  SensorTime time =
+      std::chrono::floor<std::chrono::seconds>(arrival.time() - within + 500ms) + within;
+  const Duration delay = arrival.time() - time;
+  if (std::chrono::abs(delay - delay_) > 2 * (1s - delay_max) &&
+      1s - std::chrono::abs(delay) < delay_max) [[unlikely]]
+    time += delay > 0s ? 1s : -1s;
+  delay_ = arrival.time() - time;
+  return time;
+}
+
+void SampledStream::give(const Held& sample, ByteSpan data) {
+  if (sensor.channels.empty()) return void(++port->dropped);
+  const SensorTime time = time_of(sample.count, sample.arrival);
+  const std::uint64_t hash =
+      checksum(data, static_cast<std::uint64_t>(time.time_since_epoch().count()));
+  if (std::exchange(recent_[sample.count % recent_.size()], hash) == hash) return void(++repeats);
+
+  std::uint32_t any_quality = 0;
+  for (const std::uint32_t at : qualities_at_) any_quality |= load_big_u32(&data[at]);
+  std::uint32_t flags = flags_of_qualities(any_quality);
+  if (sample.synch != 2)
+    flags |= flag::unlocked | (sample.synch == 0 ? status::no_clock : status::local_clock);
+  std::uint8_t* to = sink->add(time, sample.arrival.at, flags);
+  if (to == nullptr) return;
+  for (const std::uint32_t at : values_at_)
+    store(std::exchange(to, to + 4), load_big_u32(&data[at]));
+  for (const std::uint32_t at : qualities_at_)
+    store(std::exchange(to, to + 2), static_cast<std::uint16_t>(load_big_u32(&data[at])));
+}
+
+}  // namespace freezeframe::formats::iec61850

@@ -1,0 +1,75 @@
+// The page that does what `write` does. Each request is a script of its own.
+#include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
+
+#include "runtime/descriptor.h"
+#include "text/time_text.h"
+#include "web/routes.h"
+#include "web/timing.h"
+#include "write/line_writer.h"
+
+namespace freezeframe::web {
+namespace {
+
+// Each holds its body, and a gateway with its threads.
+constexpr std::size_t writes_in_progress_max = 32;
+
+// The answers of one request, which go to its client as they are printed.
+struct Answers {
+  // The records are written whether or not the client stays to hear of it.
+  static ssize_t write(void* cookie, const char* text, std::size_t size) {
+    auto& self = *static_cast<Answers*>(cookie);
+    if (self.sent) self.sent = self.response.write({text, size});
+    return static_cast<ssize_t>(size);
+  }
+
+  Response& response;
+  Result<> sent;
+};
+
+Result<Descriptor> as_file(const std::string& text) {
+  Descriptor file(::memfd_create("request", MFD_CLOEXEC));
+  if (::pwrite(file.get(), text.data(), text.size(), 0) != std::ssize(text))
+    return fail_errno("keep", "the request");
+  return file;
+}
+
+Result<GatewayOptions> take_options(Call& call) {
+  GatewayOptions options{.dataset = call.take_dataset()};
+  if (const auto wait = call.query.take("wait"))
+    options.patience = parse_duration(*wait).value_or(Duration());
+  TRY(call.query.finish());
+  if (options.patience <= Duration() || options.patience > timing::request_wait_max)
+    return fail(ErrorCode::usage, "the wait is a duration above zero, and at most 60s");
+  return options;
+}
+
+}  // namespace
+
+Result<> serve_write(const Request& request, Call& call) {
+  if (request.may_be_from_a_page) {
+    return fail(
+        ErrorCode::denied,
+        "no web page may write: send it from a program, with no Origin, as application/x-ndjson");
+  }
+  if (!request.may_write) return fail(ErrorCode::denied, "this needs a writer's credential");
+  const GatewayOptions options = TRY(take_options(call));
+  std::atomic<std::size_t>& in_progress = call.site.counts.writes_in_progress;
+  const absl::Cleanup leave = [&] { --in_progress; };
+  if (++in_progress > writes_in_progress_max)
+    return fail(ErrorCode::overloaded, "{} writes are in progress already", writes_in_progress_max);
+
+  const Descriptor input = TRY(as_file(TRY(call.response.read_body())));
+  call.response.type = "application/x-ndjson";
+  Answers answers{call.response};
+  std::FILE* output = ::fopencookie(&answers, "w", {.write = Answers::write});
+  if (output == nullptr) return fail_errno("answer", "the request");
+  const Result<> written = write_lines(call.site.cluster_file(), options, input.get(), output);
+  std::fclose(output);
+  if (written || written.error().code == ErrorCode::rejected) return answers.sent;
+  // Full disks are one more reason for no progress: the lines may yet be saved.
+  const auto& [code, message] = written.error();
+  return fail(code == ErrorCode::no_space ? ErrorCode::unavailable : code, "{}", message);
+}
+
+}  // namespace freezeframe::web

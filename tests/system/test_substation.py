@@ -1,0 +1,178 @@
+"""A gateway hears Sampled Values and GOOSE over a virtual link, and reads its file again."""
+
+import contextlib
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+from gateways import assert_all_kept, listing, sensors
+from harness import Cluster, eventually
+from nodes import paused
+from pmu import Device
+from site_gateway import Gateway, final_records, late_log
+from substation import PRP, VLAN, Publisher, breaker, counts_at, goose, sample, sampled, scl
+from usage import SECOND, nanos, now, picture, rows
+
+RATE = Publisher.RATE
+STEP = SECOND // RATE
+SAMPLES = '[[devices]]\nprotocol = "sv"\ninterface = "tap"\n'
+STATES = '[[devices]]\nprotocol = "goose"\ninterface = "tap"\n'
+
+
+def make_link() -> None:
+    for command in ("add bus type veth peer name tap", "set bus up", "set tap up"):
+        subprocess.run(["ip", "link", *command.split()], check=True)
+
+
+@pytest.fixture
+def bus(isolated: Cluster) -> Iterator[Publisher]:
+    isolated("dataset", "set", "live", "--lateness", "1s")
+    make_link()
+    with contextlib.closing(Publisher("bus")) as publisher:
+        yield publisher
+
+
+def send_for(bus: Publisher, seconds: float) -> None:
+    enough = bus.sent + seconds * RATE
+    eventually(lambda: bus.sent >= enough)
+
+
+def assert_whole(cluster: Cluster, start: str, end: str) -> None:
+    """The final view has every sample of "MU" in that span, with its right time and counts."""
+    records = rows(cluster, "range", start, end, "--sensors", "MU", "--channels", "??", "--counts")
+    assert [(nanos(each["stamp"]), list(each["values"].values())) for each in records] == [
+        (number * STEP, counts_at(number % RATE))
+        for number in range(nanos(start) // STEP + 1, nanos(end) // STEP + 1)]
+
+
+def reload(gateway: Gateway, text: str, outcome: str = "reloaded") -> None:
+    before = gateway.log().count(outcome)
+    (gateway.folder / "gateway.toml").write_text(text)
+    gateway.process.send_signal(signal.SIGHUP)
+    eventually(lambda: gateway.log().count(outcome) > before)
+
+
+def test_every_sample_is_kept_once_through_bad_frames_and_an_outage(isolated: Cluster,
+                                                                    bus: Publisher) -> None:
+    bus.report = lambda count: [sampled(sample(count, synch=1), tags=VLAN),
+                                sampled(sample(count, synch=1), trailer=PRP),
+                                sampled(sample(count, "unwanted"))]
+    gateway = Gateway(isolated, SAMPLES + 'streams = ["M*"]')
+    start = now()
+    with paused(isolated):
+        for size in range(20, 100, 10):
+            bus.send(sampled(sample(0), sender=9)[:size])
+        send_for(bus, 0.5)
+    assert_whole(isolated, start, now(0.1))
+    totals = gateway.stop()
+    assert [totals[name] for name in ("damaged_frames", "missing_frames", "lost")] == [8, 0, 0]
+    assert "a frame from 02:00:00:00:07:09" in gateway.log()
+    assert list(sensors(isolated)) == ["MU"]
+
+
+def test_a_pair_loses_no_sample_when_its_writer_is_killed(isolated: Cluster, bus: Publisher) -> None:
+    bus.report = lambda count: [sampled(sample(count))]
+    first, _ = (Gateway(isolated, 'slot = "bay"\nstandby = true\n' + SAMPLES, name) for name in "ab")
+    start = now()
+    send_for(bus, 0.1)
+    first.kill()
+    assert_whole(isolated, start, now(0.5))
+
+
+def test_namesakes_keep_their_own_sensors_through_a_restart(isolated: Cluster, bus: Publisher) -> None:
+    for order in ([1, 2], [2, 1]):
+        bus.report = lambda count: [
+            *(sampled(sample(count, values=[1000 * sender] * 8), sender=sender) for sender in order),
+            sampled(sample(count, values=[3000] * 8), simulated=True)]
+        gateway = Gateway(isolated, SAMPLES + "rate = 4000")
+        eventually(lambda: len(picture(isolated, "now")) == 3)
+        gateway.stop()
+    found = {each["sensor"]: (each["min"], each["max"]) for each in
+             rows(isolated, "summary", "@1", "now", "--channels", "Ia", "--with-late")}
+    assert found.pop("MU~sim") == (3, 3)
+    assert (sorted(found), sorted(found.values())) == (["MU", "MU~2"], [(1, 1), (2, 2)])
+
+
+def test_a_unit_with_no_clock_is_corrected_and_not_rejected(isolated: Cluster, bus: Publisher) -> None:
+    bus.report = lambda count: [sampled(sample((count + 1600) % RATE, synch=0))]
+    Gateway(isolated, SAMPLES + "rate = 4000")
+    start = now()
+    send_for(bus, 0.5)
+    records = final_records(isolated, since=start)
+    assert len(records) > RATE // 3
+    assert all({"unlocked", "corrected"} <= set(each["flags"]) for each in records)
+    assert not [each for each in late_log(isolated) if nanos(each["time"]) > nanos(start) + SECOND // 2]
+
+
+def test_a_state_reaches_pictures_however_old_its_change(isolated: Cluster, bus: Publisher) -> None:
+    def shown() -> list[Any]:
+        return [(each["values"]["value1"], each["flags"]) for each in picture(isolated, "now")]
+
+    isolated("dataset", "set", "live", "--lateness", "250ms")
+    Gateway(isolated, STATES)
+    long_ago = (time.time_ns() // SECOND - 10**7) * SECOND
+    bus.send(goose(long_ago, 1, breaker(False)))
+    eventually(lambda: shown() == [(False, ["device=0x8000"])])
+    assert long_ago in [nanos(each["time"]) for each in late_log(isolated)]
+    bus.send(goose(time.time_ns() + 3600 * SECOND, 2, breaker(True), 300))
+    eventually(lambda: shown() == [(True, ["bad_data", "device=0xc000"])])
+    bus.send(goose(time.time_ns(), 3, breaker(False)))
+    eventually(lambda: [each["begins"] for each in rows(isolated, "events", "@1", "now")] == [True, False])
+
+
+def test_what_the_kernel_drops_is_counted(isolated: Cluster, bus: Publisher) -> None:
+    gateway = Gateway(isolated, STATES)
+    junk = goose(0, 1, [])[:20].ljust(1500, b"\xff")
+    with gateway.paused():
+        for _ in range(10_000):
+            bus.send(junk)
+    eventually(lambda: "kernel_dropped" in gateway.log())
+    totals = gateway.stop()
+    assert totals["kernel_dropped"] + totals["damaged_frames"] == 10_000
+
+
+def test_a_reload_leaves_no_gap(isolated: Cluster, bus: Publisher,
+                                make_device: Callable[..., Device]) -> None:
+    bus.report = lambda count: [sampled(sample(count)), *[goose(0, 1, breaker(True))] * (count % 400 == 0)]
+    device = make_device()
+    pmu = f'[[devices]]\naddress = "{device.address}"\nname = "pmu"\n'
+    gateway = Gateway(isolated, SAMPLES)
+    start = now()
+    (gateway.folder / "a.scd").write_text(scl())
+    reload(gateway, SAMPLES + 'tags = { bay = "7" }\n' + STATES + 'scl = "a.scd"\n' + pmu)
+    eventually(lambda: len(picture(isolated, "now")) == 3)
+    assert picture(isolated, "now", "--sensors", "P1*")[0]["values"]["XCBR1.Tr.general"]
+    assert sensors(isolated)["MU"]["tags"]["bay"] == "7"
+    for mistake in ("devices = [", SAMPLES + 'scl = "none"\n' + pmu, 'slot = "b"\n' + SAMPLES):
+        reload(gateway, mistake, "reload_refused")
+    reload(gateway, SAMPLES)
+    eventually(lambda: not device._subscribers)
+    sent = len(device.sent)
+    reload(gateway, SAMPLES + pmu)
+    eventually(lambda: len(device.sent) > sent)
+    assert_all_kept(isolated, device, len(device.sent), "pmu")
+    assert_whole(isolated, start, now(0.1))
+
+
+def test_a_reload_keeps_a_pmus_connection(trio: Cluster, make_device: Callable[..., Device]) -> None:
+    device = make_device()
+    gateway = Gateway(trio, listing(device))
+    connections = list(device._subscribers)
+    reload(gateway, f'devices = [{{ address = "{device.address}", tags = {{ bay = "7" }} }}]')
+    eventually(lambda: [each["tags"].get("bay") for each in sensors(trio).values()] == ["7"])
+    assert list(device._subscribers) == connections
+    assert gateway.stop()["missing_frames"] == 0
+
+
+def test_a_simulated_substation_is_heard_on_an_interface_that_comes_late(isolated: Cluster) -> None:
+    gateway = Gateway(isolated, SAMPLES + STATES)
+    assert "there is no interface 'tap'" in gateway.log()
+    make_link()
+    isolated.spawn("simulate", "--sv", "bus", "--devices", 2, "--rate", 4800)
+    streams = isolated.json("probe", "--interface", "tap", "--json")["streams"]
+    rates = {"MU01": 4800, "MU02": 4800, "Relay01/LLN0$GO$Trip": 0}
+    assert {each["sensor"]: each["rate"] for each in streams} == rates
+    eventually(lambda: {each["sensor"] for each in picture(isolated, "now")} == set(rates))
