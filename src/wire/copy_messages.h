@@ -19,7 +19,10 @@ struct AskChunk {
   std::uint64_t serial = 0;  // Repeated in the answer.
   FileName file{};
   std::uint64_t offset = 0;
-  Instant base = beginning_of_time;  // The asker's. It can adopt none that is beneath this.
+  Instant base = beginning_of_time;  // The asker can use none that is beneath this.
+  bool can_wait = false;             // It knows of `FileChunk::rising`.
+  bool needs_no_batches =
+      false;  // It will fetch nothing above the base, so that need not stay put.
 };
 
 struct FileChunk {
@@ -27,7 +30,8 @@ struct FileChunk {
   FileName file{};
   std::uint64_t offset = 0;
   std::uint64_t file_size = 0;
-  SharedBytes bytes;  // Empty if the peer has no such file.
+  SharedBytes bytes;    // Empty if the peer has no such file.
+  bool rising = false;  // There are none yet, as the base is being raised. Ask again.
 };
 
 struct SeedFile {
