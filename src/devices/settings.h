@@ -44,7 +44,7 @@ std::pair<std::string_view, std::string_view> split_label(std::string_view label
 
 // An entry that hears all the Sampled Values, or all the GOOSE, of one network interface.
 struct TapSettings {
-  iec61850::Protocol protocol{};
+  iec61850::Protocol protocol = iec61850::Protocol::sv;
   std::string interface;
   iec61850::PortOptions options;
   std::string name;  // A prefix for its sensors.

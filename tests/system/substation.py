@@ -52,7 +52,8 @@ def sampled(*samples: bytes, **link: Any) -> bytes:
 
 
 def breaker(tripped: bool, position: int = 2) -> list[bytes]:
-    return [field(0x83, bytes([tripped])), field(0xA2, field(0x84, bytes([6, position << 6])) + GOOD)]
+    return [field(0x83, bytes([tripped])),
+            field(0xA2, field(0x84, bytes([6, position << 6])) + GOOD)]
 
 
 def goose(changed: int, state: int, entries: Sequence[bytes], lifetime_ms: int = 60_000,

@@ -46,7 +46,8 @@ def test_what_a_page_could_send_and_other_mistakes_write_nothing(trio: Cluster) 
                     {"Sec-Fetch-Site": "same-origin"}, {"Content-Type": "Text/plain"},
                     {"Content-Type": "multipart/form-data"}, {"Host": "rebound.example"}):
         assert post(connect(site), LINE, headers=headers)[0] == 403, headers
-    for target, status in (("/v1/at", 405), ("/v1/write?dataset=none", 404), ("/v1/write?x=1", 400)):
+    for target, status in (("/v1/at", 405), ("/v1/write?dataset=none", 404),
+                           ("/v1/write?x=1", 400)):
         assert post(connect(site), LINE, target)[0] == status
     assert post(connect(site), LINE, headers={"Content-Length": str(1 << 30)})[0] == 400
     assert site.request("/v1/write")[0] == 405

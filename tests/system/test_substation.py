@@ -73,19 +73,23 @@ def test_every_sample_is_kept_once_through_bad_frames_and_an_outage(isolated: Cl
     assert list(sensors(isolated)) == ["MU"]
 
 
-def test_a_pair_loses_no_sample_when_its_writer_is_killed(isolated: Cluster, bus: Publisher) -> None:
+def test_a_pair_loses_no_sample_when_its_writer_is_killed(isolated: Cluster,
+                                                          bus: Publisher) -> None:
     bus.report = lambda count: [sampled(sample(count))]
-    first, _ = (Gateway(isolated, 'slot = "bay"\nstandby = true\n' + SAMPLES, name) for name in "ab")
+    first, _ = (Gateway(isolated, 'slot = "bay"\nstandby = true\n' + SAMPLES, name)
+                for name in "ab")
     start = now()
     send_for(bus, 0.1)
     first.kill()
     assert_whole(isolated, start, now(0.5))
 
 
-def test_namesakes_keep_their_own_sensors_through_a_restart(isolated: Cluster, bus: Publisher) -> None:
+def test_namesakes_keep_their_own_sensors_through_a_restart(isolated: Cluster,
+                                                            bus: Publisher) -> None:
     for order in ([1, 2], [2, 1]):
         bus.report = lambda count: [
-            *(sampled(sample(count, values=[1000 * sender] * 8), sender=sender) for sender in order),
+            *(sampled(sample(count, values=[1000 * sender] * 8), sender=sender)
+              for sender in order),
             sampled(sample(count, values=[3000] * 8), simulated=True)]
         gateway = Gateway(isolated, SAMPLES + "rate = 4000")
         eventually(lambda: len(picture(isolated, "now")) == 3)
@@ -96,7 +100,8 @@ def test_namesakes_keep_their_own_sensors_through_a_restart(isolated: Cluster, b
     assert (sorted(found), sorted(found.values())) == (["MU", "MU~2"], [(1, 1), (2, 2)])
 
 
-def test_a_unit_with_no_clock_is_corrected_and_not_rejected(isolated: Cluster, bus: Publisher) -> None:
+def test_a_unit_with_no_clock_is_corrected_and_not_rejected(isolated: Cluster,
+                                                            bus: Publisher) -> None:
     bus.report = lambda count: [sampled(sample((count + 1600) % RATE, synch=0))]
     Gateway(isolated, SAMPLES + "rate = 4000")
     start = now()
@@ -104,7 +109,8 @@ def test_a_unit_with_no_clock_is_corrected_and_not_rejected(isolated: Cluster, b
     records = final_records(isolated, since=start)
     assert len(records) > RATE // 3
     assert all({"unlocked", "corrected"} <= set(each["flags"]) for each in records)
-    assert not [each for each in late_log(isolated) if nanos(each["time"]) > nanos(start) + SECOND // 2]
+    assert not [each for each in late_log(isolated)
+                if nanos(each["time"]) > nanos(start) + SECOND // 2]
 
 
 def test_a_state_reaches_pictures_however_old_its_change(isolated: Cluster, bus: Publisher) -> None:
@@ -120,7 +126,8 @@ def test_a_state_reaches_pictures_however_old_its_change(isolated: Cluster, bus:
     bus.send(goose(time.time_ns() + 3600 * SECOND, 2, breaker(True), 300))
     eventually(lambda: shown() == [(True, ["bad_data", "device=0xc000"])])
     bus.send(goose(time.time_ns(), 3, breaker(False)))
-    eventually(lambda: [each["begins"] for each in rows(isolated, "events", "@1", "now")] == [True, False])
+    eventually(lambda: [each["begins"] for each in rows(isolated, "events", "@1", "now")]
+               == [True, False])
 
 
 def test_what_the_kernel_drops_is_counted(isolated: Cluster, bus: Publisher) -> None:
@@ -136,7 +143,8 @@ def test_what_the_kernel_drops_is_counted(isolated: Cluster, bus: Publisher) -> 
 
 def test_a_reload_leaves_no_gap(isolated: Cluster, bus: Publisher,
                                 make_device: Callable[..., Device]) -> None:
-    bus.report = lambda count: [sampled(sample(count)), *[goose(0, 1, breaker(True))] * (count % 400 == 0)]
+    bus.report = lambda count: [sampled(sample(count)),
+                                *[goose(0, 1, breaker(True))] * (count % 400 == 0)]
     device = make_device()
     pmu = f'[[devices]]\naddress = "{device.address}"\nname = "pmu"\n'
     gateway = Gateway(isolated, SAMPLES)
@@ -157,7 +165,8 @@ def test_a_reload_leaves_no_gap(isolated: Cluster, bus: Publisher,
     assert_whole(isolated, start, now(0.1))
 
 
-def test_a_reload_keeps_a_pmus_connection(trio: Cluster, make_device: Callable[..., Device]) -> None:
+def test_a_reload_keeps_a_pmus_connection(trio: Cluster,
+                                          make_device: Callable[..., Device]) -> None:
     device = make_device()
     gateway = Gateway(trio, listing(device))
     connections = list(device._subscribers)

@@ -18,7 +18,8 @@ def time_of(number: int, rate: int = 4000) -> int:
     return START + (number * SECOND + rate // 2) // rate
 
 
-def stream(numbers: range, delay: int = MS, link: Any = None, **how: Any) -> list[tuple[int, bytes]]:
+def stream(numbers: range, delay: int = MS, link: Any = None,
+           **how: Any) -> list[tuple[int, bytes]]:
     return [(time_of(n) + delay, sampled(sample(n % 4000, **how), **link or {})) for n in numbers]
 
 
@@ -43,17 +44,21 @@ def test_every_value_is_what_tshark_reads(trio: Cluster) -> None:
                                      "-T", "fields", "-e", "sv.meas_value"], text=True).split()
     records = archived(trio, "bus")
     assert [[each["values"][name] for name in NAMES] for each in records] == [
-        [int(count) / (1000 if name[0] == "I" else 100) for name, count in zip(NAMES, line.split(","))]
+        [int(count) / (1000 if name[0] == "I" else 100)
+         for name, count in zip(NAMES, line.split(","))]
         for line in lines]
     assert times(records) == list(map(time_of, numbers))
 
 
-@pytest.mark.parametrize("rate, together", [(4800, 1), (4800, 2), (14_400, 6), (15_360, 8), (1000, 1)])
+@pytest.mark.parametrize("rate, together",
+                         [(4800, 1), (4800, 2), (14_400, 6), (15_360, 8), (1000, 1)])
 def test_the_rate_shows_though_the_last_frame_of_a_second_is_lost(trio: Cluster, rate: int,
                                                                   together: int) -> None:
-    firsts = [first for first in range(rate - 240, rate + 2400, together) if first != rate - together]
+    firsts = [first for first in range(rate - 240, rate + 2400, together)
+              if first != rate - together]
     records, _ = load(trio, [
-        (time_of(first + together, rate), sampled(*(sample((first + i) % rate) for i in range(together))))
+        (time_of(first + together, rate),
+         sampled(*(sample((first + i) % rate) for i in range(together))))
         for first in firsts])
     assert times(records) == [time_of(first + i, rate) for first in firsts for i in range(together)]
 
@@ -67,7 +72,8 @@ def test_a_clock_half_a_second_off_is_a_guess_that_splits_no_stream(trio: Cluste
     packets = stream(range(3990, 4010), 499 * MS) + stream(range(4010, 4020), 501 * MS)
     records, notes = load(trio, packets)
     assert times(records) == list(map(time_of, range(3990, 4020))) and "--clock-error" in notes
-    assert "--clock-error" in trio("import", trio.dir / "bus.pcap", "--amend", "live", expect=None).stderr
+    assert "--clock-error" in trio("import", trio.dir / "bus.pcap", "--amend", "live",
+                                   expect=None).stderr
     records, notes = load(trio, packets, "--clock-error=-500ms")
     assert (times(records)[0], notes) == (time_of(3990) + SECOND, "")
 
@@ -98,7 +104,8 @@ def test_quality_and_synch_are_flagged_and_damage_is_named(trio: Cluster) -> Non
     cases: list[tuple[Any, list[str]]] = [
         ({"quality": 0x2000}, ["device=0x2000"]), ({"quality": 1}, ["bad_data", "device=0x0001"]),
         ({"quality": 2}, ["bad_data", "device=0x0002"]), ({}, []),
-        ({"synch": 1}, ["unlocked", "device=0x4000"]), ({"synch": 0}, ["unlocked", "device=0x8000"])]
+        ({"synch": 1}, ["unlocked", "device=0x4000"]),
+        ({"synch": 0}, ["unlocked", "device=0x8000"])]
     packets = [stream(range(n, n + 1), **how)[0] for n, (how, _) in enumerate(cases, 3997)]
     records, notes = load(trio, [(START, packets[0][1][:-3]), *packets])
     assert [each["flags"] for each in records] == [flags for _, flags in cases]

@@ -17,7 +17,7 @@ struct Attribute {
 };
 
 struct ControlBlock {
-  Protocol protocol{};
+  Protocol protocol = Protocol::sv;
   std::string id;  // The svID or gocbRef of its frames.
   std::optional<std::uint16_t> app_id;
   std::uint32_t revision = 0;

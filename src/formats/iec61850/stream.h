@@ -39,7 +39,7 @@ struct Port {
 
 // Frames that differ in any of this are never read as one stream, whatever their destinations.
 struct Identity {
-  Protocol protocol{};
+  Protocol protocol = Protocol::sv;
   std::uint16_t app_id = 0;
   std::uint32_t revision = 0;
   std::uint64_t sender = 0;
