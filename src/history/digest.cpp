@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/container/small_vector.hpp>
 
 #include "base/vectorised.h"
 
@@ -20,13 +19,16 @@ constexpr std::size_t chunk_rows = 64;
 constexpr std::size_t value_words = 4;
 using ValueWords = std::array<std::uint64_t, value_words>;
 
-using Column = std::array<std::uint64_t, chunk_rows>;
+// The compiler would not turn the hash's loops into vectors by itself.
+constexpr std::size_t lanes = 8;
+using Lanes = std::uint64_t __attribute__((vector_size(lanes * sizeof(std::uint64_t))));
 
 // The finaliser of SplitMix64: one-to-one, and each bit in changes half the bits out.
-constexpr std::uint64_t mix(std::uint64_t word) {
+template <class Word>
+void mix(Word& word) {
   word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9;
   word = (word ^ word >> 27) * 0x94D049BB133111EB;
-  return word ^ word >> 31;
+  word ^= word >> 31;
 }
 
 struct LayoutFacts {
@@ -38,7 +40,7 @@ struct LayoutFacts {
 LayoutFacts facts_of(const Layout& layout) {
   LayoutFacts facts;
   for (const Field& field : layout) {
-    facts.seed = mix(facts.seed + (std::uint64_t{field.size} << 8 | raw(field.type)));
+    mix(facts.seed += std::uint64_t{field.size} << 8 | raw(field.type));
     facts.size += field.size;
   }
   std::memset(facts.mask.data(), 0xFF, std::min(facts.size, sizeof facts.mask));
@@ -60,135 +62,42 @@ void get_words(ByteSpan values, const LayoutFacts& facts, ValueWords& words) {
   }
 }
 
-// Two chains of 64 bits for each row, which differ in how they start.
-struct Hashes {
-  alignas(64) Column low;
-  Column high;
-  std::size_t count;
-
-  // A few words in each pass stay in registers. All nine would leave the multipliers waiting.
-  template <class... Word>
-  void absorb(Word... word) {
-    for (std::size_t i = 0; i < count; ++i) {
-      std::uint64_t one = low[i];
-      std::uint64_t other = high[i];
-      ((one = mix(one + word(i)), other = mix(other + word(i))), ...);
-      low[i] = one;
-      high[i] = other;
-    }
-  }
-};
-
-using ValueColumns = std::array<Column, value_words>;
-
-// Records of one layout of whole words, end to end, can be read a column at a time. They go to rows
-// [first, end).
-template <std::size_t words = value_words>
-[[gnu::always_inline]] inline bool start_even_rows(const std::uint8_t* __restrict from,
-                                                   const LayoutFacts& facts, std::size_t first,
-                                                   std::size_t end, Hashes& hashes,
-                                                   ValueColumns& values) {
-  constexpr std::size_t size = words * sizeof(std::uint64_t);
-  if (facts.size != size) {
-    if constexpr (words > 1)
-      return start_even_rows<words - 1>(from, facts, first, end, hashes, values);
-    return false;
-  }
-  const std::uint64_t seed = facts.seed;
-  for (std::size_t i = first; i < end; ++i, from += size) {
-    hashes.low[i] = seed;
-    hashes.high[i] = ~seed;
-#pragma GCC unroll 4
-    for (std::size_t word = 0; word < value_words; ++word) {
-      values[word][i] = word < words ? load<std::uint64_t>(from + word * 8) : 0;
-    }
-  }
-  return true;
-}
-
-void start_row(std::size_t i, ByteSpan from, const LayoutFacts& facts, Hashes& hashes,
-               ValueColumns& values) {
-  hashes.low[i] = facts.seed;
-  hashes.high[i] = ~facts.seed;
-  ValueWords words;
-  get_words(from, facts, words);
-  for (std::size_t word = 0; word < value_words; ++word) values[word][i] = words[word];
-}
-
-auto plain(const std::uint64_t* words) {
-  return [words](std::size_t i) { return words[i]; };
-}
-
-auto pair(const auto* low, const auto* high) {
-  return [low, high](std::size_t i) {
-    return std::uint64_t{static_cast<std::uint32_t>(low[i])} | std::uint64_t{high[i]} << 32;
-  };
-}
-
-void absorb_rows(Hashes& hashes, auto sensor_and_session, auto seq, auto stamp,
-                 auto logical_and_flags, auto time, const ValueColumns& values) {
-  hashes.absorb(sensor_and_session, seq);
-  hashes.absorb(stamp, logical_and_flags, time);
-  hashes.absorb(plain(values[0].data()), plain(values[1].data()));
-  hashes.absorb(plain(values[2].data()), plain(values[3].data()));
-}
-
-// The low halves are added in two parts, which need no carry and so can be added in vectors.
-template <class Counts>
-DigestSum sum_of(const Hashes& hashes, Counts counts) {
-  DigestSum sum;
-  std::uint64_t middle = 0;
-  for (std::size_t i = 0; i < hashes.count; ++i) {
-    const std::uint64_t mask = counts(i) ? UINT64_MAX : 0;
-    sum.records += mask & 1;
-    sum.low += hashes.low[i] & mask & UINT32_MAX;
-    middle += (hashes.low[i] & mask) >> 32;
-    sum.high += hashes.high[i] & mask;
-  }
-  return sum += {0, middle << 32, middle >> 32};
-}
-
-VECTORISED DigestSum digest_rows(const Records& records, std::size_t first,
-                                 const LayoutFacts* layouts, Instant after, Instant through) {
-  Hashes hashes;  // NOLINT(*-member-init): it is filled below.
-  hashes.count = std::min(chunk_rows, records.size() - first);
-  ValueColumns values;
-  const std::size_t* offsets = &records.offset[first];
-  const bool even = records.layouts.size() == 1 &&
-                    offsets[hashes.count - 1] - offsets[0] == (hashes.count - 1) * layouts[0].size;
-  if (!even || !start_even_rows(records.values.data() + offsets[0], layouts[0], 0, hashes.count,
-                                hashes, values)) {
-    for (std::size_t i = 0; i < hashes.count; ++i) {
-      start_row(i, ByteSpan(records.values).subspan(offsets[i]), layouts[records.layout[first + i]],
-                hashes, values);
-    }
-  }
-  const auto ticks = [first](const auto& times) {
-    return [times = &times[first]](std::size_t i) { return times[i].time_since_epoch().count(); };
-  };
-  absorb_rows(hashes, pair(&records.sensor[first], &records.session[first]),
-              plain(&records.seq[first]), ticks(records.stamp),
-              pair(&records.logical[first], &records.flags[first]), ticks(records.time), values);
-  return sum_of(hashes, [stamp = ticks(records.stamp), after = after.time_since_epoch().count(),
-                         through = through.time_since_epoch().count()](std::size_t i) {
-    return (stamp(i) > after) & (stamp(i) <= through);
-  });
-}
-
-// Spreads streaks over columns, and hashes those whenever they are full.
-class StreakDigester {  // NOLINT(*-member-init): a row is filled before it is read.
+// Spreads records over columns, and hashes those whenever they are full.
+class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
  public:
   void add(Streak streak) {
-    if (streak.layout != layout_) {
-      take_values();
-      facts_ = facts_of(*(layout_ = streak.layout));
-    }
     while (streak.count > 0) {
       const auto count = std::min<std::uint32_t>(streak.count, chunk_rows - rows_);
       spread(streak, count);
-      if (rows_ == chunk_rows) hash();
+      add_values(streak.layout, streak.values, count);
       if (count == streak.count) return;
       streak = streak.part(count, streak.count);
+    }
+  }
+
+  // Rows [first, end), which have one layout.
+  void add(const Records& records, std::size_t first, std::size_t end) {
+    while (first < end) {
+      const std::size_t count = std::min(end - first, chunk_rows - rows_);
+      const auto set = [&](Word word, auto entry) {
+        std::uint64_t* __restrict to = &columns_[word][rows_];
+        for (std::size_t i = 0; i < count; ++i) to[i] = entry(first + i);
+      };
+      const auto ticks = [](const auto& times) {
+        return [at = times.data()](std::size_t row) { return at[row].time_since_epoch().count(); };
+      };
+      const auto pairs = [](const auto& low, const auto& high) {
+        return [low = low.data(), high = high.data()](std::size_t row) {
+          return pair(low[row], high[row]);
+        };
+      };
+      set(sensor_and_session, pairs(records.sensor, records.session));
+      set(seq, [seqs = records.seq.data()](std::size_t row) { return seqs[row]; });
+      set(stamp, ticks(records.stamp));
+      set(logical_and_flags, pairs(records.logical, records.flags));
+      set(time, ticks(records.time));
+      add_values(&records.layouts[records.layout[first]], records.values_of(first).data(), count);
+      first += count;
     }
   }
 
@@ -198,63 +107,125 @@ class StreakDigester {  // NOLINT(*-member-init): a row is filled before it is r
   }
 
  private:
-  // Rows are set this many at a time, and the next streak writes over those that were too many.
-  static constexpr std::size_t lanes = 8;
-  using Lanes = std::uint64_t __attribute__((vector_size(lanes * sizeof(std::uint64_t))));
-  using LooseColumn = std::array<std::uint64_t, chunk_rows + lanes>;
+  // In the order in which they are absorbed.
+  enum Word : std::uint8_t {
+    seed,
+    sensor_and_session,
+    seq,
+    stamp,
+    logical_and_flags,
+    time,
+    first_value,
+    words = first_value + value_words
+  };
 
+  static std::uint64_t pair(auto low, std::uint32_t high) {
+    return static_cast<std::uint32_t>(low) | std::uint64_t{high} << 32;
+  }
+
+  // It sets whole vectors, and the next streak writes over the rows that were too many.
   void spread(const Streak& streak, std::size_t count) {
-    if (streak.values != values_end_) take_values();
-    values_end_ = streak.values + count * streak.values_size;
-    const std::size_t first = std::exchange(rows_, rows_ + count);
+    const std::size_t first = rows_;
     Lanes nth{0, 1, 2, 3, 4, 5, 6, 7};
     for (std::size_t row = first; row < first + count; row += lanes, nth += lanes) {
-      const auto set = [row](LooseColumn& column, const Lanes& entries) {
-        std::memcpy(&column[row], &entries, sizeof entries);
+      const auto set = [&](Word word, const Lanes& entries) {
+        std::memcpy(&columns_[word][row], &entries, sizeof entries);
       };
-      set(sensor_and_session_,
-          Lanes{} + (raw(streak.sensor) | std::uint64_t{streak.session} << 32));
-      set(logical_and_flags_, Lanes{} + (streak.logical | std::uint64_t{streak.flags} << 32));
-      set(seq_, streak.seqs.first + nth * streak.seqs.step);
-      set(stamp_, streak.stamps.first + nth * streak.stamps.step);
-      set(time_, streak.times.first + nth * streak.times.step);
+      set(sensor_and_session, Lanes{} + pair(streak.sensor, streak.session));
+      set(logical_and_flags, Lanes{} + pair(streak.logical, streak.flags));
+      set(seq, streak.seqs.first + nth * streak.seqs.step);
+      set(stamp, streak.stamps.first + nth * streak.stamps.step);
+      set(time, streak.times.first + nth * streak.times.step);
     }
-    const auto add_wobble = [&](LooseColumn& column, const std::int8_t* wobble) {
+    const auto add_wobble = [&](Word word, const std::int8_t* wobble) {
       for (std::size_t i = 0; wobble != nullptr && i < count; ++i)
-        column[first + i] += static_cast<std::uint64_t>(wobble[i]);
+        columns_[word][first + i] += static_cast<std::uint64_t>(wobble[i]);
     };
-    add_wobble(seq_, streak.seqs.wobble);
-    add_wobble(stamp_, streak.stamps.wobble);
-    add_wobble(time_, streak.times.wobble);
+    add_wobble(seq, streak.seqs.wobble);
+    add_wobble(stamp, streak.stamps.wobble);
+    add_wobble(time, streak.times.wobble);
   }
 
   // Those of neighbouring streaks mostly lie end to end, and are then taken together.
-  void take_values() {
-    const std::size_t first = std::exchange(rows_with_values_, rows_);
-    if (first == rows_) return;
-    const ByteSpan from(values_end_ - (rows_ - first) * facts_.size, values_end_);
-    if (start_even_rows(from.data(), facts_, first, rows_, hashes_, values_)) return;
-    for (std::size_t row = first; row < rows_; ++row)
-      start_row(row, from.subspan((row - first) * facts_.size), facts_, hashes_, values_);
+  void add_values(const Layout* layout, const std::uint8_t* values, std::size_t count) {
+    if (values != values_end_ || layout != layout_) take_values();
+    if (layout != layout_) facts_ = facts_of(*(layout_ = layout));
+    values_end_ = values + count * facts_.size;
+    if ((rows_ += count) == chunk_rows) hash();
   }
 
+  // Values of whole words can be read a column at a time.
+  template <std::size_t whole = value_words>
+  bool take_whole_words(const std::uint8_t* __restrict from, std::size_t first, std::size_t end) {
+    if (facts_.size != whole * 8) {
+      if constexpr (whole > 1) return take_whole_words<whole - 1>(from, first, end);
+      return false;
+    }
+    for (std::size_t row = first; row < end; ++row, from += whole * 8) {
+#pragma GCC unroll 4
+      for (std::size_t word = 0; word < value_words; ++word)
+        columns_[first_value + word][row] = word < whole ? load<std::uint64_t>(from + word * 8) : 0;
+    }
+    return true;
+  }
+
+  void take_values() {
+    const std::size_t end = rows_;
+    const std::size_t first = std::exchange(rows_with_values_, end);
+    if (first == end) return;
+    std::fill(&columns_[seed][first], &columns_[seed][end], facts_.seed);
+    const ByteSpan from(values_end_ - (end - first) * facts_.size, values_end_);
+    if (take_whole_words(from.data(), first, end)) return;
+    for (std::size_t row = first; row < end; ++row) {
+      ValueWords values;
+      get_words(from.subspan((row - first) * facts_.size), facts_, values);
+      for (std::size_t word = 0; word < value_words; ++word)
+        columns_[first_value + word][row] = values[word];
+    }
+  }
+
+  // Two chains of 64 bits for each row, which differ in how they start. Eight vectors of them at a
+  // time keep the multipliers busy, and stay in registers.
   void hash() {
+    constexpr std::size_t abreast = 4;
     take_values();
-    hashes_.count = rows_;
-    absorb_rows(hashes_, plain(sensor_and_session_.data()), plain(seq_.data()),
-                plain(stamp_.data()), plain(logical_and_flags_.data()), plain(time_.data()),
-                values_);
-    sum_ += sum_of(hashes_, [](std::size_t) { return true; });
+    // The low halves are added in two parts, which need no carry.
+    std::array<Lanes, 3> sums{};
+    for (std::size_t first = 0; first < rows_; first += abreast * lanes) {
+      std::array<Lanes, abreast> low;   // NOLINT(*-member-init)
+      std::array<Lanes, abreast> high;  // NOLINT(*-member-init)
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < abreast; ++i) {
+        std::memcpy(&low[i], &columns_[seed][first + i * lanes], sizeof(Lanes));
+        high[i] = ~low[i];
+      }
+      for (std::size_t word = seed + 1; word < words; ++word) {
+#pragma GCC unroll 4
+        for (std::size_t i = 0; i < abreast; ++i) {
+          Lanes entries;
+          std::memcpy(&entries, &columns_[word][first + i * lanes], sizeof entries);
+          mix(low[i] += entries);
+          mix(high[i] += entries);
+        }
+      }
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < abreast; ++i) {
+        const Lanes counts = -((Lanes{0, 1, 2, 3, 4, 5, 6, 7} + (first + i * lanes - rows_)) >> 63);
+        sums[0] += low[i] & counts & UINT32_MAX;
+        sums[1] += (low[i] & counts) >> 32;
+        sums[2] += high[i] & counts;
+      }
+    }
+    std::array<std::uint64_t, 3> totals{};
+    for (std::size_t part = 0; part < totals.size(); ++part) {
+      for (std::size_t lane = 0; lane < lanes; ++lane) totals[part] += sums[part][lane];
+    }
+    sum_ += {rows_, totals[0], totals[2]};
+    sum_ += {0, totals[1] << 32, totals[1] >> 32};
     rows_ = rows_with_values_ = 0;
   }
 
-  alignas(64) LooseColumn sensor_and_session_;
-  LooseColumn seq_;
-  LooseColumn stamp_;
-  LooseColumn logical_and_flags_;
-  LooseColumn time_;
-  ValueColumns values_;
-  Hashes hashes_;
+  alignas(sizeof(Lanes)) std::array<std::array<std::uint64_t, chunk_rows + lanes>, words> columns_;
   const Layout* layout_ = nullptr;
   LayoutFacts facts_;
   std::size_t rows_ = 0;
@@ -263,8 +234,22 @@ class StreakDigester {  // NOLINT(*-member-init): a row is filled before it is r
   DigestSum sum_;
 };
 
+VECTORISED DigestSum digest_table(const Records& records, Instant after, Instant through) {
+  Digester digester;
+  for (std::size_t first = 0; first < records.size();) {
+    std::size_t end = first;
+    while (end < records.size() && records.stamp[end] > after && records.stamp[end] <= through &&
+           records.layout[end] == records.layout[first]) {
+      ++end;
+    }
+    digester.add(records, first, end);
+    first = std::max(end, first + 1);
+  }
+  return digester.finish();
+}
+
 VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant through) {
-  StreakDigester digester;
+  Digester digester;
   for (const Sheet& sheet : batch.sheets()) {
     if (sheet.greatest() <= after || sheet.least() > through) continue;
     const bool whole = sheet.least() > after && sheet.greatest() <= through;
@@ -275,7 +260,7 @@ VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant
 }
 
 VECTORISED DigestSum digest_streaks(std::span<const Streak> streaks) {
-  StreakDigester digester;
+  Digester digester;
   for (const Streak& streak : streaks) digester.add(streak);
   return digester.finish();
 }
@@ -289,16 +274,7 @@ DigestSum digest_of(const BatchView& batch, Instant after, Instant through) {
 DigestSum digest_of(std::span<const Streak> streaks) { return digest_streaks(streaks); }
 
 DigestSum digest_of(const Records& records, Instant after, Instant through) {
-  boost::container::small_vector<LayoutFacts, 4> layouts;
-  for (const Layout& layout : records.layouts) layouts.push_back(facts_of(layout));
-  const auto counts = [&](Instant stamp) { return stamp > after && stamp <= through; };
-  DigestSum digest;
-  for (std::size_t first = 0; first < records.size(); first += chunk_rows) {
-    const std::span stamps(&records.stamp[first], std::min(chunk_rows, records.size() - first));
-    if (std::ranges::none_of(stamps, counts)) continue;
-    digest += digest_rows(records, first, layouts.data(), after, through);
-  }
-  return digest;
+  return digest_table(records, after, through);
 }
 
 }  // namespace freezeframe::storage
