@@ -168,7 +168,9 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
     state_.send_to_others(state_.vote.accepted->replicas(), RowUpdate{row, ask});
     row_changes_told_ = delivery_.row_changes();
     told_peers_at_ = now.steady;
-  } else if (!owed_an_answer_.empty()) {
+  } else if (!owed_an_answer_.empty() &&
+             (untold || now.steady >= asked_at_ + delivery_.patience() / 3)) {
+    // Questions that have crossed are each other's answers.
     state_.send_to_others(owed_an_answer_, RowUpdate{row});
   }
   owed_an_answer_.clear();

@@ -89,9 +89,10 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   if (!context_.replica.verified()) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
+  if (read->provisional || read->alone) crowd_.on_live_read(from, read->alone, now_);
   if (read->wanted_epoch) context_.replica.move_to(*std::exchange(read->wanted_epoch, {}));
   if (read->subscription > 0ns) subscribe(from, *read, now);
-  for (Queue* queue : {&plain_, &provisional_, &with_late_}) {
+  for (Queue* queue : queues()) {
     const auto earlier = queue->find(ticket);
     if (earlier == queue->end()) continue;
     // Messages may be reordered, so the request for more is the one that stands.
@@ -109,7 +110,7 @@ void ReadService::on_disconnect(Peer peer, Now /*now*/) {
   std::erase_if(subscribers_, [&](const Subscriber& each) { return each.peer == peer; });
   std::erase_if(combiners_, [&](const Combiner& each) { return each.peer == peer; });
   if (!parked_bytes_of_.contains(peer)) return;
-  for (Queue* queue : {&plain_, &provisional_, &with_late_}) {
+  for (Queue* queue : queues()) {
     for (auto parked = queue->begin(); parked != queue->end();) {
       parked = parked->first.peer == peer ? unpark(*queue, parked) : std::next(parked);
     }
@@ -118,16 +119,15 @@ void ReadService::on_disconnect(Peer peer, Now /*now*/) {
 
 Uptime ReadService::on_turn(Now now) {
   now_ = now.steady;
-  context_.history.set_awaited(!provisional_.empty());
-  const bool more_provisional = release(provisional_);
-  const bool more_with_late = release(with_late_);
-  if (release(plain_) || more_provisional || more_with_late) return now.steady;
+  context_.history.set_awaited(!provisional_.empty() || !alone_.empty());
+  bool more = false;
+  for (Queue* queue : queues()) more = release(*queue) || more;
+  if (more) return now.steady;
   if (now.steady >= next_expiry_) {
     next_expiry_ = never;
-    expire(plain_, now);
-    expire(provisional_, now);
-    expire(with_late_, now);
+    for (Queue* queue : queues()) expire(*queue, now);
   }
+  if (!alone_.empty()) hurry_for_crowd();
   if (!plain_.empty()) context_.replica.hurry(plain_.begin()->first.at);
   if (!with_late_.empty()) context_.replica.await_revision(with_late_.begin()->first.at - 1ns);
   send_news(now);
@@ -203,6 +203,19 @@ void ReadService::send_row(Peer to, Row row, Instant after) {
   send(to, std::move(news));
 }
 
+// An instant that several wait for is worth a batch of its own.
+void ReadService::hurry_for_crowd() {
+  const Row* row = context_.replica.row();
+  if (row == nullptr) return;
+  if (const Instant first = alone_.begin()->first.at; first <= row->sealed)
+    context_.replica.hurry(first);
+  const auto next = alone_.lower_bound({row->sealed + 1ns});
+  if (next == alone_.end()) return;
+  const Instant at = next->first.at;
+  const bool is_shared = std::next(next) != alone_.end() && std::next(next)->first.at == at;
+  context_.replica.expect(is_shared ? at : std::max(at, row->sealed + timing::crowd_batch_period));
+}
+
 // The seal that should follow `sealed`, for the sake of provisional reads.
 Instant ReadService::expected_after(Instant sealed) const {
   Instant expected = end_of_time;
@@ -212,7 +225,8 @@ Instant ReadService::expected_after(Instant sealed) const {
   }
   for (const auto& [ticket, parked] : provisional_) {
     if (ticket.at >= expected) break;
-    if (ticket.at > sealed) expected = std::min(expected, ticket.at + slack_of(parked.read));
+    if (ticket.at > sealed && !parked.read.others_hurry)
+      expected = std::min(expected, ticket.at + slack_of(parked.read));
   }
   return expected;
 }
@@ -240,7 +254,8 @@ Revision ReadService::logged_awaited(const Read& read) const {
 
 ReadService::Queue& ReadService::queue_for(const Read& read) {
   if (logged_awaited(read)) return with_late_;
-  return read.provisional ? provisional_ : plain_;
+  if (read.provisional) return provisional_;
+  return read.alone ? alone_ : plain_;
 }
 
 bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
@@ -256,7 +271,7 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
 
   ReadReply reply = reply_to(ticket, final ? Outcome::final : Outcome::provisional);
   if (row && read.provisional) note_combiner(ticket.peer, *row);
-  if (row) reply.sums = sums_for(*row, ticket.at - 1ns, ticket.at);
+  if (row) reply.sums = sums_for(*row, read.alone ? ticket.at : ticket.at - 1ns, ticket.at);
   reply.row = std::move(row);
   const std::vector<GroupId>& groups = replica.current()->settings.groups;
   if (groups.size() > read.groups_known && groups.front() == context_.group) reply.groups = groups;
@@ -338,7 +353,7 @@ void ReadService::park(const Ticket& ticket, Read&& read, Now now) {
 
   // The fast path costs one message each way, so it gets no receipt.
   const Uptime until = now.steady + std::clamp(read.wait, Duration{}, timing::parked_read_lasts);
-  if (until > now.steady && (!read.provisional || read.repeated)) {
+  if (until > now.steady && ((!read.provisional && !read.alone) || read.repeated)) {
     send(ticket.peer, reply_to(ticket, Outcome::parked));
   }
   next_expiry_ = std::min(next_expiry_, until);
@@ -381,6 +396,7 @@ void ReadService::expire(Queue& queue, Now now) {
 
 ReadReply ReadService::reply_to(const Ticket& ticket, Outcome outcome) const {
   ReadReply reply{ticket.id, outcome};
+  reply.crowded = crowd_.is_there(now_);
   if (context_.replica.verified()) {
     const Config& config = *context_.replica.current();
     reply.frontier = context_.replica.frontier();

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "node/crowd.h"
 #include "node/service.h"
 #include "wire/read_messages.h"
 
@@ -58,6 +59,7 @@ class ReadService {
   };
 
   Revision logged_awaited(const Read& read) const;
+  std::array<Queue*, 4> queues() { return {&provisional_, &alone_, &with_late_, &plain_}; }
   Queue& queue_for(const Read& read);
   bool has_revision(const Ticket& ticket, Instant revision);
   struct LastPicture {
@@ -81,6 +83,7 @@ class ReadService {
   void send_row(Peer to, Row row, Instant after);
   std::optional<std::vector<RunningSum>> sums_for(const Row& row, Instant after,
                                                   Instant through) const;
+  void hurry_for_crowd();
   Instant expected_after(Instant sealed) const;
 
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
@@ -90,9 +93,11 @@ class ReadService {
   ServiceContext context_;
   Queue plain_;
   Queue provisional_;
+  Queue alone_;
   Queue with_late_;  // These wait for the late frontier.
   std::vector<Subscriber> subscribers_;
   std::vector<Combiner> combiners_;
+  Crowd crowd_;
   bool was_settling_ = false;
   LastPicture last_;
   Uptime now_;

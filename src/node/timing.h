@@ -22,6 +22,11 @@ constexpr Duration recent_cause = 20ms;
 constexpr Duration ceiling_saved_within = protocol::timing::jump_min / 2;
 constexpr Duration save_ceiling_again_after = 1s;
 
+// --- crowd.h
+
+constexpr Duration crowd_counted_over = 100ms;
+constexpr Duration crowd_lasts = 3 * crowd_counted_over;
+
 // --- hosted_group.cpp
 
 // A replica that comes back costs its group a term, so a disk that keeps failing is left to rest.
@@ -61,6 +66,9 @@ constexpr Duration subscription_max = 1s;
 constexpr Duration slack_max = 10ms;
 static_assert(subscription_max >= reads::timing::subscription_lasts &&
               slack_max >= reads::timing::busy_slack);
+
+// The instants of a crowd share batches, which are at least this far apart.
+constexpr Duration crowd_batch_period = 3ms;
 
 // A reader that has waited this long for the other rows has taken the plain path.
 constexpr Duration combining_lasts = 10ms;

@@ -30,7 +30,12 @@ void Asker::on_message(Peer from, Message&& message, Now now) {
   const auto known = groups_.find(message.group);
   if (reply == nullptr || known == groups_.end() || !is_node(from)) return;
   Group& group = known->second;
+  const NodeId favourite = group.link.favourite();
   group.link.learn(node_of(from), *reply, now);
+  // Reads that were sent ahead would otherwise each find out only when their instant had come.
+  if (!group.link.is_member(favourite) && group.link.favourite() != favourite) {
+    for (const ReadId id : group.sent_fast) set_alarm(group.reads.find(id), now.steady);
+  }
   if (reply->frontier != beginning_of_time) group.heard_at = now.steady;
   if (reply->outcome == ReadReply::Outcome::news) {
     if (reply->row) on_news(group, node_of(from), reply->row->sealed, now);
@@ -172,7 +177,7 @@ Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
   running->second.held_since = never;
   if (auto outcome = read.advance(now)) return finish(running, std::move(*outcome), now);
   if (running->second.group.window.holds_any()) stirred_.push_back(&running->second.group);
-  if (read.is_fast() && !std::exchange(running->second.sent_fast, true)) {
+  if (read.is_live() && !std::exchange(running->second.sent_fast, true)) {
     running->second.group.sent_fast.push_back(running->first);
   }
   set_alarm(running, read.due());

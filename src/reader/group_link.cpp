@@ -29,6 +29,7 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
     note_sums(*reply.row, reply.sums);
   }
   frontier_ = std::max(frontier_, reply.frontier);
+  if (reply.crowded) crowded_until_ = now.steady + timing::crowd_remembered;
   if (reply.answer) {
     auto last = std::ranges::find(last_answers_, from, &LastAnswer::node);
     if (last == last_answers_.end()) last = last_answers_.emplace(last);
@@ -103,6 +104,13 @@ Duration GroupLink::hedge_delay() const {
 // than twice the present delay.
 void GroupLink::note_round_trip(Duration taken) {
   round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
+}
+
+// It settles where one answer in fifty takes longer. How much longer counts for nothing.
+void GroupLink::note_lag(Duration lag) {
+  const Duration step = std::max(usual_lag_ / 8, timing::lag_step_min);
+  usual_lag_ =
+      std::clamp(usual_lag_ + (lag > usual_lag_ ? step : -step / 49), 0ns, timing::usual_lag_max);
 }
 
 // Reads that were in flight together must not each double it.

@@ -42,6 +42,13 @@ class GroupLink {
   Duration hedge_delay() const;
   void note_round_trip(Duration taken);
 
+  // Whether so many read the group that a live read should ask only one replica.
+  bool is_crowded(Now now) const { return now.steady < crowded_until_; }
+
+  // How long after its instant a live answer has nearly always come.
+  Duration usual_lag() const { return usual_lag_; }
+  void note_lag(Duration lag);
+
   // Extra time before any hedge. If what is slow is the reader's own link, a hedge only adds to the
   // queue, and the first replica still wins. So each such win lengthens it, and others shorten it.
   Duration leeway() const { return leeway_; }
@@ -86,12 +93,14 @@ class GroupLink {
   Term term_;  // That the rosters are from.
   Nodes roster_;
   Nodes replicas_;
-  std::vector<Sums> sums_;
+  Few<Sums, 3> sums_;
   RowTable rows_;
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
   Duration leeway_{};
+  Duration usual_lag_{};
+  Uptime crowded_until_ = long_ago;
   boost::container::small_vector<LastAnswer, 4> last_answers_;
   boost::container::small_vector<Subscription, 4> subscriptions_;
 };

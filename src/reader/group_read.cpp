@@ -47,6 +47,8 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       live_(at_ > link.frontier() && (terms.live || at_ > now.wall - timing::live_age_max)),
       fast_(!terms.replica && is_of_final_view(question_.query) && terms.deadline > now.steady &&
             live_),
+      answerable_at_(now.steady +
+                     (std::clamp(at_, now.wall, now.wall + timing::backoff_max) - now.wall)),
       saving_(saving),
       straggle_(straggle),
       last_progress_(now.steady) {}
@@ -55,7 +57,7 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   const auto found = std::ranges::find(legs_, from, &Leg::node);
   if (found == legs_.end() || found->state == Leg::State::idle) return;
   Leg& leg = *found;
-  if (!leg.provisional() && leg.silent_since != never) {
+  if (!leg.provisional() && !leg.alone && leg.silent_since != never) {
     link_.note_round_trip(now.steady - leg.silent_since);
   }
   leg.silent_since = never;
@@ -140,11 +142,15 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
   }
   if (outcome_) {
     if (*outcome_ && !terms_.replica) note_winner((*outcome_)->from);
+    if (*outcome_ && is_live()) link_.note_lag(now.steady - answerable_at_);
     return std::move(outcome_);
   }
 
   if (legs_.empty()) {  // Much may have happened while it was held.
     fast_ = fast_ && terms_.deadline > now.steady && at_ > link_.frontier();
+    // A collector asks for many, so it is worth the messages that pass a straggler soonest.
+    alone_ = fast_ && !terms_.relayed && link_.is_crowded(now);
+    fast_ = fast_ && !alone_;
     data_source_ = first_source_ = link_.favourite();
     leeway_ = link_.leeway();
     last_progress_ = now.steady;
@@ -171,6 +177,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
     return std::nullopt;
   } else {
     if (std::exchange(fast_, false)) RARE_PATH("read: left the fast path");
+    if (alone_) ask_alone(now);
     advance_plain(now);
   }
   if (terms_.frontier_only && enough_frontiers(now)) return Answer{.frontier = link_.frontier()};
@@ -245,9 +252,12 @@ void GroupRead::ask(Leg& leg, Request request, Now now) {
                          : std::max(timing::backoff_min, link_.hedge_delay());
   // On the fast path, silence nearly always means that the instant is ahead, or a gateway is late.
   if (leg.provisional()) leg.backoff = timing::backoff_max;
-  leg.repeat_at = now.steady + leg.backoff;
+  const Uptime expected =
+      std::max(now.steady, leg.alone ? std::min(answerable_at_ + link_.usual_lag(), terms_.deadline)
+                                     : now.steady);
+  leg.repeat_at = std::max(expected, leg.provisional() ? answerable_at_ : long_ago) + leg.backoff;
   due_ = std::min(due_, leg.repeat_at);
-  leg.silent_since = repeated ? std::min(leg.silent_since, now.steady) : now.steady;
+  leg.silent_since = repeated ? std::min(leg.silent_since, now.steady) : expected;
 
   if (request != Request::notice_when_held || repeated || !awaits_news(leg.node, now)) {
     send(leg, now);
@@ -262,6 +272,13 @@ bool GroupRead::awaits_news(NodeId node, Now now) const {
   return saving_.subscribes && at_ < now.wall + timing::live_age_max && link_.sends_news(node, now);
 }
 
+// Two are enough to tell the gateways of the instant, even if one of them straggles.
+bool GroupRead::is_third_asked(const Leg& leg) const {
+  const auto tells = [&](const Leg& other) { return &other != &leg && other.on_its_way(); };
+  return leg.request == Request::notice_when_held && !leg.repeated && !saving_.subscribes &&
+         std::ranges::count_if(legs_, tells) >= 2;
+}
+
 void GroupRead::send(const Leg& leg, Now now) {
   Read read{.id = id_,
             .query = leg.notice_only() ? Query(PictureQuery{at_}) : question_.query,
@@ -272,7 +289,9 @@ void GroupRead::send(const Leg& leg, Now now) {
             .groups_known = leg.notice_only() ? UINT32_MAX : question_.groups_known,
             .slack = saving_.slack,
             .wanted_epoch = fast_ ? wanted_ : std::nullopt,
-            .clock = terms_.relayed ? end_of_time : now.wall};
+            .clock = terms_.relayed ? end_of_time : now.wall,
+            .alone = leg.alone,
+            .others_hurry = is_third_asked(leg)};
   if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read)), question_.life});
 }
@@ -376,6 +395,17 @@ void GroupRead::pass_straggler(Now now) {
     leg.repeat_at = now.steady + timing::backoff_max;
     send(leg, now);
   }
+}
+
+// A second is asked in this way only if the first has been evicted meanwhile.
+void GroupRead::ask_alone(Now now) {
+  if (!legs_.empty() && link_.is_member(first_source_)) return;
+  Leg& leg = leg_of(link_.favourite());
+  if (leg.state != Leg::State::idle) return;
+  RARE_PATH("read: asked one replica of a crowded group");
+  leg.alone = true;
+  first_source_ = leg.node;
+  ask(leg, Request::final_data, now);
 }
 
 void GroupRead::advance_plain(Now now) {

@@ -9,6 +9,9 @@
 // without it (V5). Their next rows end the wait, and one of them brings the data if that is
 // missing.
 //
+// A group that has many live readers says so. Each of those then asks one replica alone for a final
+// answer, and goes on as below if that takes longer than usual.
+//
 // Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
 // a final answer. If it has to wait, so does a second; and if it is silent, or its disk is slow,
 // another is asked.
@@ -55,6 +58,7 @@ class GroupRead {
   Instant at() const { return at_; }
   const ReadTerms& terms() const { return terms_; }
   bool is_fast() const { return fast_; }
+  bool is_live() const { return fast_ || alone_; }
 
   // The epoch that it asked for, unless it then gave up on the fast path.
   std::optional<Epoch> eviction() const { return fast_ ? wanted_ : std::nullopt; }
@@ -75,6 +79,7 @@ class GroupRead {
     Uptime repeat_at = never;
     Duration backoff{};
     bool repeated = false;
+    bool alone = false;            // As in a Read. It is silent only once its answer is due.
     std::optional<Error> refusal;  // Stands until it replies otherwise.
     Uptime working_since = never;  // Likewise.
     std::optional<std::uint64_t> progress;
@@ -103,6 +108,7 @@ class GroupRead {
   Leg& leg_of(NodeId node);
   void ask(Leg& leg, Request request, Now now);
   bool awaits_news(NodeId node, Now now) const;
+  bool is_third_asked(const Leg& leg) const;
   void send(const Leg& leg, Now now);
   bool reached(Uptime when, Now now);
 
@@ -113,6 +119,7 @@ class GroupRead {
   bool is_confirmed(const Unconfirmed& provisional) const;
   Nodes holders() const;
   void pass_straggler(Now now);
+  void ask_alone(Now now);
   void advance_plain(Now now);
   void advance_each(const Nodes& nodes, Now now);
   int promise_of(const Leg& leg, Now now);
@@ -135,6 +142,8 @@ class GroupRead {
   const bool live_;        // Its instant was of the present when it began.
   bool promised_ = false;  // A replica has been working on it, so a large answer may be on its way.
   bool fast_;
+  bool alone_ = false;
+  Uptime answerable_at_;  // When its instant comes.
   MessageSaving saving_;
   Duration straggle_;  // How long a member may trail.
   Uptime held_by_two_ = never;

@@ -11,6 +11,9 @@ namespace {
 // A replica runs two queries at a time, so more would only queue there.
 constexpr std::size_t overtaken_max = 2;
 
+// A subscriber with more instants than this in one run has several in each batch anyway.
+constexpr std::size_t ahead_max = 16;
+
 // Enough for a few long queries and the quick ones between them, and far less than fills a
 // replica's queue.
 constexpr std::size_t past_max = 32;
@@ -70,7 +73,9 @@ bool ReadWindow::try_to_await(Entry read, Now now) {
   if (awaited_.empty()) {
     moved_at_ = now.steady;
   } else if (read.at > awaited_.front().at + timing::window_span) {
-    return false;
+    const bool is_well_ahead = read.at > now.wall + timing::window_span &&
+                               read.at <= awaited_.front().at + timing::ahead_span;
+    if (!is_well_ahead || awaited_.size() >= ahead_max) return false;
   }
   CHECK(!std::ranges::binary_search(awaited_, read), "a read is sent once");
   awaited_.insert(std::ranges::upper_bound(awaited_, read), read);

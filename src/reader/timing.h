@@ -77,6 +77,13 @@ constexpr Duration leeway_step = 500us;
 constexpr Duration leeway_max = backoff_max;
 constexpr int leeway_decay = 16;
 
+// A replica's word that its group is crowded stands for this long.
+constexpr Duration crowd_remembered = backoff_max;
+
+// The usual lag of a live answer moves in steps of at least this, and never passes the most.
+constexpr Duration lag_step_min = 200us;
+constexpr Duration usual_lag_max = 5s;
+
 constexpr Duration subscription_lasts = 200ms;
 constexpr Duration renew_after = subscription_lasts / 2;
 
@@ -111,6 +118,9 @@ constexpr Duration stalled_after = 10s;
 // How far past the oldest unanswered instant reads are sent. It covers a read that is asked ahead,
 // and an eviction.
 constexpr Duration window_span = 2 * majority_overdue;
+
+// Instants that are asked for well ahead go this far past it, so that one packet carries many.
+constexpr Duration ahead_span = 2 * backoff_max;
 
 // A read whose instant is stable may be waiting for a slow disk, which newer reads do not need.
 constexpr Duration stuck_after = live_age_max;

@@ -28,6 +28,9 @@ struct Read {
   // term and ahead of your own.
   std::optional<Epoch> wanted_epoch;
   std::optional<Instant> clock;  // The reader's (C2). A collector says the end of time.
+  // It is of a live instant, and of this replica only. Answer once that is final, with no receipt.
+  bool alone = false;
+  bool others_hurry = false;  // Two other replicas are telling the writers of this instant.
 };
 
 struct ReadReply {
@@ -56,6 +59,7 @@ struct ReadReply {
   // W3. With a row: the sum of the read's instant; in news, those of the instants since the last.
   // A replica that has no sums is taken to agree with any.
   std::optional<std::vector<RunningSum>> sums;
+  bool crowded = false;  // So many read here that each should ask one replica `alone`.
 };
 
 // The sensors that a query asks for. Null for a digest, which covers them all.

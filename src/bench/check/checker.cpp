@@ -224,7 +224,9 @@ void Checker::dispatch(std::unique_ptr<Pending> next) {
   Pending& due = *open_.emplace_back(std::move(next));
   if (const Answer& answer = *due.answer; !answer.digest && !answer.from && !answer.revision) {
     const std::vector<SensorId>& shown = answer.records->sensor;
-    due.like_last_picture = answer.sensors == last_asked_ && same_ids(shown, last_shown_);
+    due.like_last_picture = last_asked_ &&
+                            (answer.sensors == last_asked_ || *answer.sensors == *last_asked_) &&
+                            same_ids(shown, last_shown_);
     last_asked_ = answer.sensors;
     if (!due.like_last_picture) last_shown_ = shown;
   }

@@ -331,7 +331,9 @@ struct Spread {
 };
 class SpreadDamage : public Damage, public testing::WithParamInterface<Spread> {};
 constexpr std::size_t one_byte_only = 1 << 30;
-INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage, testing::Values(Spread{500, true}, Spread{one_byte_only, true}, Spread{500}));
+INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage,
+                         testing::Values(Spread{500, true}, Spread{one_byte_only, true},
+                                         Spread{500}));
 
 TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
   traffic.in_tables = GetParam().in_tables;
@@ -350,7 +352,8 @@ TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
     hurt.stop();
     for (const auto& [other, same] : files) hurt.disk.put(other, same);
     Bytes flipped = bytes;
-    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam().apart) flipped[offset] ^= 1;
+    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam().apart)
+      flipped[offset] ^= 1;
     hurt.disk.put(path, flipped);
     if (path == "group/base" && GetParam().apart != one_byte_only)
       hurt.disk.put("group/base.twin", flipped);

@@ -26,7 +26,8 @@ class Streaks : public testing::Test {
     const double period = std::array{1e6, 1e9 / 4800, 250e3, 300.0, 1.0}[random() % 5];
     const double drift = one_in(3) ? 1.00003 : 1;
     const bool keyed_by_time = one_in(5);
-    const std::uint64_t first = std::array{0UL, automatic_seq_min - 9, UINT64_MAX - 9}[random() % 3];
+    const std::uint64_t first =
+        std::array{0UL, automatic_seq_min - 9, UINT64_MAX - 9}[random() % 3];
     const Duration phase(random() % 1'000'000);
     Bytes values(size_of(layout));
     for (std::uint64_t nth = 0, count = random() % (one_in(200) ? 9000 : 40); nth < count; ++nth) {

@@ -118,7 +118,8 @@ void Traffic::add_batch(std::size_t stream) {
     }
   }
   const Body body = encode_body(content);
- batches.push_back(make_batch(StreamId{stream + 1}, batches.size() + 1, next_seal, in_tables ? with_a_table(body) : body));
+  batches.push_back(make_batch(StreamId{stream + 1}, batches.size() + 1, next_seal,
+                               in_tables ? with_a_table(body) : body));
   end_ = std::max({end_, next_seal, batches.back().greatest});
 }
 
