@@ -33,7 +33,7 @@ void GroupChecker::on_group_message(std::optional<NodeId> sender, const GroupMes
     REQUIRE(row.epoch.term >= pledges_[row.from].promised,
             "T2: {} is active in {} after promising {}", show(row.from), show(row.epoch.term),
             show(pledges_[row.from].promised));
-    on_row(row);
+    on_row(update->only_own ? made_whole(row) : row);
   } else if (const auto* report = std::get_if<Report>(&message); report != nullptr && sender) {
     on_report(*sender, *report);
   } else if (const auto* amend = std::get_if<Amend>(&message);
@@ -51,6 +51,14 @@ void GroupChecker::on_batch(const Batch& batch) {
   if (batch.number == sent.size() + 1) sent.push_back(batch);
   REQUIRE(batch.number <= sent.size() && sent[batch.number - 1].checksum == batch.checksum,
           "batch {} of stream {} has two contents", batch.number, raw(batch.stream));
+}
+
+Row GroupChecker::made_whole(const Row& part) {
+  const std::map<NodeId, Row>& rows = rows_[part.epoch];
+  REQUIRE(rows.contains(part.from), "{} sent part of a row before the whole", show(part.from));
+  Row whole = rows.at(part.from);
+  for (Row::Entry& entry : whole.entries) entry.held = std::max(entry.held, part.held(entry.stream));
+  return whole;
 }
 
 void GroupChecker::on_row(const Row& row) {

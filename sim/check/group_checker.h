@@ -61,6 +61,7 @@ class GroupChecker {
 
   void on_group_message(std::optional<NodeId> sender, const GroupMessage& message);
   void on_batch(const Batch& batch);
+  Row made_whole(const Row& part);
   void on_row(const Row& row);
   void deliver_by_members(const Row& row);
   void deliver_by_majority(const Row& row);

@@ -53,7 +53,7 @@ constexpr Duration lost_span_shown_for = 1h;
 
 // Instants are asked for in runs, well ahead, so that no request is on a picture's path and one
 // packet carries many.
-constexpr Duration ahead_max = 100ms;
-constexpr Duration ahead_min = ahead_max / 2;
+constexpr Duration ahead_max = 200ms;
+constexpr Duration ahead_min = ahead_max / 4;
 
 }  // namespace freezeframe::timing

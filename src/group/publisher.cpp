@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "group/heartbeat.h"
 #include "stream/opening.h"
 
@@ -9,6 +10,11 @@ namespace freezeframe::protocol {
 namespace {
 
 constexpr std::size_t writers_max = 4 * open_streams_max;
+
+// A longer row goes whole to one writer in each period, which passes it on to the peers. If all had
+// it, a group's traffic would grow with the square of its streams.
+constexpr std::size_t entries_told_max = 4;
+constexpr Duration relay_every = timing::patience_min / 3;
 
 }  // namespace
 
@@ -32,6 +38,11 @@ void Publisher::follow(Peer writer, StreamId stream, bool side, Now now) {
 void Publisher::follow(Peer writer, const Open& open, Now now) {
   Writer* known = find_or_add(writer, now);
   if (known != nullptr && !open.side) known->opening = open.nonce;
+}
+
+void Publisher::follow(Peer writer, const Append& append, Now now) {
+  follow(writer, append.batch.stream, append.batch.side, now);
+  if (Writer* known = find_or_add(writer, now)) known->takes_only_own = append.takes_only_own;
 }
 
 void Publisher::forget(Peer writer) {
@@ -113,18 +124,40 @@ void Publisher::tell_writers(const Row* row, bool new_epoch, const Awaited& awai
     // One that has sealed what it was told of waits to be told of the next, whatever others lag.
     const Instant sealed = state_.store.appended(writer.main.stream).seal;
     if (writer.main.told_awaited <= sealed) writer.main.told_awaited = end_of_time;
+    const bool acks = row->held(writer.main.stream) > writer.main.told;
     const bool main_has_news =
         writer.main.catch_up(*row, awaited.held > sealed ? awaited.held : end_of_time, new_epoch) ||
         (writer.main.stream != StreamId{} && awaited.held_next > sealed &&
          awaited.held_next < writer.told_next);
-    if (writer.side.catch_up(*row, revision, new_epoch) || main_has_news) {
-      writer.told_next = awaited.held_next;
-      state_.send(writer.peer, RowUpdate{.row = *row,
-                                         .awaited = awaited.held,
-                                         .revision_awaited = revision,
-                                         .awaited_next = awaited.held_next});
-    }
+    const bool side_has_news = writer.side.catch_up(*row, revision, new_epoch);
+    if (!side_has_news && !main_has_news) continue;
+    // An idle side stream's writer keeps no rows.
+    RowUpdate update = side_has_news ? RowUpdate{*row} : update_for(writer, *row, acks, now);
+    update.awaited = awaited.held;
+    update.awaited_next = writer.told_next = awaited.held_next;
+    update.revision_awaited = revision;
+    state_.send(writer.peer, std::move(update));
   }
+}
+
+RowUpdate Publisher::update_for(Writer& writer, const Row& row, bool acks, Now now) {
+  if (row.entries.size() <= entries_told_max || !writer.takes_only_own || !has_relay())
+    return {row};
+  const auto own =
+      std::ranges::lower_bound(row.entries, writer.main.stream, {}, &Row::Entry::stream);
+  if (own == row.entries.end() || own->stream != writer.main.stream) return {row};
+  if (writer.knows != row.epoch) {
+    if (acks && state_.rows.in_force(row.epoch)) writer.knows = row.epoch;
+    return {row};
+  }
+  if (acks && now.steady >= relay_at_) {
+    relay_at_ = now.steady + relay_every;
+    return {row};
+  }
+  RARE_PATH("rows: a writer is told only its own count");
+  return {
+      .row = {row.from, row.epoch, {*own}, row.sealed, row.clock, row.any_two, {}, row.has_sums},
+      .only_own = true};
 }
 
 bool Publisher::Followed::catch_up(const Row& row, Instant awaited, bool new_epoch) {

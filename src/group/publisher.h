@@ -19,6 +19,7 @@ class Publisher {
   void follow(Peer writer, Now now) { find_or_add(writer, now); }
   void follow(Peer writer, const Open& open, Now now);
   void follow(Peer writer, StreamId stream, bool side, Now now);
+  void follow(Peer writer, const Append& append, Now now);
   void forget(Peer writer);
   std::optional<Peer> writer_of(StreamId stream) const;
 
@@ -55,11 +56,14 @@ class Publisher {
     Followed side;
     Instant told_next = end_of_time;
     Uptime heard_at;
+    bool takes_only_own = false;
+    Epoch knows;  // It has had a whole row of this epoch as an ack, with the epoch in force.
   };
 
   Writer* find_or_add(Peer writer, Now now);
   Instant revision_awaited_of(StreamId side) const;
   void tell_writers(const Row* row, bool new_epoch, const Awaited& awaited, Now now);
+  RowUpdate update_for(Writer& writer, const Row& row, bool acks, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
   bool has_relay() const;
 
@@ -68,6 +72,7 @@ class Publisher {
   Few<Writer, 2> writers_;
   Term config_told_;
   Epoch epoch_told_;
+  Uptime relay_at_ = long_ago;  // The next ack from then on has the whole row, for the peers.
 
   std::uint64_t row_changes_told_ = 0;  // To the peers.
   std::uint64_t deliveries_seen_ = 0;

@@ -125,7 +125,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   clock_.on_writer_clock(from, stream, append.sent_at);
   // It may have missed a change of roster, and be sending to none of the others.
   if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
-  publisher_.follow(from, stream, append.batch.side, now);
+  publisher_.follow(from, append, now);
   // C4. A writer that keeps to the ceiling is not to blame: the nodes may have stepped back.
   const bool too_early =
       refuse_if_ahead(from, append.batch, now) &&

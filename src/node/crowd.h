@@ -4,6 +4,8 @@
 // peers first, which takes a hop more and six messages for each batch, however many read.
 #pragma once
 
+#include <algorithm>
+
 #include "base/few.h"
 #include "node/timing.h"
 

@@ -99,6 +99,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
       (group == directory_group || is_one_of<ReplicaStatus, AskListing>(message))) {
     if (HostedGroup* directory = find(directory_group)) {
       directory->overhear(node_of(from), group, message, now);
+      schedule_.notify(directory_group);
     }
   }
   const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message);
@@ -139,6 +140,7 @@ void Node::look_for_congestion(HostedGroup& hosted, Peer from, const Append& app
   const auto congestion =
       receiver != nullptr ? receiver->congestion(from, append, now) : std::nullopt;
   if (!congestion) return;
+  schedule_.notify_active();
   for (const auto& [id, other] : schedule_.active()) {
     if (protocol::Replica* replica = other->replica()) replica->on_congestion(*congestion, now);
   }
@@ -146,10 +148,12 @@ void Node::look_for_congestion(HostedGroup& hosted, Peer from, const Append& app
 
 void Node::on_disconnect(Peer peer, Now now) {
   if (is_node(peer)) schedule_.on_node_lost();
+  schedule_.notify_active();
   for (const auto& [id, group] : schedule_.active()) group->on_disconnect(peer, now);
 }
 
 void Node::take_leave(Now now) {
+  schedule_.notify_active();
   for (const auto& [id, group] : schedule_.active()) {
     if (protocol::Replica* replica = group->replica()) replica->take_leave(now);
   }

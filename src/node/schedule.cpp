@@ -21,6 +21,7 @@ auto next_after(const Sorted& sorted, GroupId id) {
 }  // namespace
 
 void Schedule::notify(GroupId group) {
+  quiet_until_.erase(group);
   if (active_.contains(group)) return;
   active_.emplace(group, groups_.at(group).get());
   woken_.insert(group);
@@ -36,10 +37,17 @@ Uptime Schedule::on_turn(Now now) {
   Uptime next = never;
   for (auto each = active_.begin(); each != active_.end();) {
     const auto [id, group] = *each;
+    if (const auto quiet = quiet_until_.find(id);
+        quiet != quiet_until_.end() && now.steady < quiet->second) {
+      next = std::min(next, quiet->second);
+      ++each;
+      continue;
+    }
     const Uptime due = group->on_turn(now);
     const bool was_woken = woken_.erase(id) != 0;
     if (group->may_rest()) {
       set_aside(id, *group, due, now);
+      quiet_until_.erase(id);
       each = active_.erase(each);
       continue;
     }
@@ -47,6 +55,7 @@ Uptime Schedule::on_turn(Now now) {
       unwell_.erase(id);
       recovering_.erase(id);
     }
+    quiet_until_[id] = due;
     next = std::min(next, due);
     ++each;
   }

@@ -1,10 +1,11 @@
-// Which of a node's groups get a turn. A live one gets every turn. A finished archive gets one only
-// when something has happened to it or is due, so their number costs the others nothing.
+// Which of a node's groups get a turn. Each gets one only when something has happened to it or is
+// due. Finished archives are not even looked at, so their number costs the others nothing.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "base/few.h"
 #include "base/host.h"
 
 namespace freezeframe {
@@ -20,10 +21,13 @@ class Schedule {
   // The group is new, or has had a message or finished a job.
   void notify(GroupId group);
 
+  // Something has happened that may concern any active group.
+  void notify_active() { quiet_until_.clear(); }
+
   void on_node_lost() { quick_visits_ = alarm_of_.size() + 1; }
   Uptime on_turn(Now now);
 
-  // Those that get the next turn.
+  // Those that are not resting.
   const std::map<GroupId, HostedGroup*>& active() const { return active_; }
 
   // Finished archives that are catching up, or have trouble.
@@ -36,6 +40,7 @@ class Schedule {
 
   const Groups& groups_;
   std::map<GroupId, HostedGroup*> active_;
+  FewByKey<GroupId, Uptime, 4> quiet_until_;  // Of active ones to which nothing has happened.
   std::set<GroupId> woken_;  // Since the last turn. No other active one has an alarm to look for.
   std::map<GroupId, Uptime> alarm_of_;
   std::set<std::pair<Uptime, GroupId>> alarms_;

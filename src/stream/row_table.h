@@ -13,6 +13,9 @@ class RowTable {
  public:
   void add(const Row& row);
 
+  // Takes a row that has only some of its entries, if it has a whole one of that sender and epoch.
+  void add_counts(const Row& part);
+
   // How many batches of the stream are delivered, as far as these rows show.
   std::uint64_t delivered(StreamId stream) const;
 
@@ -48,7 +51,7 @@ class RowTable {
 
     const Row* find(NodeId node) const;
     bool members_cover_marks() const;
-    void sum_up();
+    void sum_up(std::size_t first_entry, std::size_t end);
   };
 
   template <class Value, class Measure>

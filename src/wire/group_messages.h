@@ -48,8 +48,9 @@ struct Append {
   AckTimes ack_times;  // Each replica's slowest since the last batch.
   // These two tell a slow link from a writer that cannot hear, when a stream makes no progress.
   Instant sent_at = end_of_time;
-  bool deaf = false;  // It has heard none of the roster for `deaf_after`.
-  WriterId writer{};  // The node fills it in.
+  bool deaf = false;            // It has heard none of the roster for `deaf_after`.
+  WriterId writer{};            // The node fills it in.
+  bool takes_only_own = false;  // Its writer understands a RowUpdate with `only_own`.
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.
@@ -152,6 +153,8 @@ struct RowUpdate {
   Instant awaited = end_of_time;  // For a writer: someone waits for a seal that reaches this.
   Instant revision_awaited = end_of_time;  // For a side stream's: for a seal that is past this.
   Instant awaited_next = end_of_time;      // The least after `awaited`.
+  // The row has only the entries of this writer's streams. It has had a whole one of this epoch.
+  bool only_own = false;
 };
 
 struct Fetch {

@@ -98,7 +98,9 @@ void ReadBack::run(const std::stop_token& stop) {
     const Elapsed now = context_.now();
     const std::optional<Task> task = next_task(now);
     if (!task) {
+      const std::lock_guard lock(mutex_);
       due = now + spacing;
+      if (retries_.empty()) due = std::max(due, planned_until_ + slot_ + settling);
       continue;
     }
     const bool urgent = !task->asked && now - task->slot.from > retention() / 2;

@@ -40,7 +40,7 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
   std::optional<Row> provisional_row(Instant at) const override {
     return at <= held ? std::optional(Row{.sealed = held}) : std::nullopt;
   }
-  const Row* row() const override { return nullptr; }
+  const Row* row() const override { return own_row ? &*own_row : nullptr; }
   bool epoch_in_force() const override { return true; }
   bool has_heard_writers(Now /*now*/) const override { return true; }
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
@@ -58,6 +58,7 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
 
   bool is_verified = true;
   Config config;
+  std::optional<Row> own_row;
   Instant stable = start;
   Instant held = start;
   std::optional<Instant> hurried;
@@ -94,6 +95,42 @@ TEST_F(ReadServiceTest, AProvisionalReadGetsOneReplyWithTheRow) {
   held = start + 1ms;
   EXPECT_EQ(turn(), Outcomes{Outcome::provisional});
   EXPECT_TRUE(replies.back().row && !replies.back().answer && !hurried);
+}
+
+TEST_F(ReadServiceTest, ManyLiveReadersAreACrowdUntilTheyStop) {
+  for (std::uint64_t peer = 1; peer <= Crowd::readers_min; ++peer) {
+    for (int repeat = 0; repeat < 10; ++repeat)
+      ask({.query = PictureQuery{start}, .provisional = true, .notice_only = true},
+          client_peer(peer));
+    EXPECT_EQ(replies.back().crowded, peer == Crowd::readers_min);
+  }
+  now.steady += 1s;
+  ask({.query = PictureQuery{start}, .provisional = true, .notice_only = true});
+  EXPECT_FALSE(replies.back().crowded);
+}
+
+TEST_F(ReadServiceTest, AReadAskedAloneGetsOneReplyOnceItIsFinal) {
+  own_row = Row{.sealed = held};
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .alone = true});
+  EXPECT_EQ(turn(), Outcomes{});
+  EXPECT_FALSE(hurried);
+  own_row->sealed = held = start + 1ms;
+  EXPECT_EQ(turn(), Outcomes{});
+  EXPECT_EQ(hurried, held);
+  stable = held;
+  EXPECT_EQ(turn(), Outcomes{Outcome::final});
+  EXPECT_TRUE(replies.back().answer);
+  EXPECT_TRUE(replies.back().sums) << "with none, it would be taken to agree with any";
+}
+
+TEST_F(ReadServiceTest, ACrowdsInstantsShareBatchesUnlessSeveralWantOne) {
+  own_row = Row{.sealed = held};
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .alone = true});
+  turn();
+  EXPECT_EQ(expected, start + timing::crowd_batch_period);
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .alone = true}, client_peer(2));
+  turn();
+  EXPECT_EQ(expected, start + 1ms);
 }
 
 TEST_F(ReadServiceTest, OneReadersSlackDoesNotSlowAnother) {

@@ -122,7 +122,7 @@ void FakeCluster::take_request(Machine* from, Peer to, const Message& message) {
   });
   replica.parked.emplace_back(read, now_.steady + read.wait, from);
   if (!replica.paused && !replica.refusal && instant_needed(read.query) > replica.frontier &&
-      read.wait > 0s && !read.provisional) {
+      read.wait > 0s && !read.provisional && !read.alone) {
     const ReadReply parked{read.id, ReadReply::Outcome::parked};
     letters_.push_back({to, from, {message.group, ReadMessage(parked)}});
   }
@@ -184,6 +184,7 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until, Machine* aske
   const Instant at = instant_needed(read.query);
   ReadReply reply{read.id, ReadReply::Outcome::refused, replica.frontier, replica.epoch.term,
                   shard.roster};
+  reply.crowded = replica.crowded;
   if (replica.refusal) {
     reply.error = {*replica.refusal, "planted"};
   } else if (at <= replica.frontier || (read.provisional && at <= replica.held)) {

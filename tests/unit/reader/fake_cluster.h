@@ -21,6 +21,7 @@ class FakeCluster final : public Network {
     std::vector<SensorId> late_sensors;
     Epoch epoch;
     bool any_two = false;
+    bool crowded = false;
     bool paused = false;
     Uptime works_until = long_ago;  // Its disk gives no answer before then.
     bool gets_on = false;           // And whether it shows progress meanwhile.

@@ -1,0 +1,105 @@
+// The messages that a live read costs, alone and in a crowd.
+#include <gtest/gtest.h>
+
+#include "fake_cluster.h"
+
+namespace freezeframe::reads {
+namespace {
+
+class LiveReads : public testing::Test {
+ protected:
+  LiveReads() { cluster.add(0, 0, 1, FakeCluster::start); }
+
+  void read_in(Duration ahead, Duration wait = 1s) {
+    cluster.reader().pictures().read({cluster.now().wall + ahead}, cluster.within(wait),
+                                     [this](auto picture) {
+                                       answered += picture ? 1 : 0;
+                                       if (!picture) refused.push_back(picture.error().code);
+                                     });
+  }
+
+  void keep_up_for(Duration span) {
+    for (; span > 0ns; span -= 100us, cluster.run(100us)) {
+      for (const std::uint32_t id : {0, 1, 2})
+        cluster.node(id).held = cluster.node(id).frontier = cluster.now().wall;
+    }
+  }
+
+  // Gives the replica that the reader then asks.
+  FakeCluster::Replica& join_a_crowd() {
+    for (const std::uint32_t id : {0, 1, 2}) cluster.node(id).crowded = true;
+    read_in(1ms);
+    keep_up_for(3ms);
+    std::uint32_t source = 0;
+    for (const std::uint32_t id : {0, 1, 2}) {
+      cluster.node(id).requests = 0;
+      if (cluster.node(id).answers > 0) source = id;
+    }
+    answered = 0;
+    return cluster.node(source);
+  }
+
+  std::size_t requests() {
+    return cluster.node(0).requests + cluster.node(1).requests + cluster.node(2).requests;
+  }
+
+  int answered = 0;
+  std::vector<ErrorCode> refused;
+  FakeCluster cluster{1};
+};
+
+TEST_F(LiveReads, TwoOfTheThreeReplicasHurryTheWriters) {
+  read_in(3ms);
+  cluster.run(1ms);
+  int hurrying = 0;
+  for (const std::uint32_t id : {0, 1, 2})
+    hurrying += std::get<Read>(cluster.node(id).parked.at(0)).others_hurry ? 0 : 1;
+  EXPECT_EQ(hurrying, 2);
+}
+
+TEST_F(LiveReads, InstantsThatAreWellAheadShareAPacket) {
+  for (int nth = 1; nth <= 10; ++nth) read_in(nth * 20ms);
+  keep_up_for(202ms);
+  EXPECT_EQ(answered, 10);
+  for (const std::uint32_t id : {0, 1, 2}) EXPECT_EQ(cluster.node(id).bursts, 1U);
+}
+
+TEST_F(LiveReads, InACrowdEachTakesOneRequest) {
+  join_a_crowd();
+  for (int nth = 0; nth < 100; ++nth) {
+    read_in(3ms);
+    keep_up_for(10ms);
+  }
+  EXPECT_EQ(answered, 100);
+  EXPECT_EQ(requests(), 100U);
+}
+
+TEST_F(LiveReads, InACrowdAPausedReplicaCostsAFewMilliseconds) {
+  join_a_crowd().paused = true;
+  read_in(3ms);
+  keep_up_for(6ms);
+  EXPECT_EQ(answered, 1);
+  read_in(3ms);
+  keep_up_for(3500us);
+  EXPECT_EQ(answered, 2) << "the next goes to another";
+}
+
+TEST_F(LiveReads, InACrowdAnUnstableInstantIsRefusedAtItsDeadline) {
+  join_a_crowd();
+  read_in(1ms, 30ms);
+  cluster.run(29ms);
+  EXPECT_TRUE(refused.empty());
+  cluster.run(3ms);
+  EXPECT_EQ(refused, std::vector{ErrorCode::unstable});
+}
+
+TEST_F(LiveReads, OnceTheCrowdHasGoneAllThreeAreAskedAgain) {
+  join_a_crowd();
+  keep_up_for(1s);
+  read_in(3ms);
+  cluster.run(1ms);
+  EXPECT_EQ(requests(), 3U);
+}
+
+}  // namespace
+}  // namespace freezeframe::reads
