@@ -53,8 +53,8 @@ Cluster::Cluster(World& world, const Plan& plan)
 void Cluster::add_node(NodeId id, const HistoryShape& shape) {
   const auto program = [this, id, shape](Process& self) -> std::unique_ptr<Machine> {
     const std::uint64_t seed = world_.random().next();
-    auto opened =
-        Node::open(id, self, self.drive(), self, seed, {seed, raw(id)}, self.now(), shape);
+    auto opened = Node::open(id, self, self.drive(), self, seed, {seed, raw(id)}, self.now(), shape,
+                             &self.memory());
     if (!opened) return nullptr;
     // It claims room that it may lack, as when another program fills the disk later.
     (*opened)->set_free_bytes(std::uint64_t{1} << 40);

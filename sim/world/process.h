@@ -4,7 +4,7 @@
 #include <array>
 #include <deque>
 
-#include "world/drive.h"
+#include "world/memory.h"
 
 namespace freezeframe::sim {
 
@@ -27,6 +27,7 @@ class Process final : public Network, public Workers {
   const std::string& name() const { return name_; }
   std::optional<NodeId> node() const { return node_; }
   Drive& drive() { return drive_; }
+  Memory& memory() { return memory_; }
   Machine* machine() { return machine_.get(); }
   bool up() const { return machine_ != nullptr; }
   bool paused() const { return paused_; }
@@ -67,6 +68,7 @@ class Process final : public Network, public Workers {
   std::optional<NodeId> node_;
   Program program_;
   Drive drive_;
+  Memory memory_{drive_};
   std::unique_ptr<Machine> machine_;
   std::deque<Action> inbox_;
   std::array<std::deque<Job>, all_lanes.size()> lanes_;

@@ -48,6 +48,16 @@ std::string why_out(const Nodes& nodes, const GroupStatus& status) {
   return why;
 }
 
+// Why the replicas that answer are not enough, if they are a majority.
+std::string why_untrusted(const Group& group, const GroupStatus& status) {
+  if (replicas_where(group, status, is_out).size() >= majority) return {};
+  const Nodes restarted = replicas_where(group, status, [](const ReplicaStatus* replica) {
+    return !is_out(replica) && is_unverified(replica);
+  });
+  return fmt::format(". The disk of {} cannot be shown to be up to date, as after a power loss",
+                     describe_nodes(restarted));
+}
+
 Holdup without_majority(const Group& group, const GroupStatus& status) {
   const std::string name = describe_group(group.id);
   const Nodes out = replicas_where(group, status, is_out);
@@ -56,9 +66,10 @@ Holdup without_majority(const Group& group, const GroupStatus& status) {
     return {.group = group.id,
             .kind = Kind::replica,
             .nodes = out,
-            .why = fmt::format("{} waits for {}: {}. Bring {} back{}", name, describe_nodes(out),
+            .why = fmt::format("{} waits for {}: {}. Bring {} back{}{}", name, describe_nodes(out),
                                why_out(out, status), out.size() == 1 ? "it" : "them",
-                               can_trust ? ", or run `freezeframe recover --trust-disks`" : "")};
+                               can_trust ? ", or run `freezeframe recover --trust-disks`" : "",
+                               can_trust ? why_untrusted(group, status) : "")};
   }
   const Nodes spoiled = replicas_where(group, status, std::not_fn(is_intact));
   if (group.state == Group::State::forming || spoiled.size() < majority) {

@@ -1,19 +1,38 @@
 #include "group/farewells.h"
 
-namespace freezeframe::protocol {
+#include <algorithm>
 
-// A later term that named another incarnation may have verified one that has since come and gone.
+#include "base/check.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+// One more than `may_have_been_succeeded` leaves out.
+constexpr std::size_t incarnations_kept = 3;
+
+}  // namespace
+
+bool Farewells::may_have_been_succeeded(NodeId node, const Farewell& farewell, Incarnation heir) {
+  return farewell.to != state_.incarnation ||
+         std::ranges::any_of(named_[node], [&](const auto& named) {
+           return named.first != farewell.from && named.first != heir &&
+                  named.second > farewell.pledges.accepted;
+         });
+}
+
 void Farewells::on_farewell(NodeId from, const Farewell& farewell) {
+  if (may_have_been_succeeded(from, farewell, farewell.from)) return;
   const Term& promised = farewell.pledges.promised;
-  const Named& named = named_[from];
-  const Term another_in = named.incarnation == farewell.from ? named.another_in : named.in;
-  if (farewell.to != state_.incarnation || another_in > farewell.pledges.accepted) return;
   const auto earlier = kept_.find(from);
   if (earlier != kept_.end() && earlier->second.pledges.promised >= promised) return;
   kept_[from] = {farewell.pledges, std::nullopt, farewell.from};
 }
 
 void Farewells::on_hello(NodeId from, const Hello& hello) {
+  if (hello.crashed && !may_have_been_succeeded(from, *hello.crashed, hello.incarnation)) {
+    RARE_PATH("replica: vouches for a peer that crashed");
+    state_.send(peer_of(from), Vouch{hello.incarnation, hello.crashed->pledges});
+  }
   if (!is_heir(from, hello.incarnation) || hello.verified) return;
   state_.send(peer_of(from), Vouch{hello.incarnation, kept_.at(from).pledges});
 }
@@ -21,10 +40,11 @@ void Farewells::on_hello(NodeId from, const Hello& hello) {
 void Farewells::on_wedge(const Wedge& wedge) {
   for (const Name& name : wedge.names) {
     is_heir(name.node, name.incarnation);
-    Named& named = named_[name.node];
-    if (name.incarnation != named.incarnation)
-      named.another_in = std::max(named.another_in, std::min(named.in, wedge.term));
-    if (wedge.term > named.in) named = {name.incarnation, wedge.term, named.another_in};
+    std::map<Incarnation, Term>& named = named_[name.node];
+    named[name.incarnation] = std::max(named[name.incarnation], wedge.term);
+    if (named.size() > incarnations_kept)
+      named.erase(
+          std::ranges::min_element(named, {}, [](const auto& each) { return each.second; }));
   }
 }
 

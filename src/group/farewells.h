@@ -1,4 +1,4 @@
-// S4: what peers that stopped cleanly have left with this replica.
+// S4 and S5: vouching for the disk of a peer that has stopped cleanly, or whose process crashed.
 #pragma once
 
 #include <map>
@@ -6,6 +6,16 @@
 #include "group/state.h"
 
 namespace freezeframe::protocol {
+
+// S5. What a trusted replica keeps outside its disk, for its next incarnation.
+struct CrashNote {
+  GroupId group{};
+  Life life{};
+  Name writer;
+  Pledges pledges;
+  // Peers of its accepted config without which no term could verify another incarnation.
+  Names witnesses;
+};
 
 class Farewells {
  public:
@@ -23,18 +33,15 @@ class Farewells {
     Incarnation leaver{};
   };
 
-  // Of the terms that have named one node: the highest, and the highest for another incarnation.
-  struct Named {
-    Incarnation incarnation{};
-    Term in;
-    Term another_in;
-  };
-
   bool is_heir(NodeId node, Incarnation incarnation);
+
+  // Whether a term since `farewell` may have verified another incarnation than these two.
+  bool may_have_been_succeeded(NodeId node, const Farewell& farewell, Incarnation heir);
 
   const ReplicaState& state_;
   std::map<NodeId, Kept> kept_;
-  std::map<NodeId, Named> named_;
+  // The highest term that has named each of a node's latest incarnations.
+  std::map<NodeId, std::map<Incarnation, Term>> named_;
 };
 
 }  // namespace freezeframe::protocol

@@ -82,6 +82,10 @@ Hello PeerTable::own_hello() const {
 void PeerTable::greet(NodeId node, bool answer_wanted) const {
   Hello hello = own_hello();
   hello.answer_wanted = answer_wanted;
+  for (const Name& witness : crash_note_.witnesses) {
+    if (witness.node == node && !state_.trusted())
+      hello.crashed = {crash_note_.writer.incarnation, witness.incarnation, crash_note_.pledges};
+  }
   silence_.tell(hello);
   clock_.tell(hello);
   state_.send(peer_of(node), std::move(hello));

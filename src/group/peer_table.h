@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "group/farewells.h"
 #include "group/group_clock.h"
 #include "group/quorum.h"
 #include "group/silence.h"
@@ -62,6 +63,9 @@ class PeerTable {
   // S4. A peer that is in every roster, so that no term can verify this node again without it.
   std::optional<Name> keeper_of_farewell(Now now) const;
 
+  // S5. Its witnesses are shown it in each Hello, until this replica is trusted.
+  void show(CrashNote note) { crash_note_ = std::move(note); }
+
   // I4. Not if its history may be of a branch that was abandoned.
   bool may_copy_from(NodeId node) const;
 
@@ -102,6 +106,7 @@ class PeerTable {
   const GroupClock& clock_;
   std::map<NodeId, Entry> entries_;
   Nodes rumoured_;
+  CrashNote crash_note_;
   Uptime greeted_at_ = long_ago;
   std::map<Peer, Uptime> lags_until_;
   Uptime client_heard_at_ = long_ago;

@@ -27,8 +27,11 @@ bool Replica::admits(Peer from, const Message& message, Now now) {
 }
 
 std::optional<Pledges> Replica::pledges() const {
-  const Result<Vote> synced = deserialize<Vote>(state_.store.vote());
-  if (!state_.trusted() || !synced || !synced->accepted) return std::nullopt;
+  if (!state_.trusted()) return std::nullopt;
+  const Vote earlier =
+      state_.vote_synced ? Vote{} : deserialize<Vote>(state_.store.vote()).value_or(Vote{});
+  const Vote* synced = state_.vote_synced ? &state_.vote : &earlier;
+  if (!synced->accepted) return std::nullopt;
   Pledges pledges{synced->promised, synced->accepted->term};
   for (const Config* config : {&*synced->accepted, state_.latest()}) {
     for (const Stream& stream : config->streams) {
@@ -48,11 +51,31 @@ void Replica::carry_on_from(const Pledges& pledges) {
   if (state_.unbroken) RARE_PATH("replica: its disk has lost nothing");
 }
 
-void Replica::take_leave(Now now) {
+std::optional<CrashNote> Replica::crash_note() const {
+  std::optional<Pledges> synced = stopped_ ? std::nullopt : pledges();
+  if (!synced) return std::nullopt;
+  CrashNote note{
+      state_.group, state_.vote.origin.life, {state_.self, state_.incarnation}, std::move(*synced)};
+  for (const Name& name : state_.vote.accepted->names) {
+    if (name.node != state_.self && may_propose(*state_.vote.accepted, name.node))
+      note.witnesses.push_back(name);
+  }
+  return note;
+}
+
+void Replica::recall(CrashNote note) {
+  if (note.group == state_.group && note.life == state_.vote.origin.life &&
+      note.writer.node == state_.self) {
+    peers_.show(std::move(note));
+  }
+}
+
+void Replica::take_leave(Now now, const std::function<void()>& before_sending) {
   const std::optional<Pledges> left = stopped_ ? std::nullopt : pledges();
   stop({ErrorCode::unavailable, "its node is stopping"});
   const std::optional<Name> keeper = left ? peers_.keeper_of_farewell(now) : std::nullopt;
   if (!keeper) return;
+  before_sending();
   state_.send(peer_of(keeper->node), Farewell{state_.incarnation, keeper->incarnation, *left});
 }
 

@@ -44,7 +44,13 @@ class Replica final : public Standing {
   void carry_on_from(const Pledges& pledges);
 
   // S4. Its process is about to end. It stops, and leaves its pledges with one peer.
-  void take_leave(Now now);
+  // `before_sending` is called if it has found one.
+  void take_leave(Now now, const std::function<void()>& before_sending);
+
+  // S5. Empty unless it is trusted and running. It must be kept before each `advance` that follows
+  // a sync, since rows and reports show only what an `advance` has seen.
+  std::optional<CrashNote> crash_note() const;
+  void recall(CrashNote note);
 
   // A batch shows that its writer's link is overloaded. So that writer is not to blame if nothing
   // comes of its other streams, in any group.

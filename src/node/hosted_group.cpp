@@ -337,9 +337,14 @@ Uptime HostedGroup::on_turn(Now now) {
 }
 
 Uptime HostedGroup::run_parts(Now now) {
-  if (std::exchange(synced_, false)) wake(now);
+  if (std::exchange(synced_, false)) {
+    noted_ = false;
+    wake(now);
+  }
+  keep_crash_note();
   const bool rests = resting(now);
   if (!rests) parts_->replica.advance(now);
+  keep_crash_note();  // It may just have been verified.
   // One that has just been finished stays awake a while, to tell the others.
   if (!may_rest()) rest_.wake(now);
   parts_->moves.on_turn(now);
@@ -354,6 +359,25 @@ Uptime HostedGroup::run_parts(Now now) {
       rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),
   });
+}
+
+// S5
+void HostedGroup::keep_crash_note() {
+  if (noted_ || host_.memory == nullptr) return;
+  const std::optional<protocol::CrashNote> note = parts_->replica.crash_note();
+  if (note) host_.memory->put(group_, storage::wrap(serialize(*note)));
+  noted_ = note.has_value();
+}
+
+Result<protocol::CrashNote> HostedGroup::take_crash_note() {
+  noted_ = false;
+  const Bytes note = host_.memory != nullptr ? host_.memory->take(group_) : Bytes();
+  return deserialize<protocol::CrashNote>(TRY(storage::unwrap(note)));
+}
+
+// With both a farewell and a note, two later incarnations could each be trusted.
+void HostedGroup::take_leave(Now now) {
+  if (parts_) parts_->replica.take_leave(now, [this] { std::ignore = take_crash_note(); });
 }
 
 void HostedGroup::on_failed(const Error& error) {
@@ -396,6 +420,7 @@ void HostedGroup::probe(Now now) {
 
 void HostedGroup::delete_files(Now now) {
   CHECK(dropped_ && !parts_, "only a dropped group is deleted, once its store is closed");
+  std::ignore = take_crash_note();
   phase_ = Phase::closing;
   probe_at_ = now.steady + timing::probe_disk_every;
   const auto result = std::make_shared<Result<>>();
@@ -449,6 +474,7 @@ void HostedGroup::open(Now now) {
   }
   parts_ = std::make_unique<Parts>(host_, group_, std::move(marker), std::move(*history), now);
   parts_->replica.recall_retirement(*retired_in);
+  if (auto note = take_crash_note()) parts_->replica.recall(std::move(*note));
   if (const auto pledges = std::exchange(pledges_, {})) parts_->replica.carry_on_from(*pledges);
   life_ = parts_->replica.state().vote.origin.life;
   phase_ = Phase::running;

@@ -35,6 +35,7 @@ class HostedGroup final : private Store::Listener {
   void on_message(Peer from, Message&& message, Now now);  // Of the other families.
   void on_disconnect(Peer peer, Now now);
   Uptime on_turn(Now now);
+  void take_leave(Now now);
 
   // For the directory's service, which is a writer and an operator as well.
   void overhear(NodeId from, GroupId group, const GroupMessage& message, Now now);
@@ -93,6 +94,8 @@ class HostedGroup final : private Store::Listener {
   void delete_files(Now now);
   void set_aside();
   void open(Now now);
+  Result<protocol::CrashNote> take_crash_note();
+  void keep_crash_note();
   void close();
   void probe(Now now);
   Uptime run_parts(Now now);
@@ -104,6 +107,7 @@ class HostedGroup final : private Store::Listener {
   NotifyingWorkers workers_;
   Rest rest_;
   bool synced_ = false;  // Since the last turn.
+  bool noted_ = false;   // The crash note has all that is synced.
   std::unique_ptr<Parts> parts_;
   Phase phase_ = Phase::closed;
   Error failure_;

@@ -29,9 +29,9 @@ std::string warning_of(const std::vector<std::string>& former_folders) {
 
 Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk, Workers& workers,
                                          std::uint64_t seed, RowKey row_key, Now now,
-                                         const HistoryShape& shape) {
+                                         const HistoryShape& shape, BootMemory* memory) {
   auto node = std::make_unique<Node>(
-      Host{id, network, disk, workers, shape, std::mt19937_64(seed), row_key});
+      Host{id, network, disk, workers, shape, std::mt19937_64(seed), row_key, memory});
   const std::vector<std::string> folders = TRY(disk.list(""));
   for (std::string name : folders) {
     if (name.ends_with(dropped_suffix)) name.resize(name.size() - dropped_suffix.size());
@@ -150,9 +150,7 @@ void Node::on_disconnect(Peer peer, Now now) {
 }
 
 void Node::take_leave(Now now) {
-  for (const auto& [id, group] : schedule_.active()) {
-    if (protocol::Replica* replica = group->replica()) replica->take_leave(now);
-  }
+  for (const auto& [id, group] : schedule_.active()) group->take_leave(now);
 }
 
 Uptime Node::on_turn(Now now) { return schedule_.on_turn(now); }

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/host.h"
+#include "node/boot_memory.h"
 #include "node/schedule.h"
 #include "query/history.h"
 #include "wire/message.h"
@@ -22,13 +23,15 @@ class Node final : public Machine {
     HistoryShape shape;
     std::mt19937_64 random;
     RowKey row_key;
+    BootMemory* memory = nullptr;  // Without it, every crash counts as a reboot.
   };
 
   // Opens the groups on the disk, which blocks. `seed` must differ at each start. Clients can work
   // it out, so `row_key` must not follow from it.
   static Result<std::unique_ptr<Node>> open(NodeId id, Network& network, Disk& disk,
                                             Workers& workers, std::uint64_t seed, RowKey row_key,
-                                            Now now, const HistoryShape& shape = {});
+                                            Now now, const HistoryShape& shape = {},
+                                            BootMemory* memory = nullptr);
   explicit Node(Host host);
   ~Node() override;
 

@@ -16,6 +16,7 @@
 #include "runtime/log.h"
 #include "runtime/node_monitoring.h"
 #include "runtime/scheduling.h"
+#include "runtime/shared_memory.h"
 #include "runtime/timing.h"
 
 namespace freezeframe {
@@ -151,6 +152,8 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   const Descriptor lock = TRY(lock_data_folder(folder, cluster.id, id));
   std::unique_ptr<Disk> disk = TRY(open_disk(folder));
   if (hooks.disk) disk = hooks.disk(std::move(disk));
+  const Result<std::unique_ptr<BootMemory>> memory = open_boot_memory(folder);
+  if (!memory) log_event(Level::warning, "no_crash_notes", {{"why", memory.error().message}});
   const bool in_memory = is_memory_backed(folder);
   const std::unique_ptr<EventLoop> loop =
       TRY(EventLoop::create(cluster, {.role = Role::node,
@@ -165,7 +168,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   }));
   node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
                         {random_seed(), random_seed()}, loop->now(),
-                        {.rewrites_all = hooks.rewrites_all}));
+                        {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr));
   node->set_host(std::move(host));
 
   // Only now, so that peers are refused at once while the log is being checked.

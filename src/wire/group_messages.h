@@ -117,6 +117,29 @@ struct Reprieve {
   Duration length{};
 };
 
+// What a trusted replica's disk had synced when it stopped (S3 to S5).
+struct Pledges {
+  struct Held {
+    StreamId stream{};
+    std::uint64_t count = 0;
+  };
+
+  Term promised;
+  Term accepted;
+  std::vector<Held> held;
+};
+
+// S4. From a replica that stops, to one peer; and from that peer to the replica's next incarnation.
+struct Farewell {
+  Incarnation from{};
+  Incarnation to{};
+  Pledges pledges;
+};
+struct Vouch {
+  Incarnation to{};
+  Pledges pledges;
+};
+
 struct Hello {
   Incarnation incarnation{};
   Term committed;  // The latest term that the sender knows to be committed.
@@ -143,6 +166,8 @@ struct Hello {
   Instant recalled_ceiling = beginning_of_time;  // If it has none: as an earlier process left it.
   bool knows_given_way = false;                  // See `gives_way_across_groups`.
   bool has_left = false;  // R3. It is in no roster, and only offers what it keeps.
+  // S5. From the note of its last incarnation, which crashed. The answer is a Vouch.
+  std::optional<Farewell> crashed;
 };
 
 // Also a replica's ack to a writer.
@@ -199,29 +224,6 @@ struct Report {
 // I3. The sender refuses this incarnation, whose data is of another life.
 struct Disown {
   Incarnation incarnation{};
-};
-
-// What a trusted replica's disk had synced when it stopped (S3, S4).
-struct Pledges {
-  struct Held {
-    StreamId stream{};
-    std::uint64_t count = 0;
-  };
-
-  Term promised;
-  Term accepted;
-  std::vector<Held> held;
-};
-
-// S4. From a replica that stops, to one peer; and from that peer to the replica's next incarnation.
-struct Farewell {
-  Incarnation from{};
-  Incarnation to{};
-  Pledges pledges;
-};
-struct Vouch {
-  Incarnation to{};
-  Pledges pledges;
 };
 
 struct Install {

@@ -166,6 +166,13 @@ class Cluster(Program):
         os.close(handle)
         assert ended, f"node {node} outlived {how.name}"
 
+    def reset(self, node: int) -> None:
+        """As a reset of its machine would, kills it and takes what it kept in memory."""
+        self.kill(node)
+        for owner in Path(f"/dev/shm/freezeframe-notes-{os.geteuid()}").glob("*/data"):
+            if owner.resolve() == self.data_dir(node).resolve():
+                shutil.rmtree(owner.parent)
+
     def wipe(self, node: int) -> None:
         """Kills the node if it is running, and empties its disk."""
         with contextlib.suppress(AssertionError):

@@ -1,6 +1,7 @@
 """Each fault does its harm, lasts a while, and ends. None goes beyond what is promised."""
 
 import contextlib
+import dataclasses
 import os
 import shutil
 import signal
@@ -123,6 +124,30 @@ def roll_back_disk(scene: Scene) -> None:
         scene.lasts(f"{node} is put back from an old copy")
 
 
+def crash_beside_a_dead_node(scene: Scene) -> None:
+    first, second = scene.draw.sample(scene.roster, 2)
+    with dead(scene, [first]):
+        for _ in range(scene.draw.randint(1, 3)):
+            scene.lasts(f"{first} is dead")
+            _kill(scene, [second])
+
+
+def roll_back_beside_a_dead_node(scene: Scene) -> None:
+    """The third misses what the two save. The old disk must not be trusted at any later crash."""
+    first, second, third = scene.draw.sample(scene.roster, 3)
+    on_second = dataclasses.replace(scene, roster=[second])
+    roll_back_disk(on_second)
+    time.sleep(1)
+    with contextlib.ExitStack() as faults:
+        with paused(scene, [third]):
+            scene.lasts(f"{third} is paused")
+            faults.enter_context(dead(scene, [first]))
+            roll_back_disk(on_second)
+        for _ in range(2):
+            scene.lasts(f"{first} is dead")
+            _kill(scene, [second])
+
+
 def _damage(scene: Scene, disk: Path) -> None:
     draw = scene.draw
     files = sorted(path for path in disk.glob("*/**/*") if path.is_file())
@@ -236,11 +261,12 @@ def change_lateness(scene: ClientScene) -> None:
 Fault = Callable[[Scene], None]
 
 # A group survives one of these at a time, so each is followed by a wait for the repair.
-BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
+BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk, roll_back_beside_a_dead_node]
 
 # A group goes on through one of these. Two before it is whole again may make it wait.
 ONE_REPLICA: list[Fault] = [
-    *BAD_DISKS, pause_node, kill_node, leave_replica_behind, cut_off_replica, fill_disk,
+    wipe_disk, roll_back_disk, damage_disk,
+    pause_node, kill_node, leave_replica_behind, cut_off_replica, fill_disk,
     replace_node, retention_faults.keep_more_without_a_replica, clock_faults.step_clock,
     clock_faults.start_node_with_wrong_clock, clock_faults.start_script_on_wrong_machine]
 
@@ -251,6 +277,7 @@ PAIR_IN_OUTAGES: list[Fault] = [
 
 # Only these may stop pictures for longer than a gateway's grace.
 OUTAGES: list[Fault] = [
+    crash_beside_a_dead_node, roll_back_beside_a_dead_node,
     *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
     clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
@@ -309,6 +336,7 @@ def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
         *BAD_DISKS, *CLIENT_FAULTS, *PAIR_IN_OUTAGES, *BACKUPS, pause_node, kill_node, kill_nodes,
         kill_cluster, kill_cluster_as_writers_start, replace_node, rebalance,
+        crash_beside_a_dead_node,
         retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage]
     faults += COLLECTOR_FAULTS if site.collectors else []
     faults += CLOCK_FAULTS if site.steps_clocks(site.nodes[0]) else []
