@@ -28,7 +28,7 @@ Action define(CLI::App& app) {
 }
 
 const Command command(Section::operate, "audit",
-                      "List who changed a name, rate, retention or hold, or forced a recovery",
+                      "List who changed a name, retention, hold, node or credential, and when",
                       "freezeframe audit --dataset live", define);
 
 }  // namespace

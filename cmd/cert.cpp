@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "admin/credential_notes.h"
 #include "command.h"
 #include "runtime/certificates.h"
 #include "runtime/serial_numbers.h"
@@ -74,6 +75,13 @@ void tell_of_unknown_revocations(const ClusterFile& cluster, const std::vector<I
   }
 }
 
+void tell_the_audit(const ClusterFile& cluster) {
+  if (note_credentials(cluster)) return;
+  fmt::print(
+      stderr,
+      "`audit` will list this once `freezeframe cert` has reached the cluster as an admin.\n");
+}
+
 // A name stands for all that have been issued under it so far.
 Result<> revoke(ClusterFile cluster, const std::string& which, bool json) {
   std::vector<Issued> chosen = TRY(list_issued(cluster));
@@ -101,6 +109,7 @@ Result<> revoke(ClusterFile cluster, const std::string& which, bool json) {
   }
   TRY(write_cluster_file(cluster));
   print(cluster, chosen, json);
+  tell_the_audit(cluster);
   fmt::print(stderr, "Now copy {} to every machine.\n", cluster.path.native());
   return {};
 }
@@ -143,6 +152,7 @@ Result<> cert(CertOptions& options) {
   } else {
     for (const std::filesystem::path& file : written) fmt::print("{}\n", file.native());
   }
+  tell_the_audit(cluster);
   return {};
 }
 

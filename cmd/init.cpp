@@ -1,6 +1,8 @@
 #include <nlohmann/json.hpp>
 
+#include "admin/credential_notes.h"
 #include "admin/holdup.h"
+#include "admin/spread_report.h"
 #include "command.h"
 #include "runtime/certificates.h"
 #include "runtime/host_list.h"
@@ -36,6 +38,19 @@ void report(const ClusterFile& cluster, bool json) {
         {{"id", number_of(node.id)}, {"address", node.address.text()}, {"rack", node.rack}});
   }
   fmt::print("{}", json ? json_line(whole) : table.take());
+}
+
+// See docs/sizing.md.
+void say_what_it_can_take(const ClusterFile& cluster) {
+  constexpr double millions_on_small_nodes = 0.4;
+  constexpr double millions_on_large_nodes = 2;
+  const auto groups = static_cast<double>(std::size_t{cluster.nodes.size() / replicas_per_group});
+  fmt::print(stderr,
+             "With no spares, {} nodes suit {:g} million records a second, or {:g} million with "
+             "large, quick disks.\nA node needs two cores. To run more on a big machine, list it "
+             "several times.\n",
+             cluster.nodes.size(), groups * millions_on_small_nodes,
+             groups * millions_on_large_nodes);
 }
 
 void say_what_comes_next(const ClusterFile& cluster, const InitOptions& options) {
@@ -108,16 +123,22 @@ Result<ClusterFile> write_files(const InitOptions& options) {
 
 Result<> init(const InitOptions& options) {
   const ClusterFile cluster = TRY(write_files(options));
+  Survival survival;
   if (options.create) {
     const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, {.role = Role::admin}));
     admin->set_patience(30s);
     TRY(admin->bootstrap((cluster.nodes.size() - options.spares) / replicas_per_group));
-    TRY(check_nothing_is_lost(TRY(take_survey(*admin))));
+    const Survey survey = TRY(take_survey(*admin));
+    TRY(check_nothing_is_lost(survey));
+    survival = survival_in(survey);
+    std::ignore = note_credentials(cluster);  // The next `cert` makes up for a failure.
   }
   report(cluster, options.json);
   if (options.create) {
-    fmt::print(stderr, "The cluster is ready, with the dataset `live`.\n");
+    fmt::print(stderr, "The cluster is ready, with the dataset `live`.\n{}.\n",
+               describe_survival(survival));
   } else {
+    say_what_it_can_take(cluster);
     say_what_comes_next(cluster, options);
   }
   return {};
@@ -125,7 +146,8 @@ Result<> init(const InitOptions& options) {
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<InitOptions>();
-  app.add_option("HOSTS", options->hosts, "A file with a line \"HOST[:PORT] [RACK]\" for each node")
+  app.add_option("HOSTS", options->hosts,
+                 "A file with a line \"HOST[:PORT] [[SITE/]RACK]\" for each node")
       ->type_name("")
       ->required();
   app.add_option("--cluster", options->cluster, "The file to write or add to [cluster.toml]")

@@ -1,3 +1,5 @@
+#include "admin/draining.h"
+#include "admin/holdup.h"
 #include "directory/placement.h"
 #include "freezeframe/reader.h"
 #include "operator.h"
@@ -14,11 +16,12 @@ struct Options {
   OperatorOptions common;
   std::string dataset;
   unsigned add_groups = 0;
+  unsigned remove_groups = 0;
   bool dry_run = false;
 };
 
 void print(const Options& options, const Dataset& before,
-           const std::vector<MoveSensors::Move>& moves) {
+           const std::vector<MoveSensors::Move>& moves, const std::set<NodeId>& freed) {
   std::map<GroupId, std::uint64_t> old_loads = before.loads;
   std::map<GroupId, std::uint64_t> new_loads = before.loads;
   Json moved = Json::array();
@@ -35,11 +38,16 @@ void print(const Options& options, const Dataset& before,
         {std::to_string(raw(id)), std::to_string(old_loads[id]), std::to_string(new_loads[id])});
     groups.push_back({{"id", id}, {"rate_before", old_loads[id]}, {"rate", new_loads[id]}});
   }
-  const std::string summary =
-      moves.empty() ? "The load is as even as it can usefully be."
-                    : fmt::format("{} {} sensors. History stays where it is.",
-                                  options.dry_run ? "Would move" : "Moving", moves.size());
-  options.common.print({{"groups", groups}, {"moves", moved}},
+  std::string summary = moves.empty()
+                            ? "The load is as even as it can usefully be."
+                            : fmt::format("{} {} sensors. History stays where it is.",
+                                          options.dry_run ? "Would move" : "Moving", moves.size());
+  if (!freed.empty()) {
+    summary += fmt::format("\nNo replica {} left on {}, which can be switched off.",
+                           options.dry_run ? "would be" : "is",
+                           describe_nodes({freed.begin(), freed.end()}));
+  }
+  options.common.print({{"groups", groups}, {"moves", moved}, {"freed", freed}},
                        fmt::format("{}{}\n", table.take(), summary));
 }
 
@@ -66,13 +74,26 @@ Result<> run(const Options& options) {
   for (unsigned i = 0; i < options.add_groups; ++i) {
     fmt::print(stderr, "Added {}.\n", describe_group(TRY(admin->add_group(options.dataset))));
   }
-  const CatalogPtr catalog = TRY(fetch_catalog(*admin));
-  Dataset dataset = *TRY(catalog->dataset(options.dataset));
+  if (options.remove_groups > 0 && !options.dry_run)
+    TRY(remove_groups(*admin, options.dataset, options.remove_groups));
+  Catalog catalog = *TRY(fetch_catalog(*admin));
+  Dataset dataset = *TRY(catalog.dataset(options.dataset));
+  if (options.dry_run)
+    catalog =
+        without_groups(catalog, TRY(groups_to_remove(catalog, dataset, options.remove_groups)));
   if (!dataset.archive)
     dataset = directory::with_rates(dataset, TRY(measure_rates(options, dataset)));
-  const std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(*catalog, dataset));
+  const std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(catalog, dataset));
   if (!options.dry_run) TRY(admin->move_sensors(options.dataset, moves));
-  print(options, dataset, moves);
+  // This also completes a removal that was interrupted.
+  const std::set<NodeId> freed = nodes_to_free(catalog, dataset);
+  if (!freed.empty() && !options.dry_run) {
+    TRY(begin_drain(*admin, freed));
+    TRY(await_drain(*admin, freed,
+                    [](const std::string& line) { fmt::print(stderr, "{}\n", line); }));
+    TRY(undo_drain(*admin, freed));
+  }
+  print(options, dataset, moves, freed);
   return {};
 }
 
@@ -83,6 +104,10 @@ Action define(CLI::App& app) {
   CLI::Option* add =
       app.add_option("--add-groups", options->add_groups, "First form this many groups from spares")
           ->type_name("N");
+  app.add_option("--remove-groups", options->remove_groups,
+                 "Move all sensors out of this many groups, and free their nodes")
+      ->type_name("N")
+      ->excludes(add);
   app.add_flag("--dry-run", options->dry_run, "Only say what would move")->excludes(add);
   return [options] { return run(*options); };
 }

@@ -4,6 +4,7 @@
 
 #include "admin/holdup.h"
 #include "admin/lost_sensors.h"
+#include "admin/stand_ins.h"
 #include "operator.h"
 
 namespace freezeframe {
@@ -23,6 +24,11 @@ constexpr const char* risk =
     "stopped, saved records may be lost, and pictures already given out may change.\n"
     "Bringing the missing replicas back risks nothing.\n";
 
+constexpr const char* risk_of_one =
+    "Where only one replica is left, other nodes take the places of the missing two. Make sure\n"
+    "that those are really down: if they are only cut off, they are still saving records, and all\n"
+    "of those will be given up.\n";
+
 struct Options {
   OperatorOptions common;
   bool trust_disks = false;
@@ -30,36 +36,55 @@ struct Options {
 };
 
 struct Waits {
-  std::map<GroupId, Nodes> helped;  // With the replicas that answer.
+  std::map<GroupId, Nodes> helped;  // With the replicas that answer, and any stand-ins.
+  std::map<GroupId, StandIns> stand_ins;
   std::vector<Holdup> all;
 };
 
 Result<Waits> find_waits(Admin& admin) {
   const Survey survey = TRY(take_survey(admin));
-  Waits waits;
+  Waits waits{.stand_ins = choose_stand_ins(survey)};
   for (const auto& [id, group] : survey.catalog->groups) {
     const GroupStatus& status = survey.status.at(id);
     if (!lacks_majority(group, status) && !waits_on_a_split(group, status)) continue;
     if (std::optional<Holdup> holdup = holdup_of(survey, group)) waits.all.push_back(*holdup);
-    if (!trusting_disks_would_help(group, status)) continue;
+    if (!trusting_disks_would_help(group, status) && !waits.stand_ins.contains(id)) continue;
     for (const auto& [node, replica] : status) waits.helped[id].push_back(node);
+  }
+  for (const auto& [id, stand_ins] : waits.stand_ins) {
+    for (const Amend::Replace& each : stand_ins) {
+      if (!contains(waits.helped[id], each.joining)) waits.helped[id].push_back(each.joining);
+    }
   }
   return waits;
 }
 
 Result<> get_consent(const Options& options, const Waits& waits) {
   for (const Holdup& holdup : waits.all) fmt::print(stderr, "{}.\n", printable(holdup.why));
-  fmt::print(stderr, "\n{}\n", risk);
+  fmt::print(stderr, "\n{}{}\n", risk, waits.stand_ins.empty() ? "" : risk_of_one);
   if (!options.trust_disks) return fail(ErrorCode::unsafe, "give --trust-disks to take that risk");
   if (options.yes || isatty(STDIN_FILENO) == 0) return {};
   if (answers_yes("Take that risk?")) return {};
   return fail(ErrorCode::unsafe, "nothing was done");
 }
 
-Result<> trust(Admin& admin, std::map<GroupId, Nodes> waiting) {
+ClusterStatus ask_for_trust(Admin& admin, std::map<GroupId, Nodes> waiting, const Waits& waits) {
+  ClusterStatus answers;
+  for (const auto& [id, stand_ins] : waits.stand_ins) {
+    if (const auto group = waiting.extract(id)) {
+      answers.merge(admin.ask_replicas({{id, group.mapped()}},
+                                       Amend{.trust_disks = true, .stand_ins = stand_ins},
+                                       timing::answer_wait));
+    }
+  }
+  answers.merge(admin.ask_replicas(waiting, Amend{.trust_disks = true}, timing::answer_wait));
+  return answers;
+}
+
+Result<> trust(Admin& admin, const Waits& waits) {
+  std::map<GroupId, Nodes> waiting = waits.helped;
   for (int round = 0; round < rounds_max; ++round) {
-    for (const auto& [id, status] :
-         admin.ask_replicas(waiting, Amend{.trust_disks = true}, timing::answer_wait)) {
+    for (const auto& [id, status] : ask_for_trust(admin, waiting, waits)) {
       const auto verified = [](const auto& each) { return is_verified(each.second); };
       if (std::ranges::count_if(status, verified) >= 2 && !has_open_split(status))
         waiting.erase(id);
@@ -74,11 +99,12 @@ Result<> trust(Admin& admin, std::map<GroupId, Nodes> waiting) {
 }
 
 // The audit hears of it first, unless the directory itself has to be recovered.
-Result<> trust_and_note(Admin& admin, const std::map<GroupId, Nodes>& waiting) {
+Result<> trust_and_note(Admin& admin, const Waits& waits) {
+  const std::map<GroupId, Nodes>& waiting = waits.helped;
   NoteRecovery note;
   for (const auto& [id, nodes] : waiting) note.groups.push_back(id);
   const bool noted = !waiting.contains(directory_group) && admin.change(note);
-  Result<> trusted = trust(admin, waiting);
+  Result<> trusted = trust(admin, waits);
   if (const Result<> late = noted ? Result<>() : admin.change(note); !late) {
     fmt::print(stderr, "`audit` may not show this recovery: {}\n", late.error().message);
   }
@@ -111,7 +137,7 @@ Result<> run(const Options& options) {
   // While the directory itself waits, the other groups are unknown, so they take a second pass.
   for (int pass = 0; pass < 2 && !waits.helped.empty(); ++pass) {
     TRY(get_consent(options, waits));
-    TRY(trust_and_note(*admin, waits.helped));
+    TRY(trust_and_note(*admin, waits));
     for (const auto& [id, nodes] : waits.helped) {
       recovered.push_back(id == directory_group ? Json("directory") : Json(id));
       text += fmt::format("Recovered {} on {}.\n", describe_group(id), describe_nodes(nodes));

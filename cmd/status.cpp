@@ -37,12 +37,14 @@ std::string describe_frontier(const Diagnosis& diagnosis) {
 
 std::vector<std::string> row_of(const GroupDiagnosis& group) {
   const bool directory = group.id == directory_group;
+  const std::string sensors =
+      group.removed && group.sensors == 0 ? "removed" : std::to_string(group.sensors);
   return {
       directory ? "directory" : std::to_string(raw(group.id)),
       group.epoch ? fmt::format("{}.{}", group.epoch->term.counter, group.epoch->view.number) : "-",
       list_of(group.members),
       list_of(group.learners),
-      directory ? "-" : std::to_string(group.sensors),
+      directory ? "-" : sensors,
       group.lag ? describe_duration(*group.lag) : "-"};
 }
 
@@ -90,7 +92,7 @@ std::string describe_rejections(const std::vector<Rejections>& all, bool in_full
 }
 
 std::string describe(const Diagnosis& diagnosis, bool all) {
-  std::string text = describe_frontier(diagnosis);
+  std::string text = describe_frontier(diagnosis) + describe_survival(diagnosis.survival) + ".\n";
   for (const std::string& warning : diagnosis.warnings) {
     text += fmt::format("Warning: {}.\n", printable(warning));
   }

@@ -159,8 +159,9 @@ class Stage {
       cluster_.cancel(the_group, node(line));
     } else if (verb == "trust-disks") {
       const Term term = checker().latest().term;
-      cluster_.amend(the_group, {.trust_disks = true},
-                     [term](const Config& config) { return config.term > term; });
+      Amend amend{.trust_disks = true};
+      while (!line.empty()) amend.stand_ins.push_back({node(line), node(line)});
+      cluster_.amend(the_group, amend, [term](const Config& config) { return config.term > term; });
     } else if (verb == "status") {
       cluster_.watch_status(the_group,
                             [this, at = world_.now()] { return checker().stable() >= at; });
@@ -200,6 +201,17 @@ class Stage {
       target.job_time_max = line.duration(line.word());
     } else if (verb == "overload") {
       target.time_per_batch = line.duration(line.word());
+    } else if (verb == "far") {
+      cluster_.fabric().weather.far[&target] = line.duration(line.word());
+    } else if (verb == "own-site") {
+      const auto label = [&target] {
+        dynamic_cast<Node&>(*target.machine()).set_site(target.name());
+      };
+      label();
+      target.on_start = [label, check = target.on_start] {
+        check();
+        label();
+      };
     } else if (verb == "clock") {
       target.clock_error = line.duration(line.word());
     } else {
@@ -275,7 +287,9 @@ class Stage {
     if (what == "new-term") {
       return [this, term = checker().latest().term] { return checker().latest().term > term; };
     }
-
+    if (what == "new-epoch") {
+      return [this, epoch = checker().epoch()] { return checker().epoch() != epoch; };
+    }
     if (what == "roster") {
       return [this, names = line.word()] { return show(checker().latest().replicas()) == names; };
     }

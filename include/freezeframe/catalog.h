@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -298,6 +299,7 @@ struct Group {
       death,   // The replica that leaves has stayed dead. Up to 0.6.0, any cause.
       asked,   // An operator wants its node emptied.
       spread,  // The copies are to be further apart, or a node that was doubled up is relieved.
+      drain,   // Its node is drained.
     };
 
     NodeId leaving{};
@@ -312,6 +314,7 @@ struct Group {
   std::vector<NodeId> roster;     // In position order.
   std::uint64_t roster_term = 0;  // The group's term from which `roster` was taken.
   std::optional<Replacement> replacement;
+  bool removed = false;  // It takes no sensor any more, and only keeps its history.
 };
 
 struct Catalog {
@@ -327,7 +330,9 @@ struct Catalog {
   std::uint64_t restoring = 0;  // Names a restore that has not ended. Nothing is whole meanwhile.
   Life life{};
   std::map<GroupId, Life> dropped_lives;
-  std::map<NodeId, std::string> hosts;  // The machine of each node, where it is known.
+  std::map<NodeId, std::string> hosts;      // The machine of each node, where it is known.
+  std::set<NodeId> drained;                 // Their replicas move away, and they are given none.
+  std::map<std::string, bool> credentials;  // By serial number: whether it was revoked.
 
   std::string_view host_of(NodeId node) const;  // Empty if it is unknown.
 

@@ -78,6 +78,13 @@ groups:
             Copies of {{ $value }} groups share a {{ $labels.shared }}.
             The nodes that are further apart are {{ $labels.better_nodes }}.
 
+      - alert: FreezeframeSurvivesLess
+        expr: max(freezeframe_survives_at_best - freezeframe_survives) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster would survive less than its layout allows.
+
       - alert: FreezeframeReplicaFailed
         expr: freezeframe_replica_state{state="failed"} == 1
         for: 1m

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/directory_client.h"
+#include "directory/draining.h"
 #include "directory/placement.h"
 #include "directory/topology.h"
 
@@ -78,10 +79,12 @@ CatalogChanges::Request CatalogChanges::next_request(const Catalog& catalog) {
   if (catalog.racks.empty()) {
     PutNodes put;
     const bool placed = random_.one_in(2);
-    const std::uint64_t racks = 1 + random_.below(3);
+    const std::uint64_t racks = 1 + random_.below(4);
+    const std::uint64_t sites = 1 + random_.below(3);
     for (const NodeId node : ids_of(cluster_.nodes())) {
       const std::uint64_t host = placed ? random_.below(5) : 0;
-      put.nodes.push_back({node, std::to_string(host % racks), std::to_string(host)});
+      put.nodes.push_back(
+          {node, fmt::format("{}/{}", host % racks % sites, host % racks), std::to_string(host)});
     }
     return {put};
   }
@@ -89,6 +92,11 @@ CatalogChanges::Request CatalogChanges::next_request(const Catalog& catalog) {
   if (catalog.datasets.empty()) return {CreateDataset{"live", false, {}, {draw_roster()}}};
   if (growing_ && catalog.groups.size() < groups_max && random_.one_in(30))
     return {AddGroup{"live", draw_roster()}};
+  if (growing_ && random_.one_in(10)) {
+    const auto& [node, rack] = random_.pick(catalog.racks);
+    return {PutNodes{{{node, rack, {}, !catalog.drained.contains(node)}}}};
+  }
+  if (growing_ && random_.one_in(30)) return {RemoveGroup{random_.pick(catalog.groups).first}};
 
   const std::string name = fmt::format("request-{}", ++requests_);
   if (random_.one_in(8)) return {AddHold{"live", start_of_run, start_of_run + 1ms, name}, name};
@@ -140,10 +148,15 @@ std::string CatalogChanges::unsettled() const {
         !std::ranges::equal(group.roster, cluster_.checker(id).latest().replicas())) {
       return fmt::format("group {} to be as the catalogue says", raw(id));
     }
-    if (may_be_spread(group)) return fmt::format("group {} to be spread", raw(id));
     const auto can_join = [&](NodeId node) {
       return !stopped(node) && std::ranges::count(group.roster, node) == 0;
     };
+    if (!directory::is_on_a_drained_node(latest_, group)) {
+      if (may_be_spread(group)) return fmt::format("group {} to be spread", raw(id));
+    } else if (std::ranges::none_of(group.roster, stopped) &&
+               std::ranges::any_of(directory::nodes_of(latest_), can_join)) {
+      return fmt::format("group {} to leave its drained node", raw(id));
+    }
     if (std::ranges::any_of(group.roster, stopped) &&
         std::ranges::any_of(directory::spares_of(latest_), can_join)) {
       return fmt::format("a spare to join group {}", raw(id));

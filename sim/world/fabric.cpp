@@ -73,6 +73,9 @@ void Fabric::launch(const Packet& packet) {
   Random& random = world_.random();
   Instant arrival = world_.now() + random.between(10us, weather.delay_max);
   if (packet.from->node() && packet.to->node()) arrival += weather.between_nodes;
+  for (const Process* end : {packet.from, packet.to}) {
+    if (const auto far = weather.far.find(end); far != weather.far.end()) arrival += far->second;
+  }
   if (weather.in_order) {
     Instant& last = last_arrival_[{packet.from, packet.to}];
     const Duration cost = packet.to->time_per_batch;

@@ -16,8 +16,9 @@ class Fabric {
     bool in_order = true;
     std::uint64_t loss_odds = 0;
     std::uint64_t repeat_odds = 0;
-    std::uint64_t stray_odds = 0;  // Of arriving up to half a second late.
-    Duration between_nodes{};      // On top of any other delay.
+    std::uint64_t stray_odds = 0;            // Of arriving up to half a second late.
+    Duration between_nodes{};                // On top of any other delay.
+    std::map<const Process*, Duration> far;  // Added to each message to or from these.
   };
 
   // Drops the messages that match, or holds them until it is lifted. An empty field matches all.

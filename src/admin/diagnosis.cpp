@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/clock_report.h"
+#include "admin/draining.h"
 #include "admin/sensor_listing.h"
 #include "admin/timing.h"
 #include "base/fail.h"
@@ -25,7 +26,8 @@ GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   GroupDiagnosis diagnosis{.id = group.id,
                            .frontier = frontier_of(status),
                            .holdup = holdup_of(survey, group),
-                           .replacement = group.replacement};
+                           .replacement = group.replacement,
+                           .removed = group.removed};
   Nodes roster(group.roster.begin(), group.roster.end());
   if (const ReplicaStatus* best = best_informed(status)) {
     diagnosis.epoch = {best->config->term, best->view};
@@ -122,7 +124,11 @@ std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::strin
   }
   std::vector<NodeDiagnosis> nodes;
   nodes.reserve(by_id.size());
-  for (auto& [id, diagnosis] : by_id) nodes.push_back(std::move(diagnosis));
+  for (auto& [id, diagnosis] : by_id) {
+    diagnosis.drained = survey.catalog->drained.contains(id);
+    if (diagnosis.drained && diagnosis.state == unplaced) diagnosis.state = "drained";
+    nodes.push_back(std::move(diagnosis));
+  }
   forecast_disks(nodes, growth);
   return nodes;
 }
@@ -188,7 +194,7 @@ void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
   Nodes down;
   Nodes down_and_empty;
   for (const NodeDiagnosis& node : diagnosis.nodes) {
-    if (node.state != "down") continue;
+    if (node.state != "down" || (node.drained && !holders.contains(node.id))) continue;
     (holders.contains(node.id) || !survey.has_writer ? down : down_and_empty).push_back(node.id);
   }
   if (!down.empty()) {
@@ -199,6 +205,15 @@ void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
     diagnosis.warnings.push_back(
         fmt::format("no answer from {}; no replica is there", describe_nodes(down_and_empty)));
   }
+}
+
+void warn_of_drains(const Survey& survey, Diagnosis& diagnosis) {
+  const std::size_t left = count_groups_on(*survey.catalog, survey.catalog->drained);
+  if (left == 0) return;
+  const Result<> possible = check_can_drain(survey);
+  diagnosis.warnings.push_back(possible
+                                   ? fmt::format("groups left to move off drained nodes: {}", left)
+                                   : "a drain waits: " + possible.error().message);
 }
 
 // It looks like a spare, but would never be used.
@@ -325,6 +340,12 @@ std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const Grou
     if (group.sensors > 0) lag = std::max(lag, std::optional(group.lag.value_or(24h)));
   }
   if (last.sensors > 0 || !lag || *lag + lag_allowed >= diagnosis.lateness) return std::nullopt;
+  if (last.removed) {
+    return Holdup{
+        .group = last.id,
+        .kind = Holdup::Kind::empty,
+        .why = fmt::format("{} was removed, and waits out the lateness", describe_group(last.id))};
+  }
   return Holdup{.group = last.id,
                 .kind = Holdup::Kind::empty,
                 .why = fmt::format("{} has no sensors, so it waits out the lateness. Move one "
@@ -380,11 +401,13 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
         "the directory is down: running gateways and readers go on, but the catalogue cannot "
         "change");
   }
+  diagnosis.survival = survival_in(survey);
   diagnosis.crowded = crowded_groups(survey);
   std::ranges::move(warnings_of(diagnosis.crowded), std::back_inserter(diagnosis.warnings));
   warn_of_groups(survey, diagnosis);
   warn_of_missing_replicas(survey, diagnosis);
   warn_of_silent_nodes(survey, diagnosis);
+  warn_of_drains(survey, diagnosis);
   warn_of_strange_nodes(survey, diagnosis);
   warn_of_filling_disks(diagnosis);
   warn_of_processes(survey, diagnosis);

@@ -17,17 +17,20 @@ struct GroupDiagnosis {
   std::optional<Duration> lag;  // Of a live group.
   std::optional<Holdup> holdup;
   std::optional<Group::Replacement> replacement;
+  bool removed = false;
   std::size_t sensors = 0;
 };
 
 struct NodeDiagnosis {
   NodeId id{};
   Survey::Machine machine;
-  // "member", "learner", "joining", "recovering", "failed", "full", "spare", "unknown" or "down".
+  // "member", "learner", "joining", "recovering", "failed", "full", "spare", "drained", "unknown"
+  // or "down".
   std::string_view state;
   std::uint64_t stored_bytes = 0;
   std::optional<std::uint64_t> free_bytes;
   std::optional<Duration> full_in;  // Empty if the disk is not expected to fill.
+  bool drained = false;             // Its state says so only once it is empty.
 };
 
 struct Rejections {
@@ -58,6 +61,7 @@ struct Diagnosis {
   std::vector<TrackedClock> worst_clocks;  // A few of those, the furthest off first.
   std::vector<std::string> warnings;
   std::vector<CrowdedGroup> crowded;  // Of every dataset, and the directory.
+  Survival survival;
 };
 
 // Fails if the directory is up and has no such dataset.

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/diagnosis.h"
+#include "directory/survival.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -55,6 +56,7 @@ Json group_json(const GroupDiagnosis& group) {
           {"view", epoch.view.number},
           {"lag_ms", count_json<std::milli>(group.lag)},
           {"sensors", group.sensors},
+          {"removed", group.removed},
           {"held_by", holdup_json(group.holdup)},
           {"replacing", replacing}};
 }
@@ -74,6 +76,7 @@ Json node_json(const NodeDiagnosis& node) {
           {"address", node.machine.address},
           {"state", node.state},
           {"rack", node.machine.rack},
+          {"drained", node.drained},
           {"stored_bytes", node.stored_bytes},
           {"free_bytes", or_null(node.free_bytes)},
           {"full_in_s", count_json<std::ratio<1>>(node.full_in)},
@@ -134,6 +137,8 @@ Json to_json(const Diagnosis& diagnosis) {
            {{"tracked", diagnosis.clocks_tracked},
             {"worst", list_json(diagnosis.worst_clocks, clock_json)}}},
           {"datasets", diagnosis.datasets},
+          {"survives", directory::name_of(diagnosis.survival.now)},
+          {"survives_at_best", directory::name_of(diagnosis.survival.at_best)},
           {"crowded", list_json(diagnosis.crowded, crowded_json)},
           {"warnings", diagnosis.warnings},
           {"collectors", collectors_json(diagnosis.collectors)}};

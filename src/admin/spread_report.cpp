@@ -6,6 +6,7 @@
 
 #include "admin/holdup.h"
 #include "directory/spreading.h"
+#include "directory/survival.h"
 
 namespace freezeframe {
 namespace {
@@ -15,22 +16,12 @@ using directory::SpreadPlanner;
 
 constexpr std::size_t warnings_max = 4;
 
-// A catalogue that only 0.6.0 has written has no hosts, and one that cannot be had has no nodes.
-Catalog with_places(const Survey& survey) {
-  Catalog catalog = *survey.catalog;
-  const bool has_nodes = !catalog.racks.empty();
-  for (const auto& [id, machine] : survey.nodes) {
-    if (!has_nodes) catalog.racks[id] = machine.rack;
-    catalog.hosts.try_emplace(id, machine.facts ? machine.facts->host : machine.host);
-  }
-  return catalog;
-}
-
 template <class Test>
 std::set<NodeId> nodes_where(const Survey& survey, const Catalog& catalog, Test test) {
   std::set<NodeId> nodes;
   for (const auto& [id, machine] : survey.nodes) {
-    if (catalog.racks.contains(id) && test(machine)) nodes.insert(id);
+    if (catalog.racks.contains(id) && !catalog.drained.contains(id) && test(machine))
+      nodes.insert(id);
   }
   return nodes;
 }
@@ -85,6 +76,40 @@ class Remedies {
 
 }  // namespace
 
+// A catalogue that only 0.6.0 has written has no hosts, and one that cannot be had has no nodes.
+Catalog with_places(const Survey& survey) {
+  Catalog catalog = *survey.catalog;
+  const bool has_nodes = !catalog.racks.empty();
+  for (const auto& [id, machine] : survey.nodes) {
+    if (!has_nodes) catalog.racks[id] = machine.rack;
+    catalog.hosts.try_emplace(id, machine.facts ? machine.facts->host : machine.host);
+  }
+  return catalog;
+}
+
+Survival survival_in(const Survey& survey) {
+  Catalog catalog = with_places(survey);
+  for (auto& [node, rack] : catalog.racks) {
+    // It was listed with no rack, under a name that the catalogue does not have.
+    if (survey.nodes.contains(node) && rack == survey.nodes.at(node).host) rack.clear();
+  }
+  return directory::survival_of(catalog, [&](const Group& group, NodeId node) {
+    return directory::is_working(survey.status.at(group.id), node);
+  });
+}
+
+std::string describe_survival(const Survival& survival) {
+  std::string text =
+      survival.now == Loss::nothing
+          ? fmt::format("One more failure could stop {}", describe_group(survival.weakest))
+          : fmt::format("The cluster survives the loss of any one {}",
+                        directory::name_of(survival.now));
+  if (survival.now < survival.at_best)
+    text += fmt::format(", though the layout allows for losing a {}",
+                        directory::name_of(survival.at_best));
+  return text;
+}
+
 std::vector<CrowdedGroup> crowded_groups(const Survey& survey) {
   const Catalog catalog = with_places(survey);
   const directory::Topology topology(catalog);
@@ -104,14 +129,15 @@ std::vector<std::string> warnings_of(const std::vector<CrowdedGroup>& crowded) {
   std::vector<std::string> warnings;
   for (const auto& [group, dataset, crowd, remedy] : crowded) {
     if (warnings.size() == warnings_max) {
-      warnings.push_back(
-          fmt::format("{} groups in all have copies that share a host or a rack", crowded.size()));
+      warnings.push_back(fmt::format(
+          "{} groups in all have copies that share a host, a rack or a site", crowded.size()));
       break;
     }
-    warnings.push_back(fmt::format("{} has {} copies {} '{}', on {}. {}", describe_group(group),
+    warnings.push_back(fmt::format("{} has {} copies {} {} '{}', on {}. {}", describe_group(group),
                                    crowd.nodes.size() == 2 ? "two" : "all three",
-                                   crowd.domain == directory::Domain::host ? "on host" : "in rack",
-                                   crowd.name, describe_nodes(crowd.nodes), remedy));
+                                   crowd.domain == directory::Domain::host ? "on" : "in",
+                                   name_of(crowd.domain), crowd.name, describe_nodes(crowd.nodes),
+                                   remedy));
   }
   return warnings;
 }

@@ -13,6 +13,12 @@ struct CrowdedGroup {
   std::string remedy;
 };
 
+// The catalogue, with what the survey adds of the nodes' places.
+Catalog with_places(const Survey& survey);
+
+Survival survival_in(const Survey& survey);
+std::string describe_survival(const Survival& survival);
+
 // Those that share a host come first.
 std::vector<CrowdedGroup> crowded_groups(const Survey& survey);
 

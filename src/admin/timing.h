@@ -44,4 +44,13 @@ constexpr Duration retry_copy_after = 10 * poll_pause;
 // A replica keeps its base still for a while after giving it. The rest of that is for its log.
 constexpr Duration base_stays_fresh = storage::timing::pin_time * 3 / 10;
 
+// --- credential_notes.cpp
+
+// `cert` must work while no node runs.
+constexpr Duration note_credentials_within = 1s;
+
+// --- draining.cpp
+
+constexpr Duration look_at_a_drain_every = 50ms;
+
 }  // namespace freezeframe::timing

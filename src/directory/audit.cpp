@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "directory/health.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -23,6 +24,20 @@ std::string text_of(const Installation& installation) {
 
 std::string text_of(double rate) { return rate == 0 ? "none" : fmt::format("{}", rate); }
 
+std::string text_of(const std::vector<NodeId>& roster) {
+  std::string text = "nodes";
+  for (const NodeId node : roster) text += fmt::format(" {}", raw(node));
+  return text;
+}
+
+std::string text_of(const std::optional<Group::Replacement>& replacement) {
+  if (!replacement) return {};
+  constexpr std::array causes{"dead", "asked for", "to spread the copies", "drained"};
+  const std::size_t cause = raw(replacement->cause);
+  return fmt::format("node {} by node {} ({})", raw(replacement->leaving),
+                     raw(replacement->joining), cause < causes.size() ? causes.at(cause) : "?");
+}
+
 class Auditor {
  public:
   explicit Auditor(AuditWords show) : show_(show) {}
@@ -32,10 +47,13 @@ class Auditor {
     for (const GroupId id : entry.recovered) {
       const Group* group = catalog_.find(id);
       made_.dataset = group != nullptr ? group->dataset : "";
-      made_.subject = id == directory_group ? "the directory" : fmt::format("group {}", raw(id));
+      made_.subject = describe_group(id);
       add("recovery", "", "forced, by trusting its disks");
     }
+    for (const NoteCredentials::Credential& each : entry.credentials) note(each);
     for (Edit& edit : entry.edits) {
+      if (const auto* put = std::get_if<PutNodes>(&edit)) note(*put);
+      if (const auto* put = std::get_if<PutGroup>(&edit)) note(put->group);
       if (const auto* put = std::get_if<PutDataset>(&edit)) note(put->head);
       if (const auto* put = std::get_if<PutSensor>(&edit)) note(*put);
       if (const auto* set = std::get_if<SetRestoring>(&edit)) {
@@ -67,6 +85,36 @@ class Auditor {
     event.what = std::move(what);
     event.before = std::move(before);
     event.after = std::move(after);
+  }
+
+  // These three concern the cluster's machines and users, and no dataset's answers.
+  void note(const NoteCredentials::Credential& credential) {
+    made_.dataset.clear();
+    made_.subject = credential.name;
+    add("credential", "",
+        fmt::format("{} as {}, serial {}", credential.revoked ? "revoked" : "issued",
+                    credential.role, credential.serial));
+  }
+
+  void note(const PutNodes& put) {
+    made_.dataset.clear();
+    const auto state = [](bool drained) { return drained ? "drained" : "in service"; };
+    for (const PutNodes::Node& node : put.nodes) {
+      made_.subject = fmt::format("node {}", raw(node.id));
+      if (node.drained)
+        add("drain", state(catalog_.drained.contains(node.id)), state(*node.drained));
+    }
+  }
+
+  void note(const Group& group) {
+    const Group* old = catalog_.find(group.id);
+    if (old == nullptr) return;
+    made_.dataset.clear();
+    made_.subject = describe_group(group.id);
+    if (group.removed && !old->removed) add("group", "", "removed from " + group.dataset);
+    add("roster", text_of(old->roster), text_of(group.roster));
+    if (old->roster == group.roster)
+      add("replacement", text_of(old->replacement), text_of(group.replacement));
   }
 
   void note(const PutSensor& put) {

@@ -78,6 +78,11 @@ Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
 }
 
 Result<> check_node(const Catalog& catalog, NodeId node) {
+  if (catalog.drained.contains(node)) {
+    return fail(ErrorCode::unsafe,
+                "node {0} is drained, and takes no replica until `freezeframe drain --undo {0}`",
+                raw(node));
+  }
   if (catalog.racks.contains(node)) return {};
   return fail(ErrorCode::not_found, "the cluster has no node {}", raw(node));
 }
@@ -101,9 +106,13 @@ Result<Group> new_group(const Catalog& catalog, const std::string& dataset, cons
 
 Result<Edits> edits_for(const Catalog& catalog, const PutNodes& change) {
   PutNodes news;
+  std::set<NodeId> left = nodes_of(catalog);
   for (const PutNodes::Node& node : change.nodes) {
     if (!node.rack.empty()) TRY(check_text("a rack's name", node.rack));
     if (!node.host.empty()) TRY(check_text("a host's name", node.host));
+    if (node.drained == true && left.erase(node.id) != 0 && left.size() < roster_size) {
+      return fail(ErrorCode::unsafe, "fewer than three nodes would be left; add nodes first");
+    }
     if (is_news(catalog, node)) news.nodes.push_back(node);
   }
   return news.nodes.empty() ? Edits() : Edits{news};
@@ -259,6 +268,7 @@ Result<Edits> edits_for(const Catalog& catalog, const MoveSensors& change) {
     if (group == nullptr || group->dataset != dataset.name || group->state != Group::State::ready) {
       return fail(ErrorCode::invalid, "'{}' has no group {} that is ready", dataset.name, raw(to));
     }
+    if (group->removed) return fail(ErrorCode::invalid, "group {} was removed", raw(to));
     SensorFacts facts = facts_of(*TRY(sensor_in(dataset, id)));
     if (std::exchange(facts.group, to) == to) continue;
     edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});
@@ -269,6 +279,24 @@ Result<Edits> edits_for(const Catalog& catalog, const MoveSensors& change) {
 Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change, std::uint32_t least_id) {
   TRY(live_dataset(catalog, change.dataset));
   return Edits{PutGroup{TRY(new_group(catalog, change.dataset, change.roster, least_id, 0))}};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const RemoveGroup& change) {
+  const Group* found = catalog.find(change.group);
+  if (found == nullptr || found->state != Group::State::ready)
+    return fail(ErrorCode::not_found, "there is no group {} that is ready", raw(change.group));
+  if (TRY(live_dataset(catalog, found->dataset))->groups.front() == change.group)
+    return fail(ErrorCode::unsafe, "the first group of '{}' cannot be removed", found->dataset);
+  Group group = *found;
+  if (std::exchange(group.removed, true)) return Edits();
+  return Edits{PutGroup{std::move(group)}};
+}
+
+Result<Edits> edits_for(const Catalog& /*catalog*/, const NoteCredentials& change) {
+  for (const auto& [serial, name, role, revoked] : change.credentials) {
+    for (const std::string* text : {&serial, &name, &role}) TRY(check_text("a credential", *text));
+  }
+  return Edits();
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const ReplaceReplica& change) {

@@ -33,6 +33,8 @@ Result<> apply_edit(const PutNodes& edit, Catalog& catalog) {
   for (const PutNodes::Node& node : edit.nodes) {
     catalog.racks[node.id] = node.rack;
     if (!node.host.empty()) catalog.hosts[node.id] = node.host;
+    if (node.drained == true) catalog.drained.insert(node.id);
+    if (node.drained == false) catalog.drained.erase(node.id);
   }
   return {};
 }
@@ -75,11 +77,11 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
 // The groups that a dataset is made with, and an operator's choice of node, are meant to share.
 void note_doubling(const Group& group, Catalog& catalog) {
   const auto found = catalog.datasets.find(group.dataset);
-  if (found == catalog.datasets.end() || found->second.archive) return;
+  if (found == catalog.datasets.end() || found->second.archive || group.removed) return;
   Dataset& dataset = found->second;
   const Group before = catalog.find(group.id) != nullptr ? *catalog.find(group.id) : Group();
   const auto has = [](const Group* of, NodeId node) {
-    return of != nullptr && std::ranges::count(of->roster, node) != 0;
+    return of != nullptr && !of->removed && std::ranges::count(of->roster, node) != 0;
   };
   for (const NodeId node : before.roster) {
     const auto doubled = dataset.doubled_up.find(node);
@@ -104,7 +106,7 @@ Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
   }
   if (group.replacement) {
     catalog.successors.erase(group.replacement->joining);
-    if (group.replacement->cause != Group::Replacement::Cause::spread)
+    if (group.replacement->cause < Group::Replacement::Cause::spread)
       catalog.successors[group.replacement->leaving] = group.replacement->joining;
   }
   return {};
@@ -169,6 +171,7 @@ Result<> apply_entry(const Entry& entry, Catalog& catalog) {
     }
     TRY(std::visit([&](const auto& each) { return apply_edit(each, catalog); }, edit));
   }
+  for (const auto& each : entry.credentials) catalog.credentials[each.serial] = each.revoked;
   ++catalog.version;
   return {};
 }

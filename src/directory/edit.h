@@ -76,6 +76,7 @@ struct Entry {
   std::optional<Instant> time;  // By the writer's clock.
   Author author;
   std::vector<GroupId> recovered;  // As in a NoteRecovery.
+  std::vector<NoteCredentials::Credential> credentials;
 };
 
 // Safe on any entry. One that the writer did not make may fail part-way.

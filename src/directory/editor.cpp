@@ -177,11 +177,20 @@ Result<> Editor::make_change(const Request& request, Now now) {
     TRY(check_ids_are_new(dataset, entry.edits, reconciler_.losses().sensors_shown(dataset)));
   }
   if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
+  if (const auto* note = std::get_if<NoteCredentials>(&change)) {
+    std::ranges::copy_if(note->credentials, std::back_inserter(entry.credentials),
+                         [this](const NoteCredentials::Credential& each) {
+                           const auto known = catalog_.credentials.find(each.serial);
+                           return known == catalog_.credentials.end() ||
+                                  known->second != each.revoked;
+                         });
+  }
   if (const auto* restored = std::get_if<RestoreEntry>(&change); restored && restored->is_history) {
     entry = TRY(deserialize<Entry>(restored->entry.span()));
     entry.request = request.id;
   }
-  return entry.edits.empty() && entry.recovered.empty() ? Result<>() : write(entry, now);
+  if (entry.edits.empty() && entry.recovered.empty() && entry.credentials.empty()) return {};
+  return write(entry, now);
 }
 
 // The seal never moves, so the store never rewrites these batches and the group never forgets

@@ -93,6 +93,7 @@ Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, No
                                   const std::set<NodeId>& running) {
   std::set<NodeId> usable = running;
   for (const NodeId node : group.roster) usable.erase(node);
+  for (const NodeId node : catalog.drained) usable.erase(node);
   std::set<NodeId> spares = directory::spares_of(catalog);
   std::set<NodeId> successor;
   if (const auto found = catalog.successors.find(leaving); found != catalog.successors.end()) {

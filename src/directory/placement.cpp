@@ -18,7 +18,7 @@ Loads loads_of(const Catalog& catalog, const Dataset& dataset) {
   Loads loads;
   for (const GroupId id : dataset.groups) {
     const Group* group = catalog.find(id);
-    if (group == nullptr || group->state != Group::State::ready) continue;
+    if (group == nullptr || group->state != Group::State::ready || group->removed) continue;
     const auto load = dataset.loads.find(id);
     loads[id] = load == dataset.loads.end() ? 0 : load->second;
   }
@@ -66,6 +66,23 @@ std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled
   return groups;
 }
 
+// Each group is filled to the mean before the next is begun, so that neighbours stay together.
+std::vector<MoveSensors::Move> empty_removed_groups(const Catalog& catalog, const Dataset& dataset,
+                                                    Loads& loads) {
+  const std::uint64_t mean = total_of(dataset.loads) / loads.size();
+  std::vector<MoveSensors::Move> moves;
+  GroupId taker = lightest_of(loads);
+  for (const Sensor& sensor : dataset.sensors) {
+    const Group* group = catalog.find(sensor.group);
+    if (group == nullptr || !group->removed) continue;
+    const std::uint64_t load = sensor.retired ? 0 : sensor.timing.load();
+    if (loads[taker] + load / 2 >= mean) taker = lightest_of(loads);
+    loads[taker] += load;
+    moves.push_back({sensor.id, taker});
+  }
+  return moves;
+}
+
 ReplicaCounts count_replicas(const Catalog& catalog) {
   ReplicaCounts counts;
   for (const auto& [id, group] : catalog.groups) {
@@ -109,9 +126,9 @@ std::optional<NodeId> best_to_join(const Catalog& catalog, const Topology& topol
     }
     if (cost == *least) equals.push_back(node);
   }
-  // Take from the rack, and then the host, that has most left. Otherwise the last groups would find
-  // all the free nodes in one place.
-  for (const Domain domain : {Domain::rack, Domain::host}) {
+  // Take from the site, then the rack, and then the host, that has most left. Otherwise the last
+  // groups would find all the free nodes in one place.
+  for (const Domain domain : {Domain::site, Domain::rack, Domain::host}) {
     std::map<std::uint64_t, std::size_t> left;
     std::size_t most = 0;
     for (const NodeId node : equals) most = std::max(most, ++left[topology.place_of(node, domain)]);
@@ -171,6 +188,7 @@ Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
     return fail(ErrorCode::invalid, "'{}' is not an open live dataset", dataset.name);
   }
   Loads loads = loads_of(catalog, dataset);
+  std::vector<MoveSensors::Move> moves = empty_removed_groups(catalog, dataset, loads);
   const std::uint64_t mean = total_of(loads) / loads.size();
   // Each move may cost a gateway one more stream, so a group that is nearly even gives nothing.
   std::map<GroupId, std::uint64_t> givers;  // With the load that each keeps.
@@ -190,7 +208,6 @@ Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
   // The busiest first, for the fewest moves. Equals stay in id order, so neighbours stay together.
   std::ranges::stable_sort(movable, std::greater(),
                            [](const Sensor* sensor) { return sensor->timing.load(); });
-  std::vector<MoveSensors::Move> moves;
   GroupId taker = lightest_of(loads);
   for (const Sensor* sensor : movable) {
     const std::uint64_t load = sensor->timing.load();
@@ -208,17 +225,23 @@ Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
   return moves;
 }
 
+bool is_live(const Catalog& catalog, const Group& group) {
+  const Dataset* dataset = catalog.find(group.dataset);
+  return dataset != nullptr && !dataset->archive && !group.removed;
+}
+
 std::set<NodeId> nodes_of(const Catalog& catalog) {
   std::set<NodeId> nodes;
-  for (const auto& [node, rack] : catalog.racks) nodes.insert(nodes.end(), node);
+  for (const auto& [node, rack] : catalog.racks) {
+    if (!catalog.drained.contains(node)) nodes.insert(nodes.end(), node);
+  }
   return nodes;
 }
 
 std::set<NodeId> spares_of(const Catalog& catalog) {
   std::set<NodeId> spares = nodes_of(catalog);
   for (const auto& [id, group] : catalog.groups) {
-    const Dataset* dataset = catalog.find(group.dataset);
-    if (dataset == nullptr || dataset->archive) continue;
+    if (!is_live(catalog, group)) continue;
     for (const NodeId node : group.roster) spares.erase(node);
     if (group.replacement) spares.erase(group.replacement->joining);
   }
@@ -234,6 +257,7 @@ std::set<NodeId> nodes_in_use(const Catalog& catalog) {
 bool is_news(const Catalog& catalog, const PutNodes::Node& node) {
   const auto known = catalog.racks.find(node.id);
   return known == catalog.racks.end() || known->second != node.rack ||
+         node.drained == !catalog.drained.contains(node.id) ||
          (!node.host.empty() && node.host != catalog.host_of(node.id));
 }
 

@@ -23,13 +23,18 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
 // The dataset as if each sensor's nominal rate were at least the one measured.
 Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured);
 
-// Few moves that bring the groups' loads as close to even as whole sensors allow.
+// Few moves that bring the groups' loads as close to even as whole sensors allow. They leave
+// no sensor in a removed group.
 Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
                                                       const Dataset& dataset);
 
+// Whether it is of a live dataset, and takes records.
+bool is_live(const Catalog& catalog, const Group& group);
+
+// Those that may be given replicas: all that are not drained.
 std::set<NodeId> nodes_of(const Catalog& catalog);
 
-// The nodes that have no replica of a live dataset, and are not about to get one.
+// Those that have no replica of a live group, and are not about to get one.
 std::set<NodeId> spares_of(const Catalog& catalog);
 
 // All the others.

@@ -7,6 +7,7 @@
 #include "directory/decide.h"
 #include "directory/labels.h"
 #include "directory/placement.h"
+#include "directory/survival.h"
 #include "directory/timing.h"
 #include "wire/message.h"
 
@@ -132,7 +133,7 @@ void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
     if (std::holds_alternative<PutNodes>(edit)) {
-      due_ = place_at_ = ask_nodes_at_ = long_ago;
+      due_ = place_at_ = ask_nodes_at_ = spread_at_ = long_ago;
       for (auto& [id, watch] : watches_) {
         if (watch.seek_at != never) watch.seek_at = long_ago;
       }
@@ -356,7 +357,10 @@ Edits Reconciler::review_spread(const Catalog& catalog, Now now) {
   if (PutNodes news = nodes_.news_for(catalog, now); !news.nodes.empty()) return {std::move(news)};
   const auto size_of = [&](const Group& group) { return size_if_idle(catalog, group); };
   spread_at_ = now.steady + quiet_interval(catalog);
-  const std::optional<Group> moving = spreader_.next_step(catalog, nodes_, size_of, now);
+  std::optional<Group> moving =
+      next_drain_step(catalog, spreader_.ready_nodes(catalog, nodes_, now),
+                      [this](GroupId id) -> const GroupStatus& { return watches_[id].status; });
+  if (!moving) moving = spreader_.next_step(catalog, nodes_, size_of, now);
   if (!moving) return {};
   spreading_.insert(moving->id);
   spread_at_ = now.steady;
@@ -384,9 +388,13 @@ void Reconciler::send_placements(const Catalog& catalog, Now now) {
     for (const NodeId node : group.roster) placed[node].push_back({id, catalog.life_of(id)});
   }
   const std::vector<CrowdedGroups> crowded = count_crowded(catalog, nodes_.running(now));
+  const Survival survival = survival_of(catalog, [&](const Group& group, NodeId node) {
+    return nodes_.find(node, now) != nullptr && is_working(watches_[group.id].status, node);
+  });
   for (const auto& [node, rack] : catalog.racks) {
     network_.send(peer_of(node), {directory_group, AskStatus{.placed = std::move(placed[node]),
-                                                             .crowded = crowded}});
+                                                             .crowded = crowded,
+                                                             .survival = survival}});
   }
   place_at_ = now.steady + timing::quiet_interval_max;
 }

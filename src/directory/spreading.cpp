@@ -22,11 +22,6 @@ constexpr std::size_t doubling_max = 4;
 // Twice what a replica keeps free, so that a copy does not fill the disk of a node's other groups.
 constexpr std::uint64_t room_to_spare = 128 << 20;
 
-bool is_live(const Catalog& catalog, const Group& group) {
-  const Dataset* dataset = catalog.find(group.dataset);
-  return dataset != nullptr && !dataset->archive;
-}
-
 std::vector<NodeId> roster_after(const Group& group,
                                  const std::optional<Group::Replacement>& step) {
   std::vector<NodeId> roster = group.roster;
@@ -91,7 +86,7 @@ SpreadPlanner::SpreadPlanner(const Catalog& catalog, const std::set<NodeId>& usa
 
 bool SpreadPlanner::is_doubled_up(const Group& group, NodeId node) const {
   const auto counts = of_dataset_.find(group.dataset);
-  return counts != of_dataset_.end() && count_in(counts->second, node) > 1 &&
+  return !group.removed && counts != of_dataset_.end() && count_in(counts->second, node) > 1 &&
          catalog_.find(group.dataset)->doubled_up.contains(node);
 }
 
@@ -99,7 +94,9 @@ std::vector<GroupId> SpreadPlanner::groups_to_mend() const {
   std::vector<std::tuple<std::size_t, bool, GroupId>> ranked;
   for (const auto& entry : catalog_.groups) {
     const Group& group = entry.second;
-    if (group.replacement || group.state != Group::State::ready) continue;
+    if (group.replacement || group.state != Group::State::ready ||
+        is_on_a_drained_node(catalog_, group))
+      continue;
     const bool archive = group.id != directory_group && !is_live(catalog_, group);
     if (const auto crowd = crowds_.find(group.id); crowd != crowds_.end()) {
       ranked.emplace_back(raw(crowd->second.domain), archive, group.id);
@@ -128,7 +125,7 @@ std::optional<Group::Replacement> SpreadPlanner::step_for(
     const Group& group, const std::function<bool(NodeId)>& has_room) const {
   const auto found = of_dataset_.find(group.dataset);
   const auto beside = [&](NodeId node) {
-    return found == of_dataset_.end() ? 0 : count_in(found->second, node);
+    return found == of_dataset_.end() || group.removed ? 0 : count_in(found->second, node);
   };
   // The furthest node, with the least of this dataset. Then one that its own group will leave, so
   // that the two swap. Spares stay spare while another node is as good.
@@ -170,13 +167,20 @@ bool SpreadPlanner::is_last_resort(const Group& group, const Group::Replacement&
 }
 
 // A node of an earlier release does not say where it is, so no step could be shown to help.
+FactsByNode Spreader::ready_nodes(const Catalog& catalog, const NodeWatch& nodes, Now now) {
+  FactsByNode ready;
+  for (const NodeId node : nodes_of(catalog)) {
+    const NodeWatch::Heard* heard = nodes.find(node, now);
+    if (heard != nullptr && heard->facts && now.steady >= rests_[node].until)
+      ready[node] = *heard->facts;
+  }
+  return ready;
+}
+
 std::set<NodeId> Spreader::usable_nodes(const Catalog& catalog, const NodeWatch& nodes, Now now) {
   std::set<NodeId> usable;
-  for (const auto& [node, rack] : catalog.racks) {
-    const NodeWatch::Heard* heard = nodes.find(node, now);
-    if (heard != nullptr && heard->facts && !heard->facts->stands_aside &&
-        now.steady >= rests_[node].until)
-      usable.insert(node);
+  for (const auto& [node, facts] : ready_nodes(catalog, nodes, now)) {
+    if (!facts.stands_aside) usable.insert(node);
   }
   return usable;
 }
@@ -232,7 +236,9 @@ void Spreader::on_given_up(NodeId joining, Now now) {
 std::vector<CrowdedGroups> count_crowded(const Catalog& catalog, const std::set<NodeId>& running) {
   const Topology topology(catalog);
   const std::optional<Crowding> least = topology.least_crowding(nodes_of(catalog));
-  const std::optional<Crowding> least_running = topology.least_crowding(running);
+  std::set<NodeId> usable = running;
+  for (const NodeId node : catalog.drained) usable.erase(node);
+  const std::optional<Crowding> least_running = topology.least_crowding(usable);
   std::vector<CrowdedGroups> counts;
   counts.reserve(all_domains.size());
   for (const Domain domain : all_domains) counts.push_back({std::string(name_of(domain))});

@@ -8,7 +8,7 @@
 
 #include <functional>
 
-#include "directory/health.h"
+#include "directory/draining.h"
 #include "directory/node_watch.h"
 #include "directory/topology.h"
 
@@ -67,6 +67,9 @@ class Spreader {
   // A group with its next step as its replacement, if one should begin now.
   std::optional<Group> next_step(const Catalog& catalog, const NodeWatch& nodes,
                                  const SizeIfIdle& size_if_idle, Now now);
+
+  // The running nodes, but for those that are being left alone.
+  FactsByNode ready_nodes(const Catalog& catalog, const NodeWatch& nodes, Now now);
 
   // A replacement by this node was given up. It is left alone for longer each time.
   void on_given_up(NodeId joining, Now now);

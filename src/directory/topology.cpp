@@ -9,21 +9,30 @@ namespace {
 
 std::uint64_t place_alone(NodeId node) { return (std::uint64_t{1} << 32) + raw(node); }
 
-const std::map<NodeId, std::string>& labels_of(const Catalog& catalog, Domain domain) {
-  return domain == Domain::host ? catalog.hosts : catalog.racks;
+std::string_view label_in(const Catalog& catalog, NodeId node, Domain domain) {
+  if (domain == Domain::host) return catalog.host_of(node);
+  return domain == Domain::rack ? catalog.racks.at(node) : site_of(catalog.racks.at(node));
 }
 
 }  // namespace
 
-std::string_view name_of(Domain domain) { return domain == Domain::host ? "host" : "rack"; }
+std::string_view name_of(Domain domain) {
+  return std::array{"host", "rack", "site"}.at(raw(domain));
+}
+
+std::string_view site_of(std::string_view rack) {
+  const std::size_t slash = rack.find('/');
+  return rack.substr(0, slash == rack.npos ? 0 : slash);
+}
 
 Topology::Topology(const Catalog& catalog) {
   for (const Domain domain : all_domains) {
     std::map<std::string_view, std::uint64_t> numbers;
-    for (const auto& [node, name] : labels_of(catalog, domain)) {
+    for (const auto& [node, rack] : catalog.racks) {
+      const std::string_view name = label_in(catalog, node, domain);
       if (name.empty()) continue;
       const auto [number, is_new] = numbers.try_emplace(name, names_.size());
-      if (is_new) names_.push_back(name);
+      if (is_new) names_.emplace_back(name);
       places_.try_emplace(node, places_of(node)).first->second.at(raw(domain)) = number->second;
     }
   }
@@ -38,6 +47,11 @@ Topology::Places Topology::places_of(NodeId node) const {
 
 std::uint64_t Topology::place_of(NodeId node, Domain domain) const {
   return places_of(node).at(raw(domain));
+}
+
+std::string_view Topology::label_of(NodeId node, Domain domain) const {
+  const std::uint64_t place = place_of(node, domain);
+  return place < names_.size() ? names_[place] : std::string_view();
 }
 
 Crowding Topology::crowding_beside(NodeId node, std::span<const NodeId> others) const {
@@ -60,8 +74,8 @@ Crowding Topology::crowding(std::span<const NodeId> nodes) const {
 }
 
 // While each host is in one rack, taking the furthest node each time is as good as any search.
-std::optional<Crowding> Topology::least_crowding(const std::set<NodeId>& nodes) const {
-  if (nodes.size() < roster_size) return std::nullopt;
+std::vector<NodeId> Topology::furthest_apart(const std::set<NodeId>& nodes) const {
+  if (nodes.size() < roster_size) return {};
   std::vector<NodeId> left(nodes.begin(), nodes.end());
   std::vector<NodeId> roster;
   while (roster.size() < roster_size) {
@@ -70,7 +84,12 @@ std::optional<Crowding> Topology::least_crowding(const std::set<NodeId>& nodes) 
     roster.push_back(*furthest);
     left.erase(furthest);
   }
-  return crowding(roster);
+  return roster;
+}
+
+std::optional<Crowding> Topology::least_crowding(const std::set<NodeId>& nodes) const {
+  if (nodes.size() < roster_size) return std::nullopt;
+  return crowding(furthest_apart(nodes));
 }
 
 std::optional<Crowd> Topology::crowd_in(std::span<const NodeId> roster,

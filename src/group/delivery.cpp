@@ -78,6 +78,7 @@ void Delivery::adopt(const View& view) {
 // It is V1, at another's prompting: any majority would be safe.
 void Delivery::move_to(const Epoch& wanted) {
   if (row() == nullptr || !state_.working() || wanted.term != row_.epoch.term) return;
+  if (state_.spans_sites()) return;  // V6. Some member is always the furthest from a reader.
   const Nodes& members = wanted.view.members;
   const Nodes replicas = state_.current->replicas();
   const bool well_formed =

@@ -195,9 +195,12 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
                                   const Requests& requests, Circumstances circumstances,
                                   bool trust_disks, std::set<StreamId>* undecided) {
   const NodeId proposer = wedge.term.proposer;
-  const Config* base = base_of(all_reports);
-  if (base == nullptr || !all_reports.contains(proposer) || !may_propose(*base, proposer))
-    return {};
+  const Config* highest = base_of(all_reports);
+  if (highest == nullptr || !all_reports.contains(proposer)) return {};
+  std::optional<Config> refilled;
+  if (trust_disks) refilled = requests.with_stand_ins(*highest, circumstances.present);
+  const Config* base = refilled ? &*refilled : highest;
+  if (!may_propose(*base, proposer)) return {};
   Reports reports = on_branch_of(*base, all_reports);
   Voters voters;
   for (const auto& [node, report] : reports)
@@ -216,7 +219,7 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
   }
   raise_bound(config);
   if (in_doubt ||
-      (!are_enough(*base, reports, voters, false) && !is_finished_for_good(*base, reports))) {
+      (!are_enough(*highest, reports, voters, false) && !is_finished_for_good(*highest, reports))) {
     begin_branch(config, wedge.term, reports);
   }
   forget_old_streams(config, reports);

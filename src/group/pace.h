@@ -31,7 +31,7 @@ class Pace {
   void on_evicted(NodeId node);
 
   // How long a healthy replica may trail a majority, on this group's network and disks.
-  Duration patience() const { return 2 * usual_ack_time_; }
+  Duration patience() const { return 2 * usual_ack_time_ + allowance(); }
 
  private:
   using Counts = boost::container::small_vector<std::uint64_t, 2>;
@@ -40,6 +40,7 @@ class Pace {
     Counts target;  // What a majority held when the replica was last seen to be behind it.
     std::optional<Duration> behind_since;
     bool asked = false;
+    bool kept_pace = false;  // It reached its last target within the allowance for distance.
     Duration steady_since = -1h;
     Duration ack_time{};                          // The latest that a writer reported.
     bool late = false;                            // That ack was.
@@ -49,6 +50,7 @@ class Pace {
     bool barred = false;  // Its penalty has passed the limit since the last review.
   };
 
+  Duration allowance() const;  // For distance.
   const Row* row_of(NodeId node) const;
   Counts majority_holds(const Nodes& replicas, const Row& mine) const;
   Duration leeway_of(const Runner& runner) const;

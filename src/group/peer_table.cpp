@@ -12,7 +12,13 @@ void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
   peer.hello = hello;
   peer.hello_at = now.steady;
   peer.cut_off = false;
+  distance_.on_hello(from, hello, now);
   answer(from, hello);
+}
+
+Duration PeerTable::round_trip(Now now) {
+  distance_.set_time(now);
+  return distance_.round_trip();
 }
 
 void PeerTable::answer(NodeId from, const Hello& hello) const {
@@ -86,6 +92,7 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
     if (witness.node == node && !state_.trusted())
       hello.crashed = {crash_note_.writer.incarnation, witness.incarnation, crash_note_.pledges};
   }
+  distance_.tell(node, hello);
   silence_.tell(hello);
   clock_.tell(hello);
   state_.send(peer_of(node), std::move(hello));

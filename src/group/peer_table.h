@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "group/distance.h"
 #include "group/farewells.h"
 #include "group/group_clock.h"
 #include "group/quorum.h"
@@ -72,6 +73,8 @@ class PeerTable {
   // D9. Whether a peer really sent this row, which a writer has passed on.
   bool is_genuine(const Row& row) const;
 
+  Duration round_trip(Now now);  // As in a Distance. Call it on each turn.
+
   Uptime heard_at(NodeId node) const;
   Uptime last_heard_a_peer() const;
 
@@ -105,6 +108,7 @@ class PeerTable {
   const Silence& silence_;
   const GroupClock& clock_;
   std::map<NodeId, Entry> entries_;
+  Distance distance_{state_};
   Nodes rumoured_;
   CrashNote crash_note_;
   Uptime greeted_at_ = long_ago;

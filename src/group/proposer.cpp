@@ -122,6 +122,7 @@ void Proposer::review(Now now) {
   if (!proposal_ || now.steady >= promised_at_ + timeout()) requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   std::erase_if(overruled_until_, [&](const auto& entry) { return entry.second <= now.steady; });
+  greet_stand_ins(now);
   if (now.steady < barred_until_ || !may_try(now) || !needs_a_term(now)) {
     propose_at_ = never;
   } else if (propose_at_ == never) {
@@ -147,6 +148,22 @@ void Proposer::review(Now now) {
   }
 }
 
+std::optional<Nodes> Proposer::roster_with_stand_ins(Now now) const {
+  if (state_.latest() == nullptr || !requests_.trusts_disks(now)) return std::nullopt;
+  const Nodes roster = requests_.with_stand_ins(*state_.latest(), peers_.present(now)).roster;
+  return roster == state_.latest()->roster ? std::nullopt : std::optional(roster);
+}
+
+// I5. They are in no roster yet, so they speak only when asked.
+void Proposer::greet_stand_ins(Now now) {
+  const std::optional<Nodes> roster = roster_with_stand_ins(now);
+  if (!roster) return;
+  peers_.hear_of(*roster);
+  if (now.steady < greet_stand_ins_at_) return;
+  greet_stand_ins_at_ = now.steady + timing::heartbeat / 2;
+  peers_.ask_all();
+}
+
 // A replica that cannot gather a quorum keeps quiet: its Wedge would only stop the others. But
 // after restarts its config may be old, and only the reports show who may propose, with whom. So
 // one that takes itself for the leaver, or that a peer waits for, tries too if nobody else has for
@@ -169,13 +186,15 @@ bool Proposer::has_verified_majority(Now now) const {
 }
 
 bool Proposer::has_quorum(Now now) const {
-  return state_.latest() != nullptr &&
-         is_quorum(*state_.latest(), peers_.present(now), requests_.trusts_disks(now));
+  if (state_.latest() == nullptr) return false;
+  const Voters present = peers_.present(now);
+  if (!requests_.trusts_disks(now)) return is_quorum(*state_.latest(), present, false);
+  return is_quorum(requests_.with_stand_ins(*state_.latest(), present), present, true);
 }
 
 bool Proposer::needs_a_term(Now now) const {
   if (!state_.committed || state_.vote.promised > state_.committed->term) return true;
-  if (peers_.has_stranger(*state_.committed, now)) return true;
+  if (peers_.has_stranger(*state_.committed, now) || roster_with_stand_ins(now)) return true;
   if (!state_.working()) return false;  // It is catching up, and the others see the same requests.
   Config changed = *state_.committed;
   for (Stream& stream : changed.streams) stream.split |= state_.split.contains(stream.id);
@@ -224,7 +243,8 @@ Circumstances Proposer::circumstances(Now now) const {
 
 Duration Proposer::timeout() const {
   const unsigned doublings = std::min(std::max(promises_since_commit_, 1U) - 1, 10U);
-  return std::min(usual_timeout_ * (1 << doublings), timing::term_timeout_max);
+  const Duration usual = std::max(usual_timeout_, timing::term_timeout_min + 3 * state_.round_trip);
+  return std::min(usual * (1 << doublings), timing::term_timeout_max);
 }
 
 // The first member goes at once, and the others only if it does not. A learner is likely to be

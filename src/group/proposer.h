@@ -45,6 +45,8 @@ class Proposer {
 
  private:
   void review(Now now);
+  std::optional<Nodes> roster_with_stand_ins(Now now) const;  // Empty if it takes none.
+  void greet_stand_ins(Now now);
   bool may_try(Now now) const;
   bool has_verified_majority(Now now) const;
   bool needs_a_term(Now now) const;
@@ -72,6 +74,7 @@ class Proposer {
   Uptime promised_at_ = long_ago;
   Duration usual_timeout_ = timing::term_timeout_min;
   Uptime barred_until_ = long_ago;  // A report has shown a config in which it may not propose.
+  Uptime greet_stand_ins_at_ = long_ago;
   Uptime review_at_ = long_ago;
   Uptime propose_at_ = never;
 };

@@ -11,8 +11,8 @@
 namespace freezeframe::protocol {
 
 Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
-                 RowKey row_key, Now now)
-    : state_{self, group, Incarnation{seed | 1}, network, store, row_key},
+                 RowKey row_key, const std::string& site, Now now)
+    : state_{self, group, Incarnation{seed | 1}, network, store, row_key, site},
       proposer_(state_, peers_, silence_, seed),
       started_at_(now.steady),
       last_turn_(now.steady),
@@ -304,6 +304,7 @@ void Replica::advance(Now now) {
   resumption_.on_turn(peers_.is_alone(now), now.steady);
   const Uptime awake_until = std::clamp(now.steady, last_turn_, next_turn_ + timing::turn_slack);
   state_.running += awake_until - std::exchange(last_turn_, now.steady);
+  state_.round_trip = peers_.round_trip(now);
 
   // A synced vote lets the row enter a term, and that row may be the one which commits it.
   terms_.advance(now);

@@ -21,9 +21,9 @@ namespace freezeframe::protocol {
 // `on_turn` acts on them. Between the two, services answer reads and say what they still wait for.
 class Replica final : public Standing {
  public:
-  // `seed` must differ at each start: the incarnation comes from it.
+  // `seed` must differ at each start: the incarnation comes from it. `site` must outlive it.
   Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
-          RowKey row_key, Now now);
+          RowKey row_key, const std::string& site, Now now);
 
   // Whether a message of any family may reach this replica, its store or its services.
   bool admits(Peer from, const Message& message, Now now);

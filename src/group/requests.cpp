@@ -203,9 +203,26 @@ void Requests::add(Finish finish, Now now) {
 }
 
 void Requests::add(const Amend& amend, Now now) {
-  if (amend.trust_disks) trust_until_ = now.steady + timing::trust_lifetime;
+  if (amend.trust_disks) {
+    trust_until_ = now.steady + timing::trust_lifetime;
+    stand_ins_ = amend.stand_ins;
+  }
   if (amends_.size() == amends_max) amends_.erase(amends_.begin());
   amends_.push_back({amend, now.steady + timing::request_lifetime});
+}
+
+Config Requests::with_stand_ins(Config config, const Voters& present) const {
+  Nodes up;
+  for (const Voter& voter : present) up.push_back(voter.node);
+  if (stand_ins_.empty() || config.is_majority(up)) return config;
+  config.next_roster.clear();
+  config.joint = false;
+  ++config.replacements;
+  for (const Amend::Replace& each : stand_ins_) {
+    if (!contains(up, each.leaving) && !contains(config.roster, each.joining))
+      std::ranges::replace(config.roster, each.leaving, each.joining);
+  }
+  return config;
 }
 
 void Requests::expire(Now now) {

@@ -41,6 +41,10 @@ class Requests {
 
   bool trusts_disks(Now now) const { return now.steady < trust_until_; }
 
+  // I5. For use while disks are trusted: the config with the operator's stand-ins in the places of
+  // replicas that are not `present`. It is unchanged if those that are make a majority.
+  Config with_stand_ins(Config config, const Voters& present) const;
+
  private:
   template <class Request>
   struct Pending {
@@ -58,6 +62,7 @@ class Requests {
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;
   Uptime trust_until_ = long_ago;
+  std::vector<Amend::Replace> stand_ins_;
 };
 
 }  // namespace freezeframe::protocol

@@ -35,6 +35,7 @@ struct ReplicaState {
   Network& network;
   Store& store;
   RowKey row_key;
+  const std::string& site;  // Of its node. It may be empty.
 
   Vote vote;
   bool vote_synced = true;
@@ -57,6 +58,9 @@ struct ReplicaState {
   // Time for which this process has been running. Its own pauses are left out, so that it never
   // blames another for them.
   Duration running{};
+
+  Duration round_trip{};  // V6. To its furthest peer in another site, or zero.
+  bool spans_sites() const { return round_trip > 0ns; }
 
   // Only an active replica sends rows (D3).
   bool active() const;

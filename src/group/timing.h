@@ -26,6 +26,13 @@ constexpr Duration patience_max = 25ms;
 constexpr Duration evict_from_archive_after =
     10 * patience_max;  // Nobody waits for an archive's frontier.
 
+// In a group that spans sites, the patience is longer by two round trips to the furthest peer: one
+// for a batch and its row, and one to ask. This much more allows for a wide network's jitter.
+constexpr Duration jitter_between_sites = 20ms;
+constexpr Duration round_trip_at_first = 30ms;
+constexpr Duration round_trip_max = 250ms;
+constexpr Duration round_trip_window = 1s;
+
 // An ack is late if it trails the majority's by more than the second worst replica's hardly ever
 // does, and by at least this.
 constexpr Duration tolerance_min = 1ms;

@@ -121,7 +121,8 @@ struct HostedGroup::Parts {
         std::unique_ptr<History> opened, Now now)
       : copies(std::move(marker)),
         history(std::move(opened)),
-        replica(host.id, group, host.network, *history, host.random(), host.row_key, now),
+        replica(host.id, group, host.network, *history, host.random(), host.row_key, host.site,
+                now),
         reads({host.id, group, host.network, replica, *history, host.random()}),
         keys({host.id, group, host.network, replica, *history, host.random()}),
         moves({host.id, group, host.network, replica, *history, 0}),

@@ -42,7 +42,7 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
   return node;
 }
 
-Node::Node(Host host) : host_(host) {}
+Node::Node(Host host) : host_(std::move(host)) {}
 Node::~Node() = default;
 
 void Node::host(GroupId group, bool dropped, Now now) {
@@ -84,6 +84,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
       facts_.stands_aside = false;
     placed_ = std::move(*ask->placed);
     crowded_ = std::move(ask->crowded);
+    survival_ = ask->survival;
     placement_due_ = long_ago;
     return;
   }

@@ -24,6 +24,7 @@ class Node final : public Machine {
     std::mt19937_64 random;
     RowKey row_key;
     BootMemory* memory = nullptr;  // Without it, every crash counts as a reboot.
+    std::string site;
   };
 
   // Opens the groups on the disk, which blocks. `seed` must differ at each start. Clients can work
@@ -57,10 +58,12 @@ class Node final : public Machine {
   void set_former_folders(std::vector<std::string> names) { former_folders_ = std::move(names); }
 
   void set_host(std::string host) { facts_.host = std::move(host); }
+  void set_site(std::string site) { host_.site = std::move(site); }
   void set_free_bytes(std::uint64_t bytes) { facts_.free_bytes = bytes; }
 
   // Of the whole cluster, as the directory last told this node.
   const std::vector<CrowdedGroups>& crowded_groups() const { return crowded_; }
+  const std::optional<Survival>& survival() const { return survival_; }
 
   // Null if the group is not hosted here.
   HostedGroup* find(GroupId group);
@@ -78,6 +81,7 @@ class Node final : public Machine {
   std::vector<AskStatus::Placed> placed_;
   Uptime placement_due_ = long_ago;
   std::vector<CrowdedGroups> crowded_;
+  std::optional<Survival> survival_;
   NodeFacts facts_;
   bool was_emptied_ = false;  // The directory last said that it should have no replica.
   std::vector<std::string> warnings_;

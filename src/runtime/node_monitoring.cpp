@@ -87,11 +87,18 @@ void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
   metrics.gauge("finished_archives_bytes", "Size of their files.", archive_bytes);
 }
 
-void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded) {
+void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded,
+                        const std::optional<Survival>& survival) {
+  if (survival) {
+    metrics.gauge("survives",
+                  "What the cluster could lose: 0 nothing, 1 a node, 2 a host, 3 a rack, 4 a site.",
+                  raw(survival->now));
+    metrics.gauge("survives_at_best", "The most that its layout allows.", raw(survival->at_best));
+  }
   for (const CrowdedGroups& each : crowded) {
     for (const auto& [better, count] : {std::pair("up", each.movable), {"down", each.waiting}}) {
       metrics.gauge("crowded_groups",
-                    "The cluster's groups whose copies share a host or a rack, and need not.",
+                    "The cluster's groups whose copies share a host, rack or site, and need not.",
                     count, {{"shared", each.shared}, {"better_nodes", better}});
     }
   }

@@ -9,7 +9,8 @@ namespace freezeframe {
 using NodeStatus = std::map<GroupId, ReplicaStatus>;
 
 void add_node_metrics(Metrics& metrics, const NodeStatus& status);
-void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded);
+void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded,
+                        const std::optional<Survival>& survival);
 
 // Well unless a replica has failed, is full, lacks a majority or is still recovering. A learner
 // keeps every batch and can be swapped in at once, so it counts as well.

@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "collector/collector.h"
+#include "directory/topology.h"
 #include "node/hosted_group.h"
 #include "runtime/ballast.h"
 #include "runtime/clock.h"
@@ -93,7 +94,7 @@ void monitor(EventLoop& loop, Node& node) {
   loop.monitor({.metrics =
                     [&](Metrics& metrics) {
                       add_node_metrics(metrics, node.status(loop.now()));
-                      add_spread_metrics(metrics, node.crowded_groups());
+                      add_spread_metrics(metrics, node.crowded_groups(), node.survival());
                     },
                 .health = [&]() -> Result<> {
                   TRY(node_health(node.notable_status(loop.now())));
@@ -170,6 +171,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
                         {random_seed(), random_seed()}, loop->now(),
                         {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr));
   node->set_host(std::move(host));
+  node->set_site(std::string(directory::site_of(self->rack)));
 
   // Only now, so that peers are refused at once while the log is being checked.
   Result<> listening = loop->listen(self->address);

@@ -15,7 +15,8 @@ struct PutNodes {
   struct Node {
     NodeId id{};
     std::string rack;
-    std::string host;  // If empty, it stays as it is.
+    std::string host;             // If empty, it stays as it is.
+    std::optional<bool> drained;  // Likewise.
   };
 
   std::vector<Node> nodes;
@@ -155,10 +156,27 @@ struct RestoreEntry {
   bool is_history = false;                 // It keeps the time and the author that it had.
 };
 
-using Change =
-    std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
-                 RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
-                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry>;
+// No sensor is placed in it any more. The caller moves its sensors out.
+struct RemoveGroup {
+  GroupId group{};
+};
+
+// For the audit. It changes nobody's rights.
+struct NoteCredentials {
+  struct Credential {
+    std::string serial;
+    std::string name;
+    std::string role;
+    bool revoked = false;
+  };
+
+  std::vector<Credential> credentials;
+};
+
+using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
+                            RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
+                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter, NoteImports,
+                            DropDataset, NoteRecovery, RestoreEntry, RemoveGroup, NoteCredentials>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

@@ -140,6 +140,13 @@ struct Vouch {
   Pledges pledges;
 };
 
+// Only a node that has a site sends this.
+struct Sounding {
+  std::string site;
+  Duration uptime{};
+  std::optional<UptimeEcho> echo;  // The receiver's last, plus the time since that came.
+};
+
 struct Hello {
   Incarnation incarnation{};
   Term committed;  // The latest term that the sender knows to be committed.
@@ -168,6 +175,7 @@ struct Hello {
   bool has_left = false;  // R3. It is in no roster, and only offers what it keeps.
   // S5. From the note of its last incarnation, which crashed. The answer is a Vouch.
   std::optional<Farewell> crashed;
+  std::optional<Sounding> sounding;
 };
 
 // Also a replica's ack to a writer.
@@ -259,13 +267,24 @@ struct Amend {
   std::optional<NodeId> cancel_joining;  // Gives up the replacement that brings this node in.
   bool finish = false;                   // Of an archive. Closes its streams.
   bool trust_disks = false;              // Counts undamaged disks as verified, for a few seconds.
+  // I5. With `trust_disks`, for a replica that has no peer left: empty nodes to take their places.
+  std::vector<Replace> stand_ins;
 };
 
 // How many of the cluster's groups have copies closer together than its nodes allow.
 struct CrowdedGroups {
-  std::string shared;         // "host" or "rack".
+  std::string shared;         // "host", "rack" or "site".
   std::uint32_t movable = 0;  // The nodes that are running could do better.
   std::uint32_t waiting = 0;  // Only nodes that are down could.
+};
+
+enum class Loss : std::uint8_t { nothing, node, host, rack, site };
+
+// The largest thing that the cluster could lose with every group going on.
+struct Survival {
+  Loss now{};
+  Loss at_best{};     // If every node were well, and all copies as far apart as they can be.
+  GroupId weakest{};  // One that would not go on after any larger loss.
 };
 
 // What a node says of itself, apart from any group.
@@ -289,6 +308,7 @@ struct AskStatus {
   std::optional<Listed> listed;        // From the directory's writer.
   std::vector<CrowdedGroups> crowded;  // With `placed`, for the node's metrics.
   bool stand_aside = false;  // From the directory's writer: an operator is emptying this node.
+  std::optional<Survival> survival;  // As `crowded`.
 };
 
 // To the directory's writer, from a replica that has met an id which it was not told of (D1).

@@ -180,6 +180,20 @@ tests:
       - eval_time: 12m
         alertname: FreezeframeCopiesTogether
 
+  - name: the cluster survives less than it could, for a restart and then for long
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_survives{job="freezeframe",instance="a"}', values: 0x4 4x20 3x40}
+      - {series: 'freezeframe_survives_at_best{job="freezeframe",instance="a"}', values: 4x66}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: FreezeframeSurvivesLess
+      - eval_time: 13m
+        alertname: FreezeframeSurvivesLess
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The cluster would survive less than its layout allows."}
+
   - name: a long lateness is no stall, until the frontier passes it
     interval: 15s
     input_series:

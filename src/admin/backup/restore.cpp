@@ -155,7 +155,11 @@ class Restore {
       Group& group = put->group;
       if (group.id == directory_group) return false;
       const Nodes& roster = rosters_[group.id];  // Empty for one that a later entry drops.
-      group = {renumber_(group.id), group.dataset, group.state, {roster.begin(), roster.end()}};
+      group = {.id = renumber_(group.id),
+               .dataset = group.dataset,
+               .state = group.state,
+               .roster{roster.begin(), roster.end()},
+               .removed = group.removed};
     } else if (auto* dataset = std::get_if<directory::PutDataset>(&edit)) {
       for (GroupId& group : dataset->head.groups) group = renumber_(group);
       if (auto& known = dataset->labels_known) known->group = renumber_(known->group);

@@ -230,6 +230,27 @@ def replace_node(scene: Scene) -> None:
     scene.site.operate("replace", scene.site.nodes.index(scene.node()), "--no-wait")
 
 
+def drain_node(scene: Scene) -> None:
+    scene.site.operate("drain", node := scene.site.nodes.index(scene.node()), "--no-wait")
+    time.sleep(2)
+    scene.lasts("it stays drained")
+    wait_for(scene.record, "the end of a drain",
+             lambda: scene.site.operate("drain", "--undo", node))
+
+
+def remove_group(scene: Scene) -> None:
+    scene.site.operate("rebalance", "--remove-groups", 1)
+
+
+def lose_site(scene: Scene) -> None:
+    """Each rack stands for a site, with a collector and perhaps a gateway of the pair."""
+    site = scene.draw.randrange(3)
+    hosts = scene.site.nodes[site::3] + scene.site.collectors[site::3]
+    with scene.draw.choice([dead, paused])(scene, hosts):
+        pair_faults.kill_gateway(scene)
+        scene.lasts(f"{hosts} are lost")
+
+
 def move_sensors(scene: ClientScene) -> None:
     draw = scene.draw
     glob = draw.choice([f"w{draw.randrange(len(scene.writers))}/*", f"*/{draw.randrange(4)}"])
@@ -265,7 +286,7 @@ BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk, roll_back_besi
 
 # A group goes on through one of these. Two before it is whole again may make it wait.
 ONE_REPLICA: list[Fault] = [
-    wipe_disk, roll_back_disk, damage_disk,
+    wipe_disk, roll_back_disk, damage_disk, drain_node, remove_group,
     pause_node, kill_node, leave_replica_behind, cut_off_replica, fill_disk,
     replace_node, retention_faults.keep_more_without_a_replica, clock_faults.step_clock,
     clock_faults.start_node_with_wrong_clock, clock_faults.start_script_on_wrong_machine]
@@ -277,7 +298,7 @@ PAIR_IN_OUTAGES: list[Fault] = [
 
 # Only these may stop pictures for longer than a gateway's grace.
 OUTAGES: list[Fault] = [
-    crash_beside_a_dead_node, roll_back_beside_a_dead_node,
+    crash_beside_a_dead_node, roll_back_beside_a_dead_node, lose_site,
     *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
     clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
@@ -291,7 +312,8 @@ BACKUPS: list[Fault] = [backups.back_up, backups.kill_backup]
 COLLECTOR_FAULTS: list[Fault] = [pause_collectors, kill_collectors]
 
 # No picture may wait for these at all, while every group goes on.
-UNFELT: list[Fault] = [*ONE_REPLICA, *KEEPING, *BACKUPS, *COLLECTOR_FAULTS, change_lateness]
+UNFELT: list[Fault] = [*(each for each in ONE_REPLICA if each is not remove_group),
+                       *KEEPING, *BACKUPS, *COLLECTOR_FAULTS, change_lateness]
 
 PAIR_FAULTS: list[Callable[[ClientScene], None]] = [
     pair_faults.kill_gateway, pair_faults.kill_gateway_twice, pair_faults.end_both_gateways,
@@ -314,6 +336,7 @@ CORRECTIONS: list[Fault] = [
 
 # By the last release to which each does what the changelog lists as fixed.
 HARMFUL_TO: dict[tuple[int, ...], list[Fault]] = {
+    (0, 6, 0): [drain_node, remove_group],
     (0, 2, 0): [
         *BACKUPS, clock_faults.start_scripts_with_wrong_clock, clock_faults.step_clocks_in_turn,
         clock_faults.start_script_on_wrong_machine, pair_faults.start_gateway_with_wrong_clock,
@@ -336,7 +359,7 @@ def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
         *BAD_DISKS, *CLIENT_FAULTS, *PAIR_IN_OUTAGES, *BACKUPS, pause_node, kill_node, kill_nodes,
         kill_cluster, kill_cluster_as_writers_start, replace_node, rebalance,
-        crash_beside_a_dead_node,
+        crash_beside_a_dead_node, drain_node, remove_group, lose_site,
         retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage]
     faults += COLLECTOR_FAULTS if site.collectors else []
     faults += CLOCK_FAULTS if site.steps_clocks(site.nodes[0]) else []

@@ -32,7 +32,8 @@ class LifeOfAReplica : public testing::Test, Network, Store::Listener {
   ManualWorkers workers_;
   std::unique_ptr<History> history_ =
       History::open(disk_, workers_, *this, GroupId{}, "group", *this, {}).value();
-  Replica replica_{NodeId{0}, GroupId{}, *this, *history_, 1, {}, {}};
+  const std::string site_;
+  Replica replica_{NodeId{0}, GroupId{}, *this, *history_, 1, {}, site_, {}};
 };
 
 TEST_F(LifeOfAReplica, KeepsOutAnyOther) {

@@ -1,0 +1,135 @@
+#include "admin/draining.h"
+
+#include <thread>
+
+#include "admin/releases.h"
+#include "base/fail.h"
+#include "directory/draining.h"
+#include "directory/placement.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr int looks_per_survey = 40;
+constexpr int obstacles_max = 15;  // Half a minute's worth, in which a node may restart.
+
+// Any node may become the directory's writer, and an earlier one would ignore the marks.
+Result<Survey> survey_upgraded(Admin& admin) {
+  TRY(admin.learn_nodes());
+  Survey survey = TRY(take_survey(admin));
+  ClusterStatus versions;
+  for (const auto& [node, machine] : survey.nodes) {
+    if (machine.running) versions[directory_group][node].version = machine.version;
+  }
+  TRY(check_upgraded_to({0, 7}, versions));
+  return survey;
+}
+
+Result<> mark(Admin& admin, const std::set<NodeId>& nodes, bool drained) {
+  const CatalogPtr catalog = admin.cached();
+  PutNodes put;
+  for (const NodeId node : nodes) {
+    if (!catalog->racks.contains(node))
+      return fail(ErrorCode::not_found, "the cluster has no node {}", raw(node));
+    put.nodes.push_back({.id = node, .rack = catalog->racks.at(node), .drained = drained});
+  }
+  return admin.change(std::move(put));
+}
+
+}  // namespace
+
+Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes) {
+  Catalog catalog = *survey.catalog;
+  catalog.drained.insert(nodes.begin(), nodes.end());
+  directory::FactsByNode facts;
+  for (const auto& [node, machine] : survey.nodes) {
+    if (machine.facts && catalog.racks.contains(node)) facts[node] = *machine.facts;
+  }
+  for (auto [id, group] : catalog.groups) {
+    group.replacement.reset();
+    if (!directory::is_on_a_drained_node(catalog, group)) continue;
+    // A group may have several replicas to move, and each needs a node of its own.
+    for (GroupStatus status = survey.status.at(id);
+         directory::is_on_a_drained_node(catalog, group);) {
+      const Group::Replacement move = TRY(directory::plan_drain(catalog, group, status, facts));
+      std::ranges::replace(group.roster, move.leaving, move.joining);
+      status[move.joining] = ReplicaStatus(*best_informed(status));
+    }
+  }
+  return {};
+}
+
+std::size_t count_groups_on(const Catalog& catalog, const std::set<NodeId>& nodes) {
+  return std::ranges::count_if(catalog.groups, [&](const auto& each) {
+    return std::ranges::any_of(replicas_of(each.second),
+                               [&](NodeId node) { return nodes.contains(node); });
+  });
+}
+
+Result<> begin_drain(Admin& admin, const std::set<NodeId>& nodes) {
+  TRY(check_can_drain(TRY(survey_upgraded(admin)), nodes));
+  return mark(admin, nodes, true);
+}
+
+Result<> undo_drain(Admin& admin, const std::set<NodeId>& nodes) {
+  TRY(admin.learn_nodes());
+  return mark(admin, nodes, false);
+}
+
+Result<> await_drain(Admin& admin, const std::set<NodeId>& nodes, const Progress& progress) {
+  int obstacles = 0;
+  std::size_t told = 0;
+  for (int looks = 1;; ++looks) {
+    const std::size_t left = count_groups_on(*TRY(admin.catalog()), nodes);
+    if (left == 0) return {};
+    std::this_thread::sleep_for(timing::look_at_a_drain_every);
+    if (looks % looks_per_survey != 0) continue;
+    const Result<> possible = check_can_drain(TRY(take_survey(admin)));
+    obstacles = possible ? 0 : obstacles + 1;
+    if (obstacles == obstacles_max) {
+      return fail(ErrorCode::unavailable, "the drain waits, and goes on by itself once it can: {}",
+                  possible.error().message);
+    }
+    if (!std::ranges::includes(admin.cached()->drained, nodes))
+      return fail(ErrorCode::unavailable, "someone has undone the drain");
+    if (std::exchange(told, left) != left) progress(fmt::format("Groups left to move: {}.", left));
+  }
+}
+
+Result<std::vector<GroupId>> groups_to_remove(const Catalog& catalog, const Dataset& dataset,
+                                              std::size_t count) {
+  std::vector<GroupId> groups = dataset.groups;
+  std::erase_if(groups, [&](GroupId id) { return catalog.groups.at(id).removed; });
+  if (count >= groups.size()) {
+    return fail(ErrorCode::unsafe, "'{}' must keep its first group, so at most {} can be removed",
+                dataset.name, groups.size() - 1);
+  }
+  return std::vector(groups.end() - static_cast<std::ptrdiff_t>(count), groups.end());
+}
+
+Catalog without_groups(Catalog catalog, const std::vector<GroupId>& groups) {
+  for (const GroupId id : groups) catalog.groups.at(id).removed = true;
+  return catalog;
+}
+
+std::set<NodeId> nodes_to_free(const Catalog& catalog, const Dataset& dataset) {
+  std::set<NodeId> nodes;
+  for (const GroupId id : dataset.groups) {
+    const Group& group = catalog.groups.at(id);
+    if (group.removed) nodes.insert(group.roster.begin(), group.roster.end());
+  }
+  const std::set<NodeId> spares = directory::spares_of(catalog);
+  std::erase_if(nodes, [&](NodeId node) { return !spares.contains(node); });
+  return nodes;
+}
+
+Result<> remove_groups(Admin& admin, const std::string& dataset, std::size_t count) {
+  const Survey survey = TRY(survey_upgraded(admin));
+  const Dataset& shrinking = *TRY(survey.catalog->dataset(dataset));
+  const std::vector<GroupId> groups = TRY(groups_to_remove(*survey.catalog, shrinking, count));
+  TRY(check_can_drain(survey, nodes_to_free(without_groups(*survey.catalog, groups), shrinking)));
+  for (const GroupId id : groups) TRY(admin.change(RemoveGroup{id}));
+  return {};
+}
+
+}  // namespace freezeframe

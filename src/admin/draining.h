@@ -1,0 +1,34 @@
+// Emptying nodes, and removing groups. The directory makes the moves; this judges and awaits them.
+#pragma once
+
+#include "admin/survey.h"
+
+namespace freezeframe {
+
+using Progress = std::function<void(const std::string&)>;
+
+// Fails with `unsafe`, and the reason, if some group could not leave these nodes and those that are
+// drained already.
+Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes = {});
+
+// The groups that have a replica on one of the nodes, or are bringing one there.
+std::size_t count_groups_on(const Catalog& catalog, const std::set<NodeId>& nodes);
+
+Result<> begin_drain(Admin& admin, const std::set<NodeId>& nodes);
+Result<> await_drain(Admin& admin, const std::set<NodeId>& nodes, const Progress& progress);
+Result<> undo_drain(Admin& admin, const std::set<NodeId>& nodes);
+
+// The dataset's last groups that are not removed yet.
+Result<std::vector<GroupId>> groups_to_remove(const Catalog& catalog, const Dataset& dataset,
+                                              std::size_t count);
+
+// The catalogue as if they were removed.
+Catalog without_groups(Catalog catalog, const std::vector<GroupId>& groups);
+
+// Those that have a replica of a removed group of the dataset, and none of a live group.
+std::set<NodeId> nodes_to_free(const Catalog& catalog, const Dataset& dataset);
+
+// Changes nothing unless their nodes can then be emptied.
+Result<> remove_groups(Admin& admin, const std::string& dataset, std::size_t count);
+
+}  // namespace freezeframe
