@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "history/planes.h"
+#include "history/run.h"
 #include "readings.h"
 #include "real_files.h"
 #include "wire/records_encoding.h"
@@ -191,14 +192,15 @@ void squeeze(const Options& options) {
     const Batch batch = readings.batch(number, options.period_ms);
     CHECK(decode_batch(batch, content), "no batch");
     const Records& records = content.saved;
-    std::vector<std::uint32_t> rows(records.size());
-    std::iota(rows.begin(), rows.end(), 0);
+    storage::RunColumns run{.layout = records.layouts.data(), .count = records.size()};
+    run.set_values(records.values.data());
     Bytes packed;
     Bytes values;
-    packing.push_back(timed([&] { packed = storage::compress_values(records, rows); }));
-    expanding.push_back(timed(
-        [&] { values = must(storage::expand_values(packed, records.layouts[0], rows.size())); }));
-    CHECK(values == records.values, "the values changed");
+    packing.push_back(
+        timed([&] { packed = storage::compress_values(run.values, *run.layout, run.count); }));
+    expanding.push_back(
+        timed([&] { values = must(storage::expand_values(packed, *run.layout, run.count)); }));
+    CHECK(values == run.values, "the values changed");
     plain_bytes += static_cast<double>(batch.body.size());
     packed_bytes += static_cast<double>(batch.body.size() - values.size() + packed.size());
   }

@@ -14,12 +14,15 @@ namespace {
 constexpr std::ptrdiff_t lapsed_runs_max = 8;
 constexpr std::ptrdiff_t wild_runs_max = 64;
 
+bool is_root(const std::vector<FileRef>& roots, FileName name) {
+  return std::ranges::count(roots, name, &FileRef::name) > 0;
+}
+
 // So that the first read of events or gaps is as quick as the next. An archive may never be read.
 void note_bounds(const ChangeInputs& inputs, const std::vector<FileRef>& roots, FileName block,
                  Bounds of_block) {
   FileCache<Bounds>& cache = inputs.sources.caches->roots;
-  cache.keep_only(
-      [&](FileName name) { return std::ranges::count(roots, name, &FileRef::name) > 0; });
+  cache.keep_only([&](FileName name) { return is_root(roots, name); });
   if (!inputs.live) return;
   Tree tree = inputs.sources.tree;
   const FileRef& newest = roots.back();
@@ -110,7 +113,8 @@ void Lapses::sum_up(SensorId sensor, Instant reach, Base& base) const {
   }
 }
 
-Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) {
+Result<> index_roots(Tree& tree, const HistoryShape& shape, const FileCache<BlockTotals>& known,
+                     BaseChange& change) {
   const std::size_t fanout = shape.fanout;
   std::vector<FileRef>& roots = change.base.roots;
   for (std::size_t first = 0; first + fanout <= roots.size(); ++first) {
@@ -118,13 +122,13 @@ Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) 
     if (std::ranges::count(children, children.front().level, &FileRef::level) <
         std::ssize(children))
       continue;
-    const Result<FileRef> index = write_index(tree, children, shape.slice_records);
+    const Result<FileRef> index = write_index(tree, children, shape.slice_records, &known);
     change.damaged = tree.damaged();
     if (!index) return change.damaged ? Result<>() : fail(index.error());
     change.base.tree_bytes += index->size;
     roots[first] = *index;
     roots.erase(roots.begin() + first + 1, roots.begin() + first + fanout);
-    return index_roots(tree, shape, change);
+    return index_roots(tree, shape, known, change);
   }
   return {};
 }
@@ -142,17 +146,18 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
     TRY(check_room(inputs));
     change.checkpoint = *TRY(inputs.sources.before.load(true));
     BlockWriter block(inputs.shape, change.checkpoint);
-    BoundsBuilder bounds;
-    TRY(block.add_saved(inputs.step.to, inputs.sources.batches, reader,
-                        [&](const Records& records) { bounds.add(records); }));
+    TRY(block.add_saved(inputs.step.to, inputs.sources.batches, reader));
     std::erase_if(inputs.rejections,
                   [&](const BatchRef& batch) { return batch.reach > change.checkpoint.at; });
     if (!inputs.has_revisions) TRY(block.add_rejected(inputs.rejections, reader));
     change.base.roots.push_back(TRY(block.save(tree.folder())));
     change.base.tree_bytes += change.base.roots.back().size;
     const FileName written = change.base.roots.back().name;
-    TRY(index_roots(tree, inputs.shape, change));
-    note_bounds(inputs, change.base.roots, written, bounds.finish());
+    FileCache<BlockTotals>& totals = inputs.sources.caches->block_totals;
+    totals.add(written, block.take_totals());
+    TRY(index_roots(tree, inputs.shape, totals, change));
+    totals.keep_only([&](FileName name) { return is_root(change.base.roots, name); });
+    note_bounds(inputs, change.base.roots, written, block.take_bounds());
   } else {
     change.checkpoint = TRY(checkpoint_at(inputs.sources, reader, inputs.step.to));
     for (const BatchRef& batch : inputs.rejections) {

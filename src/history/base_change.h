@@ -45,7 +45,8 @@ struct BaseChange {
 };
 
 // Puts an index over each full set of roots of one level. A damaged child only postpones that.
-Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change);
+Result<> index_roots(Tree& tree, const HistoryShape& shape, const FileCache<BlockTotals>& known,
+                     BaseChange& change);
 
 // Nothing that has expired comes back, whatever holds are added.
 Spans kept_after(const Base& base, Spans holds, Instant horizon);

@@ -1,146 +1,141 @@
 #include "history/block_writer.h"
 
-#include <numeric>
-
 #include "base/check.h"
 #include "history/late_part.h"
-#include "history/page.h"
 
 namespace freezeframe::storage {
 namespace {
 
-// An archive's batches may each span all of its time, and every page then reads them all. Such
-// pages are made large, so that there are few: up to about 60 MB of columns and 32 MB of values.
-constexpr std::size_t overlap_records_max = 1 << 20;
-constexpr std::size_t overlap_values_max = 32 << 20;
+// An archive's batches may each span all of its time, and every pass then reads them all. So a pass
+// takes at least this much, and holds at most twice as much.
+constexpr Amount pass_size{1 << 20, 32 << 20};
 
 constexpr std::size_t small_record_bytes = 64;
 
-std::size_t records_straddling(const std::vector<BatchRef>& batches, Instant instant) {
-  std::size_t records = 0;
-  for (const BatchRef& batch : batches) {
-    if (batch.stamps.meets(instant, instant)) records += batch.saved;
-  }
-  return records;
-}
+// A try at cutting a slice looks at every sensor.
+constexpr std::size_t tries_per_slice = 16;
 
 }  // namespace
 
 BlockWriter::BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint)
-    : shape_(shape), checkpoint_(checkpoint) {
+    : shape_(shape), checkpoint_(checkpoint), slicer_(checkpoint.latest.rows()) {
   file_.contents.from = checkpoint.at;
 }
 
-// A slice repeats the picture before it, so it grows with the number of sensors.
-std::size_t BlockWriter::slice_size() const {
-  return std::max(shape_.slice_records,
-                  shape_.slice_records_per_sensor * checkpoint_.latest.rows().size());
+// A slice repeats the picture before it, so it grows with the number of sensors. If the picture's
+// records are large, a slice's own must still take about as much room.
+Amount BlockWriter::slice_size() const {
+  const Amount carried = slicer_.in_picture();
+  const std::size_t matching =
+      carried.bytes > page_values_max ? carried.bytes / small_record_bytes : 0;
+  return {std::max({shape_.slice_records, shape_.slice_records_per_sensor * carried.records,
+                    std::min(matching, pass_size.records)}),
+          std::max(std::clamp(shape_.block_bytes / 4, page_values_max, pass_size.bytes),
+                   carried.bytes)};
 }
 
-// If the picture's records are large, a slice's own must still take about as much room.
-std::size_t BlockWriter::saved_slice_size() const {
-  const std::size_t carried = checkpoint_.latest.rows().values.size();
-  const std::size_t matching = carried > page_values_max ? carried / small_record_bytes : 0;
-  return std::max(slice_size(), std::min(matching, overlap_records_max));
-}
-
-void BlockWriter::add_all(Instant to, Records sorted) {
-  add_slices(std::move(sorted), saved_slice_size());
-  if (slices_.empty()) add_slice();
-  checkpoint_.at = to;
+void BlockWriter::add_all(Instant to, const Records& records) {
+  to_ = to;
+  slicer_.add(records);
+  finish();
 }
 
 Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches,
-                                BatchReader& reader, const Tell& tell) {
+                                BatchReader& reader) {
   CHECK(to >= checkpoint_.at && slices_.empty(), "a block is one span, from its checkpoint on");
-  RangeQuery query{checkpoint_.at, to};
-  for (bool more = true; more;) {
-    const std::size_t overlap =
-        std::min(records_straddling(batches, start_of(query)), overlap_records_max);
-    const std::size_t carried = checkpoint_.latest.rows().values.size();
-    const std::size_t size = saved_slice_size();
-    // A page is at most one slice, which is mostly overhead if it has few records of each sensor.
-    const std::size_t values_max =
-        overlap > size ? overlap_values_max
-                       : std::clamp(shape_.block_bytes / 4, page_values_max, overlap_values_max);
-    query.records_max = std::max(size, overlap);
-    PageBuilder builder(query, std::max(values_max, carried), std::move(rows_));
-    TRY(builder.add_saved(batches, reader));
-    RangePage page = builder.finish();
-    more = page.cut_short;
-    if (more) query.after = position_of(page.records, page.records.size() - 1);
-    tell(page.records);
-    add_slices(std::move(page.records), size);
-    if (more && bytes_ >= 2 * shape_.block_bytes) {
-      RARE_PATH("a block ends early");
-      query.to = query.after->stamp.instant;
-    }
+  to_ = to;
+  std::vector<const BatchRef*> by_least_stamp;
+  by_least_stamp.reserve(batches.size());
+  for (const BatchRef& batch : batches) by_least_stamp.push_back(&batch);
+  std::ranges::stable_sort(by_least_stamp, {},
+                           [](const auto* batch) { return batch->stamps.least; });
+  for (Instant reached = checkpoint_.at; reached < to_;) {
+    reached = TRY(add_pass(reached, by_least_stamp, reader));
+    add_full_slices(reached);
   }
-  if (slices_.empty()) add_slice();
-  checkpoint_.at = query.to;
+  finish();
   return {};
 }
 
-void BlockWriter::add_slices(Records sorted) { add_slices(std::move(sorted), 0); }
+// Adds as many of the records after that instant as fit in memory. Returns how far it got.
+Result<Instant> BlockWriter::add_pass(Instant after, const std::vector<const BatchRef*>& batches,
+                                      BatchReader& reader) {
+  Instant through = to_;
+  Amount when_tried;
+  Amount when_trimmed;
+  for (const BatchRef* batch : batches) {
+    if (!batch->stamps.meets(after, through)) continue;
+    Amount slice = slice_size();
+    const Amount try_every{slice.records / tries_per_slice, slice.bytes / tries_per_slice};
+    if (slicer_.waiting().reaches(slice) && slicer_.waiting().reaches(when_tried + try_every)) {
+      add_full_slices(std::max(after, batch->stamps.least - 1ns));
+      when_tried = slicer_.waiting();
+      if (to_ < batch->stamps.least) break;
+      slice = slice_size();
+    }
+    TRY(slicer_.add(*batch, reader, after, through));
 
-void BlockWriter::add_slices(Records sorted, std::size_t size_min) {
-  const auto size = [&] { return std::max(slice_size(), size_min); };
-  if (sorted.size() <= size()) {
-    rows_ = std::move(sorted);
-    if (!rows_.empty()) add_slice();
-    return;
+    // More than this is kept only if it has one stamp.
+    const Amount kept{std::max({pass_size.records, slice.records, when_trimmed.records}),
+                      std::max({pass_size.bytes, slice.bytes, when_trimmed.bytes})};
+    if (!slicer_.waiting().reaches(kept + kept)) continue;
+    through = std::max(after + 1ns, slicer_.cut(kept, through).stamps.greatest);
+    slicer_.drop_after(through);
+    when_tried = when_trimmed = slicer_.waiting();
   }
-  rows_ = {.layouts = sorted.layouts};
-  for (std::size_t first = 0, last = 0; first < sorted.size(); first = last) {
-    last = std::min(first + size(), sorted.size());
-    rows_.clear();
-    rows_.append(sorted, first, last);
-    add_slice();
+  return std::min(through, to_);
+}
+
+// Every record up to that instant has been added.
+void BlockWriter::add_full_slices(Instant through) {
+  for (Amount size = slice_size(); slicer_.waiting().reaches(size); size = slice_size()) {
+    const Slicer::Cut cut = slicer_.cut(size, through);
+    if (!cut.amount.reaches(size)) return;
+    add_slice(cut);
+    if (bytes_ >= 2 * shape_.block_bytes && cut.stamps.greatest < to_) {
+      RARE_PATH("a block ends early");
+      to_ = cut.stamps.greatest;
+      slicer_.drop_after(to_);
+    }
   }
 }
 
-void BlockWriter::add_slice() {
-  file_.contents.slice_starts.push_back(slices_.empty() ? checkpoint_.at : rows_.stamp[0]);
+void BlockWriter::finish() {
+  while (slices_.empty() || slicer_.waiting().records > 0)
+    add_slice(slicer_.cut(slice_size(), end_of_time));
+  checkpoint_.at = to_;
+  checkpoint_.latest = Latest(slicer_.picture());
+}
+
+// In order of first use in the block, which no batching can change.
+std::uint32_t BlockWriter::index_of(const Layout& layout) {
+  std::vector<Layout>& layouts = file_.contents.layouts;
+  const std::size_t index = std::ranges::find(layouts, layout) - layouts.begin();
+  if (index == layouts.size()) layouts.push_back(layout);
+  return index;
+}
+
+void BlockWriter::add_slice(const Slicer::Cut& cut) {
+  file_.contents.slice_starts.push_back(slices_.empty() ? checkpoint_.at : cut.stamps.least);
   file_.contents.slice_digests.push_back(checkpoint_.digest);
-
-  const std::uint32_t own = rows_.size();
-  checkpoint_.digest += digest_of(rows_, beginning_of_time, end_of_time);
-  rows_.append(checkpoint_.latest.rows(), 0, checkpoint_.latest.rows().size());
-  checkpoint_.latest.offer(rows_, end_of_time);
-
-  // A counting sort by sensor. It is stable, and starts with the carried rows.
-  const std::vector<SensorId>& sensors = checkpoint_.latest.rows().sensor;
-  std::vector<std::uint32_t> places(rows_.size());
-  std::vector<std::uint32_t> ends(sensors.size());
-  for (std::size_t row = 0, guess = 0; row < rows_.size(); guess = places[row++] + 1) {
-    places[row] = place_of(sensors, rows_.sensor[row], guess);
-    ++ends[places[row]];
-  }
-  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
-  std::vector<std::uint32_t> order(rows_.size());
-  for (std::uint32_t row = own; row < rows_.size(); ++row) order[ends[places[row]]++] = row;
-  for (std::uint32_t row = 0; row < own; ++row) order[ends[places[row]]++] = row;
-
   Slice slice;
-  if (!slices_.empty()) slice.runs.reserve(slices_.back().runs.size() * 17 / 16);
-  for (std::size_t place = 0, start = 0; place < sensors.size(); start = ends[place++]) {
-    put_runs(slice, std::span(order).subspan(start, ends[place] - start), own);
-    slice.ends.emplace_back(sensors[place], slice.runs.size());
-  }
+  slice.runs.reserve(slices_.empty() ? cut.amount.bytes : slices_.back().runs.size() * 17 / 16);
+  slice.ends.reserve(cut.ends.size());
+  sensors_.resize(cut.ends.size());
+  const Layout* layout = nullptr;
+  std::uint32_t layout_index = 0;
+  checkpoint_.digest += slicer_.take(cut, [&](const RunColumns& run, std::size_t number) {
+    if (std::exchange(layout, run.layout) != run.layout) layout_index = index_of(*layout);
+    SensorState& state = sensors_[number];
+    const std::size_t start = slice.runs.size();
+    codec_.put(slice.runs, run, layout_index, state.trial);
+    slice.ends.emplace_back(run.sensor, slice.runs.size());
+    state.sensor = run.sensor;
+    state.size += slice.runs.size() - start;
+    state.tally.add(run, slices_.size(), slice.runs.size() - start, shape_.slice_records);
+  });
   bytes_ += slice.runs.size();
   slices_.push_back(std::move(slice));
-}
-
-void BlockWriter::put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own) {
-  while (!rows.empty()) {
-    const std::uint32_t layout = rows_.layout[rows[0]];
-    std::size_t count = 1;
-    while (count < std::min(rows.size(), run_records_max) && rows_.layout[rows[count]] == layout) {
-      ++count;
-    }
-    codec_.put(slice.runs, rows_, rows.first(count), layout, rows[0] >= own);
-    rows = rows.subspan(count);
-  }
 }
 
 Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader) {
@@ -153,36 +148,26 @@ Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchRe
   return {};
 }
 
-ByteSpan BlockWriter::Slice::runs_of(SensorId least, SensorId greatest) const {
-  const auto sensor = &std::pair<SensorId, std::size_t>::first;
-  const auto start_of = [&](auto place) {
-    return runs.data() + (place == ends.begin() ? 0 : std::prev(place)->second);
-  };
-  return {start_of(std::ranges::lower_bound(ends, least, {}, sensor)),
-          start_of(std::ranges::upper_bound(ends, greatest, {}, sensor))};
+ByteSpan BlockWriter::Slice::runs_through(SensorId sensor) {
+  const auto end = [this] { return runs.data() + (given == 0 ? 0 : ends[given - 1].second); };
+  const std::uint8_t* start = end();
+  while (given < ends.size() && ends[given].first <= sensor) ++given;
+  return {start, end()};
 }
 
-void BlockWriter::put_bands() {
-  const std::vector<SensorId>& sensors = checkpoint_.latest.rows().sensor;
-  std::vector<std::size_t> sizes(sensors.size());
-  for (const Slice& slice : slices_) {
-    std::size_t place = 0;
-    std::size_t start = 0;
-    for (const auto& [sensor, end] : slice.ends) {
-      place = place_of(sensors, sensor, place);
-      sizes[place++] += end - std::exchange(start, end);
-    }
+void BlockWriter::put_band(std::span<SensorState> sensors) {
+  file_.contents.bands.push_back(sensors.front().sensor);
+  const std::uint64_t offset = file_.size();
+  for (Slice& slice : slices_) {
+    const ByteSpan tile = slice.runs_through(sensors.back().sensor);
+    file_.bytes().insert(file_.bytes().end(), tile.begin(), tile.end());
+    file_.end_part();
   }
-  for (std::size_t first = 0, last = 0; first < sensors.size(); first = last) {
-    std::size_t size = sizes[last++];
-    while (last < sensors.size() && size + sizes[last] <= shape_.band_bytes) size += sizes[last++];
-    file_.contents.bands.push_back(sensors[first]);
-    for (const Slice& slice : slices_) {
-      const ByteSpan tile = slice.runs_of(sensors[first], sensors[last - 1]);
-      file_.bytes().insert(file_.bytes().end(), tile.begin(), tile.end());
-      file_.end_part();
-    }
-  }
+  const std::vector<ByteSpan> tiles = file_.last_parts(slices_.size());
+  std::vector<SensorTotals> all;
+  for (SensorState& state : sensors) state.tally.finish({tiles, offset}, all);
+  for (const SensorTotals& totals : all) bounds_.add(totals);
+  totals_.add_band(all);
 }
 
 Result<FileRef> BlockWriter::save(const Folder& folder) {
@@ -193,9 +178,14 @@ Result<FileRef> BlockWriter::save(const Folder& folder) {
 
 Result<FileRef> BlockWriter::save(const Folder& folder, ByteSpan last_part, TimeSpan rejected) {
   file_.contents.to = checkpoint_.at;
-  file_.contents.layouts = rows_.layouts;
-  file_.bytes().reserve(bytes_ + bytes_ / 32 + 4096);
-  put_bands();
+  std::erase_if(sensors_, [](const SensorState& state) { return state.size == 0; });
+  std::ranges::sort(sensors_, {}, &SensorState::sensor);
+  for (auto first = sensors_.begin(), last = first; first != sensors_.end(); first = last) {
+    std::size_t size = last++->size;
+    while (last != sensors_.end() && size + last->size <= shape_.band_bytes) size += last++->size;
+    put_band({first, last});
+    TRY(file_.write_some(folder));
+  }
   slices_.clear();
   file_.bytes().insert(file_.bytes().end(), last_part.begin(), last_part.end());
   file_.end_part();

@@ -1,9 +1,11 @@
-// Rewriting batches into a block. The same batches give the same bytes on every replica, which is
-// what lets a peer's file stand in for a damaged one.
+// Rewriting batches into a block. The same records give the same bytes on every replica, however
+// they were batched, which is what lets a peer's file stand in for a damaged one.
 #pragma once
 
-#include "history/block.h"
+#include "history/block_totals.h"
+#include "history/bounds.h"
 #include "history/shape.h"
+#include "history/slicer.h"
 
 namespace freezeframe::storage {
 
@@ -13,41 +15,57 @@ class BlockWriter {
   BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint);
 
   // Takes the records up to `to`, or up to an earlier instant if those would make it too large.
-  // `batches` are all that have such a record. It gives each record to `tell` too, in order.
-  using Tell = std::function<void(const Records&)>;
-  Result<> add_saved(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader,
-                     const Tell& tell);
-  void add_all(Instant to, Records sorted);  // The same, for records in the order of a range.
+  // `batches` are all that have such a record.
+  Result<> add_saved(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader);
+  void add_all(Instant to, const Records& records);  // In place of that: all of these.
   Result<> add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader);
 
   Result<FileRef> save(const Folder& folder);
 
-  // For a file of the late log, whose records are all at hand, in the order of a range.
-  void add_slices(Records sorted);
+  // For a file of the late log.
   Result<FileRef> save(const Folder& folder, ByteSpan last_part, TimeSpan rejected);
+
+  // Each can be taken once, when the block has been saved.
+  BlockTotals take_totals() { return std::move(totals_); }
+  Bounds take_bounds() { return bounds_.finish(); }
 
  private:
   struct Slice {
     Bytes runs;
-    std::vector<std::pair<SensorId, std::size_t>> ends;  // Where each sensor's runs end.
+    std::vector<std::pair<SensorId, std::size_t>> ends;  // Where each run ends.
+    std::size_t given = 0;
 
-    ByteSpan runs_of(SensorId least, SensorId greatest) const;
+    // Gives the next of its runs, up to those of this sensor.
+    ByteSpan runs_through(SensorId sensor);
   };
 
-  std::size_t slice_size() const;
-  std::size_t saved_slice_size() const;
-  void add_slices(Records sorted, std::size_t size_min);
-  void add_slice();  // Of `rows_`.
-  void put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own);
-  void put_bands();
+  struct SensorState {
+    SensorId sensor{};
+    std::size_t size = 0;  // Of its runs.
+    PlanesTrial trial;
+    SensorTally tally;
+  };
+
+  Amount slice_size() const;
+  Result<Instant> add_pass(Instant after, const std::vector<const BatchRef*>& batches,
+                           BatchReader& reader);
+  void add_full_slices(Instant through);
+  void add_slice(const Slicer::Cut& cut);
+  std::uint32_t index_of(const Layout& layout);
+  void finish();
+  void put_band(std::span<SensorState> sensors);
 
   const HistoryShape& shape_;
   Checkpoint& checkpoint_;
+  Instant to_;
+  Slicer slicer_;
   TreeFileWriter file_;
   std::vector<Slice> slices_;
+  std::vector<SensorState> sensors_;  // By the slicer's numbers.
   std::size_t bytes_ = 0;
-  Records rows_;  // The slice being written: its own records, then the picture before it.
   RunCodec codec_;
+  BlockTotals totals_;
+  BoundsBuilder bounds_;
   Records rejected_;
   std::vector<Verdict> reasons_;
   TimeSpan rejected_span_;

@@ -14,6 +14,10 @@ constexpr std::size_t frame_size = 16;
 // A wider value could straddle nine bytes, so it is stored whole.
 constexpr unsigned packed_width_max = 56;
 
+// Values that lie within so many bits of each other are worked on in 32. Their second differences
+// take two bits more, and two of those must still be packed as one.
+constexpr unsigned narrow_width_max = packed_width_max / 2 - 2;
+
 enum class Predictor : std::uint8_t {
   line,      // Exact, with no frames: constants, counters and regular stamps.
   least,     // Noise around a level.
@@ -24,7 +28,10 @@ constexpr unsigned predictor_bits = 2;
 
 using Frame = std::array<std::uint8_t, (frame_size + 1) * sizeof(std::uint64_t)>;
 
-std::uint64_t zigzag(std::uint64_t value) { return value << 1 ^ -(value >> 63); }
+template <class Word>
+Word zigzag(Word value) {
+  return value << 1 ^ -(value >> (8 * sizeof value - 1));
+}
 std::uint64_t unzigzag(std::uint64_t value) { return value >> 1 ^ -(value & 1); }
 
 unsigned width_of(std::uint64_t bits) {
@@ -37,29 +44,36 @@ std::size_t frame_bytes(std::size_t count, unsigned width) { return (count * wid
 // How many values come whole, ahead of the frames.
 std::size_t leaders(Predictor predictor) { return raw(predictor) - raw(Predictor::least); }
 
-using Residuals = std::array<std::uint64_t, frame_size>;
+template <class Word>
+using Residuals = std::array<Word, frame_size>;
 
-// Fills the frame that starts at `first`, with zeros past `count`, and returns its width. A whole
-// frame has a loop of its own, which compiles to a few instructions.
-template <class Residual>
-unsigned fill(Residuals& frame, std::size_t first, std::size_t count, Residual residual) {
-  std::uint64_t all = 0;
-  if (first + frame_size <= count) {
-    for (std::size_t i = 0; i < frame_size; ++i) all |= frame[i] = residual(first + i);
-  } else {
-    frame = {};
-    for (std::size_t i = 0; first + i < count; ++i) all |= frame[i] = residual(first + i);
+// The frame that starts at `first`, with zeros past `count`. It has no branch, and so compiles to a
+// few vector instructions.
+template <class Word, class Residual>
+Residuals<Word> frame_at(std::size_t first, std::size_t count, Residual residual) {
+  const auto left = static_cast<std::make_signed_t<Word>>(count - first);
+  Residuals<Word> frame;
+#pragma GCC unroll 1
+  for (std::make_signed_t<Word> i = 0; i < int{frame_size}; ++i) {
+    frame[i] = residual(first + i) & (i < left ? ~Word{0} : 0);
   }
-  return width_of(all);
+  return frame;
 }
 
-template <class Residual>
-std::size_t bits_needed(std::size_t first, std::size_t count, Residual residual) {
+// It also notes the width of each frame.
+template <class Word, class Residual>
+std::size_t bits_needed(std::size_t first, std::size_t count, Residual residual,
+                        std::uint8_t* widths) {
   std::size_t bits = 0;
-  for (Residuals frame; first < count; first += frame_size) {
-    bits += std::min(frame_size, count - first) * fill(frame, first, count, residual);
+  unsigned width = 0;
+  for (; first < count; first += frame_size) {
+    Word all = 0;
+#pragma GCC unroll 1
+    for (const Word each : frame_at<Word>(first, count, residual)) all |= each;
+    *widths++ = width = width_of(all);
+    bits += width;
   }
-  return bits;
+  return bits * frame_size - (first - count) * width;
 }
 
 // Eight values take `width` whole bytes. It may write up to a word past them.
@@ -74,23 +88,44 @@ void pack_eight(const std::uint64_t* values, unsigned width, std::uint8_t* to) {
   }
 }
 
-template <class Residual>
-void put_frames(Bytes& out, std::size_t first, std::size_t count, Residual residual) {
-  const std::size_t start = out.size();
-  out.resize(start + (count / frame_size + 1) * (1 + sizeof(Frame)));
-  std::uint8_t* to = &out[start];
-  for (Residuals frame; first < count; first += frame_size) {
-    const unsigned width = fill(frame, first, count, residual);
-    *to++ = width;
-    if (width == 64) {
-      store(to, frame);
-    } else {
-      pack_eight(frame.data(), width, to);
-      pack_eight(&frame[8], width, to + width);
+void pack(const Residuals<std::uint64_t>& frame, unsigned width, std::uint8_t* to) {
+  if (width == 64) return store(to, frame);
+  pack_eight(frame.data(), width, to);
+  pack_eight(&frame[8], width, to + width);
+}
+
+// Neighbours are joined in pairs. Each pair is then moved to its place in its first byte, above the
+// last bits of the pair before it. All that is done for four pairs at once.
+void pack(const Residuals<std::uint32_t>& frame, unsigned width, std::uint8_t* to) {
+  using Pairs [[gnu::vector_size(32)]] = std::uint64_t;
+  const Pairs starts = Pairs{0, 2, 4, 6} * width;
+  const Pairs filled = starts % 8;
+#pragma GCC unroll 2
+  for (std::size_t first = 0; first < frame_size; first += 8, to += width) {
+    Pairs pairs;
+    std::memcpy(&pairs, &frame[first], sizeof pairs);
+    pairs = (pairs & UINT32_MAX) | pairs >> 32 << width;
+    if (width <= 8) {
+      pairs <<= starts;
+      store(to, pairs[0] | pairs[1] | pairs[2] | pairs[3]);
+      continue;
     }
+    const Pairs words =
+        pairs << filled | __builtin_shufflevector(pairs, pairs, 0, 0, 1, 2) >> (2 * width - filled);
+#pragma GCC unroll 4
+    for (unsigned i = 0; i < 4; ++i) store<std::uint64_t>(to + i * width / 4, words[i]);
+  }
+}
+
+template <class Word, class Residual>
+std::uint8_t* put_frames(std::uint8_t* to, std::size_t first, std::size_t count, Residual residual,
+                         const std::uint8_t* widths) {
+  for (; first < count; first += frame_size) {
+    const unsigned width = *to++ = *widths++;
+    pack(frame_at<Word>(first, count, residual), width, to);
     to += frame_bytes(std::min(frame_size, count - first), width);
   }
-  out.resize(to - out.data());
+  return to;
 }
 
 // It may read up to a word past the frame.
@@ -129,47 +164,87 @@ void get_frames(codec::Reader& in, std::size_t first, std::size_t count,
   }
 }
 
-void put_head(Bytes& out, Predictor predictor, unsigned shift, std::uint64_t origin) {
-  out.push_back(shift << predictor_bits | raw(predictor));
-  put_varint(out, zigzag(origin));
+std::uint8_t* put_head(std::uint8_t* to, Predictor predictor, unsigned shift,
+                       std::uint64_t origin) {
+  *to = shift << predictor_bits | raw(predictor);
+  return put_varint(to + 1, zigzag(origin));
 }
 
-VECTORISED void put_column(Bytes& out, std::uint64_t* __restrict values, std::size_t count) {
-  const std::uint64_t first = values[0];
-  const std::uint64_t step = count > 1 ? values[1] - first : 0;
-  std::uint64_t bends = 0;
-  for (std::size_t i = 2; i < count; ++i) bends |= (values[i] - values[i - 1]) ^ step;
-  if (bends == 0) {
-    put_head(out, Predictor::line, 0, first);
-    put_varint(out, zigzag(step));
-    return;
-  }
+std::uint8_t* put_line(std::uint8_t* to, std::uint64_t first, std::uint64_t step) {
+  return put_varint(put_head(to, Predictor::line, 0, first), zigzag(step));
+}
 
-  // Doubles that were once floats, and stamps on a grid, all end in the same bits.
-  std::uint64_t least = first;
-  std::uint64_t varying = 0;
-  for (std::size_t i = 0; i < count; ++i) {
-    least = std::min(least, values[i]);
-    varying |= values[i] ^ first;
-  }
-  const unsigned shift = std::countr_zero(varying);
-  for (std::size_t i = 0; i < count; ++i) values[i] = (values[i] - least) >> shift;
+// Each value is `least` plus its level, shifted.
+struct Scale {
+  std::uint64_t least = 0;
+  unsigned shift = 0;
+  std::size_t leader_bits = 0;
+};
 
-  const auto level = [&](std::size_t i) { return values[i]; };
-  const auto change = [&](std::size_t i) { return zigzag(values[i] - values[i - 1]); };
-  const auto bend = [&](std::size_t i) {
-    return zigzag(values[i] - 2 * values[i - 1] + values[i - 2]);
+// `levels` can be read for a frame past its end. `widths` is room for three bytes a frame.
+template <class Word>
+std::uint8_t* put_levels(std::uint8_t* to, const std::uint8_t* __restrict levels, std::size_t count,
+                         const Scale& scale, std::uint8_t* __restrict widths) {
+  const auto level = [=](std::size_t i) { return load<Word>(levels + i * sizeof(Word)); };
+  const auto change = [=](std::size_t i) { return zigzag<Word>(level(i) - level(i - 1)); };
+  const auto bend = [=](std::size_t i) {
+    return zigzag<Word>(level(i) - 2 * level(i - 1) + level(i - 2));
   };
-  const std::size_t leader_bits = std::bit_width(varying >> shift) + 4;
-  const std::array costs{bits_needed(0, count, level), leader_bits + bits_needed(1, count, change),
-                         2 * leader_bits + bits_needed(2, count, bend)};
+  const std::size_t frames = count / frame_size + 1;
+  const std::size_t of_levels = bits_needed<Word>(0, count, level, widths);
+  const std::size_t of_changes = bits_needed<Word>(1, count, change, widths + frames);
+  // Differences make noise wider, and second differences wider still.
+  const std::size_t of_bends =
+      of_changes > of_levels ? of_changes : bits_needed<Word>(2, count, bend, widths + 2 * frames);
+  const std::array costs{of_levels, scale.leader_bits + of_changes,
+                         2 * scale.leader_bits + of_bends};
   const auto predictor = static_cast<Predictor>(raw(Predictor::least) +
                                                 (std::ranges::min_element(costs) - costs.begin()));
-  put_head(out, predictor, shift, least);
-  for (std::size_t i = 0; i < leaders(predictor); ++i) put_varint(out, values[i]);
-  if (predictor == Predictor::least) put_frames(out, 0, count, level);
-  if (predictor == Predictor::previous) put_frames(out, 1, count, change);
-  if (predictor == Predictor::slope) put_frames(out, 2, count, bend);
+  to = put_head(to, predictor, scale.shift, scale.least);
+  for (std::size_t i = 0; i < leaders(predictor); ++i) to = put_varint(to, level(i));
+  if (predictor == Predictor::least) return put_frames<Word>(to, 0, count, level, widths);
+  if (predictor == Predictor::previous)
+    return put_frames<Word>(to, 1, count, change, widths + frames);
+  return put_frames<Word>(to, 2, count, bend, widths + 2 * frames);
+}
+
+template <class Bits>
+std::uint8_t* put_values(std::uint8_t* to, const std::uint8_t* __restrict values, std::size_t count,
+                         std::uint8_t* __restrict levels) {
+  const auto value = [=](std::size_t i) { return load<Bits>(values + i * sizeof(Bits)); };
+  const Bits first = value(0);
+  Bits least = first;
+  Bits greatest = first;
+  Bits varying = 0;
+  for (std::size_t i = 1; i < count; ++i) {
+    least = std::min(least, value(i));
+    greatest = std::max(greatest, value(i));
+    varying |= value(i) ^ first;
+  }
+  if (varying == 0) return put_line(to, first, 0);
+  const auto step_to = [=](std::size_t i) { return std::uint64_t{value(i)} - value(i - 1); };
+  std::size_t straight = 2;
+  while (straight < count && step_to(straight) == step_to(1)) ++straight;
+  if (straight == count) return put_line(to, first, step_to(1));
+
+  // Doubles that were once floats, and stamps on a grid, all end in the same bits.
+  const unsigned shift = std::countr_zero(varying);
+  const Scale scale{least, shift, std::size_t{4} + std::bit_width(std::uint64_t{varying} >> shift)};
+  const auto put_as = [&]<class Word>(Word) {
+    for (std::size_t i = 0; i < count; ++i) {
+      store(levels + i * sizeof(Word), static_cast<Word>((value(i) - least) >> shift));
+    }
+    return put_levels<Word>(to, levels, count, scale, levels + (count + frame_size) * sizeof(Word));
+  };
+  const bool is_narrow = (std::uint64_t{greatest} - least) >> shift >> narrow_width_max == 0;
+  return is_narrow ? put_as(std::uint32_t{}) : put_as(std::uint64_t{});
+}
+
+VECTORISED std::uint8_t* put_column(std::uint8_t* to, const Field& field,
+                                    const std::uint8_t* values, std::size_t count,
+                                    std::uint8_t* levels) {
+  with_bits_of(field, [&]<class Bits>(Bits) { to = put_values<Bits>(to, values, count, levels); });
+  return to;
 }
 
 VECTORISED void get_column(codec::Reader& in, std::size_t count, std::span<std::uint64_t> into) {
@@ -198,11 +273,21 @@ VECTORISED void get_column(codec::Reader& in, std::size_t count, std::span<std::
   for (std::uint64_t& value : into) value = origin + (value << shift);
 }
 
+VECTORISED void narrow(std::span<const std::uint64_t> values, const Field& field,
+                       std::uint8_t* __restrict into) {
+  with_bits_of(field, [=]<class Bits>(Bits) {
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      store(into + i * sizeof(Bits), static_cast<Bits>(values[i]));
+    }
+  });
+}
+
 }  // namespace
 
-void put_varint(Bytes& out, std::uint64_t value) {
-  for (; value >= 0x80; value >>= 7) out.push_back(value | 0x80);
-  out.push_back(value);
+std::uint8_t* put_varint(std::uint8_t* to, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *to++ = value | 0x80;
+  *to = value;
+  return to + 1;
 }
 
 std::uint64_t next_varint(codec::Reader& in) {
@@ -215,12 +300,39 @@ std::uint64_t next_varint(codec::Reader& in) {
   return value;
 }
 
-void put_packed(Bytes& out, std::span<std::uint64_t> values) {
-  put_column(out, values.data(), values.size());
+std::uint8_t* ColumnPacker::put(std::uint8_t* to, const Column& column, std::size_t count) {
+  if (column.is_line()) return put_line(to, column.first, count > 1 ? column.step : 0);
+  return put(to, {ChannelType::int64, sizeof(std::uint64_t)},
+             reinterpret_cast<const std::uint8_t*>(column.entries.data()), count);
+}
+
+std::uint8_t* ColumnPacker::put(std::uint8_t* to, const Field& field, const std::uint8_t* values,
+                                std::size_t count) {
+  const std::size_t room = (count + frame_size) * (sizeof(std::uint64_t) + 1);
+  if (levels_.size() < room) levels_.resize(room);
+  return put_column(to, field, values, count, levels_.data());
 }
 
 void get_packed(codec::Reader& in, std::size_t count, std::span<std::uint64_t> into) {
   get_column(in, count, into);
+}
+
+void get_packed(codec::Reader& in, std::size_t count, Column& into) {
+  codec::Reader line = in;
+  if (line.next<std::uint8_t>() != raw(Predictor::line)) {
+    into.entries.resize(count);
+    return get_column(in, count, into.entries);
+  }
+  into.entries.clear();
+  into.first = unzigzag(next_varint(line));
+  into.step = unzigzag(next_varint(line));
+  in = line;
+}
+
+void get_packed(codec::Reader& in, const Field& field, std::span<std::uint64_t> scratch,
+                std::uint8_t* into) {
+  get_column(in, scratch.size(), scratch);
+  narrow(scratch, field, into);
 }
 
 }  // namespace freezeframe::storage

@@ -16,14 +16,51 @@ void with_bits_of(const Field& field, Use use) {
   if (field.size == 8) use(std::uint64_t{});
 }
 
-void put_varint(Bytes& out, std::uint64_t value);
+// A column of a run. Most are lines, whose entries are never written out.
+struct Column {
+  std::uint64_t first = 0;
+  std::uint64_t step = 0;
+  std::vector<std::uint64_t> entries;  // If there are any, the two above mean nothing.
+
+  bool is_line() const { return entries.empty(); }
+  bool is_constant() const { return is_line() && step == 0; }
+  std::uint64_t operator[](std::size_t row) const {
+    return is_line() ? first + row * step : entries[row];
+  }
+};
+
+constexpr std::size_t varint_size_max = 10;
+
+// The room that packing so many values needs, which is more than it may take.
+constexpr std::size_t packing_room(std::size_t count) { return 9 * count + 192; }
+
+// This and `ColumnPacker::put` return the end of what they wrote.
+std::uint8_t* put_varint(std::uint8_t* to, std::uint64_t value);
 std::uint64_t next_varint(codec::Reader& in);
 
-// Appends at least one value to `out`, and overwrites `values` in doing so.
-void put_packed(Bytes& out, std::span<std::uint64_t> values);
+// Holds working memory, so reuse one. The bytes depend only on the values, of which there must be
+// at least one, and not on the form in which they are given.
+class ColumnPacker {
+ public:
+  std::uint8_t* put(std::uint8_t* to, const Column& column, std::size_t count);
+
+  // The values of a field that is a number, end to end.
+  std::uint8_t* put(std::uint8_t* to, const Field& field, const std::uint8_t* values,
+                    std::size_t count);
+
+ private:
+  Bytes levels_;
+};
 
 // Passes over a column of `count` values, and decodes as many of the first as fit `into`. Safe on
 // any bytes; afterwards `in` says whether they were enough.
 void get_packed(codec::Reader& in, std::size_t count, std::span<std::uint64_t> into);
+
+// The same for all of them. A line stays one.
+void get_packed(codec::Reader& in, std::size_t count, Column& into);
+
+// The same for the values of a field that is a number. There are as many as fit `scratch`.
+void get_packed(codec::Reader& in, const Field& field, std::span<std::uint64_t> scratch,
+                std::uint8_t* into);
 
 }  // namespace freezeframe::storage

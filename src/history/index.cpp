@@ -3,131 +3,19 @@
 #include <map>
 
 #include "base/check.h"
+#include "history/block_totals.h"
 #include "history/remote_files.h"
 
 namespace freezeframe::storage {
 namespace {
 
-// A read of a moment costs a whole strip, so one of large records ends at this size.
-constexpr std::size_t strip_bytes_max = 64 << 10;
-
-// A little over a full turn. A summary of angles beyond this reads their records.
-constexpr double radians_max = 6.3;
-
 using TotalsBySensor = std::map<SensorId, std::vector<SensorTotals>>;
-
-SensorTotals no_totals(std::uint32_t child, const Layout& layout, Key key) {
-  return {child, key.sensor, layout,    key, key, std::vector<Aggregate>(layout.size()),
-          {},    0,          Coverage()};
-}
-
-// Rows [first, last) have the layout of the totals, and no bad data.
-void add_rows(SensorTotals& totals, const Records& rows, std::size_t first, std::size_t last) {
-  const std::size_t stride = rows.values_of(first).size();
-  const std::uint8_t* values = rows.values_of(first).data();
-  for (std::size_t i = 0; i < totals.layout.size(); values += totals.layout[i++].size) {
-    const ChannelType type = totals.layout[i].type;
-    Aggregate& channel = totals.channels[i];
-    if (channel.count == 0 && (type == ChannelType::float32 || type == ChannelType::float64)) {
-      channel.direction.emplace();
-    }
-    channel.add(type, values, stride, last - first);
-    if (channel.min < -radians_max || channel.max > radians_max) channel.direction.reset();
-    if (channel.direction) {
-      channel.direction->add(AngleUnit::radians, type, values, stride, last - first);
-    }
-  }
-}
-
-// Adds up one band of a block.
-class BandTotals {
- public:
-  BandTotals(std::uint32_t child, std::size_t strip_records)
-      : child_(child), strip_records_(strip_records) {}
-
-  // The rows are a run's own, and the tile that has it is bytes [start, end) of the block.
-  void add(const Records& rows, std::uint64_t start, std::uint64_t end) {
-    Tally& tally = tallies_[rows.sensor[0]];
-    const Layout& layout = *rows[0].layout;
-    const bool changed = !tally.list.empty() && tally.list.back().layout != layout;
-    tally.one_layout &= !changed;
-    if (tally.list.empty() || changed || is_complete(tally, start)) {
-      tally.list.emplace_back(no_totals(child_, layout, rows[0].key)).strip = Strip{start};
-      tally.records = 0;
-    }
-    tally.records += rows.size();
-    SensorTotals& totals = tally.list.back();
-    totals.strip->size = end - totals.strip->offset;
-    totals.strip->stamps.cover({rows.stamp.front(), rows.stamp.back()});
-    for (std::size_t row = 0; row < rows.size(); ++row) {
-      totals.coverage->extend({{rows.stamp[row], rows.stamp[row]}});
-      const Key key{totals.sensor, rows.session[row], rows.seq[row]};
-      if (key > totals.greatest_key) {
-        totals.greatest_key = key;
-      } else {
-        totals.least_key = std::min(totals.least_key, key);
-      }
-    }
-    *totals.bad += for_each_good_stretch(
-        rows, 0, rows.size(), [&](auto first, auto last) { add_rows(totals, rows, first, last); });
-  }
-
-  // The band's bytes lie at `offset` in the block.
-  void finish(const std::uint8_t* bytes, std::uint64_t offset, TotalsBySensor& all) {
-    for (auto& [sensor, tally] : tallies_) {
-      for (SensorTotals& totals : tally.list) {
-        Strip& strip = *totals.strip;
-        strip.checksum = checksum({bytes + (strip.offset - offset), strip.size});
-        if (!tally.one_layout) totals.strip.reset();
-        all[sensor].push_back(std::move(totals));
-      }
-    }
-  }
-
- private:
-  struct Tally {
-    std::vector<SensorTotals> list;
-    std::size_t records = 0;  // In the last.
-    bool one_layout = true;
-  };
-
-  bool is_complete(const Tally& tally, std::uint64_t next_tile) const {
-    const Strip& strip = *tally.list.back().strip;
-    return next_tile >= strip.offset + strip.size &&
-           (tally.records >= strip_records_ || strip.size >= strip_bytes_max);
-  }
-
-  std::uint32_t child_;
-  std::size_t strip_records_;
-  std::map<SensorId, Tally> tallies_;
-};
 
 bool fits(const SensorTotals& totals, const std::vector<FileRef>& children) {
   if (totals.child >= children.size() || totals.channels.size() != totals.layout.size()) {
     return false;
   }
   return !totals.strip || totals.strip->size <= children[totals.child].size;
-}
-
-Result<> total_band_of_block(TreeFile& file, std::size_t number, std::uint32_t child,
-                             std::size_t strip_records, TotalsBySensor& all) {
-  const FileContents& contents = file.contents();
-  const std::size_t slices = contents.slice_starts.size();
-  const std::size_t first = number * slices;
-  Records rows{.layouts = contents.layouts};
-  RunCodec codec;
-  const std::function<void()> prefetch = [&] { file.prefetch({0}, contents.part_sizes.size()); };
-  const auto tiles = TRY(file.read(first, first + slices, prefetch));
-  BandTotals band(child, strip_records);
-  for (std::size_t part = first; part < first + slices; ++part) {
-    for (codec::Reader tile(tiles[part - first]); !tile.at_end();) {
-      rows.clear();
-      TRY(codec.get_range(TRY(RunCodec::next(tile)), beginning_of_time, end_of_time, rows));
-      if (!rows.empty()) band.add(rows, file.offset_of(part), file.offset_of(part + 1));
-    }
-  }
-  band.finish(tiles.front().data(), file.offset_of(first), all);
-  return {};
 }
 
 Result<> total_band_of_index(TreeFile& file, std::size_t number, std::uint32_t child,
@@ -137,7 +25,7 @@ Result<> total_band_of_index(TreeFile& file, std::size_t number, std::uint32_t c
   for (const SensorTotals& part : parts) {
     std::vector<SensorTotals>& list = all[part.sensor];
     if (list.empty() || list.back().child != child || list.back().layout != part.layout) {
-      list.push_back(no_totals(child, part.layout, part.least_key));
+      list.emplace_back(no_totals(part.layout, part.least_key)).child = child;
     }
     SensorTotals& totals = list.back();
     totals.least_key = std::min(totals.least_key, part.least_key);
@@ -155,6 +43,7 @@ Result<> total_band_of_index(TreeFile& file, std::size_t number, std::uint32_t c
 // A child of the index that is being written, and how many of its bands have been added up.
 struct Source {
   TreeFile file;
+  std::shared_ptr<const BlockTotals> known;
   std::size_t done = 0;
 
   // The least sensor that may still be to come; above any id at the end.
@@ -163,6 +52,17 @@ struct Source {
     return done < bands.size() ? raw(bands[done]) : UINT64_MAX;
   }
 };
+
+Result<> total_band_of_block(Source& source, std::size_t number, std::uint32_t child,
+                             std::size_t strip_records, TotalsBySensor& all) {
+  std::vector<SensorTotals> band = TRY(
+      source.known ? source.known->band(number) : total_band(source.file, number, strip_records));
+  for (SensorTotals& totals : band) {
+    totals.child = child;
+    all[totals.sensor].push_back(std::move(totals));
+  }
+  return {};
+}
 
 void write_before(std::uint64_t sensor, TotalsBySensor& all, TreeFileWriter& index) {
   for (; !all.empty() && raw(all.begin()->first) < sensor; all.erase(all.begin())) {
@@ -207,14 +107,14 @@ Result<std::vector<std::vector<SensorTotals>>> read_totals_by_child(TreeFile& in
 }
 
 Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
-                            std::size_t strip_records) {
+                            std::size_t strip_records, const FileCache<BlockTotals>* known) {
   CHECK(!children.empty() && std::ranges::is_sorted(children, {}, &FileRef::from),
         "an index lists its children in order of time");
   std::vector<Source> sources;
   TimeSpan rejected;
   for (const FileRef& child : children) {
     TRY(tree.open(child, [&](TreeFile& file) -> Result<> {
-      sources.push_back({std::move(file)});
+      sources.push_back({std::move(file), known != nullptr ? known->find(child.name) : nullptr});
       return {};
     }));
     rejected.cover(child.rejected);
@@ -232,7 +132,7 @@ Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
     const std::size_t band = least->done++;
     TRY(tree.blame(children[child],
                    children[child].level == 0
-                       ? total_band_of_block(least->file, band, child, strip_records, all)
+                       ? total_band_of_block(*least, band, child, strip_records, all)
                        : total_band_of_index(least->file, band, child, all)));
   }
   return index.save(tree.folder(), children.front().level + 1, rejected);

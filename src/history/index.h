@@ -1,9 +1,12 @@
 // An index: each sensor's totals in each child, and, if those are blocks, where its records lie.
 #pragma once
 
+#include "history/caches.h"
 #include "history/tree.h"
 
 namespace freezeframe::storage {
+
+class BlockTotals;
 
 // Adjacent tiles of one band. With this, one sensor is read without the block's table of contents,
 // which is several times larger than its records.
@@ -51,8 +54,8 @@ bool have_strips(const std::vector<SensorTotals>& all);
 
 // Calls `visit(first, last)` for each stretch of rows within [first, last) that have no bad data.
 // Returns how many rows have.
-template <class Visit>
-std::size_t for_each_good_stretch(const Records& records, std::size_t first, std::size_t last,
+template <class Table, class Visit>
+std::size_t for_each_good_stretch(const Table& records, std::size_t first, std::size_t last,
                                   Visit visit) {
   const auto is_bad = [&](std::size_t row) { return (records.flags[row] & flag::bad_data) != 0; };
   std::size_t bad = 0;
@@ -71,9 +74,11 @@ Result<std::vector<SensorTotals>> read_totals(TreeFile& index, const Selection& 
 Result<std::vector<std::vector<SensorTotals>>> read_totals_by_child(TreeFile& index,
                                                                     const Selection& selection);
 
-// A strip ends with the tile in which it reaches `strip_records`.
+// A strip ends with the tile in which it reaches `strip_records`. A block whose totals are `known`
+// is not decoded; the index has the same bytes either way.
 Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
-                            std::size_t strip_records);
+                            std::size_t strip_records,
+                            const FileCache<BlockTotals>* known = nullptr);
 
 // Reads the strips that one index lists.
 class StripReader {

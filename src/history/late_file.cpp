@@ -77,8 +77,7 @@ Result<LateRef> write_late_file(const Folder& folder, const HistoryShape& shape,
   const HistoryShape thin = late_shape(shape);
   Checkpoint checkpoint{.at = times.least - 1ns};
   BlockWriter block(thin, checkpoint);
-  block.add_slices(std::move(records));
-  checkpoint.at = times.greatest;
+  block.add_all(times.greatest, records);
   ref.file = TRY(block.save(folder, serialize(details), times));
   ref.file.from = end_of_time;
   ref.file.to = beginning_of_time;

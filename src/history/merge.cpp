@@ -6,7 +6,6 @@
 #include "history/block_writer.h"
 #include "history/index.h"
 #include "history/late_writer.h"
-#include "history/page.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -131,11 +130,8 @@ class Merger {
         records.append(some, 0, some.size());
         return true;
       }));
-      Records sorted;
-      sorted.append(records, range_order(records));
-      records = {};
       BlockWriter writer(inputs_.shape, checkpoint);
-      writer.add_all(span.to, std::move(sorted));
+      writer.add_all(span.to, records);
       if (TRY(block.digest(span.to)) != checkpoint.digest) return differing_digests();
       files_.push_back(TRY(writer.save(tree_.folder())));
     }
@@ -152,7 +148,7 @@ class Merger {
         return !batch.stamps.meets(checkpoint.at, span.to);
       });
       BlockWriter writer(inputs_.shape, checkpoint);
-      TRY(writer.add_saved(span.to, log.batches, reader, [](const Records&) {}));
+      TRY(writer.add_saved(span.to, log.batches, reader));
       files_.push_back(TRY(writer.save(tree_.folder())));
     }
     return {};

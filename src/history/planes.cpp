@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "base/vectorised.h"
 #include "history/column.h"
 
 namespace freezeframe::storage {
@@ -25,32 +26,46 @@ ZSTD_CCtx* own_context() {
   return context.get();
 }
 
-}  // namespace
-
-Bytes compress_values(const Records& records, std::span<const std::uint32_t> rows) {
-  const Layout& layout = records.layouts[records.layout[rows[0]]];
-  const std::size_t count = rows.size();
-  Bytes planes(size_of(layout) * count);
-  std::size_t at = 0;
+VECTORISED void split_into_planes(const std::uint8_t* from, const Layout& layout, std::size_t count,
+                                  std::uint8_t* to) {
   for (const Field& field : layout) {
-    std::uint8_t* to = planes.data() + at * count;
-    const auto value_of = [&](std::size_t i) { return records.values_of(rows[i]).subspan(at); };
-    if (is_bytes(field.type)) {
-      for (std::size_t i = 0; i < count; ++i) {
-        std::ranges::copy(value_of(i).first(field.size), to + i * field.size);
-      }
-    }
-    with_bits_of(field, [&]<class Bits>(Bits previous) {
-      for (std::size_t i = 0; i < count; ++i) {
-        const Bits value = load<Bits>(value_of(i).data());
-        const Bits change = value - std::exchange(previous, value);
-        for (std::size_t byte = 0; byte < sizeof change; ++byte) {
-          to[byte * count + i] = change >> 8 * byte;
-        }
+    if (is_bytes(field.type)) std::copy_n(from, count * field.size, to);
+    with_bits_of(field, [=]<class Bits>(Bits) {
+      const auto value = [=](std::size_t i) { return load<Bits>(from + i * sizeof(Bits)); };
+      for (std::size_t byte = 0; byte < sizeof(Bits); ++byte) {
+        std::uint8_t* __restrict plane = to + byte * count;
+        plane[0] = from[byte];
+        for (std::size_t i = 1; i < count; ++i) plane[i] = (value(i) - value(i - 1)) >> 8 * byte;
       }
     });
-    at += field.size;
+    from += count * field.size;
+    to += count * field.size;
   }
+}
+
+VECTORISED void join_planes(const std::uint8_t* from, const Layout& layout, std::size_t count,
+                            std::uint8_t* to) {
+  for (const Field& field : layout) {
+    if (is_bytes(field.type)) std::copy_n(from, count * field.size, to);
+    with_bits_of(field, [=]<class Bits>(Bits value) {
+      for (std::size_t i = 0; i < count; ++i) {
+#pragma GCC unroll 8
+        for (std::size_t byte = 0; byte < sizeof value; ++byte) {
+          value += static_cast<Bits>(Bits{from[byte * count + i]} << 8 * byte);
+        }
+        store(to + i * sizeof value, value);
+      }
+    });
+    from += count * field.size;
+    to += count * field.size;
+  }
+}
+
+}  // namespace
+
+Bytes compress_values(ByteSpan columns, const Layout& layout, std::size_t count) {
+  Bytes planes(columns.size());
+  split_into_planes(columns.data(), layout, count, planes.data());
   Bytes out(ZSTD_compressBound(planes.size()));
   const std::size_t size = ZSTD_compressCCtx(own_context(), out.data(), out.size(), planes.data(),
                                              planes.size(), ZSTD_CLEVEL_DEFAULT);
@@ -66,27 +81,9 @@ Result<Bytes> expand_values(ByteSpan compressed, const Layout& layout, std::size
       size * count) {
     return fail(ErrorCode::damaged, "a run's values do not expand to {} bytes", size * count);
   }
-  Bytes values(planes.size());
-  std::size_t at = 0;
-  for (const Field& field : layout) {
-    const std::uint8_t* from = planes.data() + at * count;
-    std::uint8_t* to = values.data() + at;
-    if (is_bytes(field.type)) {
-      for (std::size_t i = 0; i < count; ++i) {
-        std::copy_n(from + i * field.size, field.size, to + i * size);
-      }
-    }
-    with_bits_of(field, [&]<class Bits>(Bits value) {
-      for (std::size_t i = 0; i < count; ++i) {
-        for (std::size_t byte = 0; byte < sizeof value; ++byte) {
-          value += static_cast<Bits>(Bits{from[byte * count + i]} << 8 * byte);
-        }
-        store(to + i * size, value);
-      }
-    });
-    at += field.size;
-  }
-  return values;
+  Bytes columns(planes.size());
+  join_planes(planes.data(), layout, count, columns.data());
+  return columns;
 }
 
 }  // namespace freezeframe::storage

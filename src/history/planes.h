@@ -7,10 +7,10 @@
 
 namespace freezeframe::storage {
 
-// These rows have one layout.
-Bytes compress_values(const Records& records, std::span<const std::uint32_t> rows);
+// `columns` has all the values of the first channel, then those of the second, and so on.
+Bytes compress_values(ByteSpan columns, const Layout& layout, std::size_t count);
 
-// Gives the values of `count` records, one after another. Safe on any bytes.
+// Gives those columns back. Safe on any bytes.
 Result<Bytes> expand_values(ByteSpan compressed, const Layout& layout, std::size_t count);
 
 }  // namespace freezeframe::storage

@@ -11,9 +11,20 @@ namespace {
 // zstd gains little on fewer, and the short runs of a crowded group must stay cheap to write.
 constexpr std::size_t planes_records_min = 128;
 
-template <class Time>
-std::uint64_t ticks(Time time) {
-  return time.time_since_epoch().count();
+constexpr std::size_t planes_tried_every = 16;
+
+// Copies `count` values of one field, which lie so many bytes apart on either side.
+void copy_field(const Field& field, std::size_t count, const std::uint8_t* from,
+                std::size_t from_stride, std::uint8_t* to, std::size_t to_stride) {
+  for (std::size_t i = 0; is_bytes(field.type) && i < count; ++i) {
+    std::copy_n(from + i * from_stride, field.size, to + i * to_stride);
+  }
+  with_bits_of(field, [=]<class Bits>(Bits) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < count; ++i) {
+      store(to + i * to_stride, load<Bits>(from + i * from_stride));
+    }
+  });
 }
 
 template <class Time>
@@ -32,54 +43,61 @@ tl::unexpected<Error> malformed() { return fail(ErrorCode::damaged, "a run is ma
 
 }  // namespace
 
-template <class ValueAt>
-void RunCodec::put_column(std::span<const std::uint32_t> rows, ValueAt value_at) {
-  column_.resize(rows.size());
-  std::ranges::transform(rows, column_.begin(), value_at);
-  put_packed(columns_, column_);
-}
-
-// Returns whether it chose planes.
-bool RunCodec::put_values(const Records& records, std::span<const std::uint32_t> rows) {
-  const std::size_t start = columns_.size();
-  const std::uint8_t* values = records.values.data();
-  for (const Field& field : records.layouts[records.layout[rows[0]]]) {
-    if (is_bytes(field.type)) {
-      for (const std::uint32_t row : rows) {
-        const std::uint8_t* blob = values + records.offset[row];
-        columns_.insert(columns_.end(), blob, blob + field.size);
-      }
-    }
-    with_bits_of(field, [&]<class Bits>(Bits) {
-      put_column(rows, [&](std::uint32_t row) { return load<Bits>(values + records.offset[row]); });
-    });
-    values += field.size;
+void RunColumns::set_values(const std::uint8_t* records) {
+  const std::size_t size = size_of(*layout);
+  values.resize(count * size);
+  std::size_t at = 0;
+  for (const Field& field : *layout) {
+    copy_field(field, count, records + at, size, values.data() + at * count, field.size);
+    at += field.size;
   }
-  if (rows.size() < planes_records_min) return false;
-  const Bytes planes = compress_values(records, rows);
-  // They are slower to read, so they must win by more than a little.
-  if (planes.size() * 20 >= (columns_.size() - start) * 19) return false;
-  columns_.resize(start);
-  put_varint(columns_, planes.size());
-  columns_.insert(columns_.end(), planes.begin(), planes.end());
-  return true;
 }
 
-void RunCodec::put(Bytes& out, const Records& records, std::span<const std::uint32_t> rows,
-                   std::uint32_t layout, bool carried) {
-  columns_.clear();
-  put_column(rows, [&](auto row) { return ticks(records.stamp[row]); });
-  put_column(rows, [&](auto row) { return ticks(records.time[row]) - ticks(records.stamp[row]); });
-  put_column(rows, [&](auto row) { return records.logical[row]; });
-  put_column(rows, [&](auto row) { return records.session[row]; });
-  put_column(rows, [&](auto row) { return records.seq[row]; });
-  put_column(rows, [&](auto row) { return records.flags[row]; });
-  const bool in_planes = put_values(records, rows);
-  put_varint(out, raw(records.sensor[rows[0]]));
-  put_varint(out, layout);
-  put_varint(out, rows.size() * 4 + (in_planes ? 2 : 0) + (carried ? 1 : 0));
-  put_varint(out, columns_.size());
-  out.insert(out.end(), columns_.begin(), columns_.end());
+bool PlanesTrial::is_due(std::size_t count, std::size_t packed_size) {
+  if (count < planes_records_min) return false;
+  const std::size_t bits = 8 * packed_size / count;
+  const bool is_alike = 8 * bits >= 7 * packed_bits_ && 7 * bits <= 8 * packed_bits_;
+  if (runs_to_skip_ == 0 || !is_alike) return true;
+  --runs_to_skip_;
+  return false;
+}
+
+void PlanesTrial::note(std::size_t count, std::size_t packed_size, std::size_t planes_size) {
+  packed_bits_ = 8 * packed_size / count;
+  runs_to_skip_ = planes_size > packed_size ? planes_tried_every - 1 : 0;
+}
+
+void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial) {
+  const std::size_t count = run.count;
+  const std::size_t room =
+      run.values.size() +
+      (RunColumns::plain_columns.size() + run.layout->size()) * packing_room(count);
+  if (columns_.size() < room) columns_.resize(room);
+  std::uint8_t* end = columns_.data();
+  for (const auto column : RunColumns::plain_columns) end = packer_.put(end, run.*column, count);
+
+  std::uint8_t* const values_start = end;
+  const std::uint8_t* values = run.values.data();
+  for (const Field& field : *run.layout) {
+    end = is_bytes(field.type) ? std::copy_n(values, count * field.size, end)
+                               : packer_.put(end, field, values, count);
+    values += count * field.size;
+  }
+  bool in_planes = false;
+  if (const std::size_t packed_size = end - values_start; trial.is_due(count, packed_size)) {
+    const Bytes planes = compress_values(run.values, *run.layout, count);
+    trial.note(count, packed_size, planes.size());
+    // They are slower to read, so they must win by more than a little.
+    in_planes = planes.size() * 20 < packed_size * 19;
+    if (in_planes) end = std::ranges::copy(planes, put_varint(values_start, planes.size())).out;
+  }
+
+  std::array<std::uint8_t, 4 * varint_size_max> head{};
+  std::uint8_t* head_end = put_varint(put_varint(head.data(), raw(run.sensor)), layout);
+  head_end = put_varint(head_end, count * 4 + (in_planes ? 2 : 0) + (run.carried ? 1 : 0));
+  head_end = put_varint(head_end, end - columns_.data());
+  out.insert(out.end(), head.data(), head_end);
+  out.insert(out.end(), columns_.data(), end);
 }
 
 Result<SensorRun> RunCodec::next(codec::Reader& tile) {
@@ -107,6 +125,36 @@ Result<> RunCodec::get_latest(const SensorRun& run, Instant at, Records& into) {
   get_stamps(run, in);
   const std::size_t last = count_through(at);
   return get_rows(run, in, last == 0 ? 0 : last - 1, last, into);
+}
+
+Result<> RunCodec::get_columns(const SensorRun& run, std::span<const Layout> layouts,
+                               RunColumns& into) {
+  if (run.layout >= layouts.size()) return malformed();
+  const Layout& layout = layouts[run.layout];
+  into.sensor = run.sensor;
+  into.layout = &layout;
+  into.count = run.count;
+  into.carried = run.carried;
+  codec::Reader in(run.columns);
+  for (const auto column : RunColumns::plain_columns) get_packed(in, run.count, into.*column);
+  if (run.in_planes) {
+    into.values = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
+    return {};
+  }
+  column_.resize(run.count);
+  std::size_t at = 0;
+  for (const Field& field : layout) {
+    const std::size_t size = std::size_t{run.count} * field.size;
+    const ByteSpan blobs = in.take(is_bytes(field.type) ? size : 0);
+    if (!in.ok()) return malformed();
+    if (into.values.size() < at + size) into.values.resize(at + size);
+    std::uint8_t* to = into.values.data() + std::exchange(at, at + size);
+    std::ranges::copy(blobs, to);
+    if (!is_bytes(field.type)) get_packed(in, field, column_, to);
+  }
+  into.values.resize(at);
+  if (!in.ok() || !in.at_end()) return malformed();
+  return {};
 }
 
 void RunCodec::get_stamps(const SensorRun& run, codec::Reader& in) {
@@ -151,7 +199,12 @@ Result<> RunCodec::get_values(const SensorRun& run, const Layout& layout, codec:
   const std::size_t size = size_of(layout);
   if (run.in_planes) {
     const Bytes all = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
-    std::copy_n(all.data() + first * size, (last - first) * size, values);
+    const std::uint8_t* column = all.data();
+    for (const Field& field : layout) {
+      copy_field(field, last - first, column + first * field.size, field.size, values, size);
+      column += std::size_t{run.count} * field.size;
+      values += field.size;
+    }
     return {};
   }
   for (const Field& field : layout) {

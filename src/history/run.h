@@ -1,7 +1,9 @@
 // A run: consecutive records of one sensor, in compressed columns.
 #pragma once
 
-#include "base/codec.h"
+#include <array>
+
+#include "history/column.h"
 
 namespace freezeframe::storage {
 
@@ -18,14 +20,53 @@ struct SensorRun {
   ByteSpan columns;
 };
 
+// A run before it is packed, or once it is unpacked.
+struct RunColumns {
+  SensorId sensor{};
+  const Layout* layout = nullptr;
+  std::size_t count = 0;
+  bool carried = false;
+  Column stamps;
+  Column leads;  // The sensor's time less the stamp.
+  Column logicals;
+  Column sessions;
+  Column seqs;
+  Column flags;
+  Bytes values;  // All those of the first channel, then those of the second, and so on.
+
+  // In their stored order.
+  static constexpr std::array plain_columns{&RunColumns::stamps,   &RunColumns::leads,
+                                            &RunColumns::logicals, &RunColumns::sessions,
+                                            &RunColumns::seqs,     &RunColumns::flags};
+
+  std::size_t first_own() const { return carried ? 1 : 0; }
+  Instant stamp(std::size_t row) const {
+    return Instant{Duration{static_cast<std::int64_t>(stamps[row])}};
+  }
+
+  // From the values of `count` records, end to end.
+  void set_values(const std::uint8_t* records);
+};
+
+// When to try planes for one sensor's runs. A try costs twenty times as much as packing, and what
+// it has lost on once it mostly loses on again, until the values change their nature.
+class PlanesTrial {
+ public:
+  bool is_due(std::size_t count, std::size_t packed_size);
+  void note(std::size_t count, std::size_t packed_size, std::size_t planes_size);
+
+ private:
+  std::size_t runs_to_skip_ = 0;
+  std::size_t packed_bits_ = 0;  // For each record of the run that was last tried.
+};
+
 // Holds working memory, so reuse one.
 class RunCodec {
  public:
-  // Appends these rows, which have one sensor and one layout, as a run.
-  void put(Bytes& out, const Records& records, std::span<const std::uint32_t> rows,
-           std::uint32_t layout, bool carried);
+  // Appends the run. `layout` is the index of its layout.
+  void put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial);
 
-  // The next run of a tile. This and the two below are safe on any bytes.
+  // The next run of a tile. This and those below are safe on any bytes.
   static Result<SensorRun> next(codec::Reader& tile);
 
   // Append to `into` the run's own records stamped in (after, through], or its latest by `at`.
@@ -33,10 +74,10 @@ class RunCodec {
   Result<> get_range(const SensorRun& run, Instant after, Instant through, Records& into);
   Result<> get_latest(const SensorRun& run, Instant at, Records& into);
 
+  // The whole run, with any carried record. `layouts` are its block's.
+  Result<> get_columns(const SensorRun& run, std::span<const Layout> layouts, RunColumns& into);
+
  private:
-  template <class ValueAt>
-  void put_column(std::span<const std::uint32_t> rows, ValueAt value_at);
-  bool put_values(const Records& records, std::span<const std::uint32_t> rows);
   Result<> get_values(const SensorRun& run, const Layout& layout, codec::Reader& in,
                       std::size_t first, std::size_t last, std::uint8_t* values);
   void get_stamps(const SensorRun& run, codec::Reader& in);
@@ -47,6 +88,7 @@ class RunCodec {
   std::vector<std::uint64_t> stamps_;
   std::vector<std::uint64_t> column_;
   Bytes columns_;
+  ColumnPacker packer_;
 };
 
 }  // namespace freezeframe::storage

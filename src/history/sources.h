@@ -7,10 +7,13 @@
 
 namespace freezeframe::storage {
 
+class BlockTotals;
+
 struct Caches {
   FileCache<Outline> tree;
   FileCache<LateDetails> late;
   FileCache<Bounds> roots;
+  FileCache<BlockTotals> block_totals;  // Of the blocks that have no index yet.
   // What the log has at most, before it is rewritten, if all of it is late.
   Recent<FirstEntries> first_entries{64 << 20};
   // Half a minute of a group at full load.

@@ -13,6 +13,12 @@ constexpr std::string_view draft_name = "draft";
 // But one that reads from a tier may run beside a repair.
 constexpr std::string_view second_draft_name = "draft-2";
 
+std::string_view draft_in(const Folder& folder) {
+  return folder.tier ? second_draft_name : draft_name;
+}
+
+std::string draft_path(const Folder& folder) { return folder.path_of(draft_in(folder)) + ".new"; }
+
 Result<FileContents> parse_contents(const FileRef& ref, ByteSpan bytes) {
   if (FileName{checksum(bytes)} != ref.name) {
     return fail(ErrorCode::damaged, "the checksum of its contents does not match");
@@ -71,6 +77,33 @@ void TreeFileWriter::end_part() {
   contents.part_checksums.push_back(checksum(part));
 }
 
+std::vector<ByteSpan> TreeFileWriter::last_parts(std::size_t count) const {
+  std::vector<ByteSpan> parts(count);
+  const std::uint8_t* end = bytes_.data() + part_start_;
+  for (auto size = contents.part_sizes.rbegin(); count > 0; ++size) {
+    parts[--count] = {end -= *size, *size};
+  }
+  return parts;
+}
+
+Result<> TreeFileWriter::write_some(const Folder& folder) {
+  constexpr std::size_t bytes_at_once = 256 << 10;
+  return bytes_.size() < bytes_at_once ? Result<>() : write_all(folder);
+}
+
+Result<> TreeFileWriter::write_all(const Folder& folder) {
+  if (!draft_) draft_ = TRY(folder.disk->create(draft_path(folder)));
+  if (Result<> written = draft_->write(written_, bytes_); !written) {
+    // On a full disk, half a file would take the room that a vote needs.
+    std::ignore = folder.disk->remove(draft_path(folder));
+    return written;
+  }
+  written_ += bytes_.size();
+  bytes_.clear();
+  part_start_ = 0;
+  return {};
+}
+
 Result<FileRef> TreeFileWriter::save(const Folder& folder, std::uint8_t level, TimeSpan rejected) {
   codec::Writer(bytes_).put(contents);
   const ByteSpan table = ByteSpan(bytes_).subspan(part_start_);
@@ -79,9 +112,12 @@ Result<FileRef> TreeFileWriter::save(const Folder& folder, std::uint8_t level, T
                     contents.from,
                     contents.to,
                     rejected,
-                    bytes_.size(),
+                    size(),
                     static_cast<std::uint32_t>(table.size())};
-  TRY(TreeFile::save_copy(folder, ref, bytes_));
+  TRY(write_all(folder));
+  TRY(draft_->sync());
+  TRY(folder.disk->rename(draft_path(folder), folder.path_of(file_name(ref.name))));
+  TRY(folder.disk->sync_folder(folder.path));
   return ref;
 }
 
@@ -118,7 +154,7 @@ Result<> TreeFile::check(const Folder& folder, const FileRef& ref) {
 }
 
 Result<> TreeFile::save_copy(const Folder& folder, const FileRef& ref, ByteSpan bytes) {
-  return folder.replace(file_name(ref.name), bytes, folder.tier ? second_draft_name : draft_name);
+  return folder.replace(file_name(ref.name), bytes, draft_in(folder));
 }
 
 Result<std::span<const ByteSpan>> TreeFile::read(std::size_t first, std::size_t last,

@@ -50,10 +50,22 @@ class TreeFileWriter {
   Bytes& bytes() { return bytes_; }
   void end_part();
 
+  std::uint64_t size() const { return written_ + bytes_.size(); }
+
+  // They must all have been ended since the last `write_some`.
+  std::vector<ByteSpan> last_parts(std::size_t count) const;
+
+  // Blocks. Call it between parts, so that a large file goes through a buffer that fits the cache.
+  Result<> write_some(const Folder& folder);
+
   // Blocks until the file is durable.
   Result<FileRef> save(const Folder& folder, std::uint8_t level, TimeSpan rejected);
 
  private:
+  Result<> write_all(const Folder& folder);
+
+  std::shared_ptr<File> draft_;
+  std::uint64_t written_ = 0;
   Bytes bytes_;
   std::size_t part_start_ = 0;
 };

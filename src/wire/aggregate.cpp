@@ -141,6 +141,83 @@ void add_reals(Aggregate& into, const std::uint8_t* first, std::size_t stride, s
   }
 }
 
+// A double has 29 bits more than a float. So a few floats that are alike in size sum exactly in
+// one, in any order. Returns false, having done nothing, for others.
+constexpr int floats_bits = 9;
+VECTORISED bool add_alike_floats(Aggregate& into, const std::uint8_t* floats, std::size_t count) {
+  constexpr int fraction_bits = 23;
+  constexpr int spread_max = 28 - floats_bits;
+  const auto ordered = [](std::int32_t word) { return word ^ (word >> 31 & INT32_MAX); };
+  std::int32_t least = INT32_MAX;
+  std::int32_t greatest = INT32_MIN;
+  std::uint32_t below_smallest = UINT32_MAX;  // Zero wraps round, and so does not count.
+  for (std::size_t i = 0; i < count; ++i) {
+    const auto bits = load<std::int32_t>(floats + i * sizeof(float));
+    least = std::min(least, ordered(bits));
+    greatest = std::max(greatest, ordered(bits));
+    below_smallest = std::min(below_smallest, static_cast<std::uint32_t>(bits & INT32_MAX) - 1);
+  }
+  const std::int32_t largest = std::max(greatest, ~least);
+  if (largest >= std::bit_cast<std::int32_t>(std::numeric_limits<float>::infinity()) ||
+      (largest >> fraction_bits) - static_cast<int>(below_smallest >> fraction_bits) > spread_max) {
+    return false;
+  }
+  const auto value = [=](std::size_t i) -> double {
+    return load<float>(floats + i * sizeof(float));
+  };
+  std::array<double, 8> sums{};
+  std::size_t done = 0;
+  for (; done + sums.size() <= count; done += sums.size()) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < sums.size(); ++i) sums[i] += value(done + i);
+  }
+  double rest = 0;
+  for (; done < count; ++done) rest += value(done);
+  add_exactly(into.sum, std::reduce(sums.begin(), sums.end(), rest));
+  into.min = std::min<double>(into.min, std::bit_cast<float>(ordered(least))) + 0.0;
+  into.max = std::max<double>(into.max, std::bit_cast<float>(ordered(greatest))) + 0.0;
+  return true;
+}
+
+void add_floats(Aggregate& into, const std::uint8_t* first, std::size_t stride,
+                std::size_t values) {
+  if (values < 8) return add_numbers<float>(into, first, stride, values);
+  constexpr std::size_t at_once = 1 << floats_bits;
+  std::array<std::uint8_t, at_once * sizeof(float)> gathered;  // NOLINT(*-member-init)
+  for (std::size_t done = 0; done < values; done += at_once) {
+    const std::uint8_t* from = first + done * stride;
+    const std::size_t count = std::min(at_once, values - done);
+    if (stride != sizeof(float)) {
+      for (std::size_t i = 0; i < count; ++i) {
+        store(&gathered[i * sizeof(float)], load<std::uint32_t>(from + i * stride));
+      }
+      from = gathered.data();
+    }
+    if (!add_alike_floats(into, from, count)) add_reals<float>(into, from, sizeof(float), count);
+  }
+}
+
+// Of 32 bits or fewer, so that the sum of a million is exact in a double.
+template <class T>
+void add_integers(Aggregate& into, const std::uint8_t* first, std::size_t stride,
+                  std::size_t values) {
+  constexpr std::size_t at_once = 1 << 20;
+  for (std::size_t done = 0; done < values; done += at_once) {
+    T least = std::numeric_limits<T>::max();
+    T greatest = std::numeric_limits<T>::min();
+    std::int64_t sum = 0;
+    for (std::size_t i = done, end = std::min(values, done + at_once); i < end; ++i) {
+      const T value = load<T>(first + i * stride);
+      least = std::min(least, value);
+      greatest = std::max(greatest, value);
+      sum += value;
+    }
+    add_exactly(into.sum, static_cast<double>(sum));
+    into.min = std::min<double>(into.min, least);
+    into.max = std::max<double>(into.max, greatest);
+  }
+}
+
 }  // namespace
 
 void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t stride,
@@ -148,19 +225,19 @@ void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t str
   count += values;
   switch (type) {
     case ChannelType::float32:
-      return add_reals<float>(*this, first, stride, values);
+      return add_floats(*this, first, stride, values);
     case ChannelType::float64:
       return add_reals<double>(*this, first, stride, values);
     case ChannelType::int64:
       return add_numbers<std::int64_t>(*this, first, stride, values);
     case ChannelType::uint16:
-      return add_numbers<std::uint16_t>(*this, first, stride, values);
+      return add_integers<std::uint16_t>(*this, first, stride, values);
     case ChannelType::int16:
-      return add_numbers<std::int16_t>(*this, first, stride, values);
+      return add_integers<std::int16_t>(*this, first, stride, values);
     case ChannelType::int32:
-      return add_reals<std::int32_t>(*this, first, stride, values);
+      return add_integers<std::int32_t>(*this, first, stride, values);
     case ChannelType::boolean:
-      return add_numbers<std::uint8_t>(*this, first, stride, values);
+      return add_integers<std::uint8_t>(*this, first, stride, values);
     case ChannelType::blob:
     case ChannelType::text:
       return;

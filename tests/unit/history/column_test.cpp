@@ -8,16 +8,16 @@
 
 #include "base/host.h"
 #include "history/digest.h"
-#include "history/run.h"
+#include "unit/history/runs.h"
 
 namespace freezeframe::storage {
 namespace {
 
 using Values = std::vector<std::uint64_t>;
 
-Bytes packed(Values values) {
-  Bytes bytes;
-  put_packed(bytes, values);
+Bytes packed(const Values& values) {
+  Bytes bytes(packing_room(values.size()));
+  bytes.resize(ColumnPacker().put(bytes.data(), {.entries = values}, values.size()) - bytes.data());
   return bytes;
 }
 
@@ -44,6 +44,29 @@ TEST(Column, GivesBackAnyPrefixOfAnyValues) {
   }
 }
 
+TEST(Column, HasTheSameBytesInAFieldOfAnySize) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 20000; ++round) {
+    const Field field{ChannelType::int64, 1U << random() % 4};
+    const std::uint64_t level = random();
+    const std::uint64_t noise = UINT64_MAX >> (63 - random() % (std::size_t{8} * field.size));
+    Values values(1 + random() % 70);
+    Bytes stored(values.size() * field.size);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      values[i] = (level + (random() & noise)) & UINT64_MAX >> (64 - 8 * field.size);
+      std::memcpy(&stored[i * field.size], &values[i], field.size);
+    }
+    Bytes bytes(packing_room(values.size()));
+    bytes.resize(ColumnPacker().put(bytes.data(), field, stored.data(), values.size()) -
+                 bytes.data());
+    ASSERT_EQ(bytes, packed(values));
+    codec::Reader in(bytes);
+    Bytes back(stored.size());
+    get_packed(in, field, values, back.data());
+    ASSERT_EQ(back, stored);
+  }
+}
+
 TEST(Column, HasTheDocumentedBytes) {
   EXPECT_EQ(packed({5, 7, 9, 11}), (Bytes{0x00, 10, 4}));
   EXPECT_EQ(packed({8, 20, 12, 16}), (Bytes{2 << 2 | 1, 16, 2, 0b10'01'11'00}));
@@ -57,14 +80,11 @@ TEST(Run, ALongOneOfFewDistinctValuesGoesIntoPlanesAndComesBack) {
   std::array<Bytes, 3> choices;
   for (Bytes& values : choices) std::generate_n(std::back_inserter(values), 22, std::ref(random));
   Records records;
-  std::vector<std::uint32_t> rows;
   for (std::uint32_t row = 0; row < 1000; ++row) {
     records.push_back({{}, {Instant{1ns * row}}, {}, 0, &layout, choices.at(random() % 3)});
-    rows.push_back(row);
   }
   RunCodec codec;
-  Bytes bytes;
-  codec.put(bytes, records, rows, 0, false);
+  const Bytes bytes = run_of(records);
   codec::Reader tile(bytes);
   const SensorRun run = RunCodec::next(tile).value();
   EXPECT_TRUE(run.in_planes);
@@ -79,15 +99,12 @@ TEST(Run, SurvivesAnyBytes) {
   Records records;
   const Layout layout{field_of(ChannelType::float32), field_of(ChannelType::blob, 3)};
   std::mt19937_64 random(1);
-  std::vector<std::uint32_t> rows;
   for (std::uint32_t row = 0; row < 40; ++row) {
     const Bytes values(7, random());
     records.push_back({{SensorId{1}, 0, row}, {Instant{1ns * row * row}}, {}, 0, &layout, values});
-    rows.push_back(row);
   }
   RunCodec codec;
-  Bytes whole;
-  codec.put(whole, records, rows, 0, false);
+  const Bytes whole = run_of(records);
   int refused = 0;
   for (int round = 0; round < 50000; ++round) {
     Bytes bytes = whole;

@@ -288,7 +288,10 @@ TEST_F(Damage, IsRepairedSoonAfterABusyPeerSendsTheFile) {
 
 TEST_F(Damage, ThatAPeersBaseSharesStaysNamed) {
   fill(100);
-  const std::string path = tree_of(rig).begin()->first;
+  // An index would simply be made again.
+  std::map<std::string, FileRef> blocks = refs_by_path();
+  std::erase_if(blocks, [](const auto& file) { return file.second.level > 0; });
+  const std::string path = blocks.begin()->first;
   flip(path, 0);
   ASSERT_TRUE(peer.disk.remove(path));
   rig.run_with({&peer}, 10s);
@@ -427,7 +430,7 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   store(first_base.data(), static_cast<std::uint32_t>(first_base.size() - sizeof(std::uint32_t)));
   std::uint64_t sum = checksum(wrap(first_base));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 14963117853901156987U);
+  EXPECT_EQ(sum, 1245185658096123701U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
 }

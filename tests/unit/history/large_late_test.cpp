@@ -1,6 +1,6 @@
 // Late records of any size that can be written can be read back, however well they compress.
-#include "history/run.h"
 #include "unit/history/rig.h"
+#include "unit/history/runs.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -18,14 +18,11 @@ void add_blob(Records& records, std::uint32_t size, std::uint32_t number) {
 // 0.2.0 wrote such runs.
 TEST(LargeLate, ARunOfAnySizeExpandsAgain) {
   Records records;
-  std::vector<std::uint32_t> rows;
   for (std::uint32_t row = 0; row < 130; ++row) {
     add_blob(records, values_size_max, row);
-    rows.push_back(row);
   }
   RunCodec codec;
-  Bytes bytes;
-  codec.put(bytes, records, rows, 0, false);
+  const Bytes bytes = run_of(records);
   codec::Reader tile(bytes);
   const SensorRun run = RunCodec::next(tile).value();
   ASSERT_TRUE(run.in_planes);

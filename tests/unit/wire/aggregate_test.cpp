@@ -45,7 +45,7 @@ void check_many_at_once(ChannelType type) {
   const std::array odd{T{0}, -T{0}, Limits::quiet_NaN(), Limits::infinity(), Limits::denorm_min()};
   std::mt19937_64 random(1);
   for (int round = 0; round < 10'000; ++round) {
-    std::vector<T> values(1 + random() % 200);
+    std::vector<T> values(1 + random() % (round % 16 == 0 ? 1200 : 200));
     const int spread = static_cast<int>(random() % 60);
     const int least =
         Limits::min_exponent - 20 + static_cast<int>(random() % (2 * Limits::max_exponent - 40));
