@@ -5,6 +5,7 @@
 
 #include "log/folder.h"
 #include "wire/batch_view.h"
+#include "wire/body_parts.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -19,8 +20,19 @@ constexpr std::size_t synced_at = 24;
 constexpr std::size_t payload_at = 32;
 constexpr std::size_t fields_at = payload_at + 5;  // After the kind of entry, and their length.
 
-// The frame at the start of `bytes`, which come from `offset` of a segment.
-std::optional<EntryFrame> frame_at(ByteSpan bytes, std::size_t offset) {
+// The kind of a BatchEntry whose body has sheets. So 0.6.0 refuses to start from such a log, and
+// does not take it for a damaged one.
+constexpr std::uint8_t batch_in_sheets = 128;
+
+Result<LogEntry> entry_from(ByteSpan payload) {
+  if (payload[0] != batch_in_sheets) return deserialize<LogEntry>(payload);
+  return TRY(deserialize<BatchEntry>(payload.subspan(1)));
+}
+
+// The frame at the start of `bytes`, which come from `offset` of a segment. If they lie in `whole`,
+// a body is not copied.
+std::optional<EntryFrame> frame_at(ByteSpan bytes, std::size_t offset,
+                                   const SharedBytes* whole = nullptr) {
   if (bytes.size() < payload_at || !std::ranges::equal(bytes.first(magic.size()), magic)) return {};
   const std::size_t size = load<std::uint32_t>(&bytes[size_at]);
   if (size < fields_at || size > bytes.size()) return {};
@@ -30,9 +42,10 @@ std::optional<EntryFrame> frame_at(ByteSpan bytes, std::size_t offset) {
                             checksum(bytes.first(body_at).subspan(ordinal_at), offset)) {
     return {};
   }
-  Result<LogEntry> entry = deserialize<LogEntry>(bytes.first(body_at).subspan(payload_at));
+  Result<LogEntry> entry = entry_from(bytes.first(body_at).subspan(payload_at));
   if (auto* held = entry ? std::get_if<BatchEntry>(&*entry) : nullptr) {
-    if (body_at < size) held->batch.body = SharedBytes(bytes.subspan(body_at));
+    const ByteSpan body = bytes.subspan(body_at);
+    if (!body.empty()) held->batch.body = whole != nullptr ? whole->share(body) : SharedBytes(body);
     if (!checksum_matches(held->batch)) return {};
   } else if (entry && body_at < size) {
     return {};
@@ -41,8 +54,9 @@ std::optional<EntryFrame> frame_at(ByteSpan bytes, std::size_t offset) {
                     std::move(entry), offset, size};
 }
 
-Result<LogEntry> entry_in(ByteSpan bytes, const EntryPlace& place) {
-  std::optional<EntryFrame> frame = frame_at(bytes, place.offset);
+Result<LogEntry> entry_in(Bytes bytes, const EntryPlace& place) {
+  const SharedBytes whole(std::move(bytes));
+  std::optional<EntryFrame> frame = frame_at(whole.span(), place.offset, &whole);
   if (!frame || frame->ordinal != place.ordinal) {
     return fail(ErrorCode::damaged, "its checksum does not match");
   }
@@ -52,7 +66,7 @@ Result<LogEntry> entry_in(ByteSpan bytes, const EntryPlace& place) {
 Result<LogEntry> read_unnamed(const EntryPlace& place) {
   Bytes bytes(place.size);
   TRY(read_exactly(*place.segment->file, place.offset, bytes));
-  return entry_in(bytes, place);
+  return entry_in(std::move(bytes), place);
 }
 
 }  // namespace
@@ -76,6 +90,8 @@ SharedBytes frame_entry(LogEntry entry, std::uint64_t ordinal, std::uint64_t syn
   codec::Writer(out).put(entry);
   const std::span<std::uint8_t> frame = std::span(out).subspan(start);
   std::ranges::copy(magic, frame.begin());
+  if (!body.empty() && split_body(body.span()).value_or(BodyParts()).in_sheets)
+    frame[payload_at] = batch_in_sheets;
   store(&frame[size_at], static_cast<std::uint32_t>(frame.size() + body.size()));
   store(&frame[ordinal_at], ordinal);
   store(&frame[synced_at], synced);
@@ -103,7 +119,7 @@ Result<LogEntry> read_entry(const EntryPlace& place) {
 std::optional<LogEntry> read_cached_entry(const EntryPlace& place) {
   Bytes bytes(place.size);
   if (!place.segment->file->read_cached(place.offset, bytes)) return {};
-  Result<LogEntry> entry = entry_in(bytes, place);
+  Result<LogEntry> entry = entry_in(std::move(bytes), place);
   if (!entry) return {};
   return std::move(*entry);
 }
