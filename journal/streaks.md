@@ -43,6 +43,18 @@ With the compiler's vector types, and eight chains abreast:
 
 That step alone gains 14 ns on each replica at receipt, and as much again in rewriting. The digests are the same bit for bit.
 
+## Many slow sensors
+
+With `unaligned-many-sensors`, every streak has one record, and a batch has a seventh of 33,000 sensors. The first version dropped the old prefetches, on the guess that sorted sensors would let the hardware do it. That was wrong.
+Samples of one run each of two groups, on a busy machine, as multiples of the digest's in the same run:
+
+| | No prefetch | 16 streaks ahead |
+|---|---|---|
+| Last keys | 2.4 | 1.2 |
+| Checkpoints and pictures | 1.6 | 1.4 |
+
+The picture gains little, since its row lies in ten columns. A picture kept by rows would touch two cache lines; it has not been tried.
+
 ## Older nodes
 
 A writer sends sheets once a row of each replica has shown this release. If a replica is down when a stream opens, the stream sends tables until that replica is heard or replaced.

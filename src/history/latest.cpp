@@ -2,10 +2,24 @@
 
 #include <numeric>
 
+#include "base/columns.h"
+
 namespace freezeframe::storage {
 namespace {
 
 constexpr Instant blank = Instant::min();
+
+constexpr std::size_t cached_rows_max = 2048;
+constexpr std::size_t prefetch_ahead = 16;
+
+// A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
+[[gnu::always_inline]] inline void prefetch(const Records& rows, SensorId sensor) {
+  const std::size_t likely = raw(sensor) - raw(rows.sensor[0]);
+  if (likely >= rows.size()) return;
+  for_each_plain_column([&](auto column) { __builtin_prefetch(&(rows.*column)[likely], 1); });
+  __builtin_prefetch(&rows.layout[likely]);
+  __builtin_prefetch(rows.values.data() + rows.offset[likely], 1);
+}
 
 [[gnu::always_inline]] inline bool beats(const Record& record, const Records& rows,
                                          std::size_t place) {
@@ -64,11 +78,18 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
 
 void Latest::offer(const BatchView& batch, Instant through, const Selection& selection) {
   offer_each({}, [&](auto consider) {
-    batch.for_each_streak(selection, [&](const Streak& streak) {
+    const auto take = [&](const Streak& streak) {
       if (streak.stamp(0) > through) return;
       consider(streak.sensor, streak.stamp(streak.count - 1),
                [&] { return streak[streak.count_through(through) - 1]; });
-    });
+    };
+    if (selection || rows_.size() <= cached_rows_max) return batch.for_each_streak(selection, take);
+    for (const Sheet& sheet : batch.sheets()) {
+      for (std::size_t i = 0; i < sheet.size(); ++i) {
+        prefetch(rows_, sheet.sensor(std::min(i + prefetch_ahead, sheet.size() - 1)));
+        take(sheet[i]);
+      }
+    }
   });
 }
 

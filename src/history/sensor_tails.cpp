@@ -7,6 +7,8 @@
 namespace freezeframe::storage {
 namespace {
 
+constexpr std::size_t prefetch_ahead = 16;
+
 template <class Item>
 const Item* find(const std::vector<Item>& items, SensorId sensor) {
   const std::size_t place = place_of(items, sensor, 0, &Item::sensor);
@@ -112,6 +114,15 @@ void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Streak& strea
                                 Instant horizon) {
   std::vector<SensorTails::Keys>& all = tails.keys;
   for (std::size_t i = 0, place = SIZE_MAX; i < sheet.size(); ++i) {
+    // A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
+    if (i > 0 && i + prefetch_ahead < sheet.size()) {
+      const std::size_t likely =
+          place + (raw(sheet.sensor(i + prefetch_ahead)) - raw(sheet.sensor(i - 1)));
+      if (likely < all.size()) {
+        __builtin_prefetch(&all[likely].sensor, 1);
+        __builtin_prefetch(&all[likely].count_began, 1);
+      }
+    }
     place = place_of(all, sheet.sensor(i), place + 1, &SensorTails::Keys::sensor);
     // It is the least of the new ones, so it comes to lie just there.
     if (place == all.size() || all[place].sensor != sheet.sensor(i)) add_new_sensors(all, sheet);
