@@ -94,10 +94,8 @@ Duration time_range(LoneReplica& replica, const Readings& readings, const RangeQ
   return time;
 }
 
-Duration time_summary(LoneReplica& replica, const Readings& readings, const SummaryQuery& query) {
-  QueryAnswer answer;
-  const Duration time = timed([&] { answer = replica.ask(query); });
-  const SensorSummary& summary = std::get<SummaryAnswer>(answer.body).sensors.at(0);
+void check_summary(const Readings& readings, const SummaryQuery& query,
+                   const SensorSummary& summary) {
   const std::uint32_t sensor = raw(summary.sensor);
   CHECK(summary.windows.size() == query.points, "a window is missing");
   for (std::uint32_t window = 0; window < query.points; ++window) {
@@ -108,6 +106,20 @@ Duration time_summary(LoneReplica& replica, const Readings& readings, const Summ
     const Aggregate& cell = summary.cells[window * Readings::channels];
     CHECK(cell.count == last + 1 - first && cell.mean() == sum / cell.count, "a wrong summary");
   }
+}
+
+Duration time_summary(LoneReplica& replica, const Readings& readings, SummaryQuery query) {
+  Duration time{};
+  std::size_t missing = query.sensors ? query.sensors->size() : readings.sensors();
+  for (bool more = true; more; more = query.after.has_value()) {
+    QueryAnswer answer;
+    time += timed([&] { answer = replica.ask(query); });
+    const auto& page = std::get<SummaryAnswer>(answer.body);
+    for (const SensorSummary& summary : page.sensors) check_summary(readings, query, summary);
+    missing -= page.sensors.size();
+    query.after = page.next;
+  }
+  CHECK(missing == 0, "a sensor is missing");
   return time;
 }
 
@@ -234,7 +246,7 @@ void time_reads(LoneReplica& replica, const Readings& readings, const Options& o
   measure("picture", cold ? 200 : 2000,
           [&] { return time_picture(replica, readings, any_instant()); });
   measure("digest", 100, [&] { return time_digest(replica, readings, any_instant()); });
-  measure("all sensors over 1 s", 5, [&] {
+  measure("all sensors over 1 s", 30, [&] {
     const Instant from = std::min(any_instant(), end - 1s);
     return time_range(replica, readings, {from, from + 1s, {}, {}, options.page});
   });
@@ -244,6 +256,9 @@ void time_reads(LoneReplica& replica, const Readings& readings, const Options& o
   measure("events of all sensors", 5, [&] { return time_events(replica, readings, end); });
   measure("summary of all", 5, [&] {
     return time_summary(replica, readings, {Readings::start, end, 1000, any_sensor()});
+  });
+  measure("every sensor's summary", 5, [&] {
+    return time_summary(replica, readings, {Readings::start, end, 100});
   });
   measure("summary of any span", 50, [&] {
     // From a second to all, with each order of magnitude as likely.

@@ -34,7 +34,17 @@ void append_alike(Records& into, const Records& from, std::span<const std::uint3
   into.values.resize(start + rows.size() * size);
   const std::uint8_t* source = from.values.data();
   std::uint8_t* next = into.values.data() + start;
-  for (const std::uint32_t row : rows) next = std::copy_n(source + row * size, size, next);
+  // For a few numbers, a call of `memcpy` would cost more than the copy.
+  constexpr std::size_t chunk = 16;
+  const bool is_small = size >= chunk && size <= 8 * chunk;
+  for (const std::uint32_t row : rows) {
+    const std::uint8_t* values = source + row * size;
+    for (std::size_t done = 0; is_small && done < size; done += chunk) {
+      const std::size_t at = std::min(done, size - chunk);
+      std::memcpy(next + at, values + at, chunk);
+    }
+    next = is_small ? next + size : std::copy_n(values, size, next);
+  }
 }
 
 }  // namespace

@@ -114,6 +114,16 @@ Result<bool> Block::scan(Instant after, Instant through, const Selection& select
   return true;
 }
 
+Result<> Block::scan_runs(Instant after, Instant through, const Selection& selection,
+                          const TakeRun& take) {
+  RunColumns columns;
+  return for_each_run(contents_.bands_of(selection), {slice_at(after), slice_at(through) + 1},
+                      selection, [&](const SensorRun& run) -> Result<> {
+                        TRY(codec_.get_columns(run, contents_.layouts, columns));
+                        return take(columns);
+                      });
+}
+
 Result<> Block::late(Records& records, std::vector<Verdict>& reasons) {
   return get_late_part(TRY(last_part()), records, reasons);
 }

@@ -26,6 +26,11 @@ class Block {
   Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take,
                     std::size_t records_wanted = SIZE_MAX);
 
+  // Gives every selected run that may have a record in (after, through], a band at a time.
+  using TakeRun = std::function<Result<>(const RunColumns&)>;
+  Result<> scan_runs(Instant after, Instant through, const Selection& selection,
+                     const TakeRun& take);
+
   // The last instant whose records are all in the same slice as this one's, or in earlier ones.
   Instant end_of_slice_at(Instant at) const;
 

@@ -52,15 +52,14 @@ class ColumnPacker {
   Bytes levels_;
 };
 
-// Passes over a column of `count` values, and decodes as many of the first as fit `into`. Safe on
-// any bytes; afterwards `in` says whether they were enough.
-void get_packed(codec::Reader& in, std::size_t count, std::span<std::uint64_t> into);
+// Passes over a column of `count` values, and decodes those from `first` on that fit `into`, each
+// in its own place. Safe on any bytes; afterwards `in` says whether they were enough.
+void get_packed(codec::Reader& in, std::size_t count, std::span<std::uint64_t> into,
+                std::size_t first = 0);
+void get_packed(codec::Reader& in, std::size_t count, std::span<std::uint32_t> into,
+                std::size_t first = 0);
 
 // The same for all of them. A line stays one.
 void get_packed(codec::Reader& in, std::size_t count, Column& into);
-
-// The same for the values of a field that is a number. There are as many as fit `scratch`.
-void get_packed(codec::Reader& in, const Field& field, std::span<std::uint64_t> scratch,
-                std::uint8_t* into);
 
 }  // namespace freezeframe::storage

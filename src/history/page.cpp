@@ -11,6 +11,8 @@
 namespace freezeframe::storage {
 namespace {
 
+constexpr std::size_t slices_to_reserve_for_max = 64;
+
 // A stable radix sort, by a column of numbers. It skips the digits that all of them share.
 template <class NumberOf>
 void sort_by(std::vector<std::uint32_t>& order, NumberOf number_of) {
@@ -84,6 +86,13 @@ std::vector<std::uint32_t> range_order(const Records& records) {
   return order;
 }
 
+void reserve(Records& table, std::size_t records, std::size_t values) {
+  for_each_plain_column([&](auto column) { (table.*column).reserve(records); });
+  table.layout.reserve(records);
+  table.offset.reserve(records);
+  table.values.reserve(values);
+}
+
 RangePosition position_through(Instant instant) {
   return {{instant, UINT32_MAX}, {SensorId{UINT32_MAX}, UINT32_MAX, UINT64_MAX}};
 }
@@ -128,6 +137,33 @@ void PageBuilder::add_selected(const Records& records) {
   if (least <= first().stamp.instant || position_through(greatest) > last()) return add(records);
   page_.records.append(records, 0, records.size());
   trim_if_large();
+}
+
+// A slice fits the cache and a page does not. So each is sorted by itself, and the page not at all.
+void PageBuilder::add_slices(const Records& records) {
+  if (records.empty() || records.sensor.front() == records.sensor.back())
+    return add_selected(records);
+  Records& page = page_.records;
+  const std::vector<std::uint32_t> order = range_order(records);
+  const auto position = [&](std::uint32_t row) { return position_of(records, row); };
+  const auto from = std::ranges::upper_bound(order, first(), {}, position);
+  const std::span rows(from, std::ranges::upper_bound(from, order.end(), last(), {}, position));
+  if (rows.empty()) return;
+  const bool follows = trimmed_ == page.size() &&
+                       (page.empty() || position_of(page, page.size() - 1) < position(rows[0]));
+  // Growing it step by step would copy it again. It is mostly given up when half full.
+  if (!page.empty() && rows.size() >= query_.records_max / slices_to_reserve_for_max) {
+    const std::size_t room = query_.records_max / 2 + 2 * rows.size();
+    if (page.sensor.capacity() < query_.records_max / 2)
+      reserve(page, room, std::min(room * (page.values.size() / page.size() + 1), values_max_));
+  }
+  page.append(records, rows);
+  if (follows && fits()) trimmed_ = page.size();
+  trim_if_large();
+}
+
+bool PageBuilder::fits() const {
+  return page_.records.size() <= query_.records_max && page_.records.values.size() <= values_max_;
 }
 
 // Trimming sorts, so after the first time it waits for as much again.
@@ -176,10 +212,9 @@ bool PageBuilder::half_full() const {
 
 void PageBuilder::trim() {
   const Records& records = page_.records;
-  const bool fits = records.size() <= query_.records_max && records.values.size() <= values_max_;
   // One sensor's stamps usually rise.
   if (records.size() == trimmed_ ||
-      (fits &&
+      (fits() &&
        std::ranges::adjacent_find(records.stamp, std::greater_equal()) == records.stamp.end())) {
     return;
   }

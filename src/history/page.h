@@ -14,6 +14,8 @@ Instant start_of(const RangeQuery& query);
 // Its rows by position. Those with the same one stay in their order.
 std::vector<std::uint32_t> range_order(const Records& records);
 
+void reserve(Records& table, std::size_t records, std::size_t values);
+
 struct RangePage {
   Records records;
   std::vector<Verdict> reasons;
@@ -35,6 +37,9 @@ class PageBuilder {
   // The same, for records that are all of the query's sensors.
   void add_selected(const Records& records);
 
+  // The same, and quicker if each call has only records after those of the last.
+  void add_slices(const Records& records);
+
   // Takes the saved records of those batches that can make the page.
   Result<> add_saved(const std::vector<BatchRef>& batches, BatchReader& reader);
 
@@ -49,6 +54,7 @@ class PageBuilder {
   RangePosition first() const;
   RangePosition last() const { return last_.value_or(position_through(query_.to)); }
   bool is_full_before(Instant stamp) const;
+  bool fits() const;
   void trim_if_large();
   void trim();
 

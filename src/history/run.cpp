@@ -16,6 +16,10 @@ constexpr std::size_t planes_tried_every = 16;
 // Copies `count` values of one field, which lie so many bytes apart on either side.
 void copy_field(const Field& field, std::size_t count, const std::uint8_t* from,
                 std::size_t from_stride, std::uint8_t* to, std::size_t to_stride) {
+  if (from_stride == field.size && to_stride == field.size) {
+    std::copy_n(from, count * field.size, to);
+    return;
+  }
   for (std::size_t i = 0; is_bytes(field.type) && i < count; ++i) {
     std::copy_n(from + i * from_stride, field.size, to + i * to_stride);
   }
@@ -28,20 +32,59 @@ void copy_field(const Field& field, std::size_t count, const std::uint8_t* from,
 }
 
 template <class Time>
-Time time_of(std::uint64_t ticks) {
-  return Time{Duration{static_cast<std::int64_t>(ticks)}};
+std::uint64_t ticks(Time time) {
+  return time.time_since_epoch().count();
 }
 
-template <class T, class Make>
-void extend(std::vector<T>& column, std::size_t first, std::size_t last, Make make) {
-  column.resize(column.size() + last - first);
-  T* __restrict to = column.data() + column.size() - (last - first);
-  for (std::size_t i = first; i < last; ++i) *to++ = static_cast<T>(make(i));
+template <class T>
+T entry_as(std::uint64_t entry) {
+  if constexpr (std::is_integral_v<T>) {
+    return static_cast<T>(entry);
+  } else {
+    return T{Duration{static_cast<std::int64_t>(entry)}};
+  }
+}
+
+template <class T>
+void extend(std::vector<T>& into, const Column& column, std::size_t first, std::size_t last) {
+  into.resize(into.size() + last - first);
+  const std::span<T> added = std::span(into).last(last - first);
+  if (!column.is_line()) {
+    std::ranges::transform(std::span(column.entries).subspan(first, added.size()), added.begin(),
+                           entry_as<T>);
+  } else if (std::uint64_t entry = column[first], step = column.step; entry != 0 || step != 0) {
+    for (T& each : added) each = entry_as<T>(std::exchange(entry, entry + step));
+  }
+}
+
+// Reads as far as the stamps.
+codec::Reader start(const SensorRun& run, RunColumns& into) {
+  into.sensor = run.sensor;
+  into.count = run.count;
+  into.carried = run.carried;
+  codec::Reader in(run.columns);
+  get_packed(in, run.count, into.stamps);
+  return in;
+}
+
+void get_after_stamps(codec::Reader& in, RunColumns& into) {
+  for (const auto column : std::span(RunColumns::plain_columns).subspan(1))
+    get_packed(in, into.count, into.*column);
 }
 
 tl::unexpected<Error> malformed() { return fail(ErrorCode::damaged, "a run is malformed"); }
 
 }  // namespace
+
+std::size_t RunColumns::count_through(Instant instant) const {
+  if (stamp(count - 1) <= instant) return count;
+  if (stamp(0) > instant) return 0;
+  std::size_t last = 0;
+  for (std::size_t left = count - 1; left > 1; left -= left / 2) {
+    last += stamp(last + left / 2) <= instant ? left / 2 : 0;
+  }
+  return last + 1;
+}
 
 void RunColumns::set_values(const std::uint8_t* records) {
   const std::size_t size = size_of(*layout);
@@ -114,115 +157,96 @@ Result<SensorRun> RunCodec::next(codec::Reader& tile) {
 }
 
 Result<> RunCodec::get_range(const SensorRun& run, Instant after, Instant through, Records& into) {
-  codec::Reader in(run.columns);
-  get_stamps(run, in);
-  const std::size_t first = std::max<std::size_t>(count_through(after), run.carried ? 1 : 0);
-  return get_rows(run, in, first, count_through(through), into);
+  codec::Reader in = start(run, run_);
+  const std::size_t first = std::max(run_.count_through(after), run_.first_own());
+  return get_rows(run, in, first, run_.count_through(through), into);
 }
 
 Result<> RunCodec::get_latest(const SensorRun& run, Instant at, Records& into) {
-  codec::Reader in(run.columns);
-  get_stamps(run, in);
-  const std::size_t last = count_through(at);
+  codec::Reader in = start(run, run_);
+  const std::size_t last = run_.count_through(at);
   return get_rows(run, in, last == 0 ? 0 : last - 1, last, into);
+}
+
+// Calls `take(field, values, stride)` with rows [first, last) of each field in turn.
+template <class Take>
+Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec::Reader& in,
+                              std::size_t first, std::size_t last, Take take) {
+  if (run.in_planes) {
+    const Bytes all = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
+    const std::uint8_t* column = all.data();
+    for (const Field& field : layout) {
+      take(field, column + first * field.size, field.size);
+      column += std::size_t{run.count} * field.size;
+    }
+    return {};
+  }
+  const auto get_number = [&](const Field& field, auto& words) {
+    if (words.size() < last) words.resize(last);
+    get_packed(in, run.count, std::span(words).first(last), first);
+    take(field, reinterpret_cast<const std::uint8_t*>(&words[first]), sizeof words[0]);
+  };
+  for (const Field& field : layout) {
+    if (is_bytes(field.type)) {
+      const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
+      if (in.ok()) take(field, blobs.data() + first * field.size, field.size);
+    } else if (field.size <= sizeof narrow_[0]) {
+      get_number(field, narrow_);
+    } else {
+      get_number(field, wide_);
+    }
+    if (!in.ok()) return malformed();
+  }
+  if (!in.ok() || !in.at_end()) return malformed();
+  return {};
 }
 
 Result<> RunCodec::get_columns(const SensorRun& run, std::span<const Layout> layouts,
                                RunColumns& into) {
   if (run.layout >= layouts.size()) return malformed();
-  const Layout& layout = layouts[run.layout];
-  into.sensor = run.sensor;
-  into.layout = &layout;
-  into.count = run.count;
-  into.carried = run.carried;
-  codec::Reader in(run.columns);
-  for (const auto column : RunColumns::plain_columns) get_packed(in, run.count, into.*column);
-  if (run.in_planes) {
-    into.values = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
-    return {};
-  }
-  column_.resize(run.count);
-  std::size_t at = 0;
-  for (const Field& field : layout) {
-    const std::size_t size = std::size_t{run.count} * field.size;
-    const ByteSpan blobs = in.take(is_bytes(field.type) ? size : 0);
-    if (!in.ok()) return malformed();
-    if (into.values.size() < at + size) into.values.resize(at + size);
-    std::uint8_t* to = into.values.data() + std::exchange(at, at + size);
-    std::ranges::copy(blobs, to);
-    if (!is_bytes(field.type)) get_packed(in, field, column_, to);
-  }
-  into.values.resize(at);
-  if (!in.ok() || !in.at_end()) return malformed();
+  codec::Reader in = start(run, into);
+  get_after_stamps(in, into);
+  into.layout = &layouts[run.layout];
+  std::size_t end = 0;
+  const auto take = [&](const Field& field, const std::uint8_t* from, std::size_t stride) {
+    const std::size_t at = std::exchange(end, end + into.count * field.size);
+    if (into.values.size() < end) into.values.resize(end);
+    copy_field(field, into.count, from, stride, into.values.data() + at, field.size);
+  };
+  TRY(get_fields(run, *into.layout, in, 0, run.count, take));
+  into.values.resize(end);
   return {};
-}
-
-void RunCodec::get_stamps(const SensorRun& run, codec::Reader& in) {
-  stamps_.resize(run.count);
-  get_packed(in, run.count, stamps_);
-}
-
-std::size_t RunCodec::count_through(Instant instant) const {
-  return std::ranges::upper_bound(stamps_, instant, {}, time_of<Instant>) - stamps_.begin();
 }
 
 Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t first,
                             std::size_t last, Records& into) {
   if (!in.ok() || run.layout >= into.layouts.size()) return malformed();
   if (first >= last) return {};
-  column_.resize(last);
-  const auto get_plain = [&](auto& column) {
-    get_packed(in, run.count, column_);
-    extend(column, first, last, [&](std::size_t i) { return column_[i]; });
-  };
-  extend(into.sensor, first, last, [&](std::size_t) { return run.sensor; });
-  extend(into.stamp, first, last, [&](std::size_t i) { return time_of<Instant>(stamps_[i]); });
-  get_packed(in, run.count, column_);
-  extend(into.time, first, last,
-         [&](std::size_t i) { return time_of<SensorTime>(stamps_[i] + column_[i]); });
-  get_plain(into.logical);
-  get_plain(into.session);
-  get_plain(into.seq);
-  get_plain(into.flags);
+  get_after_stamps(in, run_);
+  const std::size_t row = into.size();
+  const std::size_t count = last - first;
+  into.sensor.resize(row + count, run.sensor);
+  extend(into.stamp, run_.stamps, first, last);
+  extend(into.time, run_.leads, first, last);
+  for (std::size_t i = row; i < row + count; ++i) {
+    into.time[i] = entry_as<SensorTime>(ticks(into.time[i]) + ticks(into.stamp[i]));
+  }
+  extend(into.logical, run_.logicals, first, last);
+  extend(into.session, run_.sessions, first, last);
+  extend(into.seq, run_.seqs, first, last);
+  extend(into.flags, run_.flags, first, last);
 
   const Layout& layout = into.layouts[run.layout];
   const std::size_t size = size_of(layout);
-  const std::size_t start = into.values.size();
-  extend(into.layout, first, last, [&](std::size_t) { return run.layout; });
-  extend(into.offset, first, last, [&](std::size_t i) { return start + (i - first) * size; });
-  into.values.resize(start + (last - first) * size);
-  return get_values(run, layout, in, first, last, into.values.data() + start);
-}
-
-Result<> RunCodec::get_values(const SensorRun& run, const Layout& layout, codec::Reader& in,
-                              std::size_t first, std::size_t last, std::uint8_t* values) {
-  const std::size_t size = size_of(layout);
-  if (run.in_planes) {
-    const Bytes all = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
-    const std::uint8_t* column = all.data();
-    for (const Field& field : layout) {
-      copy_field(field, last - first, column + first * field.size, field.size, values, size);
-      column += std::size_t{run.count} * field.size;
-      values += field.size;
-    }
-    return {};
-  }
-  for (const Field& field : layout) {
-    if (is_bytes(field.type)) {
-      const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
-      for (std::size_t i = first; i < last && in.ok(); ++i) {
-        std::ranges::copy(blobs.subspan(i * field.size, field.size), values + (i - first) * size);
-      }
-    }
-    with_bits_of(field, [&, from = column_.data()]<class Bits>(Bits) {
-      get_packed(in, run.count, column_);
-      std::uint8_t* __restrict to = values;
-      for (std::size_t i = first; i < last; ++i, to += size) store(to, static_cast<Bits>(from[i]));
-    });
-    values += field.size;
-  }
-  if (!in.ok() || !in.at_end()) return malformed();
-  return {};
+  std::size_t at = into.values.size();
+  into.layout.resize(row + count, run.layout);
+  extend(into.offset, {at, size}, 0, count);
+  into.values.resize(at + count * size);
+  const auto take = [&](const Field& field, const std::uint8_t* from, std::size_t stride) {
+    copy_field(field, count, from, stride, into.values.data() + at, size);
+    at += field.size;
+  };
+  return get_fields(run, layout, in, first, last, take);
 }
 
 }  // namespace freezeframe::storage

@@ -43,6 +43,7 @@ struct RunColumns {
   Instant stamp(std::size_t row) const {
     return Instant{Duration{static_cast<std::int64_t>(stamps[row])}};
   }
+  std::size_t count_through(Instant instant) const;
 
   // From the values of `count` records, end to end.
   void set_values(const std::uint8_t* records);
@@ -78,15 +79,15 @@ class RunCodec {
   Result<> get_columns(const SensorRun& run, std::span<const Layout> layouts, RunColumns& into);
 
  private:
-  Result<> get_values(const SensorRun& run, const Layout& layout, codec::Reader& in,
-                      std::size_t first, std::size_t last, std::uint8_t* values);
-  void get_stamps(const SensorRun& run, codec::Reader& in);
-  std::size_t count_through(Instant instant) const;
+  template <class Take>
+  Result<> get_fields(const SensorRun& run, const Layout& layout, codec::Reader& in,
+                      std::size_t first, std::size_t last, Take take);
   Result<> get_rows(const SensorRun& run, codec::Reader& in, std::size_t first, std::size_t last,
                     Records& into);
 
-  std::vector<std::uint64_t> stamps_;
-  std::vector<std::uint64_t> column_;
+  RunColumns run_;
+  std::vector<std::uint32_t> narrow_;
+  std::vector<std::uint64_t> wide_;
   Bytes columns_;
   ColumnPacker packer_;
 };

@@ -1,5 +1,4 @@
 // Pages of a range.
-#include "base/columns.h"
 #include "history/index.h"
 #include "history/page.h"
 #include "query/changes.h"
@@ -30,10 +29,7 @@ struct Share {
 
   Records empty_table() const {
     Records table;
-    for_each_plain_column([&](auto column) { (table.*column).reserve(records); });
-    table.layout.reserve(records);
-    table.offset.reserve(records);
-    table.values.reserve(values);
+    reserve(table, records, values);
     return table;
   }
 };
@@ -78,7 +74,7 @@ class TreeScan {
       if (ref.level > 0) return add_index(file);
       count_block(ref);
       const auto take = [this](const Records& records) {
-        builder_.add_selected(records);
+        builder_.add_slices(records);
         return !builder_.half_full();
       };
       TRY(Block(file).scan(start_, through_, query_.sensors, take, query_.records_max));
@@ -110,7 +106,7 @@ class TreeScan {
       for (const SensorTotals& totals : by_child[child]) {
         TRY(strips.read(totals, start_, through_, rows_));
       }
-      builder_.add_selected(rows_);
+      builder_.add_slices(rows_);
     }
     return {};
   }

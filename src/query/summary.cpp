@@ -31,6 +31,20 @@ tl::unexpected<Error> changes_channels(SensorId sensor) {
   return fail(ErrorCode::usage, "sensor {} changes its channels in this span", raw(sensor));
 }
 
+// Where the values of one channel lie, from some row on. `offset` is the channel's in a record.
+struct Strided {
+  const std::uint8_t* first;
+  std::size_t stride;
+};
+
+Strided channel_from(const Records& records, std::size_t row, std::size_t offset, Field /*field*/) {
+  return {records.values_of(row).data() + offset, records.values_of(row).size()};
+}
+
+Strided channel_from(const RunColumns& run, std::size_t row, std::size_t offset, Field field) {
+  return {run.values.data() + offset * run.count + row * field.size, field.size};
+}
+
 // One sensor's windows.
 struct Grid {
   Grid(const Layout& stored, std::vector<PickedChannel> picked, std::uint32_t windows)
@@ -50,23 +64,25 @@ struct Grid {
 
   Aggregate* row(std::uint32_t window) { return cells.data() + window * picks.size(); }
 
-  void add(std::uint32_t window, const Records& records, std::size_t from, std::size_t to) {
+  template <class Table>
+  void add(std::uint32_t window, const Table& records, std::size_t from, std::size_t to) {
     used[window] = true;
     bad[window] += for_each_good_stretch(records, from, to, [&](auto first, auto last) {
       Aggregate* cell = row(window);
       for (const auto& [channel, angle] : picks) {
-        const std::uint8_t* values = records.values_of(first).data() + offsets[channel];
+        const auto [values, stride] =
+            channel_from(records, first, offsets[channel], layout[channel]);
         if (angle != AngleUnit::none) {
           if (!cell->direction) cell->direction.emplace();
-          cell->direction->add(angle, layout[channel].type, values, offsets.back(), last - first);
+          cell->direction->add(angle, layout[channel].type, values, stride, last - first);
         }
         if (layout[channel].type == ChannelType::int64) {
           for (std::size_t i = 0; i < last - first; ++i) {
-            const auto value = load<std::int64_t>(values + i * offsets.back());
+            const auto value = load<std::int64_t>(values + i * stride);
             integers_of(cell).cover({value, value});
           }
         }
-        (cell++)->add(layout[channel].type, values, offsets.back(), last - first);
+        (cell++)->add(layout[channel].type, values, stride, last - first);
       }
     });
   }
@@ -244,10 +260,22 @@ class Summarizer {
   }
 
   Result<> add_block(TreeFile& file, const Selection& sensors) {
-    TRY(Block(file).scan(from_, to_, sensors, [this](const Records& records) -> Result<bool> {
-      TRY(add_records(records, from_));
-      return true;
-    }));
+    return Block(file).scan_runs(from_, to_, sensors,
+                                 [this](const RunColumns& run) { return add_run(run); });
+  }
+
+  Result<> add_run(const RunColumns& run) {
+    std::size_t first = std::max(run.first_own(), run.count_through(from_));
+    const std::size_t last = run.count_through(to_);
+    if (first >= last) return {};
+    Grid* grid = TRY(grid_of(run.sensor, *run.layout));
+    while (grid != nullptr && first < last) {
+      const Instant stamp = run.stamp(first);
+      if (stamp <= from_ || stamp > to_) return fail(ErrorCode::damaged, "a run's stamps fall");
+      const std::uint32_t window = query_.window_of(stamp);
+      const std::size_t end = std::max(first + 1, run.count_through(query_.edge(window + 1)));
+      grid->add(window - first_window_, run, std::exchange(first, end), end);
+    }
     return {};
   }
 

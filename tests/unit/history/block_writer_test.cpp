@@ -42,7 +42,7 @@ Records untidy_fleet(std::mt19937_64& random) {
       next.stamp.logical = rarely() ? 1 : 0;
       next.flags = rarely() ? flag::bad_data : 0;
       if (rarely()) next.key.session = random() % 9;
-      if (rarely() && rarely()) next.layout = &layouts.at(random() % 3);
+      if (rarely() && random() % 8 == 0) next.layout = &layouts.at(random() % 3);
       Bytes values(size_of(*next.layout), 0x3F);
       if (!values.empty()) values[rarely() ? random() % values.size() : 0] = random();
       next.values = values;

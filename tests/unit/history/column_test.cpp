@@ -61,9 +61,12 @@ TEST(Column, HasTheSameBytesInAFieldOfAnySize) {
                  bytes.data());
     ASSERT_EQ(bytes, packed(values));
     codec::Reader in(bytes);
-    Bytes back(stored.size());
-    get_packed(in, field, values, back.data());
-    ASSERT_EQ(back, stored);
+    std::vector<std::uint32_t> back(random() % (values.size() + 1));
+    const std::size_t first = random() % 2 * random() % (back.size() + 1);
+    get_packed(in, values.size(), back, first);
+    ASSERT_TRUE(in.ok() && in.at_end());
+    for (std::size_t i = first; i < back.size() && field.size < 8; ++i)
+      ASSERT_EQ(back[i], values[i]);
   }
 }
 
