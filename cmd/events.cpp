@@ -1,4 +1,6 @@
+#include "frontend/follow_events.h"
 #include "reading.h"
+#include "runtime/clock.h"
 #include "text/event_printer.h"
 #include "text/time_text.h"
 
@@ -6,7 +8,6 @@ namespace freezeframe {
 namespace {
 
 Result<> print_events(Reading& reading, const std::vector<std::string>& conditions) {
-  if (reading.raw()) return fail(ErrorCode::usage, "events have no raw format; use csv or json");
   const std::vector<Instant> span = TRY(reading.open());
   EventPrinter printer(reading.notation());
   std::size_t count = 0;
@@ -25,21 +26,50 @@ Result<> print_events(Reading& reading, const std::vector<std::string>& conditio
   return {};
 }
 
+Result<> follow(Reading& reading, const std::vector<std::string>& conditions) {
+  const std::vector<Instant> start = TRY(reading.open());
+  EventStream stream(reading.reader(), start.empty() ? wall_now() : start[0], conditions,
+                     reading.options());
+  EventPrinter printer(reading.notation());
+  for (;;) {
+    TRY(follow_events(reading.reader(), stream, [&](std::span<const Event> events) {
+      printer.add(events);
+      return emit(printer.take());
+    }));
+  }
+}
+
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->add_span(app);
   const auto conditions = std::make_shared<std::vector<std::string>>();
-  app.add_option("--where", *conditions,
-                 "List when this begins and ends, in place of the booleans. CHANNEL is a glob, and "
-                 "the sign is <, >, <= or >=; may be repeated")
-      ->type_name("'CHANNEL < NUMBER'")
+  app.add_option(
+         "--where", *conditions,
+         "List when this begins and ends, in place of the booleans. It is 'GLOB < NUMBER', or "
+         "any expression that is true or false, as for --derive; may be repeated")
+      ->type_name("EXPR")
       ->allow_extra_args(false);
-  return [reading, conditions] { return print_events(*reading, *conditions); };
+  app.get_option("T0")->required(false);
+  CLI::Option* end = app.get_option("T1")->required(false);
+  const CLI::Option* follows =
+      app.add_flag("--follow")
+          ->description("Go on listing them as they happen, from T0 or from now")
+          ->excludes(end)
+          ->excludes("--with-late")
+          ->excludes("--revision");
+  return [=]() -> Result<> {
+    if (reading->raw()) return fail(ErrorCode::usage, "events have no raw format; use csv or json");
+    if (!follows->empty()) return follow(*reading, *conditions);
+    if (end->empty()) return fail(ErrorCode::usage, "T0 and T1 are required, or else --follow");
+    return print_events(*reading, *conditions);
+  };
 }
 
 const Command command(
     Section::read, "events", "List when booleans changed, or conditions began and ended, in order",
-    "freezeframe events now-1h now --where 'frequency < 59.9' --where 'i? > 2000'", define);
+    "freezeframe events now-1h now --where 'frequency < 59.9' --where 'i? > 2000'\n"
+    "  freezeframe events --follow --where 'rms(Ia) > 2000 or trigger'",
+    define);
 
 }  // namespace
 }  // namespace freezeframe

@@ -49,6 +49,11 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
                    "Only channels whose name matches, and sensors that have one; may be repeated")
         ->type_name("GLOB")
         ->allow_extra_args(false);
+    app.add_option(
+           "--derive", reading->arguments_.derive,
+           "Add a channel, such as 'I0 = abs(zero(Ia, Ib, Ic))' or 'V = rms(Va)'; may be repeated")
+        ->type_name("'NAME = EXPR'")
+        ->allow_extra_args(false);
     app.add_flag("--counts", reading->arguments_.counts,
                  "Give scaled channels as the device's counts, not in their units");
     app.add_flag("--current-names", reading->arguments_.current_names,

@@ -54,6 +54,10 @@ struct ReadOptions {
   // they are stored; conditions and summaries are then in counts too.
   bool counts = false;
 
+  // Channels to add, each as "NAME = EXPRESSION", such as "I0 = abs(zero(Ia, Ib, Ic))". A sensor
+  // gets those that it has the channels for. docs/derived.md has the language.
+  std::vector<std::string> derive;
+
   bool is_with_late() const { return with_late || revision; }
 };
 
@@ -142,6 +146,30 @@ class Subscription {
   class Impl;
   explicit Subscription(std::unique_ptr<Impl> impl);
 
+  std::unique_ptr<Impl> impl_;
+};
+
+class Reader;
+
+// The events after an instant, as `Reader::events` gives them, one span after another. One thread
+// at a time may use it, and it must not outlive its reader.
+class EventStream {
+ public:
+  using Each = std::function<Result<>(std::span<const Event>)>;
+
+  // For late records, the options must have their `revision`.
+  EventStream(Reader& reader, Instant from, std::vector<std::string> conditions,
+              ReadOptions options = {});
+  ~EventStream();
+
+  // Gives those in (position, to], and moves on. It fails as a read does, and may then be called
+  // again: no event is skipped, and none is given twice.
+  Result<> read_to(Instant to, const Each& each);
+
+  Instant position() const;
+
+ private:
+  class Impl;
   std::unique_ptr<Impl> impl_;
 };
 

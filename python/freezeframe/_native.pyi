@@ -43,7 +43,7 @@ class Dataset:
 class ReadOptions:
     def __init__(
         self, globs: list[str], tags: dict[str, str], wait: int, replica: int | None,
-        channels: list[str], current_names: bool, counts: bool
+        channels: list[str], current_names: bool, counts: bool, derive: list[str]
     ) -> None: ...
     def without_channels(self) -> ReadOptions: ...
     def with_sensors(self, sensors: npt.NDArray[Any]) -> ReadOptions: ...
@@ -53,6 +53,13 @@ class ReadOptions:
 
 class ReportStream:
     def next(self, taken: list[tuple[int, int, _Records]]) -> None: ...
+
+
+class EventStream:
+    def __init__(
+        self, reader: Reader, after: int, conditions: list[str], options: ReadOptions
+    ) -> None: ...
+    def position(self) -> int: ...
 
 
 class Reader:
@@ -75,6 +82,7 @@ class Reader:
     def events(
         self, start: int, end: int, conditions: list[str], options: ReadOptions
     ) -> tuple[Buffer, list[list[str]]]: ...
+    def follow_events(self, stream: EventStream) -> tuple[Buffer, list[list[str]]]: ...
     def gaps(self, start: int, end: int, options: ReadOptions) -> tuple[Buffer, Dataset]: ...
 
     def sensors_with_gaps(

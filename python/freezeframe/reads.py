@@ -7,7 +7,7 @@ import functools
 import json
 import sys
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -308,7 +308,25 @@ def read_gaps(source: Source, span: tuple[int, int], options: _native.ReadOption
 def read_events(
     source: Source, span: tuple[int, int], conditions: list[str], options: _native.ReadOptions
 ) -> Events:
-    packed, kinds = source.reader.events(*span, conditions, options)
+    return _events_of(source, span, options, *source.reader.events(*span, conditions, options))
+
+
+def follow_events(
+    source: Source, after: int, conditions: list[str], options: _native.ReadOptions
+) -> Iterator[Events]:
+    reader = source.reader
+    stream = _native.EventStream(reader, after, conditions, options)
+    while True:
+        start = stream.position()
+        packed, kinds = reader.follow_events(stream)
+        if kinds:
+            yield _events_of(source, (start, stream.position()), options, packed, kinds)
+
+
+def _events_of(
+    source: Source, span: tuple[int, int], options: _native.ReadOptions, packed: _native.Buffer,
+    kinds: list[list[str]]
+) -> Events:
     rows = as_array(packed, _EVENT_ROW)
     sensor, channel, unit, condition = (
         Labels(rows["kind"], texts) for texts in np.array(kinds, object).reshape(-1, 4).T)

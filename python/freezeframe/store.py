@@ -6,7 +6,7 @@ import functools
 import os
 import threading
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Optional, TypeVar, Union, cast
 
 from . import _native
@@ -15,7 +15,8 @@ from .forks import OfThisProcess
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
 from .reads import (
-    Events, Picture, Range, Source, Subscription, Summary, read_audit, read_events, read_gaps,
+    Events, Picture, Range, Source, Subscription, Summary, follow_events, read_audit, read_events,
+    read_gaps,
     read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
@@ -39,6 +40,19 @@ def connect(cluster: Path | None = None, *, tz: str | None = None) -> Store:
     return Store(os.path.abspath(cluster), tz or "")
 
 
+Derive = Union[str, Sequence[str], Mapping[str, str]]
+
+
+def _texts(given: str | Sequence[str]) -> list[str]:
+    return [given] if isinstance(given, str) else list(given)
+
+
+def _definitions(derive: Derive) -> list[str]:
+    if not isinstance(derive, Mapping):
+        return _texts(derive)
+    return [f'"{name}" = {expression}' for name, expression in derive.items()]
+
+
 def _globs(sensors: Sensors) -> list[str]:
     if sensors is not None and len(sensors) == 0:
         raise Invalid("`sensors` is empty; leave it out to read all sensors")
@@ -47,10 +61,10 @@ def _globs(sensors: Sensors) -> list[str]:
 
 def _options(
     wait: Duration, replica: int | None, sensors: Sensors = None, tags: Tags = None,
-    channels: Sensors = None, current_names: bool = False, counts: bool = False
+    channels: Sensors = None, current_names: bool = False, counts: bool = False, derive: Derive = ()
 ) -> _native.ReadOptions:
     return _native.ReadOptions(_globs(sensors), dict(tags or {}), duration_to_nanos(wait), replica,
-                               _globs(channels), current_names, counts)
+                               _globs(channels), current_names, counts, _definitions(derive))
 
 
 def _following_the_name(read: _Read) -> _Read:
@@ -76,6 +90,7 @@ class Store:
     `channels` takes globs too. Names, tags and rates are those of the instant, or of a span's end,
     unless `current_names`. `with_late` adds the records that came too late, and `revision` only
     those that had been logged by then. `counts` gives scaled channels as they are stored.
+    `derive` adds channels, as {"V": "rms(Va)"} or "V = rms(Va)".
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
@@ -90,11 +105,12 @@ class Store:
         self, instant: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
+        derive: Derive = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Picture:
         """What each sensor showed at an instant."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
         at = self._nanos(instant, source, options)
         options = self._view(source, at, options, with_late, revision)
         return Picture(source, options, at, source.reader.at(at, options))
@@ -104,7 +120,7 @@ class Store:
         self, rate: float, *, after: Instant | None = None, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        counts: bool = False
+        counts: bool = False, derive: Derive = ()
     ) -> Subscription:
         """One picture for each report of devices that report `rate` times a second, on the second.
 
@@ -113,7 +129,7 @@ class Store:
         """
         source = self._source(dataset)
         options = _options("1s" if wait is None else wait, replica, sensors, tags, channels,
-                           current_names, counts)
+                           current_names, counts, derive)
         start = None if after is None else self._nanos(after, source, options)
         stream = source.reader.subscribe(rate, start, options, wait is not None)
         return Subscription(source, options, stream)
@@ -123,11 +139,12 @@ class Store:
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
+        derive: Derive = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         by_present_names = current_names and (_globs(sensors) or tags)
@@ -139,7 +156,7 @@ class Store:
         self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        counts: bool = False,
+        counts: bool = False, derive: Derive = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
@@ -149,7 +166,7 @@ class Store:
         if not 0 < points < 2**32:
             raise Invalid(f"a summary cannot have {points} points")
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         return read_summary(source, span, points, options)
@@ -159,16 +176,25 @@ class Store:
         self, start: Instant, end: Instant, *, where: str | Sequence[str] = (),
         dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        counts: bool = False,
+        counts: bool = False, derive: Derive = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts)
-        conditions = [where] if isinstance(where, str) else list(where)
+        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        conditions = _texts(where)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         return read_events(source, span, conditions, options)
+
+    def follow_events(
+        self, *, where: str | Sequence[str] = (), after: Instant = "now", dataset: str = "live",
+        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None, derive: Derive = ()
+    ) -> Iterator[Events]:
+        """As `events`, some at a time as they happen, for ever. It waits out any stall."""
+        source = self._source(dataset)
+        options = _options("1s", None, sensors, tags, channels, derive=derive)
+        return follow_events(source, self._nanos(after, source, options), _texts(where), options)
 
     @_following_the_name
     def gaps(

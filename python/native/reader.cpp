@@ -5,6 +5,7 @@
 #include "chunk.h"
 #include "freezeframe/extent.h"
 #include "frontend/doubt_notice.h"
+#include "frontend/follow_events.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/report_stream.h"
@@ -95,8 +96,7 @@ auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint3
 
 // One row for each event, with the layout that the Python side has; and for each `kind` of those,
 // its sensor, channel, unit and condition.
-auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
-                 const std::vector<std::string>& conditions, const ReadOptions& options) {
+auto collect_events(const std::function<Result<>(const EventStream::Each&)>& read) {
   struct EventRow {
     Instant stamp;
     SensorTime time;
@@ -126,8 +126,19 @@ auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
     check_signals();
     return {};
   };
-  without_gil([&] { return reader.events(instant(from), instant(to), conditions, options, keep); });
+  without_gil([&] { return read(keep); });
   return std::pair(Buffer::of(std::move(rows)), kinds);
+}
+
+auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
+                 const std::vector<std::string>& conditions, const ReadOptions& options) {
+  return collect_events([&](const auto& keep) {
+    return reader.events(instant(from), instant(to), conditions, options, keep);
+  });
+}
+
+auto read_next_events(Reader& reader, EventStream& stream) {
+  return collect_events([&](const auto& keep) { return follow_events(reader, stream, keep); });
 }
 
 // Each gap's sensor, ends and late records.
@@ -230,13 +241,14 @@ void bind_reader(py::module_& module) {
   py::class_<ReadOptions>(module, "ReadOptions")
       .def(py::init([](std::vector<std::string> globs, const Tags& tags, std::int64_t wait,
                        std::optional<unsigned> replica, std::vector<std::string> channels,
-                       bool current_names, bool counts) {
+                       bool current_names, bool counts, std::vector<std::string> derive) {
         return ReadOptions{.filter = {std::move(globs), tags_of(tags)},
                            .wait = Duration(wait),
                            .replica = replica,
                            .channels = std::move(channels),
                            .current_names = current_names,
-                           .counts = counts};
+                           .counts = counts,
+                           .derive = std::move(derive)};
       }))
       .def_property_readonly("revision",
                              [](const ReadOptions& options) {
@@ -246,6 +258,7 @@ void bind_reader(py::module_& module) {
       .def("without_channels",
            [](ReadOptions options) {
              options.channels.clear();
+             options.derive.clear();
              return options;
            })
       .def("with_sensors", [](ReadOptions options, const py::buffer& sensors) {
@@ -255,6 +268,14 @@ void bind_reader(py::module_& module) {
       });
 
   py::class_<ReportStream>(module, "ReportStream").def("next", next_report);
+
+  py::class_<EventStream>(module, "EventStream")
+      .def(py::init([](Reader& reader, std::int64_t from,
+                       const std::vector<std::string>& conditions, const ReadOptions& options) {
+             return std::make_unique<EventStream>(reader, instant(from), conditions, options);
+           }),
+           py::keep_alive<1, 2>())
+      .def("position", [](const EventStream& stream) { return nanos(stream.position()); });
 
   py::class_<Reader>(module, "Reader")
       .def(py::init([](const std::string& cluster, const std::string& dataset) {
@@ -269,6 +290,7 @@ void bind_reader(py::module_& module) {
       .def("rejected", read_rejected)
       .def("summary", read_summary)
       .def("events", read_events)
+      .def("follow_events", read_next_events)
       .def("gaps", read_gaps)
       .def("sensors_with_gaps", sensors_with_gaps)
       .def("sensors_with_late_records", sensors_with_late_records)

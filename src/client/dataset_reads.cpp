@@ -108,6 +108,32 @@ Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
   return each(TRY(shown(records, options)));
 }
 
+void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture> done) {
+  if (!options.counts) {
+    done = [this, wanted = ReadOptions{.wait = options.wait, .channels = options.channels},
+            done = std::move(done)](Result<Picture> picture) {
+      if (!picture || !has_counts(*picture->records)) return done(std::move(picture));
+      await_sensors(*picture->records, wanted, [=, this]() mutable {
+        Result<Records> records = shown(*picture->records, wanted);
+        if (!records) return done(fail(records.error()));
+        picture->records = std::make_shared<const Records>(std::move(*records));
+        done(std::move(picture));
+      });
+    };
+  }
+  if (!options.is_with_late()) return read_at(at, options, false, std::move(done));
+  read_with_late(at, options, std::move(done));
+}
+
+void DatasetReads::show_range(Instant from, Instant to, const ReadOptions& options,
+                              Done<Records> done) {
+  collect_range(from, to, options, [this, options, done = std::move(done)](Result<Records> read) {
+    if (options.counts || !read || !has_counts(*read)) return done(std::move(read));
+    const auto records = std::make_shared<const Records>(std::move(*read));
+    await_sensors(*records, options, [=, this] { done(shown(*records, options)); });
+  });
+}
+
 void DatasetReads::await_sensors(const Records& records, const ReadOptions& options,
                                  std::function<void()> then) {
   if (dataset()->find(std::ranges::max(records.sensor)) != nullptr) return then();

@@ -77,6 +77,9 @@ class DatasetReads {
   Result<> show(const Records& records, const ReadOptions& options,
                 const std::function<Result<>(const Records&)>& each);
 
+  void show_at(Instant at, const ReadOptions& options, Done<Picture> done);
+  void show_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done);
+
   // Calls `then` once the catalogue has the records' sensors, or has been fetched in vain.
   void await_sensors(const Records& records, const ReadOptions& options,
                      std::function<void()> then);

@@ -9,10 +9,12 @@ namespace freezeframe {
 
 namespace reads {
 class DatasetReads;
-}
+class DerivedReads;
+}  // namespace reads
 
 struct ReaderInside {
   static reads::DatasetReads& of(Reader& reader);
+  static reads::DerivedReads& derived_of(Reader& reader);
 };
 
 // The group of each sensor that had been moved by that instant.

@@ -23,6 +23,7 @@ bool is_filtered(const ReadOptions& options) {
 Wanted wanted_by(const ReadOptions& options) {
   Wanted wanted{options.sensors, options.sensors ? SensorFilter() : options.filter,
                 options.channels, options.current_names};
+  if (!options.derive.empty()) wanted.channels.clear();  // They are chosen once all are there.
   wanted.counts = options.counts;
   if (Selection& ids = wanted.ids) {
     std::ranges::sort(*ids);

@@ -3,13 +3,11 @@
 #include <atomic>
 #include <thread>
 
-#include "client/dataset_reads.h"
+#include "client/derived_reads.h"
 #include "client/moved_sensors.h"
 #include "client/silences.h"
-#include "reader/events.h"
 #include "reader/summaries.h"
 #include "reader/totals.h"
-#include "reader/units.h"
 #include "runtime/clock.h"
 
 namespace freezeframe {
@@ -65,11 +63,14 @@ Result<> confirm_first_gaps(Reader& reader, Instant from, Instant to, ReadOption
 class Reader::Impl : public DatasetReads {
  public:
   using DatasetReads::DatasetReads;
+  ~Impl() { loops.close(); }  // Reads in flight may use `derived`.
 
+  DerivedReads derived{*this};
   std::atomic<Uptime> woke_groups_at = long_ago;
 };
 
 DatasetReads& ReaderInside::of(Reader& reader) { return *reader.impl_; }
+DerivedReads& ReaderInside::derived_of(Reader& reader) { return reader.impl_->derived; }
 
 Reader::Reader(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 Reader::~Reader() = default;
@@ -88,35 +89,20 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
-  if (!options.counts) {
-    done = [impl = impl_.get(),
-            wanted = ReadOptions{.wait = options.wait, .channels = options.channels},
-            done = std::move(done)](Result<Picture> picture) {
-      if (!picture || !has_counts(*picture->records)) return done(std::move(picture));
-      impl->await_sensors(*picture->records, wanted, [=]() mutable {
-        Result<Records> records = impl->shown(*picture->records, wanted);
-        if (!records) return done(fail(records.error()));
-        picture->records = std::make_shared<const Records>(std::move(*records));
-        done(std::move(picture));
-      });
-    };
-  }
-  if (!options.is_with_late()) return impl_->read_at(at, options, false, std::move(done));
-  impl_->read_with_late(at, options, std::move(done));
+  if (options.derive.empty()) return impl_->show_at(at, options, std::move(done));
+  impl_->pin(at, options,
+             [impl = impl_.get(), at, done = std::move(done)](Result<ReadOptions> pinned) {
+               pinned ? impl->derived.read_at(at, *pinned, done) : done(fail(pinned.error()));
+             });
 }
 
 void Reader::async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
   if (const Result<> valid = check_span(from, to); !valid) return done(fail(valid.error()));
-  if (!options.counts) {
-    done = [impl = impl_.get(), options, done = std::move(done)](Result<Records> read) {
-      if (!read || !has_counts(*read)) return done(std::move(read));
-      const auto records = std::make_shared<const Records>(std::move(*read));
-      impl->await_sensors(*records, options, [=] { done(impl->shown(*records, options)); });
-    };
-  }
   impl_->pin(to, options,
              [impl = impl_.get(), from, to, done = std::move(done)](Result<ReadOptions> pinned) {
-               pinned ? impl->collect_range(from, to, *pinned, done) : done(fail(pinned.error()));
+               if (!pinned) return done(fail(pinned.error()));
+               pinned->derive.empty() ? impl->show_range(from, to, *pinned, done)
+                                      : impl->derived.collect(from, to, *pinned, done);
              });
 }
 
@@ -139,6 +125,11 @@ Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
                        const std::function<Result<>(const Records&)>& each) {
   TRY(check_span(from, to));
   const ReadOptions pinned = TRY(with_revision(to, options));
+  if (!options.derive.empty()) {
+    const auto derivation =
+        TRY(impl_->derived.derivation_of(TRY(impl_->choose(to, pinned)), pinned));
+    return impl_->derived.read_range(derivation, derivation->sensors, from, to, pinned, each);
+  }
   return impl_->read_range(TRY(impl_->cover(to, pinned)).range(from, to), pinned,
                            [&](const Records& page) { return impl_->show(page, options, each); });
 }
@@ -164,6 +155,10 @@ Result<> Reader::rejected(
     Instant from, Instant to, const ReadOptions& options,
     const std::function<Result<>(const Records&, std::span<const Verdict>)>& each) {
   TRY(check_span(from, to));
+  if (!options.derive.empty())
+    return fail(
+        ErrorCode::usage,
+        "rejected records are no series to derive from; read a range with its late records");
   const auto scan = TRY(impl_->scan_rejected(from, to, options));
   return impl_->stream(*scan, to, [&](const Scan::Page& page) {
     return impl_->show(page.records, options,
@@ -183,6 +178,9 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
                            .sensors = choice->sensors,
                            .revision = impl_->revision_for(options),
                            .channels = choice->plan};
+  if (!options.derive.empty())
+    return impl_->derived.summarise(TRY(impl_->derived.derivation_of(choice, options)), query,
+                                    options, each);
   const auto ask = [&](const Question& question) {
     return impl_->await(impl_->ask(question, options), to);
   };
@@ -193,31 +191,7 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
                         const ReadOptions& given,
                         const std::function<Result<>(std::span<const Event>)>& each) {
   TRY(check_span(from, to));
-  std::vector<Condition> parsed;
-  parsed.reserve(conditions.size());
-  for (const std::string& text : conditions) parsed.push_back(TRY(parse_condition(text)));
-  const ReadOptions options = TRY(with_revision(to, given));
-  const ChoicePtr choice = TRY(impl_->choose(to, options));
-  EventFinder finder =
-      TRY(EventFinder::of(*choice, std::move(parsed), options.channels, options.counts));
-  const auto changes = [&](RangeQuery query, const EventFinder::Take& take) -> Result<> {
-    query.revision = impl_->revision_for(options);
-    const PictureQuery last{.at = query.to, .sensors = query.sensors, .revision = query.revision};
-    TRY(ask_whole_for_shared_sensors(query, TRY(impl_->gather(last, terms_of(options)).get())));
-    return impl_->read_range(std::move(query), options, take);
-  };
-  const auto picture =
-      [&](Instant instant,
-          std::vector<SensorId> sensors) -> Result<std::shared_ptr<const Records>> {
-    ReadOptions whole = options;
-    whole.sensors = std::move(sensors);
-    whole.channels.clear();
-    whole.counts = true;
-    return TRY(this->at(instant, whole)).records;
-  };
-  if (from > beginning_of_time) TRY(finder.start(from, {changes, picture}));
-  return changes(finder.query(from, to),
-                 [&](const Records& records) { return finder.take(records, each); });
+  return EventStream(*this, from, conditions, TRY(with_revision(to, given))).read_to(to, each);
 }
 
 Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
@@ -324,12 +298,21 @@ Result<CatalogView> Reader::catalog_at(Instant at, const ReadOptions& options) {
   // A span may have records of sensors that have since left the pictures.
   const Picture picture =
       TRY(launch<Picture>([&](auto done) { impl_->read_at(at, pinned, true, done); }).get());
-  return CatalogView{TRY(dataset_of(picture, options)), picture.records->sensor};
+  if (options.derive.empty())
+    return CatalogView{TRY(dataset_of(picture, options)), picture.records->sensor};
+  CatalogView view = TRY(impl_->derived.view_of(TRY(impl_->choose(at, pinned)), options));
+  std::erase_if(view.sensors, [&](SensorId id) {
+    return !std::ranges::binary_search(picture.records->sensor, id);
+  });
+  return view;
 }
 
 Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture,
                                                           const ReadOptions& options) {
-  return impl_->shown(TRY(impl_->dataset_with(picture.records->sensor)), picture.at, options);
+  const DatasetPtr latest = TRY(impl_->dataset_with(picture.records->sensor));
+  if (options.derive.empty()) return impl_->shown(latest, picture.at, options);
+  return TRY(impl_->derived.view_of(TRY(impl_->choose_known(options, picture.at)), options))
+      .dataset;
 }
 
 Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
@@ -340,13 +323,13 @@ Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
     TRY(impl_->choose(dataset()->archive ? beginning_of_time : TRY(stable(all)), all));
   }
   const ChoicePtr choice = TRY(impl_->choose_known(options));
-  return CatalogView{choice->shown, choice->sensors};
+  return impl_->derived.view_of(choice, options);
 }
 
 Result<CatalogView> Reader::catalog_of_rejected(Instant to, const ReadOptions& options) {
   impl_->refresh();
   const ChoicePtr choice = TRY(impl_->choose_known(options, to));
-  return CatalogView{choice->shown, choice->sensors};
+  return impl_->derived.view_of(choice, options);
 }
 
 }  // namespace freezeframe

@@ -39,6 +39,7 @@ Result<Instant> start_to_export(Reader& reader, Instant from, Instant to, ReadOp
   options.sensors = TRY(reader.catalog_at(to, options)).sensors;  // By their names at the end.
   options.filter = {};
   options.channels.clear();
+  options.derive.clear();
   if (options.sensors->empty()) return from;
   const std::set<SensorId> there = TRY(sensors_at(reader, from, options));
   options.sensors.emplace(there.begin(), there.end());

@@ -143,12 +143,22 @@ EventFinder::Watch EventFinder::watch_for(const Schema& schema,
     const Channel& channel = schema.channels[place];
     const ChannelType type = channel.field.type;
     if (is_bytes(type) || !is_wanted(channel, channels)) continue;
+    // A condition that is just a stored channel's name has a namesake of that, which comes later.
+    const auto is_its_own = [&](const Condition& each) {
+      return each.is_expression && each.channel == channel.name;
+    };
+    const bool is_for_a_condition = std::ranges::any_of(conditions_, is_its_own) &&
+                                    std::ranges::count(std::span(schema.channels).subspan(place),
+                                                       channel.name, &Channel::name) == 1;
     if (conditions_.empty() && type == ChannelType::boolean) {
       watch.thresholds.push_back({place, offset});
     }
     for (std::size_t i = 0; i < conditions_.size(); ++i) {
       const Condition& condition = conditions_[i];
-      if (!is_wanted(channel, {&condition.channel, 1})) continue;
+      if (is_for_a_condition
+              ? !is_its_own(condition)
+              : condition.is_expression || !is_wanted(channel, {&condition.channel, 1}))
+        continue;
       watch.thresholds.push_back({place, offset, type, condition.comparison,
                                   limit_for(type, condition.limit), rest_for(type, condition)});
       watch.conditions.push_back(i);

@@ -17,6 +17,7 @@ struct Condition {
   Threshold::Comparison comparison = Threshold::Comparison::above;
   double limit = 0;
   long double fine_limit = 0;  // It tells any two integers apart.
+  bool is_expression = false;  // Then `channel` is the name of one that is derived for it alone.
 };
 
 constexpr std::size_t conditions_max = 1000;

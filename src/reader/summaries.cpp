@@ -81,6 +81,8 @@ Summary::Cell in_units(Summary::Cell cell, const Channel& channel) {
   return cell;
 }
 
+}  // namespace
+
 Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
                         const Choice& choice) {
   const Sensor* sensor = choice.narrowed->find(summary.sensor);
@@ -107,8 +109,6 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
   }
   return result;
 }
-
-}  // namespace
 
 Result<> merge_summaries(Parts parts, const Choice& choice, const Ask& ask,
                          const std::function<Result<>(const Summary&)>& each) {

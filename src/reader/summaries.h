@@ -13,4 +13,8 @@ Result<> merge_summaries(Parts parts, const Choice& choice,
                          const std::function<Result<Answer>(const Question&)>& ask,
                          const std::function<Result<>(const Summary&)>& each);
 
+// One sensor's cells as the caller gets them.
+Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
+                        const Choice& choice);
+
 }  // namespace freezeframe::reads

@@ -32,6 +32,7 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   arguments.tags = query.take_all("tag");
   arguments.channels = query.take_all("channels");
   arguments.current_names = TRY(query.take_flag("current_names"));
+  arguments.derive = query.take_all("derive");
   arguments.counts = TRY(query.take_flag("counts"));
   arguments.with_late = TRY(query.take_flag("with_late"));
   arguments.revision = query.take("revision").value_or("");

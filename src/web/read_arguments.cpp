@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "client/derive/expression.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 
@@ -35,6 +36,8 @@ Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
                       .current_names = current_names,
                       .with_late = with_late,
                       .counts = counts};
+  options.derive = derive;
+  for (const std::string& text : derive) TRY(derive::parse_definition(text));
   if (!revision.empty()) {
     const Zone in_zone = TRY(as_usage(parse_zone(zone)));
     const Result<Instant> parsed = parse_instant(revision, in_zone, wall_now());

@@ -19,6 +19,7 @@ struct ReadArguments {
   bool with_late = false;
   std::string revision;
   bool counts = false;
+  std::vector<std::string> derive;
 
   // `zone` is as for Moments.
   Result<ReadOptions> parse(const std::string& zone = {}) const;

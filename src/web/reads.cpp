@@ -130,6 +130,7 @@ Result<> serve_gaps(Call& call) {
 
 Result<> serve_events(Call& call) {
   const std::vector<std::string> conditions = call.query.take_all("where");
+  if (TRY(call.query.take_flag("follow"))) return serve_followed_events(call, conditions);
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_gap_header(read, call.response));
   add_notice_headers(read, call.response);

@@ -23,6 +23,7 @@ Result<> serve_write(const Request& request, Call& call);
 
 // watch.cpp
 Result<> serve_watch(Call& call);
+Result<> serve_followed_events(Call& call, const std::vector<std::string>& conditions);
 
 // catalogue.cpp
 Result<> serve_sensors(Call& call);

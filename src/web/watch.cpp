@@ -1,7 +1,10 @@
-// The page that gives a picture for each report, for as long as the client listens.
+// The pages that give a picture for each report, or each event, for as long as the client listens.
 #include <absl/strings/numbers.h>
 
+#include "frontend/follow_events.h"
 #include "frontend/report_stream.h"
+#include "runtime/clock.h"
+#include "text/event_printer.h"
 #include "text/picture_series.h"
 #include "web/routes.h"
 
@@ -32,6 +35,24 @@ Result<> serve_watch(Call& call) {
     const std::optional<TimedPicture> report = TRY(stream.next(while_wanted));
     if (!report) break;
     TRY(call.response.write(TRY(series.print(report->picture))));
+    TRY(call.response.flush());
+  }
+  return {};
+}
+
+Result<> serve_followed_events(Call& call, const std::vector<std::string>& conditions) {
+  const std::vector<std::string> instants(call.query.has("t0") ? 1 : 0, "t0");
+  const Read read = TRY(call.take_read(Shape::rows, instants));
+  if (read.options.is_with_late())
+    return fail(ErrorCode::usage, "only the final view can be followed");
+  EventStream stream(*read.reader, instants.empty() ? wall_now() : read.instants[0], conditions,
+                     read.options);
+  EventPrinter printer(read.notation);
+  while (!call.response.client_has_gone()) {
+    TRY(follow_events(*read.reader, stream, [&](std::span<const Event> events) {
+      printer.add(events);
+      return call.response.write(printer.take());
+    }));
     TRY(call.response.flush());
   }
   return {};

@@ -1,0 +1,268 @@
+#include "client/derive/compiler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numbers>
+
+#include "text/cells.h"
+#include "text/channel_columns.h"
+
+namespace freezeframe::derive {
+namespace {
+
+using std::numbers::pi;
+
+bool is_among(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::count(names, name) > 0;
+}
+
+bool is_quality(const Channel& channel) {
+  return channel.field.type == ChannelType::uint16 &&
+         (channel.name.ends_with(".q") || channel.name.starts_with("quality"));
+}
+
+// That of "Pos.stVal" is "Pos.q". Without SCL, a GOOSE's follows its value.
+bool is_quality_of(const Channel& quality, const Channel& value) {
+  if (!is_quality(quality)) return false;
+  if (!quality.name.ends_with(".q")) return &quality == &value + 1;
+  return (value.name + ".")
+      .starts_with(std::string_view(quality.name).substr(0, quality.name.size() - 1));
+}
+
+std::string unit_of(const Function& function, const std::string& first, const std::string& second) {
+  using enum Function::Unit;
+  if (function.unit == radians || function.unit == degrees)
+    return function.unit == radians ? "rad" : "deg";
+  if (function.unit == none) return function.name == "pu" ? "pu" : "";
+  if (function.unit != same && first == "VA") return function.unit == active ? "W" : "var";
+  return first == second || second.empty() ? first : first.empty() ? second : "";
+}
+
+}  // namespace
+
+Result<Type> Compiler::add(const Definition& definition) {
+  definition_ = &definition;
+  Program before = program_;
+  Result<Type> added = add_outputs(definition);
+  if (!added) program_ = std::move(before);
+  return added;
+}
+
+Result<Type> Compiler::add_outputs(const Definition& definition) {
+  const Operand value = TRY(compile(definition.value));
+  std::vector<std::pair<std::string, Operand>> outputs{{definition.name, value}};
+  if (value.type == Type::phasor)
+    outputs = {{definition.name + ".mag", apply("abs", value)},
+               {definition.name + ".angle", apply("arg", value)}};
+  for (const auto& [name, output] : outputs) {
+    // A condition may be just a channel's name.
+    const bool is_named = definition.name != definition.text;
+    if (is_named && (defined_.contains(name) ||
+                     std::ranges::count(sensor_.schema->channels, name, &Channel::name) > 0))
+      return definition.fail_at(0,
+                                fmt::format("'{}' has a channel '{}' already", sensor_.name, name));
+    program_.outputs.push_back(output.slot);
+    program_.channels.push_back({name, field_of(ChannelType::float64), output.unit});
+  }
+  defined_.insert(outputs.begin(), outputs.end());
+  defined_.emplace(definition.name, value);
+  return value.type;
+}
+
+Compiler::Operand Compiler::emit(Step step, Type type, std::string unit) {
+  program_.steps.push_back(std::move(step));
+  return {program_.steps.size() - 1, type, std::move(unit)};
+}
+
+Compiler::Operand Compiler::apply(std::string_view function, const Operand& first,
+                                  const Operand& second) {
+  const Function& found = *find_function(function);
+  const bool follows = found.takes == Type::phasor && found.gives == Type::phasor;
+  return emit(step::Call{&found, first.slot, second.slot},
+              follows ? std::max({Type::number, first.type, second.type}) : found.gives,
+              unit_of(found, first.unit, second.unit));
+}
+
+std::optional<Compiler::Operand> Compiler::load(const std::string& channel) {
+  const std::vector<Channel>& channels = sensor_.schema->channels;
+  const auto found = std::ranges::find(channels, channel, &Channel::name);
+  if (found == channels.end() || is_bytes(found->field.type)) return std::nullopt;
+  const bool has_qualities = std::ranges::count(sensor_.tags, "conf_rev", &Tag::key) > 0;
+  step::Load step{.type = found->field.type, .is_quality = has_qualities && is_quality(*found)};
+  for (std::size_t offset = 0; const Channel& each : channels) {
+    if (&each == &*found) step.offset = offset;
+    if (has_qualities && is_quality_of(each, *found)) step.quality_at = offset;
+    offset += each.field.size;
+  }
+  return emit(step, step.type == ChannelType::boolean ? Type::truth : Type::number,
+              unit_label(*found));
+}
+
+Result<Compiler::Operand> Compiler::compile(const Term& term) {
+  if (term.kind == Term::Kind::number) return emit(Value(term.number));
+  if (term.kind == Term::Kind::name) return compile_name(term);
+  if (term.name == "of") return compile_reference(term);
+  if (is_among(term.name, {"rms", "mean", "phasor"})) return compile_cycle_call(term);
+  if (is_among(term.name, {"zero", "positive", "negative", "power", "angle"}))
+    return compile_phasor_call(term);
+  return compile_plain_call(term);
+}
+
+Result<Compiler::Operand> Compiler::compile_as(Type type, const Term& term) {
+  Operand operand = TRY(compile(term));
+  if (operand.type <= type) return operand;
+  return definition_->fail_at(
+      term.place, type == Type::truth ? "this is not true or false; compare it with something"
+                                      : "this is a phasor; take its abs, angle, real or imag");
+}
+
+Result<Compiler::Operand> Compiler::compile_name(const Term& term) {
+  const std::string& name = term.name;
+  if (const auto earlier = defined_.find(name); earlier != defined_.end()) return earlier->second;
+  if (const auto channel = load(name)) return *channel;
+  const auto phasor = [](const Operand& made, const Operand& part) {
+    return Operand{made.slot, Type::phasor, part.unit};
+  };
+  if (auto size = load(name + ".mag"), angle = load(name + ".angle"); size && angle) {
+    if (Channel{.unit = angle->unit}.angle_unit() == AngleUnit::none)
+      return definition_->fail_at(term.place,
+                                  "its angle has no unit; write polar(MAGNITUDE, RADIANS)",
+                                  ErrorCode::not_found);
+    if (Channel{.unit = angle->unit}.angle_unit() == AngleUnit::degrees)
+      angle = apply("*", *angle, emit(Value(pi / 180)));
+    return phasor(apply("polar", *size, *angle), *size);
+  }
+  if (const auto real = load(name + ".re"), imaginary = load(name + ".im"); real && imaginary)
+    return phasor(apply("+", *real, apply("*", *imaginary, emit(Value(0, 1)))), *real);
+  if (name == "pi") return emit(Value(pi));
+  if (is_among(name, {"true", "false"})) return emit(Value(name == "true" ? 1 : 0), Type::truth);
+  if (const auto mask = flag_named(name); mask && name.find('=') == std::string::npos)
+    return emit(step::Flag{*mask}, Type::truth);
+  return definition_->fail_at(
+      term.place, fmt::format("'{}' has no channel of numbers named '{}'", sensor_.name, name),
+      ErrorCode::not_found);
+}
+
+Result<> Compiler::check_count(const Term& call, std::initializer_list<std::size_t> counts) const {
+  if (std::ranges::count(counts, call.arguments.size()) > 0) return {};
+  return definition_->fail_at(call.place, fmt::format("the number of arguments of {} must be {}",
+                                                      call.name, fmt::join(counts, " or ")));
+}
+
+Result<Compiler::Operand> Compiler::compile_plain_call(const Term& call) {
+  const Function* function = find_function(call.name);
+  if (function == nullptr) {
+    return definition_->fail_at(
+        call.place,
+        "there is no such function; try rms, mean, phasor, zero, positive, negative, power, angle, "
+        "of, pu, abs, real, imag, conj, polar, deg, sqrt, sin, cos, min or max");
+  }
+  const bool takes_more = is_among(call.name, {"min", "max"}) && call.arguments.size() > 2;
+  if (!takes_more) TRY(check_count(call, {function->arguments}));
+  Operand result = TRY(compile_as(function->takes, call.arguments[0]));
+  if (function->arguments == 1) return apply(call.name, result);
+  for (const Term& next : std::span(call.arguments).subspan(1))
+    result = apply(call.name, result, TRY(compile_as(function->takes, next)));
+  return result;
+}
+
+Result<Compiler::Operand> Compiler::mean(const Term& call, const Operand& of, double hertz,
+                                         bool is_phasor) {
+  const auto refuse = [&](const std::string& why) {
+    return definition_->fail_at(call.place, fmt::format("'{}' {}", sensor_.name, why),
+                                ErrorCode::not_found);
+  };
+  if (hertz <= 0)
+    return refuse(
+        "does not say its grid's frequency; give it, as in rms(Va, 50) or phasor(Va, 60)");
+  const double size = sensor_.timing.rate / hertz;
+  if (size < cycle_size_min || size > cycle_size_max)
+    return refuse(fmt::format("has {:.4g} samples in a cycle, and this needs from {} to {}", size,
+                              cycle_size_min, cycle_size_max));
+  const auto cycle = std::make_shared<const Cycle>(sensor_.timing.rate, hertz);
+  // Means may be nested, and their samples' times uneven.
+  program_.looks_back += cycle->period * (std::ssize(cycle->weights) + 1) * 5 / 4;
+  program_.samples_kept += cycle->weights.size();
+  return emit(step::Mean{of.slot, cycle, is_phasor}, is_phasor ? Type::phasor : Type::number,
+              of.unit);
+}
+
+Result<Compiler::Operand> Compiler::compile_cycle_call(const Term& call) {
+  TRY(check_count(call, {1, 2}));
+  const Operand signal = TRY(compile(call.arguments[0]));
+  // A PMU has done the work.
+  if (signal.type == Type::phasor && call.name != "mean")
+    return call.name == "rms" ? apply("abs", signal) : signal;
+  if (signal.type == Type::phasor) return compile_as(Type::number, call.arguments[0]);
+  double hertz = sensor_.installation.nominal_hertz;
+  if (const Term& given = call.arguments.back(); call.arguments.size() == 2) {
+    if (given.kind != Term::Kind::number)
+      return definition_->fail_at(given.place, "this must be the grid's frequency, as a number");
+    hertz = given.number;
+  }
+  if (call.name != "rms") return mean(call, signal, hertz, call.name == "phasor");
+  Operand result = apply("sqrt", TRY(mean(call, apply("*", signal, signal), hertz, false)));
+  result.unit = signal.unit;
+  return result;
+}
+
+// These take phasors, and a waveform stands for its own.
+Result<Compiler::Operand> Compiler::compile_phasor_call(const Term& call) {
+  TRY(call.name == "angle"   ? check_count(call, {1, 2})
+      : call.name == "power" ? check_count(call, {2, 6})
+                             : check_count(call, {3}));
+  Operands phasors;
+  for (const Term& term : call.arguments) {
+    Operand& each = phasors.emplace_back(TRY(compile(term)));
+    if (each.type != Type::phasor)
+      each = TRY(mean(term, each, sensor_.installation.nominal_hertz, true));
+  }
+  const auto against = [&](std::size_t one, std::size_t other) {
+    return apply("*", phasors[one], apply("conj", phasors[other]));
+  };
+  if (call.name == "angle") return apply("arg", phasors.size() == 1 ? phasors[0] : against(0, 1));
+  if (call.name == "power") {
+    const std::size_t phases = phasors.size() / 2;
+    Operand sum = against(0, phases);
+    for (std::size_t phase = 1; phase < phases; ++phase)
+      sum = apply("+", sum, against(phase, phases + phase));
+    sum.unit = phasors[0].unit == "V" && phasors[phases].unit == "A" ? "VA" : "";
+    return sum;
+  }
+  const int sequence = call.name == "zero" ? 0 : call.name == "positive" ? 1 : 2;
+  Operand sum = phasors[0];
+  for (const int phase : {1, 2})
+    sum = apply("+", sum,
+                apply("*", phasors[phase], emit(std::polar(1.0, 2 * pi * sequence * phase / 3))));
+  return Operand{apply("/", sum, emit(Value(3))).slot, Type::phasor, phasors[0].unit};
+}
+
+Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
+  TRY(check_count(call, {2}));
+  if (is_reference_) return definition_->fail_at(call.place, "one `of` cannot be inside another");
+  if (!references_.by_term.contains(&call)) {
+    const Term& name = call.arguments[0];
+    const Sensor* other = name.kind == Term::Kind::name ? dataset_.find(name.name) : nullptr;
+    if (other == nullptr)
+      return definition_->fail_at(name.place, "there is no such sensor; give its name in quotes",
+                                  ErrorCode::not_found);
+    Compiler its(dataset_, *other, references_);
+    its.definition_ = definition_;
+    its.is_reference_ = true;
+    const Operand result = TRY(its.compile(call.arguments[1]));
+    its.program_.outputs = {result.slot};
+    references_.by_term[&call] = {references_.all.size(), result.type, result.unit};
+    Reference& made = references_.all.emplace_back(Reference{other->id, its.take()});
+    // A little under its period, so that a report that is lost is never made up by the one before.
+    if (const double rate = other->timing.rate; rate > 0)
+      made.stale_after = Duration(std::llround(std::min(0.99e9 / rate, 1e15)));
+  }
+  const auto& [place, type, unit] = references_.by_term.at(&call);
+  const Reference& reference = references_.all[place];
+  program_.looks_back +=
+      reference.program.looks_back + reference.stale_after.value_or(Duration()) + Duration(1);
+  return emit(step::Other{place}, type, unit);
+}
+
+}  // namespace freezeframe::derive

@@ -1,0 +1,70 @@
+#include "client/derive/cycle.h"
+
+#include <array>
+#include <numbers>
+#include <numeric>
+#include <utility>
+
+#include "base/check.h"
+
+namespace freezeframe::derive {
+namespace {
+
+using namespace std::chrono_literals;
+constexpr double full_turn = 2 * std::numbers::pi;
+
+// If a cycle is no whole number of samples, equal weights would leave a ripple of some per cent. So
+// the two outer pairs get those that cancel the first and second harmonics. The RMS value and the
+// phasor of a sine wave with any offset are then exact.
+void correct_ends(std::vector<double>& weights, double size) {
+  std::array<std::array<double, 3>, 2>
+      sums{};  // By harmonic: of the outer pair, the next, the rest.
+  const std::size_t last = weights.size() - 1;
+  for (std::size_t i = 0; i <= last; ++i) {
+    const double angle =
+        full_turn * (static_cast<double>(i) - static_cast<double>(last) / 2) / size;
+    const auto part = std::min<std::size_t>({i, last - i, 2});
+    sums[0][part] += std::cos(angle);
+    sums[1][part] += std::cos(2 * angle);
+  }
+  const auto& [first, second] = sums;
+  const double determinant = first[0] * second[1] - first[1] * second[0];
+  weights[0] = weights[last] = (first[1] * second[2] - first[2] * second[1]) / determinant;
+  weights[1] = weights[last - 1] = (first[2] * second[0] - first[0] * second[2]) / determinant;
+}
+
+}  // namespace
+
+Cycle::Cycle(double rate, double grid_hertz) : hertz(grid_hertz), period(std::llround(1e9 / rate)) {
+  constexpr double rounding = 1e-9;
+  const double size = rate / hertz;
+  CHECK(size >= cycle_size_min && size <= cycle_size_max, "a cycle has a usable number of samples");
+  weights.assign(static_cast<std::size_t>(std::ceil(size - rounding)), 1);
+  if (static_cast<double>(weights.size()) - size > rounding) correct_ends(weights, size);
+  const double sum = std::accumulate(weights.begin(), weights.end(), 0.0);
+  for (double& weight : weights) weight /= sum;
+}
+
+Value Cycle::turn_at(Instant stamp) const {
+  const Duration time = stamp.time_since_epoch();
+  double turns = hertz * std::chrono::duration<double>(time % 1s).count();
+  if (hertz != std::floor(hertz))
+    turns += static_cast<double>(std::fmod(time / 1s * static_cast<long double>(hertz), 1));
+  return std::polar(1.0, -full_turn * (turns - std::floor(turns)));
+}
+
+Value CycleMean::add(const Cycle& cycle, SensorTime time, Value sample) {
+  const Duration step = time - std::exchange(last_time_, time);
+  if (is_missing(sample) || std::chrono::abs(step - cycle.period) > cycle.period / 4)
+    samples_.clear();
+  if (is_missing(sample)) return missing;
+  const std::ptrdiff_t size = std::ssize(cycle.weights);
+  if (std::ssize(samples_) >= size + size / 2)
+    samples_.erase(samples_.begin(), samples_.end() - size);
+  samples_.push_back(sample);
+  if (std::ssize(samples_) < size) return missing;
+  return std::transform_reduce(cycle.weights.begin(), cycle.weights.end(), samples_.end() - size,
+                               Value());
+}
+
+}  // namespace freezeframe::derive

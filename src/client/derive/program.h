@@ -1,0 +1,83 @@
+// Expressions as steps over the records of one kind of sensor, and the state of running them.
+#pragma once
+
+#include <variant>
+
+#include "client/derive/functions.h"
+#include "freezeframe/catalog.h"
+
+namespace freezeframe::derive {
+
+namespace step {
+
+// A step's result is known by the step's place in its program.
+using Slot = std::size_t;
+
+struct Load {
+  std::size_t offset = 0;
+  ChannelType type = ChannelType::float64;
+  std::optional<std::size_t> quality_at;  // Its own quality word of IEC 61850.
+  bool is_quality = false;
+};
+
+struct Flag {
+  std::uint32_t mask = 0;
+};
+
+struct Call {
+  const Function* function = nullptr;
+  Slot first = 0;
+  Slot second = 0;
+};
+
+struct Mean {
+  Slot of = 0;
+  std::shared_ptr<const Cycle> cycle;
+  bool is_phasor = false;
+};
+
+// The result of one of the read's references.
+struct Other {
+  std::size_t reference = 0;
+};
+
+}  // namespace step
+
+using Step = std::variant<Value, step::Load, step::Flag, step::Call, step::Mean, step::Other>;
+
+struct Program {
+  std::vector<Step> steps;
+  std::vector<step::Slot> outputs;
+  std::vector<Channel> channels;  // Of the outputs.
+  Duration looks_back{};          // The records of so long before one may bear on its results.
+  std::size_t samples_kept = 0;
+};
+
+// An expression of another sensor, whose result is its program's one output.
+struct Reference {
+  SensorId sensor{};
+  Program program;
+  std::optional<Duration> stale_after;  // If the sensor has a rate.
+};
+
+// The latest result of a reference.
+struct Referred {
+  Value value = missing;
+  Instant stale_at = end_of_time;
+};
+
+// Runs a program on one sensor's records, in order. The program must outlive it.
+class Machine {
+ public:
+  explicit Machine(const Program& program) : program_(&program), values_(program.steps.size()) {}
+
+  void run(const Record& record, std::span<const Referred> others = {});
+  Value output(std::size_t place) const { return values_[program_->outputs[place]]; }
+
+ private:
+  const Program* program_;
+  std::vector<Value> values_;
+  std::vector<CycleMean> means_;
+};
+
+}  // namespace freezeframe::derive

@@ -1,0 +1,279 @@
+#include "client/derived_reads.h"
+
+#include "reader/summaries.h"
+#include "text/time_text.h"
+
+namespace freezeframe::reads {
+namespace {
+
+constexpr std::size_t kept_max = 16;
+
+// All sensors are summed side by side, in 130 bytes a cell.
+constexpr std::size_t cells_max = 1 << 21;
+
+Error explained(Error error, const derive::Derivation& derivation) {
+  if (error.code == ErrorCode::expired && derivation.looks_back > 0s)
+    error.message += fmt::format("; these derived channels need the {} before the span too",
+                                 describe_duration(derivation.looks_back));
+  return error;
+}
+
+// Adds the derived channels to a picture. Those that look back need a short range before each
+// record, and records that lie close together share one.
+class PictureDeriver : public std::enable_shared_from_this<PictureDeriver> {
+ public:
+  PictureDeriver(DerivedReads& reads, DerivationPtr derivation, Picture whole, ReadOptions options,
+                 Reader::Done<Picture> done)
+      : reads_(reads),
+        derivation_(std::move(derivation)),
+        picture_(std::move(whole)),
+        options_(std::move(options)),
+        done_(std::move(done)) {}
+
+  void start() {
+    const Records& whole = *picture_.records;
+    // Each row is first worked out alone, which leaves missing whatever needs another record.
+    for (std::size_t row = 0; row < whole.size(); ++row) {
+      const auto plan = derivation_->plans.find(whole.sensor[row]);
+      if (plan == derivation_->plans.end()) continue;
+      one_.clear();
+      one_.append(whole, row, row + 1);
+      if (const Result<> added = derive::Deriver(derivation_, Instant::min()).add(one_, true, out_);
+          !added)
+        return done_(fail(added.error()));
+      if (plan->second->program.looks_back > 0s)
+        left_.emplace_back(whole.stamp[row], whole.sensor[row]);
+    }
+    std::ranges::sort(left_);
+    read_next();
+  }
+
+ private:
+  void read_next() {
+    if (left_.empty()) {
+      picture_.records = std::make_shared<const Records>(std::move(out_));
+      return done_(std::move(picture_));
+    }
+    const Instant to = left_.back().first;
+    Instant first = to;
+    std::vector<SensorId> sensors;
+    for (; !left_.empty() && to - left_.back().first <= derivation_->looks_back; left_.pop_back()) {
+      first = left_.back().first;
+      sensors.push_back(left_.back().second);
+    }
+    std::ranges::sort(sensors);
+    reads_.collect(derivation_, sensors, first - 1ns, to, options_,
+                   [self = shared_from_this(), sensors, to](const Result<Records>& read) {
+                     // A picture keeps the last record of a sensor that has long been silent, and
+                     // none before it.
+                     const bool is_old = self->picture_.at - to > self->derivation_->looks_back;
+                     if (!read && !(is_old && read.error().code == ErrorCode::expired))
+                       return self->done_(fail(read.error()));
+                     if (read) self->take(*read, sensors);
+                     self->read_next();
+                   });
+  }
+
+  void take(const Records& read, const std::vector<SensorId>& sensors) {
+    for (std::size_t row = 0; row < read.size(); ++row) {
+      if (!std::ranges::binary_search(sensors, read.sensor[row])) continue;
+      const std::size_t place =
+          std::ranges::lower_bound(out_.sensor, read.sensor[row]) - out_.sensor.begin();
+      if (out_.rank(place) == read.rank(row))
+        std::ranges::copy(read.values_of(row), &out_.values[out_.offset[place]]);
+    }
+  }
+
+  DerivedReads& reads_;
+  DerivationPtr derivation_;
+  Picture picture_;
+  ReadOptions options_;
+  Reader::Done<Picture> done_;
+  Records one_;
+  Records out_;
+  std::vector<std::pair<Instant, SensorId>> left_;
+};
+
+void add_to_summary(SensorSummary& summary, const Schema& schema, std::uint32_t window,
+                    const Record& record) {
+  const std::size_t channels = schema.layout.size();
+  if (summary.windows.empty() || summary.windows.back() != window) {
+    summary.windows.push_back(window);
+    summary.bad.push_back(0);
+    for (const Channel& channel : schema.channels) {
+      Aggregate& cell = summary.cells.emplace_back();
+      if (channel.angle_unit() != AngleUnit::none) cell.direction.emplace();
+    }
+  }
+  if ((record.flags & flag::bad_data) != 0) return void(++summary.bad.back());
+  const std::uint8_t* value = record.values.data();
+  for (std::size_t i = 0; i < channels; value += schema.layout[i++].size) {
+    Aggregate& cell = summary.cells[summary.cells.size() - channels + i];
+    cell.add(schema.layout[i].type, value, 0, 1);
+    if (cell.direction)
+      cell.direction->add(schema.channels[i].angle_unit(), schema.layout[i].type, value, 0, 1);
+  }
+}
+
+}  // namespace
+
+Result<std::vector<derive::Wanted>> definitions_in(const ReadOptions& options) {
+  std::vector<derive::Wanted> definitions;
+  definitions.reserve(options.derive.size());
+  for (const std::string& text : options.derive)
+    definitions.push_back({TRY(derive::parse_definition(text))});
+  return definitions;
+}
+
+ReadOptions whole_records_of(std::vector<SensorId> sensors, ReadOptions options) {
+  options.sensors = std::move(sensors);
+  options.channels.clear();
+  options.derive.clear();
+  return options;
+}
+
+Instant looking_back_from(Instant stamp, const derive::Derivation& derivation) {
+  return std::max(stamp - derivation.looks_back, beginning_of_time);
+}
+
+Result<DerivationPtr> DerivedReads::derivation_of(const ChoicePtr& choice,
+                                                  const ReadOptions& options) {
+  std::unique_lock lock(mutex_);
+  for (const Kept& kept : kept_) {
+    if (kept.choice == choice && kept.definitions == options.derive &&
+        kept.channels == options.channels)
+      return kept.derivation;
+  }
+  lock.unlock();
+  DerivationPtr made = TRY(derive::Derivation::of(*choice->shown, choice->sensors,
+                                                  TRY(definitions_in(options)), options.channels));
+  lock.lock();
+  if (kept_.size() == kept_max) kept_.pop_front();
+  kept_.push_back({choice, options.derive, options.channels, made});
+  return made;
+}
+
+Result<CatalogView> DerivedReads::view_of(const ChoicePtr& choice, const ReadOptions& options) {
+  if (options.derive.empty()) return CatalogView{choice->shown, choice->sensors};
+  const DerivationPtr derivation = TRY(derivation_of(choice, options));
+  return CatalogView{derivation->dataset, derivation->sensors};
+}
+
+void DerivedReads::prepare(Instant at, const ReadOptions& options,
+                           Reader::Done<DerivationPtr> done) {
+  reads_.choose(at, options, terms_of(options),
+                [this, options, done = std::move(done)](const Result<ChoicePtr>& choice) {
+                  done(choice ? derivation_of(*choice, options) : fail(choice.error()));
+                });
+}
+
+void DerivedReads::start_deriver(const DerivationPtr& derivation, Instant from,
+                                 const ReadOptions& options, Reader::Done<Derived> done) {
+  const auto deriver = std::make_shared<derive::Deriver>(derivation, from);
+  const Instant start = looking_back_from(from, *derivation);
+  if (derivation->states().empty() || start == beginning_of_time) return done(deriver);
+  reads_.show_at(start, whole_records_of(derivation->states(), options),
+                 [deriver, done = std::move(done)](const Result<Picture>& states) {
+                   Records none;
+                   const Result<> added =
+                       states ? deriver->add(*states->records, true, none) : fail(states.error());
+                   added ? done(deriver) : done(fail(added.error()));
+                 });
+}
+
+Result<> DerivedReads::read_range(const DerivationPtr& derivation,
+                                  const std::vector<SensorId>& sensors, Instant from, Instant to,
+                                  const ReadOptions& options, const EachPage& each) {
+  const ReadOptions whole = whole_records_of(derivation->with_references(sensors), options);
+  const auto read = [&]() -> Result<> {
+    const Derived deriver = TRY(
+        launch<Derived>([&](auto done) { start_deriver(derivation, from, options, done); }).get());
+    Records out;
+    const auto add = [&](bool is_last, const Records& page) -> Result<> {
+      out.clear();
+      TRY(deriver->add(page, is_last, out));
+      return out.empty() ? Result<>() : each(out);
+    };
+    TRY(reads_.read_range(
+        TRY(reads_.cover(to, whole)).range(looking_back_from(from, *derivation), to), whole,
+        [&](const Records& page) {
+          return reads_.show(page, whole, std::bind_front(add, false));
+        }));
+    return add(true, {});
+  };
+  const Result<> done = read();
+  return done ? done : fail(explained(done.error(), *derivation));
+}
+
+void DerivedReads::collect(const DerivationPtr& derivation, const std::vector<SensorId>& sensors,
+                           Instant from, Instant to, const ReadOptions& options,
+                           Reader::Done<Records> done) {
+  const ReadOptions whole = whole_records_of(derivation->with_references(sensors), options);
+  start_deriver(derivation, from, options,
+                [=, this, done = std::move(done)](const Result<Derived>& deriver) {
+                  if (!deriver) return done(fail(explained(deriver.error(), *derivation)));
+                  reads_.show_range(looking_back_from(from, *derivation), to, whole,
+                                    [=](const Result<Records>& records) {
+                                      if (!records)
+                                        return done(fail(explained(records.error(), *derivation)));
+                                      Records out;
+                                      const Result<> added = (*deriver)->add(*records, true, out);
+                                      added ? done(std::move(out)) : done(fail(added.error()));
+                                    });
+                });
+}
+
+void DerivedReads::collect(Instant from, Instant to, const ReadOptions& options,
+                           Reader::Done<Records> done) {
+  prepare(to, options, [=, this, done = std::move(done)](const Result<DerivationPtr>& derivation) {
+    derivation ? collect(*derivation, (*derivation)->sensors, from, to, options, done)
+               : done(fail(derivation.error()));
+  });
+}
+
+void DerivedReads::add_to_picture(const DerivationPtr& derivation, const Picture& whole,
+                                  const ReadOptions& options, Reader::Done<Picture> done) {
+  std::make_shared<PictureDeriver>(*this, derivation, whole, options, std::move(done))->start();
+}
+
+void DerivedReads::read_at(Instant at, const ReadOptions& options, Reader::Done<Picture> done) {
+  ReadOptions whole = whole_records_of({}, options);
+  whole.sensors = options.sensors;  // A picture of all sensors leaves out the retired ones.
+  prepare(at, options, [=, this, done = std::move(done)](const Result<DerivationPtr>& derivation) {
+    if (!derivation) return done(fail(derivation.error()));
+    reads_.show_at(at, whole, [=, this](const Result<Picture>& picture) {
+      picture ? add_to_picture(*derivation, *picture, options, done) : done(fail(picture.error()));
+    });
+  });
+}
+
+Result<> DerivedReads::summarise(const DerivationPtr& derivation, const SummaryQuery& query,
+                                 const ReadOptions& options,
+                                 const std::function<Result<>(const Summary&)>& each) {
+  std::map<SensorId, SensorSummary> summaries;
+  std::size_t cells = 0;
+  TRY(read_range(derivation, derivation->sensors, query.from, query.to, options,
+                 [&](const Records& page) -> Result<> {
+                   for (std::size_t row = 0; row < page.size() && cells <= cells_max; ++row) {
+                     SensorSummary& summary = summaries[page.sensor[row]];
+                     cells -= summary.cells.size();
+                     add_to_summary(summary, *derivation->dataset->find(page.sensor[row])->schema,
+                                    query.window_of(page.stamp[row]), page[row]);
+                     cells += summary.cells.size();
+                   }
+                   if (cells <= cells_max) return {};
+                   return fail(ErrorCode::usage,
+                               "a summary with derived channels may have {} cells: give fewer "
+                               "points, sensors or channels",
+                               cells_max);
+                 }));
+  const Choice choice{.narrowed = derivation->dataset, .shown = derivation->dataset};
+  for (auto& [sensor, summary] : summaries) {
+    summary.sensor = sensor;
+    summary.layout = derivation->dataset->find(sensor)->schema->layout;
+    TRY(each(TRY(present(summary, query, choice))));
+  }
+  return {};
+}
+
+}  // namespace freezeframe::reads
