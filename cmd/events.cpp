@@ -2,6 +2,7 @@
 #include "reading.h"
 #include "runtime/clock.h"
 #include "text/event_printer.h"
+#include "text/ranking_printer.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -39,6 +40,16 @@ Result<> follow(Reading& reading, const std::vector<std::string>& conditions) {
   }
 }
 
+Result<> rank(Reading& reading, const std::vector<std::string>& conditions) {
+  if (conditions.size() != 1) return fail(ErrorCode::usage, "--rank needs just one --where");
+  const std::vector<Instant> span = TRY(reading.open());
+  TRY(emit(print_ranking(
+      TRY(rank_sensors(reading.reader(), span[0], span[1], conditions[0], reading.options())),
+      reading.notation())));
+  reading.print_notices(span[0], span[1]);
+  return {};
+}
+
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->add_span(app);
@@ -57,11 +68,16 @@ Action define(CLI::App& app) {
           ->excludes(end)
           ->excludes("--with-late")
           ->excludes("--revision");
+  const CLI::Option* ranks =
+      app.add_flag("--rank")
+          ->description(
+              "List the sensors that met the condition, by how far each went past its limit")
+          ->excludes("--follow");
   return [=]() -> Result<> {
     if (reading->raw()) return fail(ErrorCode::usage, "events have no raw format; use csv or json");
     if (!follows->empty()) return follow(*reading, *conditions);
     if (end->empty()) return fail(ErrorCode::usage, "T0 and T1 are required, or else --follow");
-    return print_events(*reading, *conditions);
+    return (ranks->empty() ? print_events : rank)(*reading, *conditions);
   };
 }
 

@@ -342,6 +342,17 @@ def _events_of(
     }, source, span, options)
 
 
+def read_ranking(
+    source: Source, span: tuple[int, int], condition: str, options: _native.ReadOptions
+) -> Table:
+    packed, texts = source.reader.rank(*span, condition, options)
+    value, deviation = as_array(packed, np.float64).reshape(-1, 2).T.copy()
+    sensor, channel, unit = (
+        Labels(np.arange(len(texts)), each) for each in np.array(texts, object).reshape(-1, 3).T)
+    return Table({"sensor": sensor, "channel": channel, "value": value, "deviation": deviation,
+                  "unit": unit})
+
+
 def read_audit(cluster: str, dataset: str | None) -> Table:
     changes = json.loads(_native.audit(cluster, dataset))["changes"]
 

@@ -17,7 +17,7 @@ from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
 from .reads import (
     Events, Picture, Range, Source, Subscription, Summary, follow_events, read_audit, read_events,
     read_gaps,
-    read_rejected, read_summary,
+    read_ranking, read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
 from .table import Path, Table
@@ -186,6 +186,19 @@ class Store:
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         return read_events(source, span, conditions, options)
+
+    @_following_the_name
+    def rank(
+        self, start: Instant, end: Instant, *, where: str, dataset: str = "live",
+        sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s", derive: Derive = (),
+        with_late: bool = False, revision: Instant | None = None
+    ) -> Table:
+        """The sensors that met a condition such as "v? < 200", by how far each went past it."""
+        source = self._source(dataset)
+        options = _options(wait, None, sensors, tags, derive=derive)
+        span = self._span(start, end, source, options)
+        return read_ranking(source, span, where,
+                            self._view(source, span[1], options, with_late, revision))
 
     def follow_events(
         self, *, where: str | Sequence[str] = (), after: Instant = "now", dataset: str = "live",

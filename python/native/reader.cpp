@@ -4,6 +4,7 @@
 #include "binding.h"
 #include "chunk.h"
 #include "freezeframe/extent.h"
+#include "freezeframe/ranking.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/follow_events.h"
 #include "frontend/gap_notice.h"
@@ -139,6 +140,19 @@ auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
 
 auto read_next_events(Reader& reader, EventStream& stream) {
   return collect_events([&](const auto& keep) { return follow_events(reader, stream, keep); });
+}
+
+// For each sensor, its name, channel and unit; and its value and deviation.
+auto read_ranking(Reader& reader, std::int64_t from, std::int64_t to, const std::string& condition,
+                  const ReadOptions& options) {
+  std::vector<std::array<std::string, 3>> texts;
+  std::vector<std::array<double, 2>> numbers;
+  for (const Deviation& each : without_gil(
+           [&] { return rank_sensors(reader, instant(from), instant(to), condition, options); })) {
+    texts.push_back({each.sensor, each.channel, each.unit});
+    numbers.push_back({each.value, each.deviation});
+  }
+  return std::pair(Buffer::of(std::move(numbers)), texts);
 }
 
 // Each gap's sensor, ends and late records.
@@ -291,6 +305,7 @@ void bind_reader(py::module_& module) {
       .def("summary", read_summary)
       .def("events", read_events)
       .def("follow_events", read_next_events)
+      .def("rank", read_ranking)
       .def("gaps", read_gaps)
       .def("sensors_with_gaps", sensors_with_gaps)
       .def("sensors_with_late_records", sensors_with_late_records)

@@ -1,8 +1,8 @@
 // Events, a span at a time. Nodes find those of plain thresholds, and pass over the blocks that
 // have none. For an expression the reader takes all the records, and watches a derived channel.
+#include "client/conditions.h"
 #include "client/derived_reads.h"
 #include "client/moved_sensors.h"
-#include "reader/events.h"
 
 namespace freezeframe {
 
@@ -12,41 +12,6 @@ namespace {
 
 // How far before a span the last good value of an expression is sought.
 constexpr Duration expression_look_back = 1s;
-
-bool names_a_channel(const std::string& glob, const Dataset& dataset,
-                     std::span<const SensorId> sensors) {
-  const Schema* last = nullptr;
-  return std::ranges::any_of(sensors, [&](SensorId id) {
-    const Schema* schema = dataset.find(id)->schema.get();
-    return std::exchange(last, schema) != schema &&
-           std::ranges::any_of(schema->channels, [&](const Channel& each) {
-             return is_wanted(each, {&glob, 1});
-           });
-  });
-}
-
-// "CHANNEL < NUMBER" is a threshold whenever its glob matches a channel, whatever else it could
-// mean. Any other text adds to `definitions`: what it compares with a number, or else all of it.
-Result<Condition> condition_of(const std::string& text, const CatalogView& view,
-                               std::vector<derive::Wanted>& definitions) {
-  Result<Condition> plain = parse_condition(text);
-  if (plain && names_a_channel(plain->channel, *view.dataset, view.sensors)) return plain;
-  const Result<derive::Definition> whole = derive::parse_expression(text);
-  if (!whole)
-    return plain && text.find_first_of("(\"'") == std::string::npos ? plain : fail(whole.error());
-  derive::Wanted wanted{*whole, true, derive::Type::truth};
-  Condition condition{text, text};
-  if (plain && whole->value.place == text.find_last_of("<>")) {
-    wanted = {TRY(derive::parse_expression(plain->channel)), true, derive::Type::number};
-    condition = *plain;
-  }
-  condition.is_expression = true;
-  const auto has_its_name = [&](const derive::Wanted& each) {
-    return each.is_for_a_condition && each.definition.name == condition.channel;
-  };
-  if (std::ranges::none_of(definitions, has_its_name)) definitions.push_back(std::move(wanted));
-  return condition;
-}
 
 }  // namespace
 

@@ -113,9 +113,10 @@ class GapClaims {
     // has a bundle of an earlier release.
     const Duration unsealed = excerpt_.dataset->lateness + excerpt_.dataset->max_skew;
     const Instant silent_from = gap.from + unsealed;
+    const formats::Recording recording = TRY(part.load());
     for (std::size_t row = 0; row < part.size(); ++row) {
-      const Instant stamp = part.recording.stamp_of(row);
-      if (stamp > silent_from && stamp < gap.to && (part.recording.flags[row] & flag::late) == 0)
+      const Instant stamp = recording.stamp_of(row);
+      if (stamp > silent_from && stamp < gap.to && (recording.flags[row] & flag::late) == 0)
         return false;
     }
     return may_have_forgotten_(*part.sensor, gap.from - unsealed);

@@ -33,10 +33,11 @@ std::vector<std::string> stems_of(const Excerpt& excerpt) {
   return stems;
 }
 
-std::vector<std::string> notes_on_gaps(const Excerpt::Part& part) {
+std::vector<std::string> notes_on_gaps(const Excerpt::Part& part,
+                                       const formats::Recording& recording) {
   std::vector<std::string> notes;
   const auto late = std::ranges::count_if(
-      part.recording.flags, [](std::uint32_t flags) { return (flags & flag::late) != 0; });
+      recording.flags, [](std::uint32_t flags) { return (flags & flag::late) != 0; });
   if (part.size() == 0) notes.emplace_back("it has no record in this span");
   if (late > 0) notes.push_back(fmt::format("samples from the late log: {}", late));
   for (const Gap& gap : std::span(part.gaps).first(std::min(part.gaps.size(), gaps_named_max))) {
@@ -54,9 +55,10 @@ std::vector<std::string> notes_on_gaps(const Excerpt::Part& part) {
 
 Result<> write_sensor(double line_frequency, const std::string& stem, Output& output,
                       ExportedSensor& sensor) {
-  sensor.notes = notes_on_gaps(*sensor.part);
+  const formats::Recording recording = TRY(sensor.part->load());
+  sensor.notes = notes_on_gaps(*sensor.part, recording);
   if (sensor.part->size() == 0) return {};
-  const auto record = formats::comtrade::write_record(sensor.part->recording, line_frequency);
+  const auto record = formats::comtrade::write_record(recording, line_frequency);
   if (!record) {
     sensor.notes.push_back(record.error().message);
     return {};

@@ -2,19 +2,23 @@
 
 #include <algorithm>
 
-#include "base/fail.h"
+#include "reader/choice.h"
 
 namespace freezeframe {
 namespace {
 
-// A COMTRADE record's header describes all its samples, so they are gathered before any is written.
-constexpr std::size_t gathered_bytes_max = std::size_t{1} << 30;
+// Past this, the rows that have been gathered go to disk.
+constexpr std::size_t gathered_bytes_max = std::size_t{128} << 20;
+
+// One sensor's files are made in memory.
+constexpr std::size_t part_bytes_max = std::size_t{1} << 30;
 
 using Parts = std::map<SensorId, Excerpt::Part>;
 
 Result<Parts::iterator> part_for(SensorId id, const Dataset& dataset, Parts& parts) {
   const auto [entry, added] = parts.try_emplace(id, Excerpt::Part{dataset.find(id)});
-  auto& [sensor, recording, gaps] = entry->second;
+  const Sensor* sensor = entry->second.sensor;
+  formats::Recording& recording = entry->second.latest;
   if (sensor == nullptr)
     return fail(ErrorCode::unavailable, "the catalogue does not have sensor {}", raw(id));
   if (added) {
@@ -24,13 +28,16 @@ Result<Parts::iterator> part_for(SensorId id, const Dataset& dataset, Parts& par
   return entry;
 }
 
+void fill_in_stamps(formats::Recording& recording) {
+  for (std::size_t row = recording.stamps.size(); row < recording.size(); ++row)
+    recording.stamps.push_back(formats::stamp_for(recording.times[row], recording.flags[row]));
+}
+
 // Most sensors' stamps follow from their times, and so take no memory.
 void add_row(formats::Recording& recording, const Records& page, std::size_t row) {
   if (!recording.stamps.empty() ||
       page.stamp[row] != formats::stamp_for(page.time[row], page.flags[row])) {
-    for (std::size_t earlier = recording.stamps.size(); earlier < recording.size(); ++earlier)
-      recording.stamps.push_back(
-          formats::stamp_for(recording.times[earlier], recording.flags[earlier]));
+    fill_in_stamps(recording);
     recording.stamps.push_back(page.stamp[row]);
   }
   recording.times.push_back(page.time[row]);
@@ -45,14 +52,30 @@ Result<> add_page(const Records& page, const Dataset& dataset, Parts& parts) {
     if (near != parts.end() && near->first != page.sensor[row]) ++near;
     if (near == parts.end() || near->first != page.sensor[row])
       near = TRY(part_for(page.sensor[row], dataset, parts));
-    add_row(near->second.recording, page, row);
+    if (page.values_of(row).size() != size_of(near->second.sensor->schema->layout))
+      return reads::not_as_stored(near->first);
+    add_row(near->second.latest, page, row);
+  }
+  return {};
+}
+
+Result<> spill_all(Parts& parts, const std::shared_ptr<SpillFile>& spill) {
+  for (auto& [id, part] : parts) {
+    if (part.latest.size() == 0) continue;
+    part.spill = spill;
+    part.spilled.push_back(TRY(spill->put(part.latest)));
+    if (part.size() * (part.latest.row_size() + sizeof(SensorTime)) > part_bytes_max)
+      return fail(ErrorCode::usage, "'{}' has more than 1 GiB of records: give a shorter span",
+                  part.sensor->name);
   }
   return {};
 }
 
 // An amendment's trigger goes only with its rows, or it would change exports made before it.
-void drop_facts_of_absent_files(formats::Recording& recording, const ReadOptions& options) {
-  std::erase_if(recording.sensor.recordings, [&](const RecordingFacts& facts) {
+Result<> drop_facts_of_absent_files(Excerpt::Part& part, const ReadOptions& options) {
+  if (part.latest.sensor.recordings.empty()) return {};
+  const formats::Recording recording = TRY(part.load());
+  std::erase_if(part.latest.sensor.recordings, [&](const RecordingFacts& facts) {
     if (!facts.amended_at) return false;
     if (options.revision.value_or(end_of_time) < *facts.amended_at) return true;
     for (std::size_t row = 0; row < recording.size(); ++row) {
@@ -62,6 +85,7 @@ void drop_facts_of_absent_files(formats::Recording& recording, const ReadOptions
     }
     return true;
   });
+  return {};
 }
 
 // Turns the selection into ids, since the reader would go by today's names.
@@ -78,6 +102,30 @@ Result<CatalogView> catalog_named_at(Reader& reader, Instant to, Instant names_a
 
 }  // namespace
 
+std::size_t Excerpt::Part::size() const {
+  std::size_t rows = latest.size();
+  for (const SpillFile::Piece& piece : spilled) rows += piece.rows;
+  return rows;
+}
+
+Result<formats::Recording> Excerpt::Part::load() const {
+  formats::Recording whole{latest.sensor};
+  const auto append = [&](const formats::Recording& rows) {
+    if (!rows.stamps.empty()) fill_in_stamps(whole);
+    const auto extend = [](auto& to, const auto& from) {
+      to.insert(to.end(), from.begin(), from.end());
+    };
+    extend(whole.stamps, rows.stamps);
+    extend(whole.times, rows.times);
+    extend(whole.flags, rows.flags);
+    extend(whole.values, rows.values);
+  };
+  for (const SpillFile::Piece& piece : spilled) append(TRY(spill->get(piece)));
+  append(latest);
+  if (!whole.stamps.empty()) fill_in_stamps(whole);
+  return whole;
+}
+
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
                              const EachPage& each, const AsBefore& as_before) {
   const std::optional<Instant> names_at = as_before.names_at;
@@ -87,11 +135,13 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
   Excerpt excerpt{from, to, catalog.dataset};
   Parts parts;
   std::size_t bytes = 0;
+  std::shared_ptr<SpillFile> spill;
   TRY(reader.range(from, to, options, [&](const Records& page) -> Result<> {
     bytes += page.values.size() + page.size() * sizeof(SensorTime);
     if (bytes > gathered_bytes_max) {
-      return fail(ErrorCode::usage,
-                  "that is more than 1 GiB of records: give a shorter span, or --sensors");
+      if (!spill) spill = TRY(SpillFile::create());
+      TRY(spill_all(parts, spill));
+      bytes = 0;
     }
     excerpt.records += page.size();
     TRY(add_page(page, dataset, parts));
@@ -114,11 +164,7 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
   for (const Gap& gap : excerpt.gaps)
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);
   for (auto& [id, part] : parts) {
-    if (part.recording.values.size() != part.size() * part.recording.row_size()) {
-      return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
-                  raw(id));
-    }
-    drop_facts_of_absent_files(part.recording, options);
+    TRY(drop_facts_of_absent_files(part, options));
     excerpt.parts.push_back(std::move(part));
   }
   return excerpt;

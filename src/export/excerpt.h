@@ -1,7 +1,7 @@
-// A span of some sensors, read into memory with all that an export says of it.
+// A span of some sensors, with all that an export says of it.
 #pragma once
 
-#include "formats/recording.h"
+#include "export/spill_file.h"
 #include "freezeframe/reader.h"
 
 namespace freezeframe {
@@ -10,10 +10,15 @@ struct Excerpt {
   // A sensor that was selected.
   struct Part {
     const Sensor* sensor = nullptr;
-    formats::Recording recording;  // Perhaps with no rows.
+    formats::Recording latest;  // The rows that are in memory, and the earlier ones.
+    std::vector<SpillFile::Piece> spilled;
+    std::shared_ptr<const SpillFile> spill;
     std::vector<Gap> gaps;
 
-    std::size_t size() const { return recording.size(); }
+    std::size_t size() const;
+
+    // With all its rows, which may be none. Any thread may call it.
+    Result<formats::Recording> load() const;
   };
 
   Instant from;
@@ -33,7 +38,7 @@ struct AsBefore {
 };
 
 // `each`, if given, also sees the range go by. Fails as a range does; and with `not_found` if there
-// is no record, or `usage` past 1 GiB.
+// is no record, or `usage` past 1 GiB for one sensor.
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
                              const EachPage& each = {}, const AsBefore& as_before = {});
 

@@ -18,12 +18,6 @@ using Comparison = Threshold::Comparison;
 constexpr int look_growth = 16;
 constexpr std::size_t events_at_once = 1 << 12;
 
-// A float32 that prints as 59.9 is not above 59.9.
-double limit_for(ChannelType type, double limit) {
-  const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
-  return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
-}
-
 double rest_for(ChannelType type, const Condition& condition) {
   const bool matters = type == ChannelType::int64 && may_be_rounded(condition.limit);
   return matters ? static_cast<double>(condition.fine_limit - condition.limit) : 0;
@@ -51,6 +45,11 @@ bool has_expired(const Result<T>& result) {
 }
 
 }  // namespace
+
+double limit_for(ChannelType type, double limit) {
+  const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
+  return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
+}
 
 Result<Condition> parse_condition(const std::string& text) {
   const auto refuse = [&](std::string_view why) {

@@ -22,6 +22,9 @@ struct Condition {
 
 constexpr std::size_t conditions_max = 1000;
 
+// A float32 that prints as 59.9 is not above 59.9.
+double limit_for(ChannelType type, double limit);
+
 // Such as "hz < 59.5".
 Result<Condition> parse_condition(const std::string& text);
 

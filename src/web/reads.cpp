@@ -5,6 +5,7 @@
 #include "text/digest_printer.h"
 #include "text/event_printer.h"
 #include "text/gap_printer.h"
+#include "text/ranking_printer.h"
 #include "text/record_printer.h"
 #include "text/summary_printer.h"
 #include "web/read_arguments.h"
@@ -131,9 +132,18 @@ Result<> serve_gaps(Call& call) {
 Result<> serve_events(Call& call) {
   const std::vector<std::string> conditions = call.query.take_all("where");
   if (TRY(call.query.take_flag("follow"))) return serve_followed_events(call, conditions);
+  const bool ranks = TRY(call.query.take_flag("rank"));
+  if (ranks && conditions.size() != 1)
+    return fail(ErrorCode::usage, "`rank` needs just one `where`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_gap_header(read, call.response));
   add_notice_headers(read, call.response);
+  if (ranks) {
+    return call.response.write(
+        print_ranking(TRY(rank_sensors(*read.reader, read.instants[0], read.instants[1],
+                                       conditions[0], read.options)),
+                      read.notation));
+  }
   EventPrinter printer(read.notation);
   const auto send = [&](std::span<const Event> events) {
     printer.add(events);

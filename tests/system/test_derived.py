@@ -161,3 +161,22 @@ def test_events_are_followed_as_they_happen(trio: Cluster) -> None:
         assert json.loads(command.stdout.readline())["value"] == abs(value)
         assert json.loads(page.readline())["value"] == abs(value)
         assert list(next(tables).to_pandas()["value"]) == [abs(value)]
+
+
+def test_sensors_are_ranked_by_how_far_they_went(trio: Cluster) -> None:
+    write(trio, *({"sensor": name, "values": {"va": va, "vb": vb}} for name, va, vb in [
+        ("far", 190, 230), ("near", 150, 230), ("near", 230, 120), ("calm", 230, 200)]))
+
+    def ranking(where: str) -> list[tuple[Any, ...]]:
+        listed = rows(trio, "events", "@1", "now", "--where", where, "--rank")
+        assert ff.connect(trio.file).rank("@1", "now", where=where,
+                                          wait="60s").to_pandas().to_dict("records") == listed
+        served = site.get("events", t0="@1", t1="now", where=where, rank="true", wait="60s")
+        assert list(map(json.loads, served.splitlines())) == listed
+        return [tuple(each.values())[:4] for each in listed]
+
+    site = Site(trio)
+    assert ranking("v? < 200") == [("near", "vb", 120, 80), ("far", "va", 190, 10)]
+    assert ranking("vb - va >= 40") == [("near", "vb - va", 80, 40), ("far", "vb - va", 40, 0)]
+    assert ranking("va > 999") == []
+    trio("events", "@1", "now", "--where", "va < 1 or vb < 1", "--rank", expect=2)
