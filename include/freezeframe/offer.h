@@ -68,6 +68,10 @@ class Source {
     bool backlog = false;       // Some records that had arrived by `now` are still to be offered.
     // If it is set, or with a backlog: only what had arrived by this has surely been offered.
     Instant offered_through = beginning_of_time;
+    // The gateway may poll this much after `due`, unless that would delay a picture. A wake-up
+    // costs as much as hundreds of records, so set it if records come all the time and say how long
+    // they have `waited`.
+    Duration may_gather_for{};
   };
 
   virtual ~Source() = default;

@@ -37,6 +37,9 @@ constexpr std::size_t replay_bytes_max = 32 << 20;
 // Nobody waits for a gateway that writes nothing, and records cost half as much a few at a time.
 constexpr Duration standby_gathers_for = 3ms;
 
+// P11. What a source has gathered is in no spool.
+constexpr Duration gathering_max = 10ms;
+
 // About as many as the processor can wait for at once.
 constexpr std::size_t frames_at_once = 64;
 
@@ -445,6 +448,7 @@ Uptime Core::on_turn(Now now) {
   }
   next = std::min({next, causes_.on_turn(), drain_late()});
   for (auto& [group, writer] : all_writers_) next = std::min(next, writer->on_turn(guarded));
+  next = std::min(next, std::max(sources_due_at_, context_.records_awaited_at));
   if (spool_) next = std::min(next, tend_spool());
   if (!doubted_.empty()) next = std::min(next, now.steady + full_poll_after);
   return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
@@ -485,6 +489,7 @@ Uptime Core::poll_sources() {
   Uptime next = never;
   Instant drained = context_.clock;
   bool pressed = false;
+  sources_due_at_ = context_.records_awaited_at = never;
   for (Polled& polled : sources_) {
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
@@ -503,7 +508,10 @@ Uptime Core::poll_sources() {
       pressed = pressed || (progress.backlog && context_.counts.offered > offered &&
                             polled.drained < context_.clock - replay_gives_way_for);
       const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);
-      next = std::min(next, progress.backlog ? now : now + (due - context_.clock));
+      const Uptime due_at = now + (due - context_.clock);
+      const Duration slack = std::clamp<Duration>(progress.may_gather_for, 0ns, gathering_max);
+      sources_due_at_ = std::min(sources_due_at_, due_at);
+      next = std::min(next, progress.backlog ? now : due_at + (idle ? 0ns : slack));
     }
     drained = std::min(drained, polled.drained);
     if (polled.caller && !context_.input_ended)

@@ -165,6 +165,7 @@ class Core final : public Machine, private Intake {
   Uptime replayed_at_ = long_ago;
   Uptime heard_through_ = never;       // What had come by then has been offered.
   Uptime sources_read_at_ = long_ago;  // As far as there was room.
+  Uptime sources_due_at_ = never;
   GroupId late_next_{};
   Uptime spool_at_ = long_ago;
   Uptime forget_at_ = long_ago;

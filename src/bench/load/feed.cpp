@@ -67,12 +67,15 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
         {.sensor = index, .sensors = 1, .cohort = static_cast<std::uint16_t>(cohort)});
   }
   for (Cursor& cursor : cursors_) start(cursor);
-  std::ranges::stable_sort(cursors_, {}, &Cursor::due);
+  std::ranges::stable_sort(cursors_, {},
+                           [](const Cursor& each) { return std::pair(each.cohort, each.due); });
   for (const Cursor& cursor : cursors_) firsts_.emplace_back(cohort(cursor.cohort), cursor.sensor);
   for (std::size_t first = 0; first < cursors_.size(); first += block_size) {
-    block_due_.push_back(cursors_[first].due);
+    const auto block =
+        std::span(cursors_).subspan(first, std::min(block_size, cursors_.size() - first));
+    block_due_.push_back(std::ranges::min(block, {}, &Cursor::due).due);
   }
-  next_due_ = block_due_.front();
+  next_due_ = std::ranges::min(block_due_);
 }
 
 void Feed::start(Cursor& cursor) {

@@ -85,7 +85,7 @@ class Feed {
   Elapsed from_;
   Elapsed until_;
   std::vector<const Cohort*> cohorts_;
-  // In order of their phases, so that a step can pass over most blocks of them unseen.
+  // By cohort and then by phase, so that a step can pass over most blocks of them unseen.
   std::vector<Cursor> cursors_;
   std::vector<SimulatedSensor> firsts_;  // Of each cursor. The fleet's would each miss the cache.
   std::vector<Elapsed> block_due_;

@@ -15,6 +15,7 @@ namespace {
 
 // Unaligned sensors would ask for a wake-up for every record. A real gateway's reads gather too.
 constexpr Duration wake_up_step = 250us;
+constexpr Duration gathering = 2ms;  // While no picture waits.
 
 // Some records of one cohort, in columns.
 struct Readings {
@@ -145,7 +146,7 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
     return {.due = now, .backlog = true, .offered_through = now - (elapsed - next) - 1ns};
   }
   const Elapsed wake_up = (next + wake_up_step - 1ns) / wake_up_step * wake_up_step;
-  return {.due = now + (wake_up - elapsed)};
+  return {.due = now + (wake_up - elapsed), .may_gather_for = gathering};
 }
 
 // From `first` on, for as long as the sensors are of one cohort. Returns where that ends.

@@ -40,25 +40,38 @@ constexpr Duration held_period = 4ms;
 // Whatever its periods, a stream must not seem silent.
 constexpr int batches_per_grace_min = 3;
 
-// While nobody waits, each period is drawn from these steps of the unawaited one, 9/16 to 16/16, so
-// that groups whose sensors all report at one instant do not all send at one instant.
-constexpr int unawaited_steps = 16;
-constexpr int unawaited_choices = 8;
+// While nobody waits, each gateway has one of these steps of the unawaited period, 11/16 to 16/16.
+// So sensors that all report at one instant are not all sent at one instant, and yet the groups of
+// one gateway share its wake-ups.
+constexpr int unawaited_steps = 64;
+constexpr int unawaited_choices = 21;
+
+// Sources are read promptly from this long before an awaited seal has lately been reachable. That
+// estimate rises by the step with each seal that comes later.
+constexpr Duration seal_delay_margin = 300us;
+constexpr Duration seal_delay_step = 50us;
 
 // Acks are slow when cores, disks or links are short, and most of their work is for each batch. So
 // the unawaited period is then this many times the usual wait for one, up to twice its setting.
-constexpr int period_per_ack_time = 8;
+constexpr int period_per_ack_time = 4;
 constexpr int stretch_max = 2;
 constexpr int acks_averaged = 8;
 
 // If even the quickest ack takes a batch period, the replicas are far away, and word of an awaited
-// instant comes too late. Then the unawaited period is halved for this long after each such word.
+// instant comes too late. Then the unawaited period is this short, for this long after each such
+// word.
+constexpr int far_period = 2;
 constexpr Duration readers_last = 1s;
 constexpr int acks_to_forget_quickest = 4096;
 
 Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
 
 }  // namespace
+
+Pacer::Pacer(Context& context)
+    : context_(context),
+      unawaited_share_(1 - static_cast<double>(context.setup.seed % unawaited_choices) /
+                               unawaited_steps) {}
 
 bool Pacer::spares_batches(const State& state) const {
   return state.stalled || (state.deaf && state.unacked_batches >= deaf_batches_many);
@@ -69,10 +82,11 @@ Duration Pacer::unawaited_period(const State& state) const {
   const Duration set = std::max(options.batch_period, options.unawaited_period);
   if (quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last &&
       state.unacked_batches <= unacked_batches_usual) {
-    return std::max(options.batch_period, set / 2);
+    return std::min(set, far_period * options.batch_period);
   }
   // The other of a pair takes a longer silence for a death.
-  if (context_.policy.shares_slot) return set;
+  if (context_.policy.shares_slot)
+    return std::clamp(options.takeover_after / 2 - options.batch_period, options.batch_period, set);
   return std::clamp(period_per_ack_time * usual_ack_time_, set, stretch_max * set);
 }
 
@@ -126,15 +140,28 @@ Uptime Pacer::reachable_at(const State& state, Instant target) const {
   return context_.now.steady + (std::max(by_clock, context_.clock) - context_.clock);
 }
 
-bool Pacer::is_due(const State& state, Instant reachable_seal) const {
+bool Pacer::is_due(const State& state, Instant reachable_seal) {
   const Uptime now = context_.now.steady;
+  if (reachable_seal >= state.awaited && std::exchange(reached_, state.awaited) != state.awaited) {
+    const Duration took = std::min(context_.clock - state.awaited, state.lateness);
+    seal_delay_ = std::min(took, seal_delay_ + seal_delay_ / 16 + seal_delay_step);
+  }
   if (spares_batches(state)) return now >= overdue_at(state);
   if (now < rested_at(state)) return false;
   return reachable_seal >= regular_target(state) || now >= overdue_at(state) ||
          ((state.wanted || reachable_seal >= state.awaited) && now >= free_at(state));
 }
 
-Uptime Pacer::next(const State& state) const {
+// A script's caller, a move or an effect may be waiting for any record.
+Uptime Pacer::records_awaited_at(const State& state) const {
+  if (state.prompt || state.held) return context_.now.steady;
+  if (state.awaited > context_.clock + 1s) return never;
+  const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns);
+  return context_.now.steady + (std::max(from, context_.clock) - context_.clock);
+}
+
+Uptime Pacer::next(const State& state) {
+  context_.records_awaited_at = std::min(context_.records_awaited_at, records_awaited_at(state));
   if (spares_batches(state)) return overdue_at(state);
   if (context_.now.steady < rested_at(state)) return rested_at(state);
   Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
@@ -167,8 +194,6 @@ void Pacer::on_cut() {
   stop_timing();
   timing_ = true;
   cut_at_ = context_.now.steady;
-  const auto shorter_by = static_cast<double>(context_.random() % unawaited_choices);
-  unawaited_share_ = 1 - shorter_by / unawaited_steps;
 }
 
 void Pacer::fall_silent(Duration silence) {

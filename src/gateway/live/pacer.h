@@ -27,12 +27,13 @@ class Pacer {
     Duration behind{};     // How long ago the records came that are being judged.
   };
 
-  explicit Pacer(Context& context) : context_(context) {}
+  explicit Pacer(Context& context);
 
-  bool is_due(const State& state, Instant reachable_seal) const;
+  bool is_due(const State& state, Instant reachable_seal);
 
-  // When it may next be, unless a record or a message comes first.
-  Uptime next(const State& state) const;
+  // When it may next be, unless a record or a message comes first. It also tells the context how
+  // long the sources may gather.
+  Uptime next(const State& state);
 
   void on_cut();
   void on_all_acked();
@@ -56,6 +57,7 @@ class Pacer {
   Uptime overdue_at(const State& state) const;
   Uptime rested_at(const State& state) const;
   Uptime free_at(const State& state) const;
+  Uptime records_awaited_at(const State& state) const;
   Uptime reachable_at(const State& state, Instant target) const;
 
   Context& context_;
@@ -65,7 +67,9 @@ class Pacer {
   Duration usual_ack_time_{};
   std::optional<Duration> quickest_ack_time_;
   Uptime read_at_ = long_ago;
-  double unawaited_share_ = 1;  // Of the unawaited period, until the next batch.
+  double unawaited_share_;  // Of the unawaited period.
+  Instant reached_;         // The last awaited instant that could be sealed,
+  Duration seal_delay_{};   // and about the least time that such have taken.
 };
 
 }  // namespace freezeframe::gateway
