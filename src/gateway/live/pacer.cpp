@@ -80,8 +80,11 @@ bool Pacer::spares_batches(const State& state) const {
 Duration Pacer::unawaited_period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
   const Duration set = std::max(options.batch_period, options.unawaited_period);
-  if (quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last &&
-      state.unacked_batches <= unacked_batches_usual) {
+  const bool is_read_from_afar =
+      quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last;
+  // A move holds a seal for several batches in turn.
+  const bool is_moving = context_.now.steady < context_.moving_at + 2 * set;
+  if ((is_read_from_afar || is_moving) && state.unacked_batches <= unacked_batches_usual) {
     return std::min(set, far_period * options.batch_period);
   }
   // The other of a pair takes a longer silence for a death.

@@ -58,8 +58,8 @@ TEST(Seal, BatchesAreFewerWhileNobodyWaits) {
   const SensorId sensor = rig.add_sensor(0, rising);
   Station& gateway = rig.add_gateway({sensor});
   rig.run_rounds(400, [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now()}); });
-  EXPECT_NEAR(static_cast<double>(gateway.core().status().batches), 115, 15);
-  EXPECT_GE(gateway.count(Verdict::saved), 395U);
+  EXPECT_NEAR(static_cast<double>(gateway.core().status().batches), 70, 15);
+  EXPECT_GE(gateway.count(Verdict::saved), 392U);
 }
 
 TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
@@ -76,9 +76,42 @@ TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
       });
       return static_cast<double>(gateway.core().status().batches - before);
     };
-    EXPECT_NEAR(batches_in_400_ms(5), standby ? 115 : 62, 15);
-    EXPECT_NEAR(batches_in_400_ms(1), 115, 15);
+    EXPECT_NEAR(batches_in_400_ms(20), standby ? 115 : 35, 15);
+    EXPECT_NEAR(batches_in_400_ms(1), standby ? 115 : 70, 15);
   }
+}
+
+// Each of its records has come by the next tick.
+struct BusySource final : Source {
+  Progress poll(Instant now, Intake& intake) override {
+    ++polls;
+    const std::array<std::uint8_t, 8> values{};
+    for (next = next.value_or(now); *next <= now; *next += Rig::tick) {
+      intake.offer({.key = {sensor, 1, ++seq},
+                    .time = SensorTime{next->time_since_epoch()},
+                    .values = values,
+                    .waited = now - *next});
+    }
+    return {.due = *next, .may_gather_for = 2ms};
+  }
+
+  SensorId sensor{};
+  std::optional<Instant> next;
+  std::uint64_t seq = 0;
+  int polls = 0;
+};
+
+TEST(Seal, ASourceThatMayGatherIsSeldomPolledAndHasNothingLate) {
+  Rig rig({.lateness = 500us});
+  rig.on_demand = true;
+  BusySource source;
+  source.sensor = rig.add_sensor(0, {.rising = true});
+  Station& gateway = rig.add_gateway({source.sensor});
+  gateway.core().add_source(source);
+  rig.run_for(200ms);
+  EXPECT_LT(source.polls, 300);
+  EXPECT_GT(gateway.core().status().saved, 3600U);
+  EXPECT_EQ(gateway.core().status().rejected, 0U);
 }
 
 TEST(Seal, AGapHoldsTheSealUntilItIsFilledOrLatenessHasPassed) {
