@@ -39,12 +39,16 @@ struct Rows {
   }
   std::uint64_t unlike(std::size_t row) const { return stray(row) | lead(row); }
   std::uint64_t not_plain(std::size_t row) const {
-    return unlike(row) | span(row) | logical[row] | (flags[row] & Lift::stamping_flags);
+    return span(row) | logical[row] | (flags[row] & Lift::stamping_flags);
   }
   std::uint64_t not_corrected(std::size_t row) const {
-    return stray(row) | (lead(row) + (1U << 15)) >> 16 |
-           static_cast<std::uint64_t>(span(row) + (1LL << 31)) >> 32 | logical[row] |
+    return static_cast<std::uint64_t>(span(row) + (1LL << 31)) >> 32 | logical[row] |
            ((flags[row] & Lift::stamping_flags) ^ flag::corrected);
+  }
+
+  Outcome outcome(std::size_t row) const {
+    if (verdict[row] != Verdict::saved || not_plain(row) == 0) return outcome_of(verdict[row]);
+    return not_corrected(row) == 0 ? Outcome::saved_and_corrected : Outcome::saved_and_lifted;
   }
 
   std::size_t most;
@@ -60,10 +64,13 @@ struct Rows {
 
 VECTORISED std::size_t run_of(const Rows& rows, Outcome outcome) {
   if (outcome == Outcome::saved_and_corrected) {
-    return streak(rows.most, [&](std::size_t row) { return rows.not_corrected(row); });
+    return streak(rows.most, [&](std::size_t row) {
+      return rows.stray(row) | (rows.lead(row) + (1U << 15)) >> 16 | rows.not_corrected(row);
+    });
   }
   if (outcome == outcome_of(Verdict::saved)) {
-    return streak(rows.most, [&](std::size_t row) { return rows.not_plain(row); });
+    return streak(rows.most,
+                  [&](std::size_t row) { return rows.unlike(row) | rows.not_plain(row); });
   }
   return streak(rows.most, [&](std::size_t row) { return rows.unlike(row); });
 }
@@ -74,29 +81,6 @@ VECTORISED void note_corrections(Rows rows, std::size_t length, std::int32_t* __
     spans[row] = static_cast<std::int32_t>(rows.span(row));
     leads[row] = static_cast<std::int16_t>(rows.lead(row));
   }
-}
-
-Outcome first_outcome_of(const Rows& rows) {
-  if (rows.verdict[0] != Verdict::saved || rows.not_plain(0) == 0)
-    return outcome_of(rows.verdict[0]);
-  return rows.not_corrected(0) == 0 ? Outcome::saved_and_corrected : Outcome::saved_and_lifted;
-}
-
-// Consecutive records of one sensor.
-struct InARow {
-  Number first = 0;
-  std::uint8_t length = 0;
-};
-
-void add_row(VerdictRuns& runs, SensorIndex sensor, InARow row) {
-  const bool follows = !runs.outcome.empty() && runs.outcome.back() == Outcome::saved_in_a_row &&
-                       runs.first_sensor.back() + runs.sensor_count.back() == sensor &&
-                       runs.sensor_count.back() < run_length_max &&
-                       std::in_range<std::int16_t>(std::int64_t{row.first} - runs.number.back());
-  if (!follows) runs.add(sensor, row.first, Outcome::saved_in_a_row, 0);
-  ++runs.sensor_count.back();
-  runs.row_leads.push_back(static_cast<std::int16_t>(row.first - runs.number.back()));
-  runs.row_lengths.push_back(row.length);
 }
 
 // Calls `change(correction, last)`, with room for what it keeps of that sensor's last.
@@ -145,64 +129,62 @@ void VerdictRuns::add_saved(SensorIndex sensor, Number of, Lift lift) {
   lifts.push_back(lift.bits());
 }
 
-[[gnu::flatten]] void VerdictRuns::add(const Verdicts& verdicts, const IdTable& ids) {
-  const Records& records = verdicts.records;
-  for (std::size_t first = 0; first < verdicts.size();) {
-    const SensorIndex sensor = ids.index_of(records.sensor[first]);
-    // Where records come in no order this is all, and it has to be quick.
-    const std::size_t next = first + 1;
-    if (next < records.size() && raw(records.sensor[next]) != raw(records.sensor[first]) + 1 &&
-        Lift(records, first) == Lift{}) {
-      add(sensor, static_cast<Number>(records.seq[first]), outcome_of(verdicts.verdicts[first]));
-      first = next;
+void VerdictRuns::add_in_a_row(SensorIndex sensor, Number first, std::uint8_t length) {
+  const bool follows = !outcome.empty() && outcome.back() == Outcome::saved_in_a_row &&
+                       first_sensor.back() + sensor_count.back() == sensor &&
+                       sensor_count.back() < run_length_max &&
+                       std::in_range<std::int16_t>(std::int64_t{first} - number.back());
+  if (!follows) add(sensor, first, Outcome::saved_in_a_row, 0);
+  ++sensor_count.back();
+  row_leads.push_back(static_cast<std::int16_t>(first - number.back()));
+  row_lengths.push_back(length);
+}
+
+[[gnu::flatten]] void VerdictFolder::add(const Verdicts& verdicts, const IdTable& ids,
+                                         VerdictRuns& runs) {
+  constexpr std::size_t short_run = 8;
+  const Rows all(verdicts, 0, {});
+  for (std::size_t first = 0, count = verdicts.size(); first < count;) {
+    const SensorIndex sensor = ids.index_of(all.sensor[first]);
+    const auto number = static_cast<Number>(all.seq[first]);
+    const std::size_t soon = first + short_run;
+    const bool in_order =
+        soon < count && raw(all.sensor[soon]) == raw(all.sensor[first]) + short_run;
+    const Outcome what = all.outcome(first);
+    if (what == outcome_of(Verdict::saved) &&
+        !(in_order && all.seq[soon] == all.seq[first] && all.seq[first + 1] == all.seq[first])) {
+      add_plain(sensor, number, runs);
+      ++first;
       continue;
     }
-    const Rows rows(verdicts, first, std::span(ids.all()).subspan(sensor));
-    const Outcome what = first_outcome_of(rows);
-    const bool alone = what == Outcome::saved_and_lifted || rows.most == 1 || rows.stray(1) != 0;
-    const std::size_t length = alone ? 1 : run_of(rows, what);
-    add(sensor, static_cast<Number>(rows.seq[0]), what, static_cast<std::uint16_t>(length));
-    if (what == Outcome::saved_and_lifted) lifts.push_back(Lift(records, first).bits());
-    if (what == Outcome::saved_and_corrected) {
-      const std::size_t before = corrections.size();
-      corrections.resize(before + length);
-      leads.resize(before + length);
-      note_corrections(rows, length, &corrections[before], &leads[before]);
+    std::size_t length = 1;
+    if (what == Outcome::saved_and_lifted) {
+      runs.lifts.push_back(Lift(verdicts.records, first).bits());
+    } else if (in_order) {
+      const Rows rows(verdicts, first, std::span(ids.all()).subspan(sensor));
+      length = run_of(rows, what);
+      if (what == Outcome::saved_and_corrected) {
+        const std::size_t before = runs.corrections.size();
+        runs.corrections.resize(before + length);
+        runs.leads.resize(before + length);
+        note_corrections(rows, length, &runs.corrections[before], &runs.leads[before]);
+      }
+    } else if (what == Outcome::saved_and_corrected) {
+      runs.corrections.push_back(static_cast<std::int32_t>(all.span(first)));
+      runs.leads.push_back(0);
     }
+    runs.add(sensor, number, what, static_cast<std::uint16_t>(length));
     first += length;
   }
 }
 
-void VerdictRuns::fold() {
-  constexpr Outcome saved = outcome_of(Verdict::saved);
-  constexpr std::size_t short_run = 16;
-  const std::size_t records =
-      std::accumulate(sensor_count.begin(), sensor_count.end(), std::size_t{0});
-  if (records >= short_run * outcome.size()) return;
-
-  const auto [least, most] = std::ranges::minmax(first_sensor);
-  std::vector<InARow> rows(most - least + std::ranges::max(sensor_count));
-  VerdictRuns folded{
-      .lifts = std::move(lifts), .corrections = std::move(corrections), .leads = std::move(leads)};
-  for (std::size_t run = 0; run < outcome.size(); ++run) {
-    const SensorIndex first = first_sensor[run];
-    if (outcome[run] != saved) {
-      folded.add(first, number[run], outcome[run], sensor_count[run]);
-      continue;
-    }
-    for (SensorIndex sensor = first; sensor < first + sensor_count[run]; ++sensor) {
-      InARow& row = rows[sensor - least];
-      if (row.length == 0 || row.first + row.length != number[run] || row.length == UINT8_MAX) {
-        if (row.length > 0) add_row(folded, sensor, row);
-        row = {number[run], 0};
-      }
-      ++row.length;
+void VerdictFolder::flush(VerdictRuns& runs) {
+  for (std::size_t word = 0; word < begun_.size(); ++word) {
+    for (std::uint64_t& bits = begun_[word]; bits != 0; bits &= bits - 1) {
+      const auto sensor = static_cast<SensorIndex>(64 * word + std::countr_zero(bits));
+      runs.add_in_a_row(sensor, rows_[sensor].first, std::exchange(rows_[sensor].length, 0));
     }
   }
-  for (SensorIndex offset = 0; offset < rows.size(); ++offset) {
-    if (rows[offset].length > 0) add_row(folded, least + offset, rows[offset]);
-  }
-  *this = std::move(folded);
 }
 
 bool VerdictRuns::well_formed() const {

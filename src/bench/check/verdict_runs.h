@@ -87,11 +87,7 @@ struct VerdictRuns {
     outcome.push_back(what);
   }
   void add_saved(SensorIndex sensor, Number of, Lift lift);
-  void add(const Verdicts& verdicts, const IdTable& ids);
-
-  // Once chains have added records to most sensors, no two neighbours have the same number, and
-  // runs are of one record. This puts such runs together by sensor, in a twentieth of the bytes.
-  void fold();  // Once, and last.
+  void add_in_a_row(SensorIndex sensor, Number first, std::uint8_t length);
 
   // Puts each correction as its difference from its sensor's last, which compresses far better.
   // Nothing may be visited until that is undone.
@@ -148,6 +144,40 @@ struct VerdictRuns {
     }
     return next - run;
   }
+};
+
+// Gathers verdicts into runs. Where records come in no order, or no two neighbours have the same
+// number, it puts them together by sensor, in a twentieth of the bytes.
+class VerdictFolder {
+ public:
+  void add(const Verdicts& verdicts, const IdTable& ids, VerdictRuns& runs);
+
+  void add_plain(SensorIndex sensor, Number number, VerdictRuns& runs) {
+    if (sensor >= rows_.size()) [[unlikely]] {
+      rows_.resize(sensor + 1);
+      begun_.resize(sensor / 64 + 1);
+    }
+    InARow& row = rows_[sensor];
+    if (row.length == 0 || row.first + row.length != number || row.length == UINT8_MAX)
+        [[unlikely]] {
+      if (row.length > 0) runs.add_in_a_row(sensor, row.first, row.length);
+      begun_[sensor / 64] |= std::uint64_t{1} << sensor % 64;
+      row = {number, 0};
+    }
+    ++row.length;
+  }
+
+  // Adds all that it still holds.
+  void flush(VerdictRuns& runs);
+
+ private:
+  struct InARow {
+    Number first = 0;
+    std::uint32_t length = 0;
+  };
+
+  std::vector<InARow> rows_;          // By sensor.
+  std::vector<std::uint64_t> begun_;  // A bit for each.
 };
 
 }  // namespace freezeframe::bench

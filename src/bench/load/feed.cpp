@@ -13,7 +13,6 @@ constexpr Duration slot_length = 250us;
 constexpr std::size_t slots_max = 256;
 constexpr Duration step_length = 1ms;
 constexpr std::size_t block_size = 32;
-constexpr std::size_t cursors_ahead = 8;
 constexpr std::uint16_t in_step_max = 0xFFFF;
 
 // Bounds a turn of the gateway when seconds of records arrive at once.
@@ -53,8 +52,7 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
       turns_max_(std::max<std::size_t>(records_at_once / sensors.size(), 1)),
       hops_{no_hop},
       hops_taken_(fleet.size()),
-      in_flight_(slots_for(fleet.scenario())),
-      slot_due_(in_flight_.size(), forever) {
+      in_flight_(slots_for(fleet.scenario())) {
   for (const SensorIndex index : sensors) {
     if (!cursors_.empty() && cursors_.back().sensor + cursors_.back().sensors == index &&
         cursors_.back().sensors < in_step_max && fleet[index].in_step_with(fleet[index - 1])) {
@@ -69,7 +67,6 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
   for (Cursor& cursor : cursors_) start(cursor);
   std::ranges::stable_sort(cursors_, {},
                            [](const Cursor& each) { return std::pair(each.cohort, each.due); });
-  for (const Cursor& cursor : cursors_) firsts_.emplace_back(cohort(cursor.cohort), cursor.sensor);
   for (std::size_t first = 0; first < cursors_.size(); first += block_size) {
     const auto block =
         std::span(cursors_).subspan(first, std::min(block_size, cursors_.size() - first));
@@ -119,13 +116,19 @@ void Feed::aim(Cursor& cursor, const SimulatedSensor& sensor) const {
   const bool held_past_the_end = cursor.due > sensor.latest_arrival(until_);
   if (held_past_the_end) cursor.due = cursor.taken + sensor.delay();
   if (cursor.taken >= until_) cursor.due = forever;
+  const bool is_plain =
+      cursor.sensors == 1 && !sensor.is_scripted() && sensor.kind().timing != Cadence::poisson;
+  cursor.plain_until = is_plain ? std::min(hops_[cursor.next_hop].taken, until_) : Elapsed::min();
+  cursor.phase = sensor.phase();
+  cursor.least_path = sensor.delay() + sensor.kind().jitter.least;
+  cursor.hops_taken = hops_taken_[cursor.sensor];
 }
 
 // A backlog goes in short steps, so that records come in about the order of their arrival.
 void Feed::take(Elapsed now, const Listener& listener) {
   listener_ = &listener;
   for (given_ = 0; next() <= now && given_ < records_at_once;) {
-    horizon_ = std::min(now, next() + step_length - 1ns);
+    horizon_ = std::min(now, next() / slot_length * slot_length + step_length - 1ns);
     step();
   }
   hand_over();
@@ -136,9 +139,11 @@ void Feed::hand_over() {
 }
 
 void Feed::step() {
+  if (next_due_ <= horizon_) send_due();
   while (next_in_flight_ <= horizon_) land();
-  if (next_due_ > horizon_) return;
+}
 
+void Feed::send_due() {
   next_due_ = forever;
   for (std::size_t block = 0; block < block_due_.size(); ++block) {
     if (block_due_[block] <= horizon_) {
@@ -151,17 +156,24 @@ void Feed::step() {
 }
 
 // Returns when the block is next due.
-[[gnu::flatten]] Elapsed Feed::advance(std::span<Cursor> block) {
+Elapsed Feed::advance(std::span<Cursor> block) {
+  const Elapsed horizon = horizon_;
   Elapsed due = forever;
   for (Cursor& cursor : block) {
-    const std::size_t place = &cursor - cursors_.data();
-    const std::size_t soon = std::min(place + cursors_ahead, cursors_.size() - 1);
-    __builtin_prefetch(&firsts_[soon]);
-    __builtin_prefetch(&hops_taken_[cursors_[soon].sensor]);
-    const SimulatedSensor& first = firsts_[place];
-    for (std::size_t turn = 0; cursor.due <= horizon_ && turn < turns_max_; ++turn) {
-      send_next(cursor, first);
-      aim(cursor, first);
+    for (std::size_t turn = 0; cursor.due <= horizon && turn < turns_max_; ++turn) {
+      const Elapsed next = cohort(cursor.cohort).after(cursor.regulars + 1 + cursor.phase);
+      if (next < cursor.plain_until) [[likely]] {
+        depart({cursor.sensor,
+                cursor.regulars++ + cursor.hops_taken,
+                cursor.taken,
+                {},
+                cursor.cohort});
+        cursor.taken = next;
+        cursor.due = next + cursor.least_path;
+      } else {
+        send_next(cursor, fleet_[cursor.sensor]);
+        aim(cursor, fleet_[cursor.sensor]);
+      }
     }
     due = std::min(due, cursor.due);
   }
@@ -198,7 +210,7 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
 
 // ---- Records whose path is a matter of chance ----
 
-void Feed::depart(const Arrival& record) {
+[[gnu::always_inline]] inline void Feed::depart(const Arrival& record) {
   Departures& all = departures_;
   if (all.count == arrivals_at_once || all.cohort != record.cohort) send_departures();
   all.cohort = record.cohort;
@@ -223,6 +235,8 @@ VECTORISED void Feed::draw_paths(const Cohort& cohort, Departures& __restrict de
   if (all.count == 0) return;
   draw_paths(cohort(all.cohort), all);
   const Script* const script = cohort(all.cohort).script;
+  // Whether such a record has arrived cannot be foreseen, so each goes by way of a slot.
+  const bool jitters = cohort(all.cohort).kind.jitter.most > 0ns;
   given_ += all.count;
   for (std::size_t row = 0, count = std::exchange(all.count, 0); row < count; ++row) {
     Arrival record{static_cast<SensorIndex>(all.sensor[row]),
@@ -238,7 +252,7 @@ VECTORISED void Feed::draw_paths(const Cohort& cohort, Departures& __restrict de
     if (held_past_the_end || (all.lost[row] != 0 && record.hops == 0)) {
       place(record, lost_.emplace_back());
     } else if (record.arrival >= from_) {
-      record.arrival <= horizon_ ? arrive(record) : fly(record);
+      jitters || record.arrival > horizon_ ? fly(record) : arrive(record);
       if (all.repeated[row] == 0) continue;
       record.arrival += sensor.echo(record.number);
       fly(record);
@@ -252,38 +266,47 @@ inline void Feed::arrive(const Arrival& record) {
 }
 
 std::size_t Feed::slot_at(Elapsed time) const {
-  return static_cast<std::size_t>(time / slot_length) & (in_flight_.size() - 1);
+  return static_cast<std::size_t>(time / slot_length) & slot_mask_;
 }
 
 [[gnu::always_inline]] inline void Feed::fly(const Arrival& record) {
-  const std::size_t slot = slot_at(record.arrival);
-  place(record, in_flight_[slot].emplace_back());
-  slot_due_[slot] = std::min(slot_due_[slot], record.arrival);
+  Slot& slot = in_flight_[slot_at(record.arrival)];
+  place(record, slot.records.emplace_back());
+  slot.first = std::min(slot.first, record.arrival);
+  slot.last = std::max(slot.last, record.arrival);
   next_in_flight_ = std::min(next_in_flight_, record.arrival);
 }
 
-// Whether a record has arrived cannot be foreseen, so it is copied both ways, with no branch.
 void Feed::land() {
   const Elapsed horizon = horizon_;
-  const std::size_t slot = slot_at(next_in_flight_);
-  std::vector<Arrival>& records = in_flight_[slot];
+  Slot& slot = in_flight_[slot_at(next_in_flight_)];
   std::size_t kept = 0;
-  std::size_t count = arrived_count_;
-  Elapsed due = forever;
-  Arrival* const staying = records.data();
-  for (const Arrival& record : records) {
-    const auto stays = static_cast<std::uint64_t>((horizon - record.arrival).count()) >> 63;
-    arrived_[count] = record;
-    staying[kept] = record;
-    count += 1 - stays;
-    kept += stays;
-    if (count == arrived_.size()) (*listener_)(std::span(arrived_).first(std::exchange(count, 0)));
+  if (slot.last <= horizon && slot.records.size() >= arrivals_at_once / 2) {
+    hand_over();
+    for (std::span<const Arrival> rest = slot.records; !rest.empty();) {
+      const std::size_t count = std::min(rest.size(), arrivals_at_once);
+      (*listener_)(rest.first(count));
+      rest = rest.subspan(count);
+    }
+  } else {
+    std::size_t count = arrived_count_;
+    Arrival* const staying = slot.records.data();
+    // Each is copied both ways, with no branch.
+    for (const Arrival& record : slot.records) {
+      const auto stays = static_cast<std::uint64_t>((horizon - record.arrival).count()) >> 63;
+      arrived_[count] = record;
+      staying[kept] = record;
+      count += 1 - stays;
+      kept += stays;
+      if (count == arrived_.size())
+        (*listener_)(std::span(arrived_).first(std::exchange(count, 0)));
+    }
+    arrived_count_ = count;
   }
-  arrived_count_ = count;
-  records.resize(kept);
-  for (const Arrival& record : records) due = std::min(due, record.arrival);
-  slot_due_[slot] = due;
-  next_in_flight_ = std::ranges::min(slot_due_);
+  slot.records.resize(kept);
+  slot.first =
+      kept > 0 ? std::ranges::min_element(slot.records, {}, &Arrival::arrival)->arrival : forever;
+  next_in_flight_ = std::ranges::min_element(in_flight_, {}, &Slot::first)->first;
 }
 
 }  // namespace freezeframe::bench

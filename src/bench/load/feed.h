@@ -51,6 +51,11 @@ class Feed {
     std::uint32_t next_hop;  // In `hops_`, the top of a heap with each sensor's next.
     std::uint16_t sensors;
     std::uint16_t cohort;
+    // A lone sensor's records before this follow from the fields below.
+    Elapsed plain_until;
+    double phase;
+    Duration least_path;
+    Number hops_taken;
   };
 
   // Records of one cohort that have been taken, and whose paths are yet to be drawn, all together.
@@ -67,6 +72,7 @@ class Feed {
   static void draw_paths(const Cohort& cohort, Departures& departures);
   void start(Cursor& cursor);
   void step();
+  void send_due();
   Elapsed advance(std::span<Cursor> block);
   Arrival next_hop_of(SensorIndex sensor, std::uint32_t cohort) const;
   void send_hop(const Cursor& cursor);
@@ -87,7 +93,6 @@ class Feed {
   std::vector<const Cohort*> cohorts_;
   // By cohort and then by phase, so that a step can pass over most blocks of them unseen.
   std::vector<Cursor> cursors_;
-  std::vector<SimulatedSensor> firsts_;  // Of each cursor. The fleet's would each miss the cache.
   std::vector<Elapsed> block_due_;
   Elapsed next_due_ = forever;
   std::size_t turns_max_;  // Of each cursor, in one step.
@@ -98,8 +103,13 @@ class Feed {
 
   // Records delayed by jitter, and duplicates, in a ring of slots of time. A slot may also hold
   // some for a later time round.
-  std::vector<std::vector<Arrival>> in_flight_;
-  std::vector<Elapsed> slot_due_;
+  struct Slot {
+    std::vector<Arrival> records;
+    Elapsed first = forever;
+    Elapsed last{};
+  };
+  std::vector<Slot> in_flight_;
+  std::size_t slot_mask_ = in_flight_.size() - 1;
   Elapsed next_in_flight_ = forever;
 
   const Listener* listener_ = nullptr;

@@ -35,6 +35,10 @@ struct Cohort {
   std::span<const float> poisson_patterns;
   std::uint64_t scenario_seed = 0;
   double period_ns = 1e9 / kind.rate;
+
+  Elapsed after(double periods) const {
+    return Elapsed{static_cast<std::int64_t>(periods * period_ns)};
+  }
 };
 
 // Drawing many sensors afresh at once is quicker than fetching them from memory, so a gateway does
@@ -54,6 +58,7 @@ class alignas(64) SimulatedSensor {
   const Cohort& cohort() const { return *cohort_; }
   const SensorClass& kind() const { return cohort_->kind; }
   std::uint32_t gateway() const { return gateway_; }
+  double phase() const { return phase_; }
   Duration delay() const { return delay_; }
   bool always_locked() const { return kind().locked && script() == nullptr; }
   bool is_scripted() const { return script() != nullptr; }
@@ -84,7 +89,7 @@ class alignas(64) SimulatedSensor {
   Elapsed regular(Number index) const {
     const bool poisson = kind().timing == Cadence::poisson;
     const double periods = poisson ? poisson_periods(index) : index + phase_;
-    const Elapsed time{static_cast<std::int64_t>(periods * cohort_->period_ns)};
+    const Elapsed time = cohort_->after(periods);
     return script() != nullptr ? script()->hurry(time) : time;
   }
 

@@ -164,6 +164,8 @@ std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std:
   fill_values(cohort.kind, std::span(readings.draws).first(readings.count), values);
 
   const SimulatedSensor any(cohort, 0);
+  const bool is_scripted = any.is_scripted();
+  const std::uint32_t flags = any.flags_at(0s);
   const std::size_t size = cohort.kind.values_size();
   const std::span<const SensorId> ids = ids_.all();
   const std::uint32_t session = start_->session();
@@ -172,8 +174,12 @@ std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std:
     const Arrival& record = arrived[row];
     Offer& offer = offers_[row];
     offer.key = {ids[record.sensor], session, record.number};
-    offer.time = origin + Elapsed{readings.times[index]} + any.clock_error(record.taken);
-    offer.flags = any.flags_at(record.taken);
+    offer.time = origin + Elapsed{readings.times[index]};
+    offer.flags = flags;
+    if (is_scripted) [[unlikely]] {
+      offer.time += any.clock_error(record.taken);
+      offer.flags = any.flags_at(record.taken);
+    }
     offer.values = {values + index * size, size};
     offer.causes = record.hops > 0 ? causes_of(record, causes_[row]) : std::span<const Token>();
     offer.ticket = static_cast<std::uint64_t>(record.arrival.count());
@@ -199,7 +205,7 @@ void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
 
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const std::lock_guard lock(mutex_);
-  news_.runs.add(verdicts, ids_);
+  folder_.add(verdicts, ids_, news_.runs);
   if (!start_) return count_old(verdicts.tickets.size());  // `gateway_` may not even be set.
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
     news_.rejection = gateway_->explain(verdicts, 0);
@@ -229,10 +235,10 @@ SimulatedGateway::News SimulatedGateway::take_news() {
   News fresh{.runs = VerdictRuns::with_room(room_)};
   {
     const std::lock_guard lock(mutex_);
+    folder_.flush(news_.runs);
     std::swap(news_, fresh);
   }
   room_ = fresh.runs.size();
-  fresh.runs.fold();
   return fresh;
 }
 

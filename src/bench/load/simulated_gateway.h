@@ -83,6 +83,7 @@ class SimulatedGateway : private Source {
   std::atomic<Elapsed> next_arrival_{};
   std::mutex mutex_;
   News news_;
+  VerdictFolder folder_;
   VerdictRuns::Size room_;            // Of the thread that takes the news.
   std::unique_ptr<Gateway> gateway_;  // Last, so that its thread ends first.
 };

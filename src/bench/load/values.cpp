@@ -31,8 +31,8 @@ constexpr auto phases = std::to_array<Quantity>({{"va", "V", 7168},
 
 constexpr std::size_t circuit_size = phases.size() * sizeof(float);
 
-// A vector register holds a draw for each of this many records.
-constexpr std::size_t lanes = 8;
+// Values are made for this many records at a time.
+constexpr std::size_t rows_at_once = 128;
 
 template <std::size_t channel>
 std::uint64_t channel_bits(std::uint64_t noise) {
@@ -50,10 +50,11 @@ std::uint64_t channel_bits(std::uint64_t noise) {
   return currents + voltages;
 }
 
-VECTORISED void fill_circuits(const std::uint64_t* __restrict draws, std::size_t rounds,
+// Leaves the draws for the next circuit.
+VECTORISED void fill_circuits(std::uint64_t* __restrict draws, std::size_t rows,
                               std::uint8_t* __restrict into) {
-  for (std::size_t row = 0; row < rounds * lanes; ++row) {
-    fill_circuit(draws[row], into + row * circuit_size);
+  for (std::size_t row = 0; row < rows; ++row) {
+    draws[row] = fill_circuit(draws[row], into + row * circuit_size);
   }
 }
 
@@ -90,11 +91,23 @@ void fill_values(const SensorClass& kind, std::uint64_t draw, std::uint8_t* into
 
 void fill_values(const SensorClass& kind, std::span<const std::uint64_t> draws,
                  std::uint8_t* into) {
-  const bool one_circuit = kind.channels == phases.size() && kind.blob == 0;
-  const std::size_t rounds = one_circuit ? draws.size() / lanes : 0;
-  fill_circuits(draws.data(), rounds, into);
-  for (std::size_t row = rounds * lanes; row < draws.size(); ++row) {
-    fill_values(kind, draws[row], into + row * kind.values_size());
+  const std::size_t size = kind.values_size();
+  if (kind.blob > 0 || draws.size() > rows_at_once) {
+    for (std::size_t row = 0; row < draws.size(); ++row)
+      fill_values(kind, draws[row], into + row * size);
+    return;
+  }
+  // NOLINTBEGIN(*-member-init)
+  std::array<std::uint64_t, rows_at_once> next;
+  std::array<std::uint8_t, rows_at_once * circuit_size> circuits;
+  // NOLINTEND(*-member-init)
+  std::ranges::copy(draws, next.begin());
+  if (size == circuit_size) return fill_circuits(next.data(), draws.size(), into);
+  for (std::size_t at = 0; at < size; at += sizeof(float)) {
+    const std::size_t channel = at % circuit_size;
+    if (channel == 0) fill_circuits(next.data(), draws.size(), circuits.data());
+    for (std::size_t row = 0; row < draws.size(); ++row)
+      std::memcpy(into + row * size + at, &circuits[row * circuit_size + channel], sizeof(float));
   }
 }
 

@@ -215,12 +215,16 @@ TEST(VerdictRuns, TellEveryRowOfTheVerdictsAsItWas) {
                             verdicts[each] == Verdict::saved ? Lift(records, each).bits() : 0);
     }
     VerdictRuns runs;
-    runs.add(Verdicts{records, verdicts}, fleet_ids);
+    VerdictFolder folder;
+    folder.add(Verdicts{records, verdicts}, fleet_ids, runs);
+    folder.flush(runs);
     ASSERT_TRUE(runs.well_formed());
     std::vector<Told> told;
     runs.for_each([&](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
       told.emplace_back(sensor, number, outcome, lift.bits());
     });
+    std::ranges::sort(told);
+    std::ranges::sort(expected);
     ASSERT_EQ(told, expected);
   }
 }
