@@ -44,9 +44,9 @@ struct GatewayOptions {
 
   // How often batches are cut while a reader, an effect or a script waits for them, and while
   // nobody does. Most of the system's work is for each batch, however small, so while acks are slow
-  // the latter is up to doubled. It is shortened to fit `grace`, and a pair's `takeover_after`.
+  // the latter is up to doubled, except a pair's.
   Duration batch_period = std::chrono::milliseconds(1);
-  Duration unawaited_period = std::chrono::milliseconds(7);
+  Duration unawaited_period = std::chrono::milliseconds(4);
 
   // The largest error that is corrected in a tracked clock. By default, the dataset's `max_skew`.
   std::optional<Duration> correction_max;

@@ -51,12 +51,13 @@ Result<> check(const GatewayOptions& options) {
   if (options.batch_period < 50us || options.batch_period > 1s) {
     return fail(ErrorCode::usage, "the batch period must be from 50us to 1s");
   }
-  // An idle stream may go two periods without a batch, and must not seem silent.
-  const Duration least = 4 * options.batch_period;
+  // An idle stream may go one period of each kind without a batch, and must not seem silent.
+  const Duration least =
+      2 * (options.batch_period + std::max(options.batch_period, options.unawaited_period));
   if (options.grace.value_or(options.slot.empty() ? 100ms : 500ms) < least ||
       (options.standby && options.takeover_after < least)) {
     return fail(ErrorCode::usage,
-                "the grace, and a standby's wait, must be at least {} with this batch period",
+                "the grace, and a standby's wait, must be at least {} with these batch periods",
                 format_duration(least));
   }
   return {};

@@ -145,7 +145,6 @@ struct Context {
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
   bool sources_go_first = false;        // In this turn, no backlog is replayed.
   Uptime records_awaited_at = never;  // Until then, no record could let a picture go. Of this turn.
-  Uptime moving_at = long_ago;        // When a sensor was last on its way to another group.
   bool input_ended = false;
   bool has_memory_to_spare = false;  // Most of its buffer is free.
   bool is_out_of_memory = false;     // It has read on for causes, far past its buffer.

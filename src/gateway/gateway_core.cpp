@@ -437,9 +437,6 @@ Uptime Core::on_turn(Now now) {
     next = std::min(next, writer->judge(news));
   }
   if (!moves_.empty()) advance_moves();
-  if (std::ranges::any_of(moves_,
-                          [](const auto& each) { return each.second.to.writer != nullptr; }))
-    context_.moving_at = now.steady;
   if (finish_asked_at_ != never && !finishing_) finish_writers();
   const bool guarded = lift_guards();
   if (causes_.has_outcomes() && now.steady >= forget_at_) {

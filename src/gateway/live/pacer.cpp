@@ -40,11 +40,15 @@ constexpr Duration held_period = 4ms;
 // Whatever its periods, a stream must not seem silent.
 constexpr int batches_per_grace_min = 3;
 
-// While nobody waits, each gateway has one of these steps of the unawaited period, 11/16 to 16/16.
-// So sensors that all report at one instant are not all sent at one instant, and yet the groups of
-// one gateway share its wake-ups.
-constexpr int unawaited_steps = 64;
-constexpr int unawaited_choices = 21;
+// While nobody waits, each period is drawn from these steps of the unawaited one, 9/16 to 16/16, so
+// that groups whose sensors all report at one instant do not all send at one instant.
+constexpr int unawaited_steps = 16;
+constexpr int unawaited_choices = 8;
+
+// In unawaited periods. One picture is mostly followed by another, whose batch keeps the frontier
+// fresh. So for a while the period is longer, and at 100 pictures a second one batch comes between.
+constexpr double pictures_apart = 2.5;
+constexpr double between_pictures = 7.0 / 4;
 
 // Sources are read promptly from this long before an awaited seal has lately been reachable. That
 // estimate rises by the step with each seal that comes later.
@@ -53,25 +57,18 @@ constexpr Duration seal_delay_step = 50us;
 
 // Acks are slow when cores, disks or links are short, and most of their work is for each batch. So
 // the unawaited period is then this many times the usual wait for one, up to twice its setting.
-constexpr int period_per_ack_time = 4;
+constexpr int period_per_ack_time = 8;
 constexpr int stretch_max = 2;
 constexpr int acks_averaged = 8;
 
 // If even the quickest ack takes a batch period, the replicas are far away, and word of an awaited
-// instant comes too late. Then the unawaited period is this short, for this long after each such
-// word.
-constexpr int far_period = 2;
+// instant comes too late. Then the unawaited period is halved for this long after each such word.
 constexpr Duration readers_last = 1s;
 constexpr int acks_to_forget_quickest = 4096;
 
 Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
 
 }  // namespace
-
-Pacer::Pacer(Context& context)
-    : context_(context),
-      unawaited_share_(1 - static_cast<double>(context.setup.seed % unawaited_choices) /
-                               unawaited_steps) {}
 
 bool Pacer::spares_batches(const State& state) const {
   return state.stalled || (state.deaf && state.unacked_batches >= deaf_batches_many);
@@ -80,17 +77,16 @@ bool Pacer::spares_batches(const State& state) const {
 Duration Pacer::unawaited_period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
   const Duration set = std::max(options.batch_period, options.unawaited_period);
-  const bool is_read_from_afar =
-      quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last;
-  // A move holds a seal for several batches in turn.
-  const bool is_moving = context_.now.steady < context_.moving_at + 2 * set;
-  if ((is_read_from_afar || is_moving) && state.unacked_batches <= unacked_batches_usual) {
-    return std::min(set, far_period * options.batch_period);
+  if (quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last &&
+      state.unacked_batches <= unacked_batches_usual) {
+    return std::max(options.batch_period, set / 2);
   }
   // The other of a pair takes a longer silence for a death.
-  if (context_.policy.shares_slot)
-    return std::clamp(options.takeover_after / 2 - options.batch_period, options.batch_period, set);
-  return std::clamp(period_per_ack_time * usual_ack_time_, set, stretch_max * set);
+  if (context_.policy.shares_slot) return set;
+  const bool is_between_pictures =
+      set > options.batch_period && state.seal < pictured_ + times(set, pictures_apart);
+  const Duration least = is_between_pictures ? times(set, between_pictures) : set;
+  return std::clamp(period_per_ack_time * usual_ack_time_, least, stretch_max * set);
 }
 
 Duration Pacer::period(const State& state) const {
@@ -99,7 +95,7 @@ Duration Pacer::period(const State& state) const {
     return times(options.batch_period, slow_period);
   if (state.prompt) return options.batch_period;
   const Duration longest = unawaited_period(state);
-  const Duration drawn = times(longest, unawaited_share_);
+  const Duration drawn = longest - shorter_by_;
   if (state.awaited <= state.seal + longest) return longest;
   const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
   return std::max(options.batch_period, std::min(state.seal + drawn, latest) - state.seal);
@@ -145,7 +141,7 @@ Uptime Pacer::reachable_at(const State& state, Instant target) const {
 
 bool Pacer::is_due(const State& state, Instant reachable_seal) {
   const Uptime now = context_.now.steady;
-  if (reachable_seal >= state.awaited && std::exchange(reached_, state.awaited) != state.awaited) {
+  if (reachable_seal >= state.awaited && std::exchange(pictured_, state.awaited) != state.awaited) {
     const Duration took = std::min(context_.clock - state.awaited, state.lateness);
     seal_delay_ = std::min(took, seal_delay_ + seal_delay_ / 16 + seal_delay_step);
   }
@@ -197,6 +193,8 @@ void Pacer::on_cut() {
   stop_timing();
   timing_ = true;
   cut_at_ = context_.now.steady;
+  const auto steps = static_cast<int>(context_.random() % unawaited_choices);
+  shorter_by_ = context_.setup.options.unawaited_period * steps / unawaited_steps;
 }
 
 void Pacer::fall_silent(Duration silence) {

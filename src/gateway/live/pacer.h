@@ -27,7 +27,7 @@ class Pacer {
     Duration behind{};     // How long ago the records came that are being judged.
   };
 
-  explicit Pacer(Context& context);
+  explicit Pacer(Context& context) : context_(context) {}
 
   bool is_due(const State& state, Instant reachable_seal);
 
@@ -67,9 +67,9 @@ class Pacer {
   Duration usual_ack_time_{};
   std::optional<Duration> quickest_ack_time_;
   Uptime read_at_ = long_ago;
-  double unawaited_share_;  // Of the unawaited period.
-  Instant reached_;         // The last awaited instant that could be sealed,
-  Duration seal_delay_{};   // and about the least time that such have taken.
+  Duration shorter_by_{};                 // Than the unawaited period, until the next batch.
+  Instant pictured_ = beginning_of_time;  // The last awaited instant that could be sealed,
+  Duration seal_delay_{};                 // and about the least time that such have taken.
 };
 
 }  // namespace freezeframe::gateway

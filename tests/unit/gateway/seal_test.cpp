@@ -58,8 +58,8 @@ TEST(Seal, BatchesAreFewerWhileNobodyWaits) {
   const SensorId sensor = rig.add_sensor(0, rising);
   Station& gateway = rig.add_gateway({sensor});
   rig.run_rounds(400, [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now()}); });
-  EXPECT_NEAR(static_cast<double>(gateway.core().status().batches), 70, 15);
-  EXPECT_GE(gateway.count(Verdict::saved), 392U);
+  EXPECT_NEAR(static_cast<double>(gateway.core().status().batches), 115, 15);
+  EXPECT_GE(gateway.count(Verdict::saved), 395U);
 }
 
 TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
@@ -76,8 +76,8 @@ TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
       });
       return static_cast<double>(gateway.core().status().batches - before);
     };
-    EXPECT_NEAR(batches_in_400_ms(20), standby ? 115 : 35, 15);
-    EXPECT_NEAR(batches_in_400_ms(1), standby ? 115 : 70, 15);
+    EXPECT_NEAR(batches_in_400_ms(5), standby ? 115 : 62, 15);
+    EXPECT_NEAR(batches_in_400_ms(1), 115, 15);
   }
 }
 
