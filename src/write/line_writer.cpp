@@ -63,9 +63,9 @@ class LineWriter {
   bool has_registered() const;
   Result<> end_registration();
   Result<> take_on_sensors();
-  std::vector<Line> take_ready_lines();
-  Result<> append(const std::vector<Line>& lines);
-  Result<Offer> offer_of(const Line& line, const Dataset& dataset);
+  std::vector<InputLine> take_ready_lines();
+  Result<> append(const std::vector<InputLine>& lines);
+  Result<Offer> offer_of(const InputLine& line, const Dataset& dataset);
 
   Gateway& gateway_;
   std::string dataset_;
@@ -76,7 +76,7 @@ class LineWriter {
   std::string buffer_;
   bool overlong_ = false;  // The start of the line in `buffer_` has been thrown away.
   std::size_t line_number_ = 0;
-  std::vector<Line> lines_;  // Not yet appended.
+  std::vector<InputLine> lines_;  // Not yet appended.
   std::unordered_map<std::string, SensorId> taken_on_;
   Bytes values_;
   Uptime next_watch_ = long_ago;
@@ -192,7 +192,7 @@ bool LineWriter::has_registered() const {
 Result<> LineWriter::end_registration() {
   Registration done = TRY(registering_.get());
   taken_on_.merge(done.taken_on);
-  std::erase_if(lines_, [&](const Line& line) {
+  std::erase_if(lines_, [&](const InputLine& line) {
     const auto why = done.refused.find(line.ticket);
     if (why != done.refused.end()) printer_.refuse(line.ticket, why->second);
     return why != done.refused.end();
@@ -205,8 +205,8 @@ Result<> LineWriter::take_on_sensors() {
   const CatalogPtr catalog = gateway_.catalog();
   const Dataset& dataset = *catalog->find(dataset_);
   std::vector<SensorId> known;
-  std::vector<Line> of_new_sensors;
-  for (const Line& line : lines_) {
+  std::vector<InputLine> of_new_sensors;
+  for (const InputLine& line : lines_) {
     const std::string& name = line.record.sensor;
     const Sensor* sensor = dataset.find(name);
     if (const auto taken = taken_on_.find(name); taken != taken_on_.end()) {
@@ -230,18 +230,19 @@ Result<> LineWriter::take_on_sensors() {
 }
 
 // A line waits for no other sensor's registration, in which it could become late.
-std::vector<Line> LineWriter::take_ready_lines() {
+std::vector<InputLine> LineWriter::take_ready_lines() {
   if (!registering_.valid()) return std::exchange(lines_, {});
-  const auto end = std::stable_partition(lines_.begin(), lines_.end(), [&](const Line& line) {
+  const auto end = std::stable_partition(lines_.begin(), lines_.end(), [&](const InputLine& line) {
     return taken_on_.contains(line.record.sensor);
   });
-  std::vector<Line> ready(std::make_move_iterator(lines_.begin()), std::make_move_iterator(end));
+  std::vector<InputLine> ready(std::make_move_iterator(lines_.begin()),
+                               std::make_move_iterator(end));
   lines_.erase(lines_.begin(), end);
   return ready;
 }
 
 // Its values are appended to `values_`, and its span has only their size.
-Result<Offer> LineWriter::offer_of(const Line& line, const Dataset& dataset) {
+Result<Offer> LineWriter::offer_of(const InputLine& line, const Dataset& dataset) {
   const JsonRecord& record = line.record;
   const SensorId id = taken_on_.at(record.sensor);
   const SensorTime time{record.time.value_or(Instant{}).time_since_epoch()};
@@ -265,12 +266,12 @@ Result<Offer> LineWriter::offer_of(const Line& line, const Dataset& dataset) {
                line.ticket};
 }
 
-Result<> LineWriter::append(const std::vector<Line>& lines) {
+Result<> LineWriter::append(const std::vector<InputLine>& lines) {
   const CatalogPtr catalog = gateway_.catalog();
   const Dataset& dataset = *catalog->find(dataset_);
   std::vector<Offer> offers;
   values_.clear();
-  for (const Line& line : lines) {
+  for (const InputLine& line : lines) {
     if (const Result<Offer> offer = offer_of(line, dataset)) {
       offers.push_back(*offer);
     } else {
@@ -304,7 +305,7 @@ Result<> write_lines(const std::string& cluster_file, GatewayOptions options, in
   printer.close();
   if (const auto line = printer.first_unanswered_line(); line && !written) {
     written.error().message += fmt::format(
-        ". Line {} and those after it have no answer, and may or may not be saved", *line);
+        ". InputLine {} and those after it have no answer, and may or may not be saved", *line);
   }
   if (!written || printer.rejected() == 0) return written;
   return fail(ErrorCode::rejected, "{} of {} records were not saved; their answers say why",

@@ -30,7 +30,7 @@ Result<> declare(Gateway& gateway, const std::vector<SensorSpec>& specs, Registr
 }  // namespace
 
 Result<Registration> register_sensors(Gateway& gateway, const std::string& dataset,
-                                      const std::vector<Line>& lines) {
+                                      const std::vector<InputLine>& lines) {
   // Somebody may just have registered a sensor, with other types than its record would give it.
   const CatalogPtr catalog = TRY(gateway.fetch_catalog());
   const Dataset& registered = *catalog->find(dataset);
@@ -39,7 +39,7 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
   std::vector<SensorSpec> specs;
   std::unordered_set<std::string_view> listed;
   Bytes scratch;
-  for (const Line& line : lines) {
+  for (const InputLine& line : lines) {
     const std::string& name = line.record.sensor;
     if (listed.contains(name)) continue;
     if (const Sensor* sensor = registered.find(name); sensor != nullptr && !sensor->retired) {
@@ -62,7 +62,7 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
   if (!known.empty()) TRY(gateway.adopt(known));
   Reasons refused;
   if (!specs.empty()) TRY(declare(gateway, specs, done, refused));
-  for (const Line& line : lines) {
+  for (const InputLine& line : lines) {
     const auto why = refused.find(line.record.sensor);
     if (why != refused.end()) done.refused.emplace(line.ticket, why->second);
   }

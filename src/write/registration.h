@@ -8,7 +8,7 @@
 
 namespace freezeframe {
 
-struct Line {
+struct InputLine {
   std::uint64_t ticket = 0;
   JsonRecord record;
 };
@@ -21,6 +21,6 @@ struct Registration {
 // Each line's sensor is taken on, or else the line is refused. A sensor that is really new is
 // registered from its first good record. It waits for the directory.
 Result<Registration> register_sensors(Gateway& gateway, const std::string& dataset,
-                                      const std::vector<Line>& lines);
+                                      const std::vector<InputLine>& lines);
 
 }  // namespace freezeframe
