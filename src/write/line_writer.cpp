@@ -305,7 +305,7 @@ Result<> write_lines(const std::string& cluster_file, GatewayOptions options, in
   printer.close();
   if (const auto line = printer.first_unanswered_line(); line && !written) {
     written.error().message += fmt::format(
-        ". InputLine {} and those after it have no answer, and may or may not be saved", *line);
+        ". Line {} and those after it have no answer, and may or may not be saved", *line);
   }
   if (!written || printer.rejected() == 0) return written;
   return fail(ErrorCode::rejected, "{} of {} records were not saved; their answers say why",
