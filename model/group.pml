@@ -39,6 +39,10 @@
 #define ANY_TWO 0 /* with 1, the dataset has `frontier = majority` (D8) */
 #endif
 
+#ifndef CAUSES
+#define CAUSES 0  /* with 1, every batch has a cause, whose effect waits in another group (K2) */
+#endif
+
 #define FLOOR_FROM_FRONTIERS 1
 #define REUSE_STREAM         2
 #define TRUST_DISK           3
@@ -58,11 +62,14 @@
 #define GATEWAY_ACKS_UNCOMMITTED 17
 #define GATEWAY_MIXES_EPOCHS 18
 #define ANY_TWO_MIXES_TERMS  19
+#define EFFECT_ON_ONE_REPORT 20
+#define EFFECT_MIXES_TERMS   21
 
 #define SERVES_AFTER_POWER_AND_DISK_LOSS 1
 #define COMMITS_AFTER_POWER_LOSS         2
 #define SERVES_PAST_FROZEN_REPLICA       3
 #define GATEWAY_ACKS_FIRST               4   /* before any replica could */
+#define EFFECT_GOES_BEFORE_THE_ACK       5
 
 #define NT (TERMS + 1)
 #define NE (NT + VIEWS)      /* epoch t < NT is view 0 of term t; the rest are later views */
@@ -99,7 +106,7 @@ byte row[6 * NE], mark[2 * NE];
 #define ROW(e, r, s) row[6 * (e) + 2 * (r) + (s)]
 #define MARK(e, s) mark[2 * (e) + (s)]
 
-#if ANY_TWO
+#if ANY_TWO || CAUSES
 byte shown[6 * NT];    /* the most that each replica, member or learner, has shown in each term */
 #define SHOWN(t, r, s) shown[6 * (t) + 2 * (r) + (s)]
 #endif
@@ -112,6 +119,7 @@ byte from_standby[3];    /* REUSE_STREAM: which of a replica's batches are the s
 
 /* What the outside world has seen. */
 byte acked[2];
+byte released[2];        /* the effects of so many batches have been saved elsewhere */
 byte answer[LAST_T + 1]; /* 0, or 128 + the set of records served at that instant */
 
 mtype = { Store, Wedge, Build, Accept, NewView, Adopt, Restart, CatchUp };
@@ -125,7 +133,7 @@ hidden byte in_force[NE], covered[2 * NE], delivered[2 * NT], gateway_acks[2 * N
 #define EARLIER(a, b) (term_of[a] < term_of[b] || (term_of[a] == term_of[b] && (a) < (b)))
 
 hidden byte P1_later_members_hold_it, P2_on_a_majority, P2_not_cut_off, P3_same_answer,
-            P4_only_delivered, P7_not_beneath_an_answer, ends_and_floors_final;
+            P4_only_delivered, P7_not_beneath_an_answer, ends_and_floors_final, P5_cause_survives;
 
 /* A sender that knows its term to be committed counts a closed stream only up to its end (T7). */
 inline send_rows() {                                                    /* D3 */
@@ -169,14 +177,46 @@ inline deliver() {                                                      /* D4, D
   }
 }
 
-#if ANY_TWO
-/* What this delivers counts as acked, so it is held to P2 as well. */
-inline deliver_by_any_two() {                                           /* D8 */
+#if ANY_TWO || CAUSES
+inline show_what_is_held() {
   for (s : 0 .. 1) {
     for (r : 0 .. 2) {
       t = accepted[r];
       SHOWN(t, r, s) = (ACTIVE(r) && STATUS(t, s) == OPEN -> HELD(r, s) : SHOWN(t, r, s))
     }
+  }
+}
+#else
+#define show_what_is_held() skip
+#endif
+
+#if CAUSES
+/* The effect's gateway goes by two replicas' reports, and waits for no ack. */
+inline release_effects() {                                              /* K2 */
+  for (s : 0 .. 1) {
+    for (t : 0 .. TERMS) {
+      for (r : 0 .. 2) {
+        for (i : 0 .. TERMS) {
+          ok = (IN(t, committed) && (i == t || BUG == EFFECT_MIXES_TERMS));
+          x = (BUG == EFFECT_ON_ONE_REPORT -> 9 : SHOWN(i, (r + 1) % 3, s));
+          released[s] = (ok -> MAX(released[s], MIN(SHOWN(t, r, s), x)) : released[s])
+        }
+      }
+    }
+    for (t : 0 .. TERMS) {
+      CHECK(P5_cause_survives,
+            !IN(t, committed) || STATUS(t, s) != CLOSED || CUT(t, s) >= released[s])
+    }
+  }
+}
+#else
+#define release_effects() skip
+#endif
+
+#if ANY_TWO
+/* What this delivers counts as acked, so it is held to P2 as well. */
+inline deliver_by_any_two() {                                           /* D8 */
+  for (s : 0 .. 1) {
     for (t : 0 .. TERMS) {
       for (r : 0 .. 2) {
         for (i : 0 .. TERMS) {
@@ -300,6 +340,7 @@ inline check_goal() {
   CHECK(goal_not_reached,
     !(GOAL == SERVES_AFTER_POWER_AND_DISK_LOSS && had_power_loss && had_disk_loss
       && verified == ALL && opened1 && IN(2, answer[told_floor1 + 1])) &&
+    !(GOAL == EFFECT_GOES_BEFORE_THE_ACK && released[0] > acked[0]) &&
     !(GOAL == COMMITS_AFTER_POWER_LOSS && had_power_loss && verified != 0) &&
     !(GOAL == SERVES_PAST_FROZEN_REPLICA && built == 1 && HELD(2, 0) == 0 && answer[1] != 0))
 }
@@ -446,7 +487,8 @@ end:
        fi;
        d_step {
          begin_step();
-         apply(); send_rows(); deliver(); ack_at_gateway(); deliver_by_any_two(); act_on_commits();
+         apply(); send_rows(); deliver(); ack_at_gateway();
+         show_what_is_held(); deliver_by_any_two(); release_effects(); act_on_commits();
          for (r : 0 .. 2) {
            for (t : 0 .. TERMS) {
              if

@@ -22,7 +22,7 @@ constexpr std::size_t scan_bytes_max = 256 << 10;
 
 }  // namespace
 
-void CauseWatch::pass_on(Peer from, const AskWriter& ask) {
+void CauseWatch::pass_on(Peer from, const AskWriter& ask, Now now) {
   if (!context_.replica.verified()) return;
   std::map<Peer, AskWriter> asks;
   WriterNews news;
@@ -30,10 +30,15 @@ void CauseWatch::pass_on(Peer from, const AskWriter& ask) {
     const Key& key = ask.keys[nth];
     const Stream* stream = claimant_of(*context_.replica.current(), key.sensor);
     const auto writer = stream != nullptr ? context_.replica.writer_of(stream->id) : std::nullopt;
+    AskWriter::Detail detail = nth < ask.details.size() ? ask.details[nth] : AskWriter::Detail{};
+    detail.is_reported = detail.is_reported && stream != nullptr && reports_.are_possible();
+    if (detail.is_reported)
+      reports_.watch(from, stream->id, key, detail.age < timing::recent_cause, now);
+    if (!detail.is_passed_on) continue;
     (writer ? asks[*writer].keys : news.unknown).push_back(key);
     if (!writer || nth >= ask.details.size()) continue;
-    asks[*writer].details.push_back(ask.details[nth]);
-    context_.replica.on_writer_asked(stream->id, ask.details[nth].age);
+    asks[*writer].details.push_back(detail);
+    context_.replica.on_writer_asked(stream->id, detail.age);
   }
   if (const Stream* stream = context_.replica.current()->latest_in(ask.slot);
       !ask.handed.empty() && stream != nullptr && !stream->closed) {
@@ -143,6 +148,7 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
 }
 
 void CauseWatch::on_turn(Now now) {
+  reports_.on_turn(now);
   if (awaited_.empty() || !context_.replica.verified()) return;
   if (now.steady >= sweep_at_) {
     sweep_at_ = now.steady + timing::await_lasts;

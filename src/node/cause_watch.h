@@ -5,16 +5,15 @@
 #include <map>
 #include <set>
 
-#include "node/service.h"
-#include "wire/key_messages.h"
+#include "node/cause_reports.h"
 
 namespace freezeframe {
 
 class CauseWatch {
  public:
-  explicit CauseWatch(const ServiceContext& context) : context_(context) {}
+  explicit CauseWatch(const ServiceContext& context) : context_(context), reports_(context) {}
 
-  void pass_on(Peer from, const AskWriter& ask);
+  void pass_on(Peer from, const AskWriter& ask, Now now);
   void pass_back(WriterNews news);
 
   void await(Peer from, const AwaitCauses& request, Now now);
@@ -44,6 +43,7 @@ class CauseWatch {
   void announce(const Records& saved, const Records& rejected, const std::vector<Verdict>& reasons);
 
   ServiceContext context_;
+  CauseReports reports_;
   std::map<Key, Awaited> awaited_;
   std::vector<Key> fresh_;  // Nothing has been searched for them.
   std::vector<Key> due_;    // Their whole past is to be searched.

@@ -29,7 +29,7 @@ void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
                    if (is_well_formed(ask.keys)) park(from, std::move(ask), true, now);
                  },
                  [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
-                 [&](AskWriter& ask) { causes_.pass_on(from, ask); },
+                 [&](AskWriter& ask) { causes_.pass_on(from, ask, now); },
                  [&](WriterNews& news) { causes_.pass_back(std::move(news)); },
                  [&](AskFrontier& ask) { frontier_asks_.emplace_back(from, ask); },
                  [](auto& /*answer*/) {},

@@ -10,6 +10,9 @@ namespace freezeframe::timing {
 
 constexpr Duration await_lasts = 200ms;
 
+// A question is repeated to only one replica, so the others keep it through a backlog's wait.
+constexpr Duration cause_watched_for = 2s;
+
 // A little more often than a gateway repeats its question.
 constexpr Duration hurry_every = 3ms;
 

@@ -121,12 +121,22 @@ struct CauseNews {
     Term term;                      // Of the config that shows the writer, or none.
   };
 
+  // K2. The sender, which is active in this committed term, holds a batch that saves the record.
+  struct Synced {
+    Key key;
+    Stamp stamp;
+    Term term;
+    BatchId batch;
+    RunningSum sum{};  // Of the stream, up to that batch.
+  };
+
   std::vector<Delivered> delivered;
   std::vector<Missing> missing;
+  std::vector<Synced> synced;
 };
 
-// The quick way to learn of a fresh cause: from its writer, who is the first to know that it is
-// delivered. Gateways have no link to each other, so a replica passes each of these on.
+// Asks the replicas to report these causes as they sync them, and their writer to send them soon, or
+// to say what has become of them. Gateways have no link to each other, so a replica passes it on.
 struct AskWriter {
   struct Detail {
     Duration age{};         // Since the effect arrived.
@@ -138,6 +148,8 @@ struct AskWriter {
     // If it is urgent: the base time of the oldest effect that it keeps waiting, perhaps through
     // others. A writer reads on for none that is younger than its own oldest.
     Instant urgent_for = beginning_of_time;
+    bool is_reported = false;  // The replicas are to report it; or, to the writer, they will.
+    bool is_passed_on = true;  // Otherwise another replica is asked to.
   };
 
   // A record that a standby has and the group lacks, and that only a writer can judge.

@@ -13,6 +13,9 @@ using State = Causes::Outcome::State;
 // while the writer holds the cause.
 constexpr Duration step = 4ms;
 
+// The first question is given these round trips more, which is what a short chain takes.
+constexpr int round_trips_awaited = 4;
+
 // While a backlog drains, answers are slow for want of cores, and searches would take still more.
 // So an effect that has waited long gives a writer longer, which adds little to its wait.
 constexpr int age_per_doubt = 4;
@@ -264,6 +267,22 @@ void Causes::on_delivered(NodeId from, GroupId group,
   }
 }
 
+// K2. No later term can cut off what a majority held in one that had committed.
+void Causes::on_report(const Report& report) {
+  const auto found = waiting_.find(report.said.key);
+  if (found == waiting_.end()) return;
+  const std::optional<Report> other = std::exchange(found->second.report, report);
+  const auto subject = [](const Report& each) {
+    return std::tie(each.group, each.said.term, each.said.batch, each.said.stamp);
+  };
+  if (!other || other->from == report.from || subject(*other) != subject(report) ||
+      differ(other->said.sum, report.said.sum)) {
+    return;
+  }
+  quickest_[report.group] = other->from;
+  settle(report.said.key, Outcome::of(Verdict::saved, report.said.stamp), never);
+}
+
 // A replica says so of any key that may have expired. It may yet be new, here or in another group.
 void Causes::on_expired(const Key& key, Inquiry& inquiry, Evidence& evidence) {
   if (!evidence.disowned) return;
@@ -322,6 +341,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
 void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   post_.on_answer(group, from);
   on_delivered(from, group, news.delivered);
+  for (const CauseNews::Synced& cause : news.synced) on_report({group, from, cause});
   for (const CauseNews::Missing& cause : news.missing) {
     with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       on_missing(from, group, cause, inquiry, evidence);
@@ -415,23 +435,21 @@ void Causes::ask_by(const Key& key, Inquiry& inquiry, Uptime at) {
   to_ask_.emplace(at, key);
 }
 
-Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
-  const Nodes& roster = context_.roster_of(group);
-  if (all || roster.empty()) return roster;
+NodeId Causes::relay_in(GroupId group, const Nodes& roster) const {
   const auto quickest = quickest_.find(group);
-  if (quickest != quickest_.end() && contains(roster, quickest->second)) return {quickest->second};
-  return {roster[raw(context_.slot) / 2 % roster.size()]};  // Gateways spread over the three.
+  if (quickest != quickest_.end() && contains(roster, quickest->second)) return quickest->second;
+  return roster[raw(context_.slot) / 2 % roster.size()];  // Gateways spread over the three.
 }
 
 void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   const Uptime now = context_.now.steady;
-  const AskWriter::Detail detail{now - inquiry.effect.arrived,
+  AskWriter::Detail detail{now - inquiry.effect.arrived,
                                  inquiry.asks > 0,
                                  now < inquiry.urgent_until,
                                  inquiry.effect.arrived,
                                  inquiry.effect.holds_seal,
                                  !inquiry.effect.first_in_line,
-                                 inquiry.urgent_for};
+                                 inquiry.urgent_for, true};
   const Duration patience = std::clamp(detail.age / age_per_doubt, doubt_after, doubt_after_max);
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
@@ -441,13 +459,15 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
     // A writer that has not been asked for a while has not been silent.
     if (answered) evidence.heard_at = std::max(evidence.heard_at, now - 2 * step);
     evidence.in_log = evidence.in_log || (!answered && now >= evidence.heard_at + patience);
-    const Nodes replicas = replicas_to_ask(group, !answered);
+    const Nodes replicas = context_.roster_of(group);
     if (replicas.empty()) {
       evidence.ruled_out = context_.catalog_fetches >= inquiry.catalog_sure_at;
       if (!evidence.ruled_out) context_.log({Event::Kind::catalog_needed});  // It may be new.
     }
     for (const NodeId node : replicas) {
-      const auto of_log = evidence.in_log ? std::optional(inquiry.not_before) : std::nullopt;
+      detail.is_passed_on = !answered || node == relay_in(group, replicas);
+      if (!detail.is_passed_on && detail.repeated) continue;
+      const auto of_log = evidence.in_log && detail.is_passed_on ? std::optional(inquiry.not_before) : std::nullopt;
       post_.add(group, node, key, {detail, of_log}, is_repeat);
     }
   }
@@ -455,7 +475,10 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   if (!inquiry.effect.first_in_line && inquiry.asks > 2) period = ask_every_max;
   Duration least = step;
   while (2 * least <= std::min(detail.age / age_per_repeat, repeat_for_age_max)) least *= 2;
-  if (inquiry.asks == 1) return ask_by(key, inquiry, now + least);
+  if (inquiry.asks == 1) {
+    const Duration on_the_way = round_trips_awaited * context_.round_trip.value_or(0ns);
+    return ask_by(key, inquiry, now + least + std::min(on_the_way, doubt_after / 2));
+  }
   ask_by(key, inquiry, next_multiple(now + least / 2, std::max(period, least)));
 }
 

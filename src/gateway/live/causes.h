@@ -1,9 +1,10 @@
 // Finds out what has become of the causes of waiting records, by evidence and never by a timeout.
 // docs/write-rules.md has the rules.
 //
-// The cause's writer is asked, through a replica. It tells of the cause at its ack; or says that it
-// holds it, or that it has read its sources past when it was due. The replicas look in their logs
-// for a cause that the writer no longer has, and while the writer does not answer.
+// The cause's replicas report it as they sync it, and two reports settle it. Its writer is asked
+// too, through a replica. That sends the cause's batch at once; or tells of an older or a rejected
+// one; or says that it holds it, or has read its sources past when it was due. The replicas look in
+// their logs for a cause that the writer no longer has, and while the writer does not answer.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -101,11 +102,18 @@ class Causes {
     bool ruled_out = false;
   };
 
+  struct Report {
+    GroupId group{};
+    NodeId from{};
+    CauseNews::Synced said;
+  };
+
   struct Inquiry {
     Instant not_before;
     Effect effect;                      // The first that named it.
     std::uint64_t catalog_sure_at = 0;  // After this many fetches, a group that it lacks is none.
     std::map<GroupId, Evidence> groups;
+    std::optional<Report> report;  // The latest.
     std::vector<Key> chain;
     std::size_t asks = 0;
     Uptime ask_at;
@@ -139,10 +147,11 @@ class Causes {
   void include(Inquiry& inquiry, GroupId group) const;
   void ask_by(const Key& key, Inquiry& inquiry, Uptime at);
   void ask(const Key& key, Inquiry& inquiry, bool is_repeat);
-  Nodes replicas_to_ask(GroupId group, bool all) const;
+  NodeId relay_in(GroupId group, const Nodes& roster) const;
   template <class Use>
   void with_evidence(const Key& key, GroupId group, Use use);
   void on_delivered(NodeId from, GroupId group, std::span<const CauseNews::Delivered> causes);
+  void on_report(const Report& report);
   void on_expired(const Key& key, Inquiry& inquiry, Evidence& evidence);
   static void see_writer_in(const Term& term, Evidence& evidence);
   void on_missing(NodeId from, GroupId group, const CauseNews::Missing& cause,

@@ -60,6 +60,8 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     question.expires_at = now + 2 * Causes::ask_every_max;
     question.arrived = detail.arrived;
     question.repeated = detail.repeated;
+    question.reported_from =
+        detail.is_reported && !detail.repeated ? group_.drafts.open().number() : UINT64_MAX;
     question.urgent = detail.urgent;
     question.urgent_for = detail.urgent_for;
     question.holds_seal = detail.holds_seal;
@@ -168,7 +170,8 @@ bool Questions::answer(const Key& key, Question& question,
   if (!question.judged && !gone && !is_new) look_for(*index, key, question);
   if (const std::optional<Judged>& judged = question.judged) {
     const bool acked = group_.drafts.is_acked(judged->batch);
-    if (acked) news().acked.push_back({key, judged->verdict, judged->record.stamp});
+    const bool is_known = judged->verdict == Verdict::saved && judged->batch >= question.reported_from;
+    if (acked && !is_known) news().acked.push_back({key, judged->verdict, judged->record.stamp});
     if (!acked && repeated) news().held.push_back({key});
     wanted_batch_ = std::max(wanted_batch_, judged->batch);
     return acked;

@@ -1,5 +1,5 @@
-// Answers the gateways whose effects wait for records of this group. They are told at the ack,
-// which is sooner than any replica knows of the delivery, and costs no search of its log.
+// Answers the gateways whose effects wait for records of this group, and has those records sent soon.
+// The replicas report one that is saved from now on. Of any other, only this writer knows at once.
 #pragma once
 
 #include "gateway/group_state.h"
@@ -53,6 +53,7 @@ class Questions {
     bool behind_others = false;
     bool in_line = false;  // The record is known to wait here.
     Instant urgent_for;
+    std::uint64_t reported_from = UINT64_MAX;  // The replicas watch this batch, and later ones.
     std::optional<Judged> judged;
     std::uint64_t within = 0;  // It may be in so many batches, too far back to find until the ack.
   };
