@@ -2,6 +2,7 @@
 
 #include "node/timing.h"
 #include "query/history.h"
+#include "wire/batch_view.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -68,16 +69,14 @@ void CauseReports::read(StreamId stream, Watched& watched, const Term& term) {
 // A rejection may be of a retry, and only the writer knows. But a key is saved once at most.
 void CauseReports::report(const Batch& batch, Watched& watched, const Term& term) {
   watched.searched = batch.number;
-  if (watched.keys.empty() || !decode_batch(batch, decoded_)) return;
+  if (watched.keys.empty()) return;
+  const auto view = BatchView::of(batch);
+  if (!view) return;
   const RunningSum sum = context_.history.sum_at(batch.stream, batch.number);
   std::map<Peer, CauseNews> news;
   std::erase_if(watched.keys, [&](const auto& each) {
     const auto& [key, asker] = each.first;
-    std::optional<Record> record;
-    for (std::size_t row = 0; row < decoded_.saved.size(); ++row) {
-      if (decoded_.saved.sensor[row] == key.sensor && decoded_.saved[row].key == key)
-        record = decoded_.saved[row];
-    }
+    const std::optional<Record> record = (*view)->find(key);
     if (record)
       news[asker].synced.push_back({key, record->stamp, term, {batch.stream, batch.number}, sum});
     return record.has_value();

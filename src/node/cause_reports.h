@@ -1,5 +1,5 @@
-// K2. Tells an effect's gateway of its cause as soon as this replica has synced it. Two such reports
-// are enough, so a link of a chain takes two messages: the cause's batch, and these.
+// K2. Tells an effect's gateway of its cause as soon as this replica has synced it. Two such
+// reports are enough, so a link of a chain takes two messages: the cause's batch, and these.
 #pragma once
 
 #include <map>
@@ -34,7 +34,6 @@ class CauseReports {
   ServiceContext context_;
   std::map<StreamId, Watched> streams_;
   Uptime sweep_at_ = long_ago;
-  BatchContent decoded_;
 };
 
 }  // namespace freezeframe

@@ -1,12 +1,12 @@
 #include "node/cause_watch.h"
 
-#include <bitset>
 #include <utility>
 
 #include "base/check.h"
 #include "node/timing.h"
 #include "query/history.h"
 #include "stream/opening.h"
+#include "wire/batch_view.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -19,6 +19,24 @@ constexpr std::size_t awaited_max = 1 << 16;
 constexpr std::uint64_t near_max = 256;
 
 constexpr std::size_t scan_bytes_max = 256 << 10;
+
+using Found = std::vector<CauseNews::Delivered>;
+
+void add_rejected(const Records& records, const std::vector<Verdict>& reasons, Found& found) {
+  for (std::size_t row = 0; row < records.size(); ++row)
+    found.push_back({records[row].key, reasons[row], records[row].stamp});
+}
+
+// An asker that was not told of an expired key would wait until its writer had read all its
+// backlog.
+Found list_of(const FoundKeys& keys) {
+  Found found;
+  for (std::size_t row = 0; row < keys.saved.size(); ++row)
+    found.push_back({keys.saved[row].key, Verdict::saved, keys.saved[row].stamp});
+  add_rejected(keys.rejected, keys.reasons, found);
+  for (const Key& key : keys.expired) found.push_back({key, Verdict::unknown});
+  return found;
+}
 
 }  // namespace
 
@@ -202,8 +220,15 @@ void CauseWatch::scan(StreamId stream, std::uint64_t first, std::uint64_t last) 
     if (!batches || batches->empty()) return awaited_.clear();
     for (const Batch& batch : *batches) {
       if (batch.number > last || awaited_.empty()) return;
-      if (!decode_batch(batch, decoded_)) return awaited_.clear();
-      announce(decoded_.saved, decoded_.rejected, decoded_.reasons);
+      const auto view = BatchView::of(batch);
+      if (!view) return awaited_.clear();
+      Found found;
+      for (const auto& [key, awaited] : awaited_) {
+        if (const auto record = (*view)->find(key))
+          found.push_back({key, Verdict::saved, record->stamp});
+      }
+      add_rejected((*view)->rest().rejected, (*view)->rest().reasons, found);
+      announce(found);
     }
     if (batches->back().number < last) scan(stream, batches->back().number + 1, last);
   };
@@ -244,8 +269,7 @@ void CauseWatch::search(std::vector<Key> keys, Instant since) {
   const auto take = [this, keys, whole, hinted](const Result<FoundKeys>& found) {
     if (whole) searching_the_past_ = false;
     if (!found) return awaited_.clear();
-    announce(found->saved, found->rejected, found->reasons);
-    announce_expired(found->expired);
+    announce(list_of(*found));
     for (const Key& key : keys) {
       const auto entry = awaited_.find(key);
       if (entry == awaited_.end()) continue;
@@ -256,40 +280,13 @@ void CauseWatch::search(std::vector<Key> keys, Instant since) {
   context_.history.find_keys(keys, std::max(since, hinted), take);
 }
 
-// Or else the asker would wait until the cause's writer had read all its backlog.
-void CauseWatch::announce_expired(const std::vector<Key>& keys) {
+void CauseWatch::announce(const std::vector<CauseNews::Delivered>& found) {
   std::map<Peer, CauseNews> news;
-  for (const Key& key : keys) {
-    const auto entry = awaited_.extract(key);
+  for (const CauseNews::Delivered& cause : found) {
+    const auto entry = awaited_.extract(cause.key);
     if (entry.empty()) continue;
-    for (const Peer peer : entry.mapped().peers)
-      news[peer].delivered.push_back({key, Verdict::unknown});
+    for (const Peer peer : entry.mapped().peers) news[peer].delivered.push_back(cause);
   }
-  send(std::move(news));
-}
-
-void CauseWatch::announce(const Records& saved, const Records& rejected,
-                          const std::vector<Verdict>& reasons) {
-  // Most rows are of sensors that nobody waits for.
-  std::bitset<4096> wanted;
-  for (const auto& [key, awaited] : awaited_) wanted.set(raw(key.sensor) % wanted.size());
-  std::map<Peer, CauseNews> news;
-  for (const Records* table : {&saved, &rejected}) {
-    for (std::size_t row = 0; row < table->size(); ++row) {
-      if (!wanted[raw(table->sensor[row]) % wanted.size()]) continue;
-      const Record record = (*table)[row];
-      const auto entry = awaited_.extract(record.key);
-      if (entry.empty()) continue;
-      const Verdict verdict = table == &saved ? Verdict::saved : reasons[row];
-      for (const Peer peer : entry.mapped().peers) {
-        news[peer].delivered.push_back({record.key, verdict, record.stamp});
-      }
-    }
-  }
-  send(std::move(news));
-}
-
-void CauseWatch::send(std::map<Peer, CauseNews> news) {
   for (auto& [peer, message] : news) {
     context_.network.send(peer, {context_.group, KeyMessage{std::move(message)}});
   }

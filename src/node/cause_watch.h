@@ -38,9 +38,7 @@ class CauseWatch {
   void read_tails();
   void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
   void search(std::vector<Key> keys, Instant since);
-  void send(std::map<Peer, CauseNews> news);
-  void announce_expired(const std::vector<Key>& keys);
-  void announce(const Records& saved, const Records& rejected, const std::vector<Verdict>& reasons);
+  void announce(const std::vector<CauseNews::Delivered>& found);
 
   ServiceContext context_;
   CauseReports reports_;
@@ -53,7 +51,6 @@ class CauseWatch {
   // and a queue of them would starve the very work that clears it.
   bool reading_tails_ = false;
   bool searching_the_past_ = false;
-  BatchContent decoded_;
   Uptime sweep_at_ = long_ago;
   Instant frontier_wanted_;
   Instant seal_wanted_;

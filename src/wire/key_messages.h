@@ -135,8 +135,9 @@ struct CauseNews {
   std::vector<Synced> synced;
 };
 
-// Asks the replicas to report these causes as they sync them, and their writer to send them soon, or
-// to say what has become of them. Gateways have no link to each other, so a replica passes it on.
+// Asks the replicas to report these causes as they sync them, and their writer to send them soon,
+// or to say what has become of them. Gateways have no link to each other, so a replica passes it
+// on.
 struct AskWriter {
   struct Detail {
     Duration age{};         // Since the effect arrived.

@@ -443,13 +443,10 @@ NodeId Causes::relay_in(GroupId group, const Nodes& roster) const {
 
 void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   const Uptime now = context_.now.steady;
-  AskWriter::Detail detail{now - inquiry.effect.arrived,
-                                 inquiry.asks > 0,
-                                 now < inquiry.urgent_until,
-                                 inquiry.effect.arrived,
-                                 inquiry.effect.holds_seal,
-                                 !inquiry.effect.first_in_line,
-                                 inquiry.urgent_for, true};
+  AskWriter::Detail detail{now - inquiry.effect.arrived, inquiry.asks > 0,
+                           now < inquiry.urgent_until,   inquiry.effect.arrived,
+                           inquiry.effect.holds_seal,    !inquiry.effect.first_in_line,
+                           inquiry.urgent_for,           true};
   const Duration patience = std::clamp(detail.age / age_per_doubt, doubt_after, doubt_after_max);
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
@@ -467,7 +464,8 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
     for (const NodeId node : replicas) {
       detail.is_passed_on = !answered || node == relay_in(group, replicas);
       if (!detail.is_passed_on && detail.repeated) continue;
-      const auto of_log = evidence.in_log && detail.is_passed_on ? std::optional(inquiry.not_before) : std::nullopt;
+      const auto of_log =
+          evidence.in_log && detail.is_passed_on ? std::optional(inquiry.not_before) : std::nullopt;
       post_.add(group, node, key, {detail, of_log}, is_repeat);
     }
   }

@@ -1,5 +1,6 @@
-// Answers the gateways whose effects wait for records of this group, and has those records sent soon.
-// The replicas report one that is saved from now on. Of any other, only this writer knows at once.
+// Answers the gateways whose effects wait for records of this group, and has those records sent
+// soon. The replicas report one that is saved from now on. Of any other, only this writer knows at
+// once.
 #pragma once
 
 #include "gateway/group_state.h"

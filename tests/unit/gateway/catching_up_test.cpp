@@ -231,9 +231,8 @@ TEST_F(CatchingUp, ABacklogWithNoChainsIsClearedOnAFullMachine) {
   EXPECT_LT(lag(), 500ms);
 }
 
-// A sensor's effects wait in turn, and each link takes six messages.
+// A sensor's effects wait in turn, so a link must take few messages.
 TEST_F(CatchingUp, ABacklogWithChainsShrinksOnAFullMachine) {
-  const ExpectedToFail known_issue("gain_after_an_outage");
   EXPECT_GT(gain_after_an_outage(hop_on_a_full_machine, true), 1s);
 }
 

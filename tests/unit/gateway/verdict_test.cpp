@@ -171,7 +171,7 @@ TEST_F(Cause, AFreshOneCostsOneQuestionToItsWriterAndNoSearch) {
   const Reading trip{relay, 1, rig.now()};
   north.send(trip);
   EXPECT_EQ(south.write({breaker, 1, rig.now(), 0, {rig.token(trip)}}).verdict, Verdict::saved);
-  EXPECT_EQ(rig.carried<AskWriter>(), 2);  // To a replica, and on.
+  EXPECT_EQ(rig.carried<AskWriter>(), 4);  // To each replica, and on from one.
   EXPECT_EQ(rig.carried<AwaitCauses>(), 0);
 }
 
