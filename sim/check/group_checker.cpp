@@ -9,6 +9,10 @@
 namespace freezeframe::sim {
 
 void GroupChecker::on_sent(std::optional<NodeId> sender, const Message& message) {
+  if (const auto* news = std::get_if<CauseNews>(std::get_if<KeyMessage>(&message.body));
+      news && sender) {
+    for (const CauseNews::Synced& cause : news->synced) on_synced(*sender, cause);
+  }
   if (const auto* body = std::get_if<GroupMessage>(&message.body)) on_group_message(sender, *body);
   const auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
   if (reply != nullptr && reply->row) on_row(*reply->row);
@@ -64,6 +68,30 @@ void GroupChecker::on_row(const Row& row) {
   }
   deliver_by_members(row);
   deliver_by_majority(row);
+}
+
+// K2 over again.
+void GroupChecker::on_synced(NodeId node, const CauseNews::Synced& cause) {
+  REQUIRE(cause.term >= pledges_[node].promised, "T2: {} reports a cause after promising {}",
+          show(node), show(pledges_[node].promised));
+  std::uint64_t& pledged = pledges_[node].held[cause.batch.stream];
+  pledged = std::max(pledged, cause.batch.number);
+  std::set<NodeId>& reporters = reporters_[{cause.term, cause.key}];
+  reporters.insert(node);
+  if (!committed_.contains(cause.term) ||
+      !configs_.at(cause.term).is_majority(Nodes(reporters.begin(), reporters.end()))) {
+    return;
+  }
+  Account& account = accounts_[cause.batch.stream];
+  account.assured = std::max(account.assured, cause.batch.number);
+  REQUIRE(account.assured <= account.end.value_or(UINT64_MAX),
+          "P5: {} is reported past its stream's end", show(cause.key));
+  BatchContent content;
+  REQUIRE(decode_batch(account.sent.at(cause.batch.number - 1), content),
+          "a batch that does not decode is reported");
+  for (std::size_t row = 0; row < content.saved.size(); ++row) {
+    if (content.saved[row].key == cause.key) truth_.assured[cause.key] = content.saved[row].stamp;
+  }
 }
 
 // D4 and D5 over again, so that an ack is not checked by the code that gave it.
@@ -138,6 +166,8 @@ void GroupChecker::on_committed(const Config& config) {
       REQUIRE(stream.cut.count >= account.delivered,
               "P2: {} ends stream {} before delivered batch {}", show(config), raw(stream.id),
               account.delivered);
+      REQUIRE(stream.cut.count >= account.assured, "P5: {} ends stream {} before a reported cause",
+              show(config), raw(stream.id));
       account.end = stream.cut.count;
     }
     allow_acks(stream.id, stream.cut.count);

@@ -49,6 +49,7 @@ class GroupChecker {
     std::uint64_t delivered = 0;
     Instant reach = beginning_of_time;  // The greatest seal or stamp that it has delivered.
     std::uint64_t on_members = 0;       // Less than `delivered` only by D8.
+    std::uint64_t assured = 0;          // A majority has reported a cause in this batch.
     std::optional<std::uint64_t> end;
     bool is_clock = false;
   };
@@ -61,6 +62,7 @@ class GroupChecker {
 
   void on_group_message(std::optional<NodeId> sender, const GroupMessage& message);
   void on_batch(const Batch& batch);
+  void on_synced(NodeId node, const CauseNews::Synced& cause);
   void on_row(const Row& row);
   void deliver_by_members(const Row& row);
   void deliver_by_majority(const Row& row);
@@ -77,6 +79,7 @@ class GroupChecker {
   std::set<Term> committed_;
   std::map<Epoch, std::map<NodeId, Row>> rows_;
   std::map<std::pair<Term, StreamId>, std::map<NodeId, std::uint64_t>> shown_;  // For D8.
+  std::map<std::pair<Term, Key>, std::set<NodeId>> reporters_;
   std::map<NodeId, Pledge> pledges_;
   Config latest_;
   Epoch epoch_;

@@ -248,10 +248,13 @@ void Samples::check_causes(const Record& record, const Sample& sample) const {
       continue;
     }
     const Truth::Entry* cause = truth_.find(*token.key);
-    REQUIRE(cause != nullptr && cause->verdict == Verdict::saved,
-            "P5: {} is saved without its cause {}", show(record.key), show(*token.key));
-    REQUIRE(truth_.record(*cause).stamp < record.stamp, "P5: {} is stamped before its cause {}",
-            show(record.key), show(*token.key));
+    REQUIRE(
+        cause != nullptr ? cause->verdict == Verdict::saved : truth_.assured.contains(*token.key),
+        "P5: {} is saved without its cause {}", show(record.key), show(*token.key));
+    const Stamp stamp =
+        cause != nullptr ? truth_.record(*cause).stamp : truth_.assured.at(*token.key);
+    REQUIRE(stamp < record.stamp, "P5: {} is stamped before its cause {}", show(record.key),
+            show(*token.key));
   }
 }
 

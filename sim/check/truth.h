@@ -20,6 +20,9 @@ class Truth {
   // Fails if a key is saved twice. `logged` is the logging stamp of the rejected records.
   void add(GroupId group, StreamId stream, Instant logged, const BatchContent& delivered);
 
+  // K2. Saved records that a majority has reported, and that no term may cut off any more.
+  std::map<Key, Stamp> assured;
+
   // Told of each batch once it is added.
   std::function<void(const BatchContent&)> on_added;
 
