@@ -180,7 +180,7 @@ void Writer::take_acks() {
     }
     acked_at_ = context_.now.steady;
     Draft& draft = group_.drafts.ack();
-    questions_.on_acked(draft);
+    questions_.on_acked(*batch);
     group_.untold.on_acked(*batch);
     group_.untold.report(draft, group_.id);
     const Duration kept = group_.stream.lateness() + duplicate_slack;

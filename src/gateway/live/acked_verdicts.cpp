@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t bytes_max = 64 << 20;
 
 // Of stamps. Groups that wait for each other's causes do not drift so far apart.
-constexpr Duration span_kept = 10s;
+constexpr Duration span_kept = 60s;
 
 // A record that is further out of order is left to the log.
 constexpr std::ptrdiff_t overtakes_max = 64;
@@ -18,35 +18,58 @@ constexpr std::ptrdiff_t overtakes_max = 64;
 // But a batch's rejections come after all that it saves, and so an effect after its whole line.
 constexpr std::ptrdiff_t line_max = 8192;
 
+bool wobbles(const Line& line, std::uint32_t count) {
+  return line.wobble != nullptr &&
+         std::any_of(line.wobble, line.wobble + count, [](std::int8_t by) { return by != 0; });
+}
+
 }  // namespace
 
-[[gnu::always_inline]] inline bool AckedVerdicts::Run::lengthen(const Key& key, Verdict its_verdict,
-                                                                Stamp stamp) {
-  if (key.seq <= seq || key.seq - seq != count || key.session != session ||
-      stamp.logical != logical || its_verdict != verdict || count == UINT16_MAX) {
+bool AckedVerdicts::Run::lengthen(const Run& next) {
+  if (next.seq <= seq || next.seq - seq != count || next.session != session ||
+      next.logical != logical || next.verdict != verdict || count > UINT16_MAX - next.count) {
     return false;
   }
-  if (count == 1 && stamp.instant >= first && stamp.instant <= first + Duration{UINT32_MAX}) {
-    step_ns = static_cast<std::uint32_t>((stamp.instant - first).count());
-  }
-  if (stamp.instant != first + Duration{step_ns} * count) return false;
-  ++count;
+  if (count == 1 && next.first >= first && next.first <= first + Duration{UINT32_MAX})
+    step_ns = static_cast<std::uint32_t>((next.first - first).count());
+  if (next.first != first + Duration{step_ns} * count ||
+      (next.count > 1 && next.step_ns != step_ns))
+    return false;
+  count += next.count;
   return true;
 }
 
-void AckedVerdicts::add(const Draft& draft, const Sensors& sensors) {
+void AckedVerdicts::add(const Batch& batch, const Sensors& sensors) {
+  const Result<BatchView> view = BatchView::of_body(batch.body);
+  if (!view) return;
   latest_.resize(sensors.size());
   earlier_.resize(sensors.size());
-  draft.for_each_verdict([&](const Key& key, Verdict verdict, Stamp stamp) {
-    const std::optional<std::uint32_t> index = sensors.find(key.sensor);
-    if (!index) return;
-    if (verdict == Verdict::future) stamp = {draft.seal_before()};  // Stamps tell what to forget.
-    Run& latest = latest_[*index];
-    if (latest.lengthen(key, verdict, stamp)) return;
-    Run other{key.seq, stamp.instant, key.session, stamp.logical, 0, 1, verdict};
-    if (other.number() >= latest.number()) std::swap(other, latest);
-    if (other.count > 0) keep(earlier_[*index], other);
+  view->for_each_streak({}, [&](const Streak& streak) {
+    const std::optional<std::uint32_t> index = sensors.find(streak.sensor);
+    const bool is_even = streak.seqs.step == 1 && streak.stamps.step <= UINT32_MAX &&
+                         !wobbles(streak.seqs, streak.count) &&
+                         !wobbles(streak.stamps, streak.count);
+    const auto count = static_cast<std::uint16_t>(is_even ? streak.count : 1);
+    for (std::uint32_t nth = 0; index && nth < streak.count; nth += count) {
+      add(*index, {streak.seqs[nth], streak.stamp(nth), streak.session, streak.logical,
+                   static_cast<std::uint32_t>(streak.stamps.step), count});
+    }
   });
+  const BatchContent& rest = view->rest();
+  for (std::size_t row = 0; row < rest.rejected.size(); ++row) {
+    const Record record = rest.rejected[row];
+    // Stamps tell what to forget, so none may be wild.
+    const Instant stamp = rest.reasons[row] == Verdict::future ? batch.seal : record.stamp.instant;
+    if (const std::optional<std::uint32_t> index = sensors.find(record.key.sensor))
+      add(*index, {record.key.seq, stamp, record.key.session, 0, 0, 1, rest.reasons[row]});
+  }
+}
+
+void AckedVerdicts::add(std::uint32_t index, Run run) {
+  Run& latest = latest_[index];
+  if (latest.lengthen(run)) return;
+  if (run.number() >= latest.number()) std::swap(run, latest);
+  if (run.count > 0) keep(earlier_[index], run);
 }
 
 void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "gateway/door/sensors.h"
+#include "wire/batch_view.h"
 
 namespace freezeframe::gateway {
 
@@ -14,7 +15,7 @@ class AckedVerdicts {
   AckedVerdicts& operator=(const AckedVerdicts&) = delete;
   ~AckedVerdicts() { clear(); }
 
-  void add(const Draft& draft, const Sensors& sensors);
+  void add(const Batch& batch, const Sensors& sensors);
   void clear();
 
   // Finding nothing proves nothing. The record has only its key and stamp.
@@ -35,9 +36,10 @@ class AckedVerdicts {
     Verdict verdict = Verdict::saved;
 
     auto number() const { return std::pair(session, seq); }
-    bool lengthen(const Key& key, Verdict its_verdict, Stamp stamp);
+    bool lengthen(const Run& next);
   };
 
+  void add(std::uint32_t index, Run run);
   void keep(std::vector<Run>& runs, const Run& run);
   void make_room(std::vector<Run>& runs);
 

@@ -71,9 +71,9 @@ void Questions::add(NodeId via, const AskWriter& ask) {
 
 bool Questions::remembers() const { return context_.now.steady < asked_at_ + chains_last; }
 
-void Questions::on_acked(const Draft& draft) {
+void Questions::on_acked(const Batch& batch) {
   acked_at_ = context_.now.steady;
-  remembers() ? acked_.add(draft, group_.sensors) : acked_.clear();
+  remembers() ? acked_.add(batch, group_.sensors) : acked_.clear();
 }
 
 void Questions::insist() {

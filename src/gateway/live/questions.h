@@ -16,7 +16,7 @@ class Questions {
 
   void add(NodeId via, const AskWriter& ask);
 
-  void on_acked(const Draft& draft);
+  void on_acked(const Batch& batch);
 
   // Call it in each turn, after the records have been judged. It also insists on this group's own.
   Uptime review();

@@ -79,11 +79,15 @@ Instant Sealer::safe_through(std::uint32_t index) const {
                   std::min(reached, group_.waiting.seal_limit_of(group_.waiting.line_of(index))));
 }
 
-// P12. A script that sends only old records keeps no reader from other writers' sensors.
+// P12. A script that sends only old records, or only ones with no time, keeps no reader from other
+// writers' sensors.
 Duration Sealer::lateness() const {
-  const bool yields = group_.had_old && !group_.had_recent && group_.stream.is_open() &&
-                      group_.stream.writer()->is_awaited() && group_.stream.has_company();
-  return yields ? 0ns : group_.stream.lateness();
+  const MainStream& stream = group_.stream;
+  if (group_.had_recent || !stream.is_open()) return stream.lateness();
+  const bool yields =
+      (group_.had_old && stream.writer()->is_awaited() && stream.has_company()) ||
+      (group_.had_untimed && company_.is_quick(context_, *stream.writer()->config()));
+  return yields ? 0ns : stream.lateness();
 }
 
 Instant Sealer::least_reported() {

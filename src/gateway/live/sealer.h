@@ -1,6 +1,7 @@
 // Works out how far a stream may be sealed, and cuts its batches. docs/time.md has the rules.
 #pragma once
 
+#include "gateway/live/company.h"
 #include "gateway/live/pacer.h"
 #include "gateway/live/questions.h"
 
@@ -60,6 +61,7 @@ class Sealer {
   GroupState& group_;
   const Questions& questions_;
   Pacer pacer_;
+  mutable Company company_;
   Instant pin_ = end_of_time;
   std::optional<Instant> guard_;
   Uptime guard_ends_at_;
