@@ -45,6 +45,16 @@ constexpr int batches_per_grace_min = 3;
 constexpr int unawaited_steps = 16;
 constexpr int unawaited_choices = 8;
 
+// In unawaited periods. One picture is mostly followed by another, whose batch keeps the frontier
+// fresh. So for a while the period is longer, and at 100 pictures a second one batch comes between.
+constexpr double pictures_apart = 2.5;
+constexpr double between_pictures = 7.0 / 4;
+
+// Sources are read promptly from this long before an awaited seal has lately been reachable. That
+// estimate rises by the step with each seal that comes later.
+constexpr Duration seal_delay_margin = 300us;
+constexpr Duration seal_delay_step = 50us;
+
 // Acks are slow when cores, disks or links are short, and most of their work is for each batch. So
 // the unawaited period is then this many times the usual wait for one, up to twice its setting.
 constexpr int period_per_ack_time = 8;
@@ -73,7 +83,10 @@ Duration Pacer::unawaited_period(const State& state) const {
   }
   // The other of a pair takes a longer silence for a death.
   if (context_.policy.shares_slot) return set;
-  return std::clamp(period_per_ack_time * usual_ack_time_, set, stretch_max * set);
+  const bool is_between_pictures =
+      set > options.batch_period && state.seal < pictured_ + times(set, pictures_apart);
+  const Duration least = is_between_pictures ? times(set, between_pictures) : set;
+  return std::clamp(period_per_ack_time * usual_ack_time_, least, stretch_max * set);
 }
 
 Duration Pacer::period(const State& state) const {
@@ -82,7 +95,7 @@ Duration Pacer::period(const State& state) const {
     return times(options.batch_period, slow_period);
   if (state.prompt) return options.batch_period;
   const Duration longest = unawaited_period(state);
-  const Duration drawn = times(longest, unawaited_share_);
+  const Duration drawn = longest - shorter_by_;
   if (state.awaited <= state.seal + longest) return longest;
   const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
   return std::max(options.batch_period, std::min(state.seal + drawn, latest) - state.seal);
@@ -126,15 +139,28 @@ Uptime Pacer::reachable_at(const State& state, Instant target) const {
   return context_.now.steady + (std::max(by_clock, context_.clock) - context_.clock);
 }
 
-bool Pacer::is_due(const State& state, Instant reachable_seal) const {
+bool Pacer::is_due(const State& state, Instant reachable_seal) {
   const Uptime now = context_.now.steady;
+  if (reachable_seal >= state.awaited && std::exchange(pictured_, state.awaited) != state.awaited) {
+    const Duration took = std::min(context_.clock - state.awaited, state.lateness);
+    seal_delay_ = std::min(took, seal_delay_ + seal_delay_ / 16 + seal_delay_step);
+  }
   if (spares_batches(state)) return now >= overdue_at(state);
   if (now < rested_at(state)) return false;
   return reachable_seal >= regular_target(state) || now >= overdue_at(state) ||
          ((state.wanted || reachable_seal >= state.awaited) && now >= free_at(state));
 }
 
-Uptime Pacer::next(const State& state) const {
+// A script's caller, a move or an effect may be waiting for any record.
+Uptime Pacer::records_awaited_at(const State& state) const {
+  if (state.prompt || state.held) return context_.now.steady;
+  if (state.awaited > context_.clock + 1s) return never;
+  const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns);
+  return context_.now.steady + (std::max(from, context_.clock) - context_.clock);
+}
+
+Uptime Pacer::next(const State& state) {
+  context_.records_awaited_at = std::min(context_.records_awaited_at, records_awaited_at(state));
   if (spares_batches(state)) return overdue_at(state);
   if (context_.now.steady < rested_at(state)) return rested_at(state);
   Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
@@ -167,8 +193,8 @@ void Pacer::on_cut() {
   stop_timing();
   timing_ = true;
   cut_at_ = context_.now.steady;
-  const auto shorter_by = static_cast<double>(context_.random() % unawaited_choices);
-  unawaited_share_ = 1 - shorter_by / unawaited_steps;
+  const auto steps = static_cast<int>(context_.random() % unawaited_choices);
+  shorter_by_ = context_.setup.options.unawaited_period * steps / unawaited_steps;
 }
 
 void Pacer::fall_silent(Duration silence) {
