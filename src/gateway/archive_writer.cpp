@@ -100,7 +100,7 @@ void ArchiveWriter::cut() {
   group_.drafts.cut(*group_.stream.writer(), group_.drafts.seal());
   cut_at_ = context_.now.steady;
   ++context_.counts.batches;
-  flowing_ = flowing_ && !group_.drafts.is_saturated();
+  flowing_ = flowing_ && !group_.is_saturated();
 }
 
 Uptime ArchiveWriter::on_turn(bool /*any_guarded*/) {

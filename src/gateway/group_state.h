@@ -16,7 +16,7 @@ struct GroupState {
         sensors(shared),
         backlog(shared, group, sensors),
         stream(shared, group),
-        drafts(shared),
+        drafts(shared, group, true),
         waiting(shared, sensors, drafts),
         claims(shared, group, sensors, waiting),
         late(shared, group),
@@ -46,6 +46,19 @@ struct GroupState {
   // the sensor, the record is logged unless that one has its key.
   bool logs_when_denied(std::uint32_t flags) const {
     return context.spool != nullptr && !claims.stopped() && !is_untimed(flags);
+  }
+
+  // Whether no more should be judged until some batches are acked. That never holds for what a
+  // gateway is hearing now. A backlog is safe where it is, and need not pass through the spool
+  // again.
+  bool is_saturated() const {
+    // A script may come in a flood, and every picture waits for the seal that is behind that.
+    constexpr std::size_t script_bytes_max = 1 << 20;
+    const std::size_t bytes = drafts.unacked_bytes() - drafts.open().bytes();
+    if (context.dataset->archive) return bytes >= context.setup.options.buffer_bytes;
+    if (context.policy.has_callers) return bytes >= script_bytes_max || drafts.any_shelved();
+    return !backlog.empty() && stream.writer() != nullptr &&
+           stream.writer()->window().waiting_bytes() > window_bytes_of(context) / 2;
   }
 
   Context& context;

@@ -138,12 +138,16 @@ void GroupWriter::let_in(std::uint32_t index, const Offer& offer, Instant base,
   cut_if_full();
 }
 
+// A heap that fills batch after batch in one turn is left to later ones, so that seals come
+// between.
 void GroupWriter::cut() {
   sealer_.cut_unsealed();
-  flowing_ = flowing_ && !group_.drafts.is_saturated();
+  const bool is_second = std::exchange(filled_at_, context_.now.steady) == context_.now.steady;
+  flowing_ = flowing_ && !is_second && !group_.is_saturated();
 }
 
 Uptime GroupWriter::judge(bool cause_news) {
+  tend_outbox();
   if (!group_.stream.is_open() && !group_.claims.stopped()) {
     put_waiting_back();
     return live_.on_turn();
@@ -215,8 +219,7 @@ std::size_t GroupWriter::drain_late() {
 }
 
 void GroupWriter::spool(Uptime arrived_by) {
-  group_.drafts.spool(group_.id, arrived_by);
-  let_drafts_leave_memory();
+  group_.drafts.spool(arrived_by);
   std::vector<const Held*> old;
   for (Waiting::Line& line : group_.waiting.lines()) {
     for (const Held& held :
@@ -235,21 +238,15 @@ void GroupWriter::spool(Uptime arrived_by) {
     }
   }
   group_.backlog.spool(arrived_by);
-  group_.side.drafts().spool(group_.id, arrived_by);
+  group_.side.drafts().spool(arrived_by);
   late_.spool(arrived_by);
 }
 
-// P10. One of a pair has the other to take over, and one that is behind has stopped sealing
-// already.
-void GroupWriter::let_drafts_leave_memory() {
-  Outbox& drafts = group_.drafts;
-  const bool begins = drafts.is_outgrowing_memory() && flowing_ && context_.policy.numbers_runs;
-  if (begins || drafts.any_left_memory()) group_.stream.writer()->give_up(drafts.leave_memory());
-}
-
-// G3. The next stream's floor shows which of them were delivered.
-void GroupWriter::replace_stream_if_drafts_left() {
-  if (!group_.drafts.any_left_memory()) return;
+// G3. If a batch is lost in the spool, the next stream finds by their keys which were delivered.
+void GroupWriter::tend_outbox() {
+  if (!stream().opened()) return;
+  if (group_.drafts.tend(*group_.stream.writer())) return take_acks();
+  RARE_PATH("gateway: a shelved batch is unreadable");
   group_.stream.leave();
   on_closed();
 }
@@ -349,7 +346,6 @@ void GroupWriter::start_or_end_streams() {
 }
 
 void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
-  replace_stream_if_drafts_left();
   group_.untold.on_message(message);
   if (auto undelivered = group_.side.on_message(from, message)) {
     late_.restart();

@@ -3,7 +3,8 @@
 //   door/     Backlog   keeps it while it cannot be judged
 //             Door      lets it in, or turns it away
 //   live/     LiveLane  stamps it, once its causes are delivered
-//             Sealer    sends it, and works out the seal
+//             Sealer    cuts its batch, and works out the seal
+//   outbox/   Outbox    keeps its batch until that is acked
 //   late/     LateLane  looks up and logs what was turned away
 //   standby/  Standby   turns away what the frontier passes while the other of a pair writes
 //
@@ -144,8 +145,7 @@ class GroupWriter final : public Writer {
   bool replay();
   std::size_t replay_plain(Frame frame, Instant stamp, const Arrival& arrival);
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
-  void let_drafts_leave_memory();
-  void replace_stream_if_drafts_left();
+  void tend_outbox();
 
   bool is_quiet() const;
   bool expects_times() const;
@@ -176,6 +176,7 @@ class GroupWriter final : public Writer {
   std::vector<Departure> departures_;
   Instant floor_ = beginning_of_time;  // The seal, when the sensors were last loaded.
   Instant acked_seal_ = beginning_of_time;
+  Uptime filled_at_ = long_ago;  // The last draft that was cut for being full.
   Uptime kept_open_until_ = long_ago;
   bool awaits_a_sensor_ = false;
   bool visiting_ = false;

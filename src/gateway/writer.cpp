@@ -29,6 +29,9 @@ constexpr Duration replay_stuck_max = 1s;
 // backlog shrinks only if this is more than a chain takes on a full machine.
 constexpr Duration replay_lead = 350ms;
 
+// An outbox that has waited this long counts as a backlog.
+constexpr Duration outage_after = 1500ms;
+
 }  // namespace
 
 Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_fixed)
@@ -43,12 +46,13 @@ Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_f
 
 // Reading on may be what brings the cause for which everything waits.
 bool Writer::may_judge(std::size_t blocked_bytes) const {
-  return group_.stream.is_open() && loaded_ && !group_.drafts.is_saturated() &&
+  return group_.stream.is_open() && loaded_ && !group_.is_saturated() &&
          (has_room_in_lines(blocked_bytes) || questions_.want_input());
 }
 
 bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
-  if (group_.backlog.empty() || context_.policy.has_callers || context_.dataset->archive)
+  const bool keeps_up = group_.backlog.empty() && !group_.drafts.unacked_for(outage_after);
+  if (keeps_up || context_.policy.has_callers || context_.dataset->archive)
     return blocked_bytes < blocked_bytes_max;
   const Duration stuck_for = std::min(questions_.stuck_for(), replay_stuck_max);
   const std::size_t more = blocked_bytes_max - replay_blocked_bytes;
@@ -160,12 +164,15 @@ void Writer::on_opened(const StreamWriter& writer) {
   context_.log({Event::Kind::stream_opened, group_.id});
 }
 
-// G3. What was acked has been taken by now.
+// G3. What was acked has been taken by now, unless it is shelved.
 void Writer::on_closed() {
   if (!group_.stream.closing()) context_.log({Event::Kind::stream_closed, group_.id});
   flowing_ = loaded_ = false;
   put_waiting_back();
-  group_.backlog.push_front(group_.drafts.take_back_unacked());
+  const StreamWriter& writer = *group_.stream.writer();
+  const bool given_up = writer.state() == StreamWriter::State::open && group_.drafts.any_shelved();
+  group_.backlog.push_front(
+      group_.drafts.take_back_unacked(given_up ? writer.sent().count : writer.acked()));
   group_.stream.on_closed();
   group_.sensors.set_writable(false);
   group_.claims.on_closed();
@@ -174,7 +181,9 @@ void Writer::on_closed() {
 }
 
 void Writer::take_acks() {
-  while (const std::optional<Batch> batch = group_.stream.writer()->take_acked()) {
+  while (group_.drafts.can_ack()) {
+    const std::optional<Batch> batch = group_.stream.writer()->take_acked();
+    if (!batch) break;
     if (group_.drafts.unacked_for(deaf_after) && context_.now.steady >= acked_at_ + deaf_after) {
       causes_.on_outage_ended();
     }

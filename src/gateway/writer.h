@@ -81,6 +81,7 @@ class Writer {
   // `blocked_bytes` wait for causes or look-ups.
   bool may_judge(std::size_t blocked_bytes) const;
   void put_waiting_back();
+  void take_acks();
   bool is_quiet() const;
 
   void note_activity();
@@ -103,7 +104,6 @@ class Writer {
  private:
   bool has_room_in_lines(std::size_t blocked_bytes) const;
   void ask_for_stream();
-  void take_acks();
   void on_tails(const Tails& tails);
 
   Uptime active_at_;

@@ -12,7 +12,8 @@ namespace freezeframe {
 namespace {
 
 // A resend that fills the replica's queue would only be dropped again.
-constexpr std::size_t resend_bytes_max = 2 << 20;
+constexpr std::size_t resend_bytes = 2 << 20;
+constexpr std::size_t resend_bytes_max = 4 * resend_bytes;
 
 // No slot has this for its latest. So a claim opens no stream, even once its own is forgotten.
 constexpr StreamId no_such_stream{std::numeric_limits<std::underlying_type_t<StreamId>>::max()};
@@ -36,6 +37,7 @@ StreamWriter::StreamWriter(Network& network, Options options)
             .with_side = options.with_side,
             .answers_for_causes = true,
             .of_a_rival = options.of_a_rival},
+      window_(options.window_bytes),
       wanted_(std::move(options.claims)) {
   sort_unique(wanted_);
   follow(options.roster);
@@ -74,6 +76,7 @@ Uptime StreamWriter::on_turn(Now now) {
     }
     next = ask_at_;
   }
+  if (state_ == State::open) next = std::min(next, release(now));
   for (Follower& follower : followers_) {
     if (acked_ == sent_.count) follower.resend_at = never;
     if (now.steady >= follower.resend_at) resend_to(follower, now);
@@ -127,20 +130,39 @@ Open StreamWriter::opening() const {
   return open;
 }
 
-void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
+void StreamWriter::send(Instant seal, Body body, Now now, Duration age) {
   CHECK(state_ == State::open && !finishing_, "a batch needs an open stream");
-  Append append = wrap(encode_batch(stream_, sent_.count + 1, seal, content, open_.side), now);
+  if (!rows_.all_read_sheets(replicas_)) body = with_a_table(std::move(body));
+  const Batch& batch = unacked_.emplace_back(
+      make_batch(stream_, sent_.count + 1, seal, std::move(body), open_.side));
+  dropped_.push_back(false);
   CHECK(seal >= sent_.seal, "a seal fell");
-  CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
-  if (acked_ == sent_.count) waits_since_ = sent_at_;
-  sent_at_ = now.steady;
-  sent_ = append.batch.prefix();
-  sums_.push_back(sum_after(sums_.back(), append.batch.checksum));
+  CHECK(batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
+  sent_ = batch.prefix();
+  sums_.push_back(sum_after(sums_.back(), batch.checksum));
   while (sums_.size() > sent_.count - acked_ + 1) sums_.pop_front();
+  unacked_bytes_ += batch.body.size();
+  window_.add(batch.body.size(), now.steady - age);
+  release(now);
+}
+
+// Gives when the next may go.
+Uptime StreamWriter::release(Now now) {
+  for (;;) {
+    const Uptime due = window_.next_at(is_deaf(now.steady));
+    if (due > now.steady) return due;
+    if (lacks_body(window_.released() + 1)) return never;
+    transmit(batch(window_.released() + 1), now);
+  }
+}
+
+void StreamWriter::transmit(const Batch& batch, Now now) {
+  Append append = wrap(last_released_ = batch, now);
+  if (acked_ == window_.released()) waits_since_ = sent_at_;
+  sent_at_ = now.steady;
+  window_.release(now.steady);
   ack_timer_.on_sent(now.steady);
   if (heard_at_ >= spoke_at_) spoke_at_ = now.steady + 1ns;
-  unacked_.push_back(append.batch);
-  unacked_bytes_ += append.batch.body.size();
   append.rows.reserve(followers_.size());
   for (Follower& follower : followers_) {
     if (follower.row_to_relay) append.rows.push_back(std::move(*follower.row_to_relay));
@@ -173,7 +195,7 @@ void StreamWriter::resend_to(Follower& follower, Now now) {
   // A replica that has not answered the last poll is down or paused, and needs no more bytes.
   if (std::exchange(follower.answered, false)) send_missing(follower, now);
   Poll numbered = poll();
-  numbered.sent = sent_.count;
+  numbered.sent = window_.released();
   numbered.serial = ++polls_;
   network_.send(peer_of(follower.node), {group_, numbered});
 }
@@ -186,7 +208,7 @@ void StreamWriter::send_missing(Follower& follower, Now now) {
   if (on_their_way && now.steady < follower.resent_at + follower.patience) return;
   follower.patience =
       on_their_way ? std::min(2 * follower.patience, timing::patience_max) : timing::patience_min;
-  send_after(held, follower, now);
+  send_after(held, resend_bytes, follower, now);
 }
 
 // What was sent before the poll has been lost, so there is nothing to be patient for.
@@ -196,22 +218,34 @@ void StreamWriter::on_gap(NodeId from, const Lacking& gap, Now now) {
       gap.serial <= follower->polls_before || gap.taken < acked_ || trouble_) {
     return;
   }
+  window_.on_loss();
   follower->patience = std::max(follower->patience, timing::patience_min);
-  send_after(gap.taken, *follower, now);
+  // It must gain on the new batches, however long a round trip takes.
+  const std::uint64_t since = window_.released_bytes() - follower->released_before;
+  send_after(gap.taken, std::clamp(2 * since, resend_bytes, resend_bytes_max), *follower, now);
 }
 
-void StreamWriter::send_after(std::uint64_t held, Follower& follower, Now now) {
+void StreamWriter::send_after(std::uint64_t held, std::size_t bytes_max, Follower& follower,
+                              Now now) {
   follower.resent_at = now.steady;
   follower.polls_before = polls_;
+  follower.released_before = window_.released_bytes();
   std::size_t bytes = 0;
-  for (const Batch& batch : unacked_) {
-    if (batch.number <= held) continue;
-    if (bytes > resend_bytes_max) break;
+  for (std::uint64_t count = held;
+       count < window_.released() && bytes <= bytes_max && !lacks_body(count + 1); ++count) {
     RARE_PATH("writer: batch sent again");
-    bytes += batch.body.size() + sizeof batch;
-    follower.resent = batch.number;
-    network_.send(peer_of(follower.node), {group_, wrap(batch, now)});
+    follower.resent = count + 1;
+    bytes += batch(count + 1).body.size() + sizeof(Batch);
+    network_.send(peer_of(follower.node), {group_, wrap(batch(count + 1), now)});
   }
+  // The owner may be slow to give a body back, and even a repeat shows that the writer is alive.
+  if (bytes == 0 && held < sent_.count && lacks_body(held + 1))
+    network_.send(peer_of(follower.node), {group_, wrap(last_released_, now)});
+}
+
+void StreamWriter::raise_acked(std::uint64_t count) {
+  acked_ = std::max(acked_, count);
+  window_.on_acked(acked_);
 }
 
 void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
@@ -222,9 +256,9 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   if (idles()) return;  // These are the rows of its owner's other stream.
   const Row& row = update.row;
   if (is_as_sent(row)) rows_.add(row);
-  const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), sent_.count);
+  const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), window_.released());
   if (delivered > acked_) {
-    acked_ = delivered;
+    raise_acked(delivered);
     waits_since_ = now.steady;
     trouble_.reset();
   }
@@ -316,9 +350,9 @@ void StreamWriter::judge_stream() {
     state_ = State::closed;
     return;
   }
-  CHECK(mine->cut.count <= sent_.count, "a cut is past the last batch sent");
+  CHECK(mine->cut.count <= window_.released(), "a cut is past the last batch sent");
   CHECK(!mine->closed || mine->cut.count >= acked_, "P2: a stream ended before an acked batch");
-  acked_ = std::max(acked_, mine->cut.count);
+  raise_acked(mine->cut.count);
   if (mine->closed) state_ = State::closed;
   const bool confirmed = config_->is_majority(witnesses_);
   std::erase_if(wanted_, [&](SensorId sensor) {
@@ -341,13 +375,21 @@ std::optional<Batch> StreamWriter::take_acked() {
   if (unacked_.empty() || unacked_.front().number > acked_) return std::nullopt;
   Batch batch = std::move(unacked_.front());
   unacked_.pop_front();
+  dropped_.pop_front();
   unacked_bytes_ -= batch.body.size();
   return batch;
 }
 
-void StreamWriter::give_up(std::size_t batches) {
-  for (; batches > 0; --batches, unacked_.pop_front())
-    unacked_bytes_ -= unacked_.front().body.size();
+void StreamWriter::drop_body(std::uint64_t number) {
+  unacked_bytes_ -= std::exchange(batch(number).body, {}).size();
+  dropped_[number - unacked_.front().number] = true;
+}
+
+void StreamWriter::give_back_body(std::uint64_t number, SharedBytes body) {
+  CHECK(lacks_body(number), "a body is given back that was not dropped");
+  unacked_bytes_ += body.size();
+  batch(number).body = std::move(body);
+  dropped_[number - unacked_.front().number] = false;
 }
 
 void StreamWriter::claim(std::span<const SensorId> sensors) {

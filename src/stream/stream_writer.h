@@ -6,6 +6,7 @@
 #include "base/host.h"
 #include "stream/ack_timer.h"
 #include "stream/row_table.h"
+#include "stream/send_window.h"
 #include "wire/group_messages.h"
 
 namespace freezeframe {
@@ -36,6 +37,7 @@ class StreamWriter {
     bool side = false;
     Nonce with_side{};        // Of the owner's side stream, so that one term opens both.
     bool of_a_rival = false;  // As in Open.
+    std::size_t window_bytes = SendWindow::usual_bytes;
   };
 
   StreamWriter(Network& network, Options options);
@@ -92,9 +94,13 @@ class StreamWriter {
                                [](auto& each) { return each.awaited[0] < end_of_time; });
   }
 
-  // Encodes the next batch, sends it to the whole roster, and keeps it until it is acked. The
-  // owner bounds `unacked_bytes`, and keeps the body within `batch_size_max`.
-  void send(Instant seal, const BatchContent& content, Now now);
+  // Makes the next batch, sends it to the whole roster as soon as the window allows, and keeps it
+  // until it is acked. Its last record came `age` ago. The owner bounds `unacked_bytes`, and keeps
+  // the body within `batch_size_max`.
+  void send(Instant seal, Body body, Now now, Duration age);
+  void send(Instant seal, const BatchContent& content, Now now) {
+    send(seal, encode_body(content), now, 0ns);
+  }
 
   // The same for a side stream, whose content is rejected records. The batch's seal is their
   // logging stamp. The writer also sends empty batches by itself, when a revision is awaited.
@@ -104,8 +110,12 @@ class StreamWriter {
   // The oldest batch that is acked and not yet taken.
   std::optional<Batch> take_acked();
 
-  // Drops so many of the oldest. The owner then takes no ack, but replaces the stream.
-  void give_up(std::size_t batches);
+  // The owner may keep the body of a batch that is not yet taken. That batch is then not sent, or
+  // sent again, until the owner gives the body back.
+  void drop_body(std::uint64_t number);
+  void give_back_body(std::uint64_t number, SharedBytes body);
+  std::uint64_t acked() const { return acked_; }
+  const SendWindow& window() const { return window_; }
 
   // Sent and not yet taken, oldest first.
   const std::deque<Batch>& unacked() const { return unacked_; }
@@ -137,7 +147,8 @@ class StreamWriter {
     std::uint64_t resent = 0;  // The last batch that was sent again.
     Uptime resent_at;
     Duration patience{};  // Before those are sent yet again, unless they are known to be lost.
-    std::uint64_t polls_before = 0;  // Them.
+    std::uint64_t polls_before = 0;     // Them.
+    std::uint64_t released_before = 0;  // In bytes.
     std::optional<Row> row_to_relay;
     std::array<Instant, 2> awaited{end_of_time, end_of_time};
     Duration slowest_ack{};  // Since the last batch.
@@ -161,7 +172,12 @@ class StreamWriter {
   Append wrap(Batch batch, Now now) const;
   void send_missing(Follower& follower, Now now);
   void on_gap(NodeId from, const Lacking& gap, Now now);
-  void send_after(std::uint64_t held, Follower& follower, Now now);
+  void send_after(std::uint64_t held, std::size_t bytes_max, Follower& follower, Now now);
+  Uptime release(Now now);
+  void transmit(const Batch& batch, Now now);
+  void raise_acked(std::uint64_t count);
+  Batch& batch(std::uint64_t number) { return unacked_.at(number - unacked_.front().number); }
+  bool lacks_body(std::uint64_t number) const { return dropped_[number - unacked_.front().number]; }
   Open opening() const;
   void broadcast(GroupMessage message);
 
@@ -176,6 +192,7 @@ class StreamWriter {
   std::vector<Follower> followers_;
   RowTable rows_;
   AckTimer ack_timer_;
+  SendWindow window_;
 
   StreamId stream_{};
   Prefix sent_;
@@ -183,6 +200,8 @@ class StreamWriter {
   std::uint64_t acked_ = 0;
   std::uint64_t polls_ = 0;
   std::deque<Batch> unacked_;
+  Batch last_released_;
+  std::deque<bool> dropped_;  // For each of those, whether its body is.
   std::size_t unacked_bytes_ = 0;
   std::deque<RunningSum> sums_{first_sum};  // Up to each of the last batches that were sent.
   Uptime heard_at_ = long_ago;

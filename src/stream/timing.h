@@ -12,6 +12,9 @@ constexpr Duration resend_after = 15ms;
 constexpr Duration patience_min = 4 * resend_after;
 constexpr Duration patience_max = 4 * patience_min;
 
+// Batches whose records came further apart than this are paced as if they had not.
+constexpr Duration paced_apart_max = 5 * ask_every;
+
 // A writer that is cut off polls this often as its grace runs out, so that it can use all of it.
 constexpr Duration last_polls_every = ask_every / 10;
 

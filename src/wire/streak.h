@@ -49,8 +49,17 @@ struct Streak {
     const auto line = [](auto time) {
       return Line{static_cast<std::uint64_t>(time.time_since_epoch().count())};
     };
-    return {record.key.sensor, record.key.session, record.stamp.logical, record.flags, 1, {record.key.seq},
-            line(record.stamp.instant), line(record.time), record.layout, record.values.size(), record.values.data()};
+    return {record.key.sensor,
+            record.key.session,
+            record.stamp.logical,
+            record.flags,
+            1,
+            {record.key.seq},
+            line(record.stamp.instant),
+            line(record.time),
+            record.layout,
+            record.values.size(),
+            record.values.data()};
   }
 
   Instant stamp(std::size_t i) const { return Instant{Duration(stamps[i])}; }

@@ -94,7 +94,7 @@ std::vector<Parcel> LateLane::take_if(const std::function<bool(Parcel&)>& take) 
 bool LateLane::has_room() const {
   if (group_.untold.full()) return false;
   if (group_.side.is_open()) return group_.side.has_room();
-  return !group_.drafts.is_saturated() && group_.drafts.unacked_bytes() < 8 * Parcel::bytes_max &&
+  return !group_.is_saturated() && group_.drafts.unacked_bytes() < 8 * Parcel::bytes_max &&
          group_.drafts.open().unsaved_bytes() < Parcel::bytes_max;
 }
 

@@ -10,7 +10,7 @@ namespace freezeframe::gateway {
 class SideStream {
  public:
   SideStream(Context& context, GroupId group, Untold& untold)
-      : context_(context), group_(group), untold_(untold), drafts_(context) {}
+      : context_(context), group_(group), untold_(untold), drafts_(context, group, false) {}
 
   // Asks for a stream of these nodes, unless it has one or was refused lately.
   void start(const Nodes& replicas);

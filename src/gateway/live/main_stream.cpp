@@ -1,5 +1,7 @@
 #include "gateway/live/main_stream.h"
 
+#include "gateway/outbox/outbox.h"
+
 namespace freezeframe::gateway {
 namespace {
 
@@ -32,7 +34,8 @@ void MainStream::start(std::vector<SensorId> claims, Duration patience, Nonce si
                                .owner = context_.setup.owner,
                                .grace = context_.grace(),
                                .claims = std::move(claims),
-                               .with_side = side};
+                               .with_side = side,
+                               .window_bytes = window_bytes_of(context_)};
   if (context_.policy.shares_slot) stream.after_silence = patience;
   if (!writer_) asked_at_ = context_.now.steady;
   writer_.emplace(context_.network, std::move(stream));

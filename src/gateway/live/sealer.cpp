@@ -116,16 +116,15 @@ Pacer::State Sealer::pace(bool prompt) {
           prompt || (context_.policy.has_callers && !group_.drafts.open().empty()),
           group_.drafts.open().urgent(),
           questions_.want_a_batch(),
-          group_.drafts.is_saturated() && group_.drafts.open().empty(),
+          group_.is_saturated() && group_.drafts.open().empty(),
           group_.stream.writer()->is_deaf(context_.now.steady),
           group_.waiting.seal_limit() <= seal(),
-          context_.clock - std::max(group_.backlog.drained(), seal())};
+          std::max(context_.clock - std::max(group_.backlog.drained(), seal()),
+                   group_.drafts.waited())};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
-  group_.drafts.set_deaf(group_.stream.writer()->is_deaf(context_.now.steady));
-  group_.drafts.set_stuck(questions_.stuck_for() >= context_.grace());
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
   if (hands_over() && group_.drafts.open().empty()) return never;
@@ -153,7 +152,8 @@ void Sealer::cut(Instant seal) {
   tend_some_sensors();
   // Replicas take a batch that seals nothing at all for an archive's, whose records have no order.
   if (!group_.drafts.open().empty()) seal = std::max(seal, beginning_of_time + 1ns);
-  group_.drafts.cut(*group_.stream.writer(), seal);
+  group_.drafts.cut(*group_.stream.writer(), seal,
+                    context_.clock - std::max(group_.backlog.drained(), seal));
   pacer_.on_cut();
   ++context_.counts.batches;
 }

@@ -75,7 +75,7 @@ std::size_t Draft::offers() const {
   return saved_.table.size() + rejected_.table.size() + repeats_.table.size();
 }
 
-void Draft::send(StreamWriter& writer, Instant seal) {
+void Draft::send(StreamWriter& writer, Instant seal, Duration age) {
   sent_at_ = context_.now.steady;
   BatchContent& content = context_.scratch.content;
   saved_.table.lend(content.saved);
@@ -84,7 +84,7 @@ void Draft::send(StreamWriter& writer, Instant seal) {
   drop_own_flags(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
-  writer.send(seal, content, context_.now);
+  writer.send(seal, encode_body(content, &body_order_), context_.now, age);
   saved_.table.take_back(content.saved);
   rejected_.table.take_back(content.rejected);
 }

@@ -80,7 +80,10 @@ class Draft {
   bool urgent() const { return urgent_; }
 
   // Nothing may be added afterwards.
-  void send(StreamWriter& writer, Instant seal);
+  void send(StreamWriter& writer, Instant seal, Duration age);
+
+  // Then: the row of each record that the batch saves, in the batch's order.
+  std::span<const std::uint32_t> body_order() const { return body_order_; }
 
   // Gives the verdicts, in up to three calls of the listener. `keep` is first shown those of
   // records that it does not save, and returns true if it will tell them itself.
@@ -166,6 +169,7 @@ class Draft {
   Part rejected_;
   Part repeats_;
   std::vector<SensorNote> notes_;
+  std::vector<std::uint32_t> body_order_;
   bool urgent_ = false;
   Arrival arrival_;
   Uptime sent_at_ = never;

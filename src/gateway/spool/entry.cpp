@@ -2,7 +2,9 @@
 
 #include <numeric>
 
+#include "base/check.h"
 #include "base/codec.h"
+#include "wire/batch.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::gateway {
@@ -10,15 +12,6 @@ namespace {
 
 // Several times the largest that is written.
 constexpr std::size_t part_size_max = 16 << 20;
-
-struct StoredBody {
-  Bytes records;
-  std::vector<std::uint64_t> tickets;  // One for each run of rows,
-  std::vector<std::uint32_t> counts;   // which has this many.
-  std::vector<Token> causes;
-  std::vector<std::uint32_t> effects;
-  std::vector<Uptime> arrivals;
-};
 
 // Far enough inside the span of instants that no sum of two, or difference, can overflow.
 template <class Time>
@@ -35,6 +28,36 @@ Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
   }
   offset += size;
   return bytes;
+}
+
+// Notes what the batch does not carry, by the batch's rows.
+void go_by_batch(const SavingBatch& batch, const Records& records, StoredBody& stored) {
+  CHECK(batch.order.size() == records.size(), "a batch saves every record of its table");
+  stored.batch = batch.body;
+  const std::vector<Token> causes = std::exchange(stored.causes, {});
+  const std::vector<std::uint32_t> effects = std::exchange(stored.effects, {});
+  std::vector<bool> is_effect(records.size());
+  for (const std::uint32_t row : effects) is_effect[row] = true;
+  for (std::uint32_t row = 0; row < records.size(); ++row) {
+    const std::uint32_t own = batch.order[row];
+    if ((records.flags[own] & came_before_due) != 0) stored.before_due.push_back(row);
+    if (!is_effect[own]) continue;
+    for (const std::uint32_t& effect : std::ranges::equal_range(effects, own)) {
+      stored.causes.push_back(causes[&effect - effects.data()]);
+      stored.effects.push_back(row);
+    }
+  }
+}
+
+Result<> decode_records_of(const StoredBody& stored, Records& records) {
+  if (stored.batch.empty()) return decode_records(stored.records.span(), records);
+  BatchContent content;
+  TRY(decode_body(stored.batch, content));
+  records = std::move(content.saved);
+  for (const std::uint32_t row : stored.before_due) {
+    if (row < records.size()) records.flags[row] |= came_before_due;
+  }
+  return {};
 }
 
 // An old release marked what seemed early by a clock that may have been anything. All came by the
@@ -55,12 +78,14 @@ void estimate_arrivals(SpoolBody& body, Duration max_skew) {
 
 }  // namespace
 
-void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& out) {
+void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
+                  std::vector<bool>& named, Records& scratch, Bytes& out) {
   StoredBody stored{
       .causes = records.causes(), .effects = records.effects(), .arrivals = records.arrivals()};
   std::vector<std::uint64_t> tickets;
   records.list_tickets(tickets);
-  for (const std::uint64_t ticket : tickets) {
+  for (std::size_t row = 0; row < tickets.size(); ++row) {
+    const std::uint64_t ticket = tickets[batch.body.empty() ? row : batch.order[row]];
     if (stored.tickets.empty() || stored.tickets.back() != ticket) {
       stored.tickets.push_back(ticket);
       stored.counts.push_back(0);
@@ -68,7 +93,19 @@ void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& 
     ++stored.counts.back();
   }
   records.lend(scratch);
-  encode_records(scratch, stored.records);
+  for (const SensorId sensor : scratch.sensor) {
+    if (raw(sensor) >= named.size()) named.resize(raw(sensor) + 1);
+    if (named[raw(sensor)]) continue;
+    named[raw(sensor)] = true;
+    label.sensors.push_back(sensor);
+  }
+  if (batch.body.empty()) {
+    Bytes table;
+    encode_records(scratch, table);
+    stored.records = SharedBytes(std::move(table));
+  } else {
+    go_by_batch(batch, scratch, stored);
+  }
   records.take_back(scratch);
   const Bytes body = serialize(stored);
   label.count = static_cast<std::uint32_t>(records.size());
@@ -89,18 +126,25 @@ Result<SpoolLabel> read_label(File& file, std::uint64_t& offset) {
       TRY(read_exactly(file, offset, load<std::uint32_t>(head.data()), sum)));
 }
 
+Result<StoredEntry> read_stored_entry(File& file, std::uint64_t& offset) {
+  SpoolLabel label = TRY(read_label(file, offset));
+  const SharedBytes bytes(TRY(read_exactly(file, offset, label.body_size, label.body_checksum)));
+  return StoredEntry{std::move(label), TRY(deserialize<StoredBody>(bytes.span(), &bytes))};
+}
+
 Result<SpoolBody> read_entry(File& file, std::uint64_t& offset) {
-  const SpoolLabel label = TRY(read_label(file, offset));
-  const Bytes bytes = TRY(read_exactly(file, offset, label.body_size, label.body_checksum));
-  StoredBody stored = TRY(deserialize<StoredBody>(bytes));
-  SpoolBody body{.causes = std::move(stored.causes),
-                 .effects = std::move(stored.effects),
-                 .arrivals = std::move(stored.arrivals),
+  return TRY(read_stored_entry(file, offset)).decode();
+}
+
+Result<SpoolBody> StoredEntry::decode() const {
+  SpoolBody body{.causes = stored.causes,
+                 .effects = stored.effects,
+                 .arrivals = stored.arrivals,
                  .boot = label.boot,
                  .machine_started = label.machine_started,
                  .unconfirmed_at = label.unconfirmed_at,
                  .is_of_old_release = label.boot == BootId{} && label.machine_started == Instant{}};
-  TRY(decode_records(stored.records, body.records));
+  TRY(decode_records_of(stored, body.records));
   if (body.is_of_old_release) {
     // It had fewer flags of its own, and kept whatever a writer set in their place.
     for (std::uint32_t& flags : body.records.flags) flags &= ~(own_flags & ~came_early);
@@ -115,7 +159,7 @@ Result<SpoolBody> read_entry(File& file, std::uint64_t& offset) {
       body.causes.size() != body.effects.size() || body.arrivals.size() > label.count ||
       !std::ranges::all_of(body.arrivals, is_in_span<Uptime>) ||
       !is_in_span(body.machine_started)) {
-    return fail(ErrorCode::damaged, "the entry before byte {} is malformed", offset);
+    return fail(ErrorCode::damaged, "an entry is malformed");
   }
   for (std::size_t run = 0; run < stored.tickets.size(); ++run) {
     body.tickets.insert(body.tickets.end(), stored.counts[run], stored.tickets[run]);
@@ -178,7 +222,7 @@ void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets,
                 std::span(causes).subspan(first_cause, cause - first_cause),
                 with_tickets ? tickets[row] : 0};
     if (row < arrivals.size()) set_came(offer, arrivals[row]);
-    table.add(offer, flags, {record.stamp.instant}, numbers[records.layout[row]]);
+    table.add(offer, flags, record.stamp, numbers[records.layout[row]]);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/bytes.h"
 #include "gateway/records/parcel.h"
 
 namespace freezeframe::gateway {
@@ -61,11 +62,40 @@ struct SpoolBody {
               const std::function<bool(SensorId)>& only) const;
 };
 
-// Fills in the label's fields for the body. `scratch` is borrowed.
-void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& out);
+// An entry's body as it is stored.
+struct StoredBody {
+  SharedBytes records;                 // A table of them, unless there is a `batch`.
+  std::vector<std::uint64_t> tickets;  // One for each run of rows,
+  std::vector<std::uint32_t> counts;   // which has this many.
+  std::vector<Token> causes;
+  std::vector<std::uint32_t> effects;
+  std::vector<Uptime> arrivals;
+  SharedBytes batch;                      // The body of the batch that saves these records.
+  std::vector<std::uint32_t> before_due;  // Its rows with that flag, which no batch carries.
+};
+
+// It has passed its checksums, and its records are still encoded.
+struct StoredEntry {
+  SpoolLabel label;
+  StoredBody stored;
+
+  Result<SpoolBody> decode() const;
+};
+
+// The body of a batch that saves a table's records, and the table's row for each of its own.
+struct SavingBatch {
+  SharedBytes body;
+  std::span<const std::uint32_t> order;
+};
+
+// Fills in the label's fields for the body. If `batch` has a body, that stands for the records.
+// `named` marks by id the sensors that the file has. `scratch` is borrowed.
+void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
+                  std::vector<bool>& named, Records& scratch, Bytes& out);
 
 // These block, and move `offset` past what they have read.
 Result<SpoolLabel> read_label(File& file, std::uint64_t& offset);
+Result<StoredEntry> read_stored_entry(File& file, std::uint64_t& offset);
 Result<SpoolBody> read_entry(File& file, std::uint64_t& offset);
 
 // Where the first sound label at or after `offset` is, or else `end`. It blocks.

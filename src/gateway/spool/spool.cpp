@@ -11,7 +11,7 @@ struct SpoolRead {
   bool failed = false;
   int tries = 1;
   Uptime begun;
-  std::vector<SpoolBody> bodies;
+  std::vector<StoredEntry> entries;
 };
 
 namespace {
@@ -40,15 +40,15 @@ Result<> read_entries(File& file, std::uint64_t offset, std::uint64_t end, Spool
   Result<> outcome;
   while (offset < end) {
     const std::uint64_t start = offset;
-    Result<SpoolBody> body = read_entry(file, offset);
-    if (body) {
-      read.bodies.push_back(std::move(*body));
+    Result<StoredEntry> entry = read_stored_entry(file, offset);
+    if (entry) {
+      read.entries.push_back(std::move(*entry));
       continue;
     }
     // What a power loss has torn will read no better later, and the seal may be waiting.
-    read.damaged = body.error().code == ErrorCode::damaged;
-    if (!read.damaged) return fail(body.error());
-    if (outcome) outcome = fail(body.error());
+    read.damaged = entry.error().code == ErrorCode::damaged;
+    if (!read.damaged) return fail(entry.error());
+    if (outcome) outcome = fail(entry.error());
     offset = find_entry(file, start + 1, end).value_or(end);
   }
   return outcome;
@@ -69,7 +69,8 @@ bool Spool::puts_off() {
   return enough;
 }
 
-std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunTable& records) {
+std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunTable& records,
+                                        const SavingBatch& batch) {
   const std::uint64_t limit = context_.setup.options.spool_bytes;
   const bool refused_before = std::exchange(refused_, true);
   if (context_.now.steady < retry_at_) {
@@ -100,14 +101,9 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   stored.machine_started = context_.clock_at(Uptime{});
   stored.life = context_.dataset->life;
   stored.heard_after = file->heard_after;
-  for (const RunTable::Run& run : records.runs()) {
-    for (std::uint32_t nth = 0; nth < run.count; ++nth) {
-      const SensorId sensor = records.key(run, nth).sensor;
-      if (file->sensors.insert(sensor).second) stored.sensors.push_back(sensor);
-    }
-  }
   const std::size_t before = file->pending.size();
-  encode_entry(std::move(stored), records, context_.scratch.content.saved, file->pending);
+  encode_entry(std::move(stored), records, batch, file->sensors, context_.scratch.content.saved,
+               file->pending);
   SpoolExtent extent{file, file->size, file->pending.size() - before};
   file->size += extent.size;
   file->newest = context_.now.steady;
@@ -123,7 +119,7 @@ const Spool::FilePtr& Spool::file_for(GroupId group) {
   const std::uint64_t most =
       std::min(file_size_max, context_.setup.options.spool_bytes / files_min);
   if (!file || file->failed || file->size >= most) {
-    if (file) file->sensors = {};
+    if (file) file->sensors = std::vector<bool>();
     file = files_.emplace_back(
         new SpoolFile{.path = fmt::format("{}-{}.spool", next_serial_++, raw(group)),
                       .begun = context_.now.steady,
@@ -370,20 +366,33 @@ void Spool::start_read(Parcel& parcel) {
   });
 }
 
-bool Spool::read(Parcel& parcel) {
+bool Spool::fetch(Parcel& parcel) {
   CHECK(!parcel.records && parcel.extent, "a parcel is in memory or in the spool");
-  if (!context_.clock_confirmed) return false;  // It may have arrivals to carry over.
   const bool failed = parcel.read && parcel.read->failed && parcel.read->tries < read_tries_max;
   if (failed && context_.now.steady < parcel.read->begun + Spool::review_every) return false;
   if (!parcel.read || failed) start_read(parcel);
-  if (!parcel.read->done) return false;
-  for (const FilePtr& file : files_) {
-    if (parcel.read->failed && file == parcel.extent->file) file->end = SpoolFile::End::stays;
-  }
+  return parcel.read->done;
+}
+
+std::optional<SharedBytes> Spool::batch_of(const Parcel& parcel) {
+  const std::vector<StoredEntry>& entries = parcel.read->entries;
+  return entries.empty() ? std::nullopt : std::optional(entries.front().stored.batch);
+}
+
+bool Spool::read(Parcel& parcel) {
+  // It may have arrivals to date.
+  if (!context_.clock_confirmed || !fetch(parcel)) return false;
   parcel.records = context_.new_table();
   const bool of_this_run = parcel.extent->file->begun != long_ago;
   std::size_t lost = parcel.count;
-  for (SpoolBody& body : parcel.read->bodies) {
+  for (const StoredEntry& entry : parcel.read->entries) {
+    Result<SpoolBody> decoded = entry.decode();
+    if (!decoded) {
+      parcel.read->failed = true;
+      on_trouble(decoded.error());
+      continue;
+    }
+    SpoolBody& body = *decoded;
     if (!of_this_run) {
       body.date_arrivals({boot_,
                           {context_.clock_at(started_at_), started_at_},
@@ -393,6 +402,9 @@ bool Spool::read(Parcel& parcel) {
     }
     body.add_to(*parcel.records, context_.layouts, of_this_run, parcel.has);
     lost -= std::min(lost, body.records.size());
+  }
+  for (const FilePtr& file : files_) {
+    if (parcel.read->failed && file == parcel.extent->file) file->end = SpoolFile::End::stays;
   }
   parcel.read.reset();
   parcel.count = parcel.records->size();

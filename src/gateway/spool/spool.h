@@ -7,12 +7,11 @@
 // that.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
 #include "gateway/context.h"
-#include "gateway/records/parcel.h"
+#include "gateway/spool/entry.h"
 #include "gateway/spool/lost_span.h"
 #include "gateway/spool/marker.h"
 #include "gateway/spool/safety.h"
@@ -39,7 +38,7 @@ struct SpoolFile {
   Uptime heard_at;           // The same, in case the clock is moved.
   End end = End::removed;
   Bytes pending;
-  boost::unordered_flat_set<SensorId> sensors;  // That its entries have named.
+  std::vector<bool> sensors;  // By id: those that its entries have named.
 };
 
 inline bool is_written(const SpoolExtent& extent) {
@@ -98,10 +97,18 @@ class Spool {
   bool puts_off();
   bool has_put_off() const { return put_off_; }
 
-  // Nothing if the spool is full or failing. `label` is the parcel of these records.
-  std::optional<SpoolExtent> write(GroupId group, const Parcel& label, RunTable& records);
+  // Nothing if the spool is full or failing. `label` is the parcel of these records. If they are
+  // what a batch saves, its body stands for them.
+  std::optional<SpoolExtent> write(GroupId group, const Parcel& label, RunTable& records,
+                                   const SavingBatch& batch = {});
 
-  // Starts to bring back a parcel's records. True once it has them, less any that are damaged.
+  // Starts to bring back a parcel's bytes. True once that has ended.
+  bool fetch(Parcel& parcel);
+
+  // Then, for a parcel of one write: the `batch` that it was given. Nothing if it is unreadable.
+  static std::optional<SharedBytes> batch_of(const Parcel& parcel);
+
+  // Fetches a parcel's records. True once it has them, less any that are damaged.
   bool read(Parcel& parcel);
 
   // Ends a review of all that had arrived by then: starts its writes, and removes the files that

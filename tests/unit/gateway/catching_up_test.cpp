@@ -287,8 +287,8 @@ TEST(CatchingUpInFullBatches, TheFrontierKeepsUpWithWhatIsSaved) {
   EXPECT_LT(unsealed_most, 300ms);
 }
 
-// One group, whose disks stall for three seconds. Its sensors are not rising, so the seal goes only
-// by how far the backlog has been read.
+// One group, whose disks stall for three seconds before its gateway can judge any record.
+// Its sensors are not rising, so the seal goes only by how far the backlog has been read.
 class CatchingUpFromASpool : public testing::Test {
  protected:
   static constexpr std::size_t sensors_count = 300;
@@ -296,13 +296,16 @@ class CatchingUpFromASpool : public testing::Test {
   CatchingUpFromASpool() {
     rig.spool = &spool;
     for (std::size_t each = 0; each < sensors_count; ++each) sensors.push_back(rig.add_sensor(0));
-    gateway = &rig.add_gateway(sensors);
+    rig.loses = [](const KeyMessage& each) { return std::holds_alternative<Tails>(each); };
+    gateway = &rig.add_gateway(sensors, {.slot = "north"}, false);
+    rig.run_for(20ms);
     stall(true);
     send_for(3000);
   }
 
   void stall(bool stalled) {
     for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).stalled = stalled;
+    if (!stalled) rig.loses = {};
   }
 
   void send_for(int rounds) {
@@ -317,7 +320,6 @@ class CatchingUpFromASpool : public testing::Test {
     gateway->per_poll = 0;
     send_for(rounds);
     stall(false);
-    rig.run_for(1ms);
     gateway->per_poll = per_poll;
   }
 

@@ -132,7 +132,8 @@ class SpoolOfAnUnconfirmedRun : public testing::Test {
         Layouts layouts;
         RunTable table(layouts);
         body.add_to(table, layouts, true, {});
-        encode_entry(label, table, body.records, rewritten);
+        std::vector<bool> named;
+        encode_entry(label, table, {}, named, body.records, rewritten);
       }
       spool.put(name, rewritten);
     }
