@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "history/planes.h"
+#include "history/run.h"
 #include "readings.h"
 #include "real_files.h"
 #include "wire/records_encoding.h"
@@ -93,10 +94,8 @@ Duration time_range(LoneReplica& replica, const Readings& readings, const RangeQ
   return time;
 }
 
-Duration time_summary(LoneReplica& replica, const Readings& readings, const SummaryQuery& query) {
-  QueryAnswer answer;
-  const Duration time = timed([&] { answer = replica.ask(query); });
-  const SensorSummary& summary = std::get<SummaryAnswer>(answer.body).sensors.at(0);
+void check_summary(const Readings& readings, const SummaryQuery& query,
+                   const SensorSummary& summary) {
   const std::uint32_t sensor = raw(summary.sensor);
   CHECK(summary.windows.size() == query.points, "a window is missing");
   for (std::uint32_t window = 0; window < query.points; ++window) {
@@ -107,6 +106,20 @@ Duration time_summary(LoneReplica& replica, const Readings& readings, const Summ
     const Aggregate& cell = summary.cells[window * Readings::channels];
     CHECK(cell.count == last + 1 - first && cell.mean() == sum / cell.count, "a wrong summary");
   }
+}
+
+Duration time_summary(LoneReplica& replica, const Readings& readings, SummaryQuery query) {
+  Duration time{};
+  std::size_t missing = query.sensors ? query.sensors->size() : readings.sensors();
+  for (bool more = true; more; more = query.after.has_value()) {
+    QueryAnswer answer;
+    time += timed([&] { answer = replica.ask(query); });
+    const auto& page = std::get<SummaryAnswer>(answer.body);
+    for (const SensorSummary& summary : page.sensors) check_summary(readings, query, summary);
+    missing -= page.sensors.size();
+    query.after = page.next;
+  }
+  CHECK(missing == 0, "a sensor is missing");
   return time;
 }
 
@@ -191,14 +204,15 @@ void squeeze(const Options& options) {
     const Batch batch = readings.batch(number, options.period_ms);
     CHECK(decode_batch(batch, content), "no batch");
     const Records& records = content.saved;
-    std::vector<std::uint32_t> rows(records.size());
-    std::iota(rows.begin(), rows.end(), 0);
+    storage::RunColumns run{.layout = records.layouts.data(), .count = records.size()};
+    run.set_values(records.values.data());
     Bytes packed;
     Bytes values;
-    packing.push_back(timed([&] { packed = storage::compress_values(records, rows); }));
-    expanding.push_back(timed(
-        [&] { values = must(storage::expand_values(packed, records.layouts[0], rows.size())); }));
-    CHECK(values == records.values, "the values changed");
+    packing.push_back(
+        timed([&] { packed = storage::compress_values(run.values, *run.layout, run.count); }));
+    expanding.push_back(
+        timed([&] { values = must(storage::expand_values(packed, *run.layout, run.count)); }));
+    CHECK(values == run.values, "the values changed");
     plain_bytes += static_cast<double>(batch.body.size());
     packed_bytes += static_cast<double>(batch.body.size() - values.size() + packed.size());
   }
@@ -232,7 +246,7 @@ void time_reads(LoneReplica& replica, const Readings& readings, const Options& o
   measure("picture", cold ? 200 : 2000,
           [&] { return time_picture(replica, readings, any_instant()); });
   measure("digest", 100, [&] { return time_digest(replica, readings, any_instant()); });
-  measure("all sensors over 1 s", 5, [&] {
+  measure("all sensors over 1 s", 30, [&] {
     const Instant from = std::min(any_instant(), end - 1s);
     return time_range(replica, readings, {from, from + 1s, {}, {}, options.page});
   });
@@ -242,6 +256,9 @@ void time_reads(LoneReplica& replica, const Readings& readings, const Options& o
   measure("events of all sensors", 5, [&] { return time_events(replica, readings, end); });
   measure("summary of all", 5, [&] {
     return time_summary(replica, readings, {Readings::start, end, 1000, any_sensor()});
+  });
+  measure("every sensor's summary", 5, [&] {
+    return time_summary(replica, readings, {Readings::start, end, 100});
   });
   measure("summary of any span", 50, [&] {
     // From a second to all, with each order of magnitude as likely.

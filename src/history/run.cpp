@@ -11,75 +11,136 @@ namespace {
 // zstd gains little on fewer, and the short runs of a crowded group must stay cheap to write.
 constexpr std::size_t planes_records_min = 128;
 
+constexpr std::size_t planes_tried_every = 16;
+
+// Copies `count` values of one field, which lie so many bytes apart on either side.
+void copy_field(const Field& field, std::size_t count, const std::uint8_t* from,
+                std::size_t from_stride, std::uint8_t* to, std::size_t to_stride) {
+  if (from_stride == field.size && to_stride == field.size) {
+    std::copy_n(from, count * field.size, to);
+    return;
+  }
+  for (std::size_t i = 0; is_bytes(field.type) && i < count; ++i) {
+    std::copy_n(from + i * from_stride, field.size, to + i * to_stride);
+  }
+  with_bits_of(field, [=]<class Bits>(Bits) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < count; ++i) {
+      store(to + i * to_stride, load<Bits>(from + i * from_stride));
+    }
+  });
+}
+
 template <class Time>
 std::uint64_t ticks(Time time) {
   return time.time_since_epoch().count();
 }
 
-template <class Time>
-Time time_of(std::uint64_t ticks) {
-  return Time{Duration{static_cast<std::int64_t>(ticks)}};
+template <class T>
+T entry_as(std::uint64_t entry) {
+  if constexpr (std::is_integral_v<T>) {
+    return static_cast<T>(entry);
+  } else {
+    return T{Duration{static_cast<std::int64_t>(entry)}};
+  }
 }
 
-template <class T, class Make>
-void extend(std::vector<T>& column, std::size_t first, std::size_t last, Make make) {
-  column.resize(column.size() + last - first);
-  T* __restrict to = column.data() + column.size() - (last - first);
-  for (std::size_t i = first; i < last; ++i) *to++ = static_cast<T>(make(i));
+template <class T>
+void extend(std::vector<T>& into, const Column& column, std::size_t first, std::size_t last) {
+  into.resize(into.size() + last - first);
+  const std::span<T> added = std::span(into).last(last - first);
+  if (!column.is_line()) {
+    std::ranges::transform(std::span(column.entries).subspan(first, added.size()), added.begin(),
+                           entry_as<T>);
+  } else if (std::uint64_t entry = column[first], step = column.step; entry != 0 || step != 0) {
+    for (T& each : added) each = entry_as<T>(std::exchange(entry, entry + step));
+  }
+}
+
+// Reads as far as the stamps.
+codec::Reader start(const SensorRun& run, RunColumns& into) {
+  into.sensor = run.sensor;
+  into.count = run.count;
+  into.carried = run.carried;
+  codec::Reader in(run.columns);
+  get_packed(in, run.count, into.stamps);
+  return in;
+}
+
+void get_after_stamps(codec::Reader& in, RunColumns& into) {
+  for (const auto column : std::span(RunColumns::plain_columns).subspan(1))
+    get_packed(in, into.count, into.*column);
 }
 
 tl::unexpected<Error> malformed() { return fail(ErrorCode::damaged, "a run is malformed"); }
 
 }  // namespace
 
-template <class ValueAt>
-void RunCodec::put_column(std::span<const std::uint32_t> rows, ValueAt value_at) {
-  column_.resize(rows.size());
-  std::ranges::transform(rows, column_.begin(), value_at);
-  put_packed(columns_, column_);
-}
-
-// Returns whether it chose planes.
-bool RunCodec::put_values(const Records& records, std::span<const std::uint32_t> rows) {
-  const std::size_t start = columns_.size();
-  const std::uint8_t* values = records.values.data();
-  for (const Field& field : records.layouts[records.layout[rows[0]]]) {
-    if (is_bytes(field.type)) {
-      for (const std::uint32_t row : rows) {
-        const std::uint8_t* blob = values + records.offset[row];
-        columns_.insert(columns_.end(), blob, blob + field.size);
-      }
-    }
-    with_bits_of(field, [&]<class Bits>(Bits) {
-      put_column(rows, [&](std::uint32_t row) { return load<Bits>(values + records.offset[row]); });
-    });
-    values += field.size;
+std::size_t RunColumns::count_through(Instant instant) const {
+  if (stamp(count - 1) <= instant) return count;
+  if (stamp(0) > instant) return 0;
+  std::size_t last = 0;
+  for (std::size_t left = count - 1; left > 1; left -= left / 2) {
+    last += stamp(last + left / 2) <= instant ? left / 2 : 0;
   }
-  if (rows.size() < planes_records_min) return false;
-  const Bytes planes = compress_values(records, rows);
-  // They are slower to read, so they must win by more than a little.
-  if (planes.size() * 20 >= (columns_.size() - start) * 19) return false;
-  columns_.resize(start);
-  put_varint(columns_, planes.size());
-  columns_.insert(columns_.end(), planes.begin(), planes.end());
-  return true;
+  return last + 1;
 }
 
-void RunCodec::put(Bytes& out, const Records& records, std::span<const std::uint32_t> rows,
-                   std::uint32_t layout, bool carried) {
-  columns_.clear();
-  put_column(rows, [&](auto row) { return ticks(records.stamp[row]); });
-  put_column(rows, [&](auto row) { return ticks(records.time[row]) - ticks(records.stamp[row]); });
-  put_column(rows, [&](auto row) { return records.logical[row]; });
-  put_column(rows, [&](auto row) { return records.session[row]; });
-  put_column(rows, [&](auto row) { return records.seq[row]; });
-  put_column(rows, [&](auto row) { return records.flags[row]; });
-  const bool in_planes = put_values(records, rows);
-  put_varint(out, raw(records.sensor[rows[0]]));
-  put_varint(out, layout);
-  put_varint(out, rows.size() * 4 + (in_planes ? 2 : 0) + (carried ? 1 : 0));
-  put_varint(out, columns_.size());
-  out.insert(out.end(), columns_.begin(), columns_.end());
+void RunColumns::set_values(const std::uint8_t* records) {
+  const std::size_t size = size_of(*layout);
+  values.resize(count * size);
+  std::size_t at = 0;
+  for (const Field& field : *layout) {
+    copy_field(field, count, records + at, size, values.data() + at * count, field.size);
+    at += field.size;
+  }
+}
+
+bool PlanesTrial::is_due(std::size_t count, std::size_t packed_size) {
+  if (count < planes_records_min) return false;
+  const std::size_t bits = 8 * packed_size / count;
+  const bool is_alike = 8 * bits >= 7 * packed_bits_ && 7 * bits <= 8 * packed_bits_;
+  if (runs_to_skip_ == 0 || !is_alike) return true;
+  --runs_to_skip_;
+  return false;
+}
+
+void PlanesTrial::note(std::size_t count, std::size_t packed_size, std::size_t planes_size) {
+  packed_bits_ = 8 * packed_size / count;
+  runs_to_skip_ = planes_size > packed_size ? planes_tried_every - 1 : 0;
+}
+
+void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial) {
+  const std::size_t count = run.count;
+  const std::size_t room =
+      run.values.size() +
+      (RunColumns::plain_columns.size() + run.layout->size()) * packing_room(count);
+  if (columns_.size() < room) columns_.resize(room);
+  std::uint8_t* end = columns_.data();
+  for (const auto column : RunColumns::plain_columns) end = packer_.put(end, run.*column, count);
+
+  std::uint8_t* const values_start = end;
+  const std::uint8_t* values = run.values.data();
+  for (const Field& field : *run.layout) {
+    end = is_bytes(field.type) ? std::copy_n(values, count * field.size, end)
+                               : packer_.put(end, field, values, count);
+    values += count * field.size;
+  }
+  bool in_planes = false;
+  if (const std::size_t packed_size = end - values_start; trial.is_due(count, packed_size)) {
+    const Bytes planes = compress_values(run.values, *run.layout, count);
+    trial.note(count, packed_size, planes.size());
+    // They are slower to read, so they must win by more than a little.
+    in_planes = planes.size() * 20 < packed_size * 19;
+    if (in_planes) end = std::ranges::copy(planes, put_varint(values_start, planes.size())).out;
+  }
+
+  std::array<std::uint8_t, 4 * varint_size_max> head{};
+  std::uint8_t* head_end = put_varint(put_varint(head.data(), raw(run.sensor)), layout);
+  head_end = put_varint(head_end, count * 4 + (in_planes ? 2 : 0) + (run.carried ? 1 : 0));
+  head_end = put_varint(head_end, end - columns_.data());
+  out.insert(out.end(), head.data(), head_end);
+  out.insert(out.end(), columns_.data(), end);
 }
 
 Result<SensorRun> RunCodec::next(codec::Reader& tile) {
@@ -96,80 +157,96 @@ Result<SensorRun> RunCodec::next(codec::Reader& tile) {
 }
 
 Result<> RunCodec::get_range(const SensorRun& run, Instant after, Instant through, Records& into) {
-  codec::Reader in(run.columns);
-  get_stamps(run, in);
-  const std::size_t first = std::max<std::size_t>(count_through(after), run.carried ? 1 : 0);
-  return get_rows(run, in, first, count_through(through), into);
+  codec::Reader in = start(run, run_);
+  const std::size_t first = std::max(run_.count_through(after), run_.first_own());
+  return get_rows(run, in, first, run_.count_through(through), into);
 }
 
 Result<> RunCodec::get_latest(const SensorRun& run, Instant at, Records& into) {
-  codec::Reader in(run.columns);
-  get_stamps(run, in);
-  const std::size_t last = count_through(at);
+  codec::Reader in = start(run, run_);
+  const std::size_t last = run_.count_through(at);
   return get_rows(run, in, last == 0 ? 0 : last - 1, last, into);
 }
 
-void RunCodec::get_stamps(const SensorRun& run, codec::Reader& in) {
-  stamps_.resize(run.count);
-  get_packed(in, run.count, stamps_);
+// Calls `take(field, values, stride)` with rows [first, last) of each field in turn.
+template <class Take>
+Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec::Reader& in,
+                              std::size_t first, std::size_t last, Take take) {
+  if (run.in_planes) {
+    const Bytes all = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
+    const std::uint8_t* column = all.data();
+    for (const Field& field : layout) {
+      take(field, column + first * field.size, field.size);
+      column += std::size_t{run.count} * field.size;
+    }
+    return {};
+  }
+  const auto get_number = [&](const Field& field, auto& words) {
+    if (words.size() < last) words.resize(last);
+    get_packed(in, run.count, std::span(words).first(last), first);
+    take(field, reinterpret_cast<const std::uint8_t*>(&words[first]), sizeof words[0]);
+  };
+  for (const Field& field : layout) {
+    if (is_bytes(field.type)) {
+      const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
+      if (in.ok()) take(field, blobs.data() + first * field.size, field.size);
+    } else if (field.size <= sizeof narrow_[0]) {
+      get_number(field, narrow_);
+    } else {
+      get_number(field, wide_);
+    }
+    if (!in.ok()) return malformed();
+  }
+  if (!in.ok() || !in.at_end()) return malformed();
+  return {};
 }
 
-std::size_t RunCodec::count_through(Instant instant) const {
-  return std::ranges::upper_bound(stamps_, instant, {}, time_of<Instant>) - stamps_.begin();
+Result<> RunCodec::get_columns(const SensorRun& run, std::span<const Layout> layouts,
+                               RunColumns& into) {
+  if (run.layout >= layouts.size()) return malformed();
+  codec::Reader in = start(run, into);
+  get_after_stamps(in, into);
+  into.layout = &layouts[run.layout];
+  std::size_t end = 0;
+  const auto take = [&](const Field& field, const std::uint8_t* from, std::size_t stride) {
+    const std::size_t at = std::exchange(end, end + into.count * field.size);
+    if (into.values.size() < end) into.values.resize(end);
+    copy_field(field, into.count, from, stride, into.values.data() + at, field.size);
+  };
+  TRY(get_fields(run, *into.layout, in, 0, run.count, take));
+  into.values.resize(end);
+  return {};
 }
 
 Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t first,
                             std::size_t last, Records& into) {
   if (!in.ok() || run.layout >= into.layouts.size()) return malformed();
   if (first >= last) return {};
-  column_.resize(last);
-  const auto get_plain = [&](auto& column) {
-    get_packed(in, run.count, column_);
-    extend(column, first, last, [&](std::size_t i) { return column_[i]; });
-  };
-  extend(into.sensor, first, last, [&](std::size_t) { return run.sensor; });
-  extend(into.stamp, first, last, [&](std::size_t i) { return time_of<Instant>(stamps_[i]); });
-  get_packed(in, run.count, column_);
-  extend(into.time, first, last,
-         [&](std::size_t i) { return time_of<SensorTime>(stamps_[i] + column_[i]); });
-  get_plain(into.logical);
-  get_plain(into.session);
-  get_plain(into.seq);
-  get_plain(into.flags);
+  get_after_stamps(in, run_);
+  const std::size_t row = into.size();
+  const std::size_t count = last - first;
+  into.sensor.resize(row + count, run.sensor);
+  extend(into.stamp, run_.stamps, first, last);
+  extend(into.time, run_.leads, first, last);
+  for (std::size_t i = row; i < row + count; ++i) {
+    into.time[i] = entry_as<SensorTime>(ticks(into.time[i]) + ticks(into.stamp[i]));
+  }
+  extend(into.logical, run_.logicals, first, last);
+  extend(into.session, run_.sessions, first, last);
+  extend(into.seq, run_.seqs, first, last);
+  extend(into.flags, run_.flags, first, last);
 
   const Layout& layout = into.layouts[run.layout];
   const std::size_t size = size_of(layout);
-  const std::size_t start = into.values.size();
-  extend(into.layout, first, last, [&](std::size_t) { return run.layout; });
-  extend(into.offset, first, last, [&](std::size_t i) { return start + (i - first) * size; });
-  into.values.resize(start + (last - first) * size);
-  return get_values(run, layout, in, first, last, into.values.data() + start);
-}
-
-Result<> RunCodec::get_values(const SensorRun& run, const Layout& layout, codec::Reader& in,
-                              std::size_t first, std::size_t last, std::uint8_t* values) {
-  const std::size_t size = size_of(layout);
-  if (run.in_planes) {
-    const Bytes all = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
-    std::copy_n(all.data() + first * size, (last - first) * size, values);
-    return {};
-  }
-  for (const Field& field : layout) {
-    if (is_bytes(field.type)) {
-      const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
-      for (std::size_t i = first; i < last && in.ok(); ++i) {
-        std::ranges::copy(blobs.subspan(i * field.size, field.size), values + (i - first) * size);
-      }
-    }
-    with_bits_of(field, [&, from = column_.data()]<class Bits>(Bits) {
-      get_packed(in, run.count, column_);
-      std::uint8_t* __restrict to = values;
-      for (std::size_t i = first; i < last; ++i, to += size) store(to, static_cast<Bits>(from[i]));
-    });
-    values += field.size;
-  }
-  if (!in.ok() || !in.at_end()) return malformed();
-  return {};
+  std::size_t at = into.values.size();
+  into.layout.resize(row + count, run.layout);
+  extend(into.offset, {at, size}, 0, count);
+  into.values.resize(at + count * size);
+  const auto take = [&](const Field& field, const std::uint8_t* from, std::size_t stride) {
+    copy_field(field, count, from, stride, into.values.data() + at, size);
+    at += field.size;
+  };
+  return get_fields(run, layout, in, first, last, take);
 }
 
 }  // namespace freezeframe::storage

@@ -288,7 +288,10 @@ TEST_F(Damage, IsRepairedSoonAfterABusyPeerSendsTheFile) {
 
 TEST_F(Damage, ThatAPeersBaseSharesStaysNamed) {
   fill(100);
-  const std::string path = tree_of(rig).begin()->first;
+  // An index would simply be made again.
+  std::map<std::string, FileRef> blocks = refs_by_path();
+  std::erase_if(blocks, [](const auto& file) { return file.second.level > 0; });
+  const std::string path = blocks.begin()->first;
   flip(path, 0);
   ASSERT_TRUE(peer.disk.remove(path));
   rig.run_with({&peer}, 10s);
@@ -325,12 +328,16 @@ TEST_F(Damage, NoBaseIsOfferedInTheRestBetweenTwoPins) {
   EXPECT_TRUE(is_offered());
 }
 
-// The parameter is how far apart the damaged bytes of a file are.
-class SpreadDamage : public Damage, public testing::WithParamInterface<std::size_t> {};
+struct Spread {
+  std::size_t apart = 0;  // The damaged bytes of a file.
+  bool in_tables = false;
+};
+class SpreadDamage : public Damage, public testing::WithParamInterface<Spread> {};
 constexpr std::size_t one_byte_only = 1 << 30;
-INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage, testing::Values(500, one_byte_only));
+INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage, testing::Values(Spread{500, true}, Spread{one_byte_only, true}, Spread{500}));
 
 TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
+  traffic.in_tables = GetParam().in_tables;
   fill(100);
   rig->save_vote({1});
   rig.run();
@@ -346,9 +353,9 @@ TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
     hurt.stop();
     for (const auto& [other, same] : files) hurt.disk.put(other, same);
     Bytes flipped = bytes;
-    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam()) flipped[offset] ^= 1;
+    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam().apart) flipped[offset] ^= 1;
     hurt.disk.put(path, flipped);
-    if (path == "group/base" && GetParam() != one_byte_only)
+    if (path == "group/base" && GetParam().apart != one_byte_only)
       hurt.disk.put("group/base.twin", flipped);
     hurt.restart();
     hurt.configure(traffic.config);
@@ -356,7 +363,7 @@ TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
       return std::tuple(of->vote(), of->base(), of->held(StreamId{1}), of->held(StreamId{2}));
     };
     EXPECT_TRUE(hurt->damaged() || state(hurt) == state(rig)) << path;
-    if (path.starts_with("group/base") && GetParam() == one_byte_only) {
+    if (path.starts_with("group/base") && GetParam().apart == one_byte_only) {
       EXPECT_TRUE(!hurt->damaged() && state(hurt) == state(rig)) << path;
     }
     losses += state(hurt) == state(rig) ? 0 : 1;
@@ -406,6 +413,7 @@ TEST_F(Damage, TheLastBatchOfAnIdleArchiveIsNoTornWrite) {
 }
 
 TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
+  traffic.in_tables = true;
   fill(100);
   // A base has only gained fields at its end, so the sum starts from that of the first release.
   Bytes first_base = serialize(Base());
@@ -422,7 +430,7 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   store(first_base.data(), static_cast<std::uint32_t>(first_base.size() - sizeof(std::uint32_t)));
   std::uint64_t sum = checksum(wrap(first_base));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 14963117853901156987U);
+  EXPECT_EQ(sum, 1245185658096123701U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
 }
