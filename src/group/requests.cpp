@@ -217,7 +217,7 @@ Config Requests::with_stand_ins(Config config, const Voters& present) const {
   if (stand_ins_.empty() || config.is_majority(up)) return config;
   config.next_roster.clear();
   config.joint = false;
-  ++config.replacements;
+  config.replacements += stand_ins_.size();
   for (const Amend::Replace& each : stand_ins_) {
     if (!contains(up, each.leaving) && !contains(config.roster, each.joining))
       std::ranges::replace(config.roster, each.leaving, each.joining);
