@@ -4,6 +4,8 @@
 #include <map>
 
 #include "base/few.h"
+#include "group/distance.h"
+#include "group/farewells.h"
 #include "group/group_clock.h"
 #include "group/quorum.h"
 #include "group/silence.h"
@@ -63,11 +65,16 @@ class PeerTable {
   // S4. A peer that is in every roster, so that no term can verify this node again without it.
   std::optional<Name> keeper_of_farewell(Now now) const;
 
+  // S5. Its witnesses are shown it in each Hello, until this replica is trusted.
+  void show(CrashNote note) { crash_note_ = std::move(note); }
+
   // I4. Not if its history may be of a branch that was abandoned.
   bool may_copy_from(NodeId node) const;
 
   // D9. Whether a peer really sent this row, which a writer has passed on.
   bool is_genuine(const Row& row) const;
+
+  Duration round_trip(Now now);  // As in a Distance. Call it on each turn.
 
   Uptime heard_at(NodeId node) const;
   Uptime last_heard_a_peer() const;
@@ -102,7 +109,9 @@ class PeerTable {
   const Silence& silence_;
   const GroupClock& clock_;
   FewByKey<NodeId, Entry, 2> entries_;
+  Distance distance_{state_};
   Nodes rumoured_;
+  CrashNote crash_note_;
   Uptime greeted_at_ = long_ago;
   std::map<Peer, Uptime> lags_until_;
   Uptime client_heard_at_ = long_ago;

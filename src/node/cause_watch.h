@@ -5,16 +5,15 @@
 #include <map>
 #include <set>
 
-#include "node/service.h"
-#include "wire/key_messages.h"
+#include "node/cause_reports.h"
 
 namespace freezeframe {
 
 class CauseWatch {
  public:
-  explicit CauseWatch(const ServiceContext& context) : context_(context) {}
+  explicit CauseWatch(const ServiceContext& context) : context_(context), reports_(context) {}
 
-  void pass_on(Peer from, const AskWriter& ask);
+  void pass_on(Peer from, const AskWriter& ask, Now now);
   void pass_back(WriterNews news);
 
   void await(Peer from, const AwaitCauses& request, Now now);
@@ -39,11 +38,10 @@ class CauseWatch {
   void read_tails();
   void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
   void search(std::vector<Key> keys, Instant since);
-  void send(std::map<Peer, CauseNews> news);
-  void announce_expired(const std::vector<Key>& keys);
-  void announce(const Records& saved, const Records& rejected, const std::vector<Verdict>& reasons);
+  void announce(const std::vector<CauseNews::Delivered>& found);
 
   ServiceContext context_;
+  CauseReports reports_;
   std::map<Key, Awaited> awaited_;
   std::vector<Key> fresh_;  // Nothing has been searched for them.
   std::vector<Key> due_;    // Their whole past is to be searched.
@@ -53,7 +51,6 @@ class CauseWatch {
   // and a queue of them would starve the very work that clears it.
   bool reading_tails_ = false;
   bool searching_the_past_ = false;
-  BatchContent decoded_;
   Uptime sweep_at_ = long_ago;
   Instant frontier_wanted_;
   Instant seal_wanted_;

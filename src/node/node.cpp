@@ -29,9 +29,9 @@ std::string warning_of(const std::vector<std::string>& former_folders) {
 
 Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk, Workers& workers,
                                          std::uint64_t seed, RowKey row_key, Now now,
-                                         const HistoryShape& shape) {
+                                         const HistoryShape& shape, BootMemory* memory) {
   auto node = std::make_unique<Node>(
-      Host{id, network, disk, workers, shape, std::mt19937_64(seed), row_key});
+      Host{id, network, disk, workers, shape, std::mt19937_64(seed), row_key, memory});
   const std::vector<std::string> folders = TRY(disk.list(""));
   for (std::string name : folders) {
     if (name.ends_with(dropped_suffix)) name.resize(name.size() - dropped_suffix.size());
@@ -42,7 +42,7 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
   return node;
 }
 
-Node::Node(Host host) : host_(host) {}
+Node::Node(Host host) : host_(std::move(host)) {}
 Node::~Node() = default;
 
 void Node::host(GroupId group, bool dropped, Now now) {
@@ -84,6 +84,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
       facts_.stands_aside = false;
     placed_ = std::move(*ask->placed);
     crowded_ = std::move(ask->crowded);
+    survival_ = ask->survival;
     placement_due_ = long_ago;
     return;
   }
@@ -154,9 +155,7 @@ void Node::on_disconnect(Peer peer, Now now) {
 
 void Node::take_leave(Now now) {
   schedule_.notify_active();
-  for (const auto& [id, group] : schedule_.active()) {
-    if (protocol::Replica* replica = group->replica()) replica->take_leave(now);
-  }
+  for (const auto& [id, group] : schedule_.active()) group->take_leave(now);
 }
 
 Uptime Node::on_turn(Now now) { return schedule_.on_turn(now); }

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/host.h"
+#include "node/boot_memory.h"
 #include "node/schedule.h"
 #include "query/history.h"
 #include "wire/message.h"
@@ -22,13 +23,16 @@ class Node final : public Machine {
     HistoryShape shape;
     std::mt19937_64 random;
     RowKey row_key;
+    BootMemory* memory = nullptr;  // Without it, every crash counts as a reboot.
+    std::string site;
   };
 
   // Opens the groups on the disk, which blocks. `seed` must differ at each start. Clients can work
   // it out, so `row_key` must not follow from it.
   static Result<std::unique_ptr<Node>> open(NodeId id, Network& network, Disk& disk,
                                             Workers& workers, std::uint64_t seed, RowKey row_key,
-                                            Now now, const HistoryShape& shape = {});
+                                            Now now, const HistoryShape& shape = {},
+                                            BootMemory* memory = nullptr);
   explicit Node(Host host);
   ~Node() override;
 
@@ -54,10 +58,12 @@ class Node final : public Machine {
   void set_former_folders(std::vector<std::string> names) { former_folders_ = std::move(names); }
 
   void set_host(std::string host) { facts_.host = std::move(host); }
+  void set_site(std::string site) { host_.site = std::move(site); }
   void set_free_bytes(std::uint64_t bytes) { facts_.free_bytes = bytes; }
 
   // Of the whole cluster, as the directory last told this node.
   const std::vector<CrowdedGroups>& crowded_groups() const { return crowded_; }
+  const std::optional<Survival>& survival() const { return survival_; }
 
   // Null if the group is not hosted here.
   HostedGroup* find(GroupId group);
@@ -75,6 +81,7 @@ class Node final : public Machine {
   std::vector<AskStatus::Placed> placed_;
   Uptime placement_due_ = long_ago;
   std::vector<CrowdedGroups> crowded_;
+  std::optional<Survival> survival_;
   NodeFacts facts_;
   bool was_emptied_ = false;  // The directory last said that it should have no replica.
   std::vector<std::string> warnings_;

@@ -18,12 +18,6 @@ using Comparison = Threshold::Comparison;
 constexpr int look_growth = 16;
 constexpr std::size_t events_at_once = 1 << 12;
 
-// A float32 that prints as 59.9 is not above 59.9.
-double limit_for(ChannelType type, double limit) {
-  const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
-  return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
-}
-
 double rest_for(ChannelType type, const Condition& condition) {
   const bool matters = type == ChannelType::int64 && may_be_rounded(condition.limit);
   return matters ? static_cast<double>(condition.fine_limit - condition.limit) : 0;
@@ -51,6 +45,11 @@ bool has_expired(const Result<T>& result) {
 }
 
 }  // namespace
+
+double limit_for(ChannelType type, double limit) {
+  const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
+  return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
+}
 
 Result<Condition> parse_condition(const std::string& text) {
   const auto refuse = [&](std::string_view why) {
@@ -143,12 +142,22 @@ EventFinder::Watch EventFinder::watch_for(const Schema& schema,
     const Channel& channel = schema.channels[place];
     const ChannelType type = channel.field.type;
     if (is_bytes(type) || !is_wanted(channel, channels)) continue;
+    // A condition that is just a stored channel's name has a namesake of that, which comes later.
+    const auto is_its_own = [&](const Condition& each) {
+      return each.is_expression && each.channel == channel.name;
+    };
+    const bool is_for_a_condition = std::ranges::any_of(conditions_, is_its_own) &&
+                                    std::ranges::count(std::span(schema.channels).subspan(place),
+                                                       channel.name, &Channel::name) == 1;
     if (conditions_.empty() && type == ChannelType::boolean) {
       watch.thresholds.push_back({place, offset});
     }
     for (std::size_t i = 0; i < conditions_.size(); ++i) {
       const Condition& condition = conditions_[i];
-      if (!is_wanted(channel, {&condition.channel, 1})) continue;
+      if (is_for_a_condition
+              ? !is_its_own(condition)
+              : condition.is_expression || !is_wanted(channel, {&condition.channel, 1}))
+        continue;
       watch.thresholds.push_back({place, offset, type, condition.comparison,
                                   limit_for(type, condition.limit), rest_for(type, condition)});
       watch.conditions.push_back(i);

@@ -17,9 +17,13 @@ struct Condition {
   Threshold::Comparison comparison = Threshold::Comparison::above;
   double limit = 0;
   long double fine_limit = 0;  // It tells any two integers apart.
+  bool is_expression = false;  // Then `channel` is the name of one that is derived for it alone.
 };
 
 constexpr std::size_t conditions_max = 1000;
+
+// A float32 that prints as 59.9 is not above 59.9.
+double limit_for(ChannelType type, double limit);
 
 // Such as "hz < 59.5".
 Result<Condition> parse_condition(const std::string& text);

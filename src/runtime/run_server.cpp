@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "collector/collector.h"
+#include "directory/topology.h"
 #include "node/hosted_group.h"
 #include "runtime/ballast.h"
 #include "runtime/clock.h"
@@ -16,6 +17,7 @@
 #include "runtime/log.h"
 #include "runtime/node_monitoring.h"
 #include "runtime/scheduling.h"
+#include "runtime/shared_memory.h"
 #include "runtime/timing.h"
 
 namespace freezeframe {
@@ -92,7 +94,7 @@ void monitor(EventLoop& loop, Node& node) {
   loop.monitor({.metrics =
                     [&](Metrics& metrics) {
                       add_node_metrics(metrics, node.status(loop.now()));
-                      add_spread_metrics(metrics, node.crowded_groups());
+                      add_spread_metrics(metrics, node.crowded_groups(), node.survival());
                     },
                 .health = [&]() -> Result<> {
                   TRY(node_health(node.notable_status(loop.now())));
@@ -151,6 +153,8 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   const Descriptor lock = TRY(lock_data_folder(folder, cluster.id, id));
   std::unique_ptr<Disk> disk = TRY(open_disk(folder));
   if (hooks.disk) disk = hooks.disk(std::move(disk));
+  const Result<std::unique_ptr<BootMemory>> memory = open_boot_memory(folder);
+  if (!memory) log_event(Level::warning, "no_crash_notes", {{"why", memory.error().message}});
   const bool in_memory = is_memory_backed(folder);
   const std::unique_ptr<EventLoop> loop =
       TRY(EventLoop::create(cluster, {.role = Role::node,
@@ -165,8 +169,9 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   }));
   node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
                         {random_seed(), random_seed()}, loop->now(),
-                        {.rewrites_all = hooks.rewrites_all}));
+                        {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr));
   node->set_host(std::move(host));
+  node->set_site(std::string(directory::site_of(self->rack)));
 
   // Only now, so that peers are refused at once while the log is being checked.
   Result<> listening = loop->listen(self->address);
