@@ -43,6 +43,14 @@ With the compiler's vector types, and eight chains abreast:
 
 That step alone gains 14 ns on each replica at receipt, and as much again in rewriting. The digests are the same bit for bit.
 
+## Two smaller steps
+
+On a busy machine every figure above is about 1.7 times as large. These were measured there.
+
+- **An older batch needs only its column of sensors,** since a row that is newer than the whole sheet cannot lose. That took it from 3.1 ns a record to 0.9.
+- **The digest is kept in two parts, up to the batch's seal and past it.** A checkpoint is mostly at a seal, so the batch that it cuts is not hashed again. The second sum costs nothing that could be measured.
+  With two streams in a group, the other stream's batch is still hashed again.
+
 ## Many slow sensors
 
 With `unaligned-many-sensors`, every streak has one record, and a batch has a seventh of 33,000 sensors. The first version dropped the old prefetches, on the guess that sorted sensors would let the hardware do it. That was wrong.

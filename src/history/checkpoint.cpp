@@ -24,7 +24,7 @@ Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
   CHECK(to >= at, "a checkpoint cannot go back");
   for (const BatchRef& batch : boost::adaptors::reverse(batches)) {
     const auto view = TRY(reader.view(batch));
-    digest += batch.has_digest_for(at, to) ? *batch.digest : digest_of(*view, at, to);
+    digest += digest_of(batch, *view, at, to);
     latest.offer(*view, to);
   }
   at = to;

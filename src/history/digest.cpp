@@ -22,6 +22,7 @@ using ValueWords = std::array<std::uint64_t, value_words>;
 // The compiler would not turn the hash's loops into vectors by itself.
 constexpr std::size_t lanes = 8;
 using Lanes = std::uint64_t __attribute__((vector_size(lanes * sizeof(std::uint64_t))));
+using SignedLanes = std::int64_t __attribute__((vector_size(sizeof(Lanes))));
 
 // The finaliser of SplitMix64: one-to-one, and each bit in changes half the bits out.
 template <class Word>
@@ -62,9 +63,35 @@ void get_words(ByteSpan values, const LayoutFacts& facts, ValueWords& words) {
   }
 }
 
+// The low halves are added in two parts, which need no carry.
+struct LaneSums {
+  Lanes records{};
+  Lanes bottom{};
+  Lanes middle{};
+  Lanes top{};
+
+  void add(const Lanes& low, const Lanes& high, const Lanes& mask) {
+    records -= mask;
+    bottom += low & mask & UINT32_MAX;
+    middle += (low & mask) >> 32;
+    top += high & mask;
+  }
+
+  DigestSum total() const {
+    DigestSum sum;
+    for (std::size_t lane = 0; lane < lanes; ++lane) {
+      sum += {records[lane], bottom[lane], top[lane]};
+      sum += {0, middle[lane] << 32, middle[lane] >> 32};
+    }
+    return sum;
+  }
+};
+
 // Spreads records over columns, and hashes those whenever they are full.
 class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
  public:
+  explicit Digester(Instant split = Instant::max()) : split_(split) {}  // NOLINT(*-member-init)
+
   void add(Streak streak) {
     while (streak.count > 0) {
       const auto count = std::min<std::uint32_t>(streak.count, chunk_rows - rows_);
@@ -101,9 +128,9 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     }
   }
 
-  DigestSum finish() {
+  SplitDigest finish() {
     hash();
-    return sum_;
+    return {early_.total(), late_.total()};
   }
 
  private:
@@ -189,8 +216,6 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   void hash() {
     constexpr std::size_t abreast = 4;
     take_values();
-    // The low halves are added in two parts, which need no carry.
-    std::array<Lanes, 3> sums{};
     for (std::size_t first = 0; first < rows_; first += abreast * lanes) {
       std::array<Lanes, abreast> low;   // NOLINT(*-member-init)
       std::array<Lanes, abreast> high;  // NOLINT(*-member-init)
@@ -211,27 +236,26 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
 #pragma GCC unroll 4
       for (std::size_t i = 0; i < abreast; ++i) {
         const Lanes counts = -((Lanes{0, 1, 2, 3, 4, 5, 6, 7} + (first + i * lanes - rows_)) >> 63);
-        sums[0] += low[i] & counts & UINT32_MAX;
-        sums[1] += (low[i] & counts) >> 32;
-        sums[2] += high[i] & counts;
+        SignedLanes stamps;
+        std::memcpy(&stamps, &columns_[stamp][first + i * lanes], sizeof stamps);
+        const auto late =
+            __builtin_convertvector(stamps > split_.time_since_epoch().count(), Lanes);
+        early_.add(low[i], high[i], counts & ~late);
+        late_.add(low[i], high[i], counts & late);
       }
     }
-    std::array<std::uint64_t, 3> totals{};
-    for (std::size_t part = 0; part < totals.size(); ++part) {
-      for (std::size_t lane = 0; lane < lanes; ++lane) totals[part] += sums[part][lane];
-    }
-    sum_ += {rows_, totals[0], totals[2]};
-    sum_ += {0, totals[1] << 32, totals[1] >> 32};
     rows_ = rows_with_values_ = 0;
   }
 
   alignas(sizeof(Lanes)) std::array<std::array<std::uint64_t, chunk_rows + lanes>, words> columns_;
+  LaneSums early_;
+  LaneSums late_;
   const Layout* layout_ = nullptr;
   LayoutFacts facts_;
   std::size_t rows_ = 0;
   std::size_t rows_with_values_ = 0;
   const std::uint8_t* values_end_ = nullptr;  // Of the other rows.
-  DigestSum sum_;
+  Instant split_;
 };
 
 VECTORISED DigestSum digest_table(const Records& records, Instant after, Instant through) {
@@ -245,11 +269,12 @@ VECTORISED DigestSum digest_table(const Records& records, Instant after, Instant
     digester.add(records, first, end);
     first = std::max(end, first + 1);
   }
-  return digester.finish();
+  return digester.finish().through;
 }
 
-VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant through) {
-  Digester digester;
+VECTORISED SplitDigest digest_batch(const BatchView& batch, Instant after, Instant through,
+                                    Instant split) {
+  Digester digester(split);
   for (const Sheet& sheet : batch.sheets()) {
     if (sheet.greatest() <= after || sheet.least() > through) continue;
     const bool whole = sheet.least() > after && sheet.greatest() <= through;
@@ -262,13 +287,28 @@ VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant
 VECTORISED DigestSum digest_streaks(std::span<const Streak> streaks) {
   Digester digester;
   for (const Streak& streak : streaks) digester.add(streak);
-  return digester.finish();
+  return digester.finish().through;
 }
 
 }  // namespace
 
 DigestSum digest_of(const BatchView& batch, Instant after, Instant through) {
-  return digest_batch(batch, after, through);
+  return digest_batch(batch, after, through, Instant::max()).through;
+}
+
+SplitDigest digest_around_seal(const BatchView& batch) {
+  return digest_batch(batch, Instant::min(), Instant::max(), batch.batch().seal);
+}
+
+DigestSum digest_of(const BatchRef& ref, const BatchView& batch, Instant after, Instant through) {
+  const bool from_first = ref.stamps.least > after;
+  const bool to_last = ref.stamps.greatest <= through;
+  if (!ref.digest || !(from_first || after == ref.seal) || !(to_last || through == ref.seal))
+    return digest_of(batch, after, through);
+  DigestSum sum;
+  if (from_first) sum += ref.digest->through;
+  if (to_last) sum += ref.digest->past;
+  return sum;
 }
 
 DigestSum digest_of(std::span<const Streak> streaks) { return digest_streaks(streaks); }

@@ -1,7 +1,7 @@
 // A snapshot's digest: the sum of a 128-bit hash of each record. docs/stored-formats.md defines it.
 #pragma once
 
-#include "log/entry.h"
+#include "log/batch_index.h"
 #include "wire/batch_view.h"
 #include "wire/query.h"
 
@@ -10,6 +10,10 @@ namespace freezeframe::storage {
 // Of the records stamped in (after, through].
 DigestSum digest_of(const Records& records, Instant after, Instant through);
 DigestSum digest_of(const BatchView& batch, Instant after, Instant through);
+
+// A checkpoint is mostly at a seal, and then needs no record hashed again.
+SplitDigest digest_around_seal(const BatchView& batch);
+DigestSum digest_of(const BatchRef& ref, const BatchView& batch, Instant after, Instant through);
 
 DigestSum digest_of(std::span<const Streak> streaks);
 

@@ -85,7 +85,7 @@ Instant Holdings::whole_through(const Config* committed) const {
 Result<> Holdings::append(const Batch& batch) {
   const auto view = TRY(BatchView::of(batch));
   const BatchEntry entry = entry_for(*view);
-  index.add(entry, log.append(entry), view, digest_of(*view, Instant::min(), Instant::max()));
+  index.add(entry, log.append(entry), view, digest_around_seal(*view));
   note_moves(entry);
   return {};
 }

@@ -42,7 +42,7 @@ constexpr std::size_t prefetch_ahead = 16;
 }  // namespace
 
 // `for_each(consider)` calls `consider(sensor, stamp, get)` for each candidate. `get()` gives the
-// record, which is stamped no later than `stamp`, and is called only if that might win.
+// record, if any, which is stamped no later than `stamp`, and is called only if that might win.
 template <class ForEach>
 [[gnu::flatten]] void Latest::offer_each(const Selection& selection, ForEach for_each) {
   Records unplaced;
@@ -54,8 +54,9 @@ template <class ForEach>
     const bool known = place < rows_.size() && rows_.sensor[place] == sensor;
     guess = place + 1;
     if (known ? stamp < rows_.stamp[place] : !selects(selection, sensor)) return;
-    const Record record = get();
-    if (known && !beats(record, rows_, place)) return;
+    const std::optional<Record> found = get();
+    if (!found || (known && !beats(*found, rows_, place))) return;
+    const Record& record = *found;
     if (record.layout != last_layout) layout = rows_.intern(*(last_layout = record.layout));
     if (known && layout == rows_.layout[place]) return overwrite(rows_, place, record);
     unplaced.push_back(Record(record));  // A copy, so that the record can stay in registers.
@@ -78,16 +79,20 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
 
 void Latest::offer(const BatchView& batch, Instant through, const Selection& selection) {
   offer_each({}, [&](auto consider) {
-    const auto take = [&](const Streak& streak) {
-      if (streak.stamp(0) > through) return;
-      consider(streak.sensor, streak.stamp(streak.count - 1),
-               [&] { return streak[streak.count_through(through) - 1]; });
+    const auto latest_of = [through](const Streak& streak) -> std::optional<Record> {
+      const std::uint32_t count = streak.count_through(through);
+      return count == 0 ? std::nullopt : std::optional(streak[count - 1]);
     };
-    if (selection || rows_.size() <= cached_rows_max) return batch.for_each_streak(selection, take);
+    if (selection) {
+      return batch.for_each_streak(selection, [&](const Streak& streak) {
+        consider(streak.sensor, through, [&] { return latest_of(streak); });
+      });
+    }
+    const bool cached = rows_.size() <= cached_rows_max;
     for (const Sheet& sheet : batch.sheets()) {
-      for (std::size_t i = 0; i < sheet.size(); ++i) {
-        prefetch(rows_, sheet.sensor(std::min(i + prefetch_ahead, sheet.size() - 1)));
-        take(sheet[i]);
+      for (std::size_t i = 0; i < sheet.size() && sheet.least() <= through; ++i) {
+        if (!cached) prefetch(rows_, sheet.sensor(std::min(i + prefetch_ahead, sheet.size() - 1)));
+        consider(sheet.sensor(i), sheet.greatest(), [&] { return latest_of(sheet[i]); });
       }
     }
   });

@@ -52,7 +52,7 @@ void Slicer::add(const Records& records) {
 
 Result<> Slicer::add(const BatchRef& batch, BatchReader& reader, Instant after, Instant through) {
   const auto view = TRY(reader.view(batch));
-  const bool is_whole = batch.has_digest_for(after, through);
+  const bool is_whole = batch.stamps.least > after && batch.stamps.greatest <= through;
   for (const Sheet& sheet : view->sheets()) {
     const std::uint32_t layout = number_of(sheet.layout());
     for (std::size_t i = 0; i < sheet.size(); ++i) {
@@ -62,7 +62,7 @@ Result<> Slicer::add(const BatchRef& batch, BatchReader& reader, Instant after, 
       waiting_ = waiting_ + Amount{streak.count, streak.count * streak.values_size};
     }
   }
-  if (digest_) *digest_ += is_whole ? *batch.digest : storage::digest_of(*view, after, through);
+  if (digest_) *digest_ += storage::digest_of(batch, *view, after, through);
   return {};
 }
 

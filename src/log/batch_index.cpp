@@ -112,7 +112,7 @@ BatchRef* BatchIndex::find(StreamId stream, std::uint64_t number) {
 }
 
 void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place,
-                     std::shared_ptr<const BatchView> view, DigestSum digest) {
+                     std::shared_ptr<const BatchView> view, const SplitDigest& digest) {
   BatchRef& added = push(entry, place);
   added.recent = std::move(view);
   added.digest = digest;

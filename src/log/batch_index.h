@@ -10,6 +10,12 @@
 
 namespace freezeframe::storage {
 
+// Of the records up to some instant, and of those past it.
+struct SplitDigest {
+  DigestSum through;
+  DigestSum past;
+};
+
 struct BatchRef {
   StreamId stream{};
   std::uint64_t number = 0;
@@ -25,11 +31,7 @@ struct BatchRef {
   std::uint32_t saved = 0;
   EntryPlace place;
   std::shared_ptr<const BatchView> recent;  // Kept at least until it is synced.
-  std::optional<DigestSum> digest;          // Known only of a batch that came in this run.
-
-  bool has_digest_for(Instant after, Instant through) const {
-    return digest && stamps.least > after && stamps.greatest <= through;
-  }
+  std::optional<SplitDigest> digest;        // At its seal. Known only if it came in this run.
 
   // Its size; but even an empty batch costs memory here, and time at a start.
   std::size_t weight() const { return std::max<std::size_t>(place.size, weight_min); }
@@ -73,7 +75,7 @@ class BatchIndex {
   std::size_t weight() const { return weight_; }
 
   void add(const BatchEntry& entry, const EntryPlace& place, std::shared_ptr<const BatchView> view,
-           DigestSum digest);
+           const SplitDigest& digest);
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
   void relocate(StreamId stream, std::uint64_t number,

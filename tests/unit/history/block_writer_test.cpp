@@ -63,7 +63,8 @@ std::vector<BatchRef> batches_of(const Records& records, std::span<const std::ui
     batch.recent =
         BatchView::of(encode_batch(batch.stream, batch.number, block_start, content)).value();
     batch.stamps = {batch.recent->batch().least, batch.recent->batch().greatest};
-    if (with_digests) batch.digest = digest_of(content.saved, beginning_of_time, end_of_time);
+    batch.seal = block_start;
+    if (with_digests) batch.digest = digest_around_seal(*batch.recent);
   }
   return batches;
 }

@@ -26,7 +26,8 @@ class Streaks : public testing::Test {
     const double period = std::array{1e6, 1e9 / 4800, 250e3, 300.0, 1.0}[random() % 5];
     const double drift = one_in(3) ? 1.00003 : 1;
     const bool keyed_by_time = one_in(5);
-    const std::uint64_t first = std::array{0UL, automatic_seq_min - 9, UINT64_MAX - 9}[random() % 3];
+    const std::uint64_t first =
+        std::array{0UL, automatic_seq_min - 9, UINT64_MAX - 9}[random() % 3];
     const Duration phase(random() % 1'000'000);
     Bytes values(size_of(layout));
     for (std::uint64_t nth = 0, count = random() % (one_in(200) ? 9000 : 40); nth < count; ++nth) {
@@ -125,6 +126,9 @@ TEST_F(Streaks, GiveTheDigestAndThePictureOfAnySpan) {
     const Instant at = one_in(2) ? some_instant() : all.stamp[random() % all.size()];
     const Instant after = at - (some_instant() - start);
     ASSERT_EQ(digest_of(*view, after, at), digest_of(all, after, at)) << round;
+    const SplitDigest split = digest_around_seal(**BatchView::of(encode_batch({}, 1, at, content)));
+    ASSERT_EQ(split.through, digest_of(all, beginning_of_time, at)) << round;
+    ASSERT_EQ(split.past, digest_of(all, at, end_of_time)) << round;
 
     const Selection sensors = some_sensors();
     std::map<SensorId, std::size_t> best;
