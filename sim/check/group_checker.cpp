@@ -61,7 +61,8 @@ Row GroupChecker::made_whole(const Row& part) {
   const std::map<NodeId, Row>& rows = rows_[part.epoch];
   REQUIRE(rows.contains(part.from), "{} sent part of a row before the whole", show(part.from));
   Row whole = rows.at(part.from);
-  for (Row::Entry& entry : whole.entries) entry.held = std::max(entry.held, part.held(entry.stream));
+  for (Row::Entry& entry : whole.entries)
+    entry.held = std::max(entry.held, part.held(entry.stream));
   return whole;
 }
 

@@ -67,7 +67,8 @@ class Subscription::Impl {
     do {
       if ((behind && asked_.size() >= ready_max) || asked_.size() >= asked_max_) return;
       ask(first_unasked(), now);
-    } while (first_unasked() <= now + timing::ahead_max);
+    } while (first_unasked() <=
+             now + (asked_.size() <= ready_max ? timing::few_ahead_max : timing::ahead_max));
   }
 
   void ask(Instant at, Instant now) {

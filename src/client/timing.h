@@ -53,7 +53,8 @@ constexpr Duration lost_span_shown_for = 1h;
 
 // Instants are asked for in runs, well ahead, so that no request is on a picture's path and one
 // packet carries many.
-constexpr Duration ahead_max = 200ms;
-constexpr Duration ahead_min = ahead_max / 4;
+constexpr Duration ahead_max = 100ms;
+constexpr Duration ahead_min = ahead_max / 2;
+constexpr Duration few_ahead_max = 2 * ahead_max;  // While that is only a few instants.
 
 }  // namespace freezeframe::timing

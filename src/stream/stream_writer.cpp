@@ -176,7 +176,10 @@ void StreamWriter::transmit(const Batch& batch, Now now) {
 }
 
 Append StreamWriter::wrap(Batch batch, Now now) const {
-  return {.batch = std::move(batch), .sent_at = now.wall, .deaf = is_deaf(now.steady), .takes_only_own = true};
+  return {.batch = std::move(batch),
+          .sent_at = now.wall,
+          .deaf = is_deaf(now.steady),
+          .takes_only_own = true};
 }
 
 Uptime StreamWriter::next_poll(Now now) const {

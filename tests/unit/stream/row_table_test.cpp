@@ -31,6 +31,24 @@ TEST(RowTable, DeliversOnlyWhatEveryMemberHolds) {
   EXPECT_EQ(rows.stable(Term{2}), beginning_of_time);
 }
 
+TEST(RowTable, TakesACountOnlyIntoAWholeRowOfItsEpoch) {
+  const auto whole = [](NodeId from) {
+    Row two = row(from, without_c, 0, 1);
+    two.entries.push_back({StreamId{2}, 0, 7});
+    return two;
+  };
+  RowTable rows;
+  rows.add(whole(a));
+  for (const NodeId from : {a, b}) rows.add_counts(row(from, without_c, 0, 3));
+  EXPECT_EQ(rows.held_by_members(stream), 0);
+  rows.add(whole(b));
+  rows.add_counts(row(b, all, 0, 3));
+  EXPECT_EQ(rows.held_by_members(stream), 1);
+  rows.add_counts(row(b, without_c, 0, 4));
+  EXPECT_EQ(rows.held_by_members(stream), 3);
+  EXPECT_EQ(rows.held_by_members(StreamId{2}), 7);
+}
+
 TEST(RowTable, IgnoresARowThatWasOvertaken) {
   RowTable rows;
   rows.add(row(a, without_c, 0, 5));
