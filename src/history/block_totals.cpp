@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "history/prefetch.h"
+
 namespace freezeframe::storage {
 namespace {
 
@@ -87,6 +89,14 @@ void SensorTally::add(const RunColumns& run, std::size_t slice, std::size_t size
   *totals.bad += for_each_good_stretch(run, run.first_own(), run.count, [&](auto first, auto last) {
     add_values(totals, run, first, last);
   });
+}
+
+void SensorTally::prefetch() const {
+  if (strips_.empty()) return;
+  const SensorTotals& totals = strips_.back().totals;
+  prefetch_bytes(&strips_.back(), sizeof(OpenStrip));
+  prefetch_bytes(totals.layout.data(), std::span(totals.layout).size_bytes());
+  prefetch_bytes(totals.channels.data(), std::span(totals.channels).size_bytes());
 }
 
 void SensorTally::finish(const BandTiles& band, std::vector<SensorTotals>& into) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "history/late_part.h"
+#include "history/prefetch.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -128,6 +129,10 @@ void BlockWriter::add_slice(const Slicer::Cut& cut) {
     if (std::exchange(layout, run.layout) != run.layout) layout_index = index_of(*layout);
     SensorState& state = sensors_[number];
     const std::size_t start = slice.runs.size();
+    // Both have left the cache, and can come while the run is packed.
+    state.tally.prefetch();
+    prefetch_bytes(slice.runs.data() + start,
+                   std::min(run.values.size(), slice.runs.capacity() - start));
     codec_.put(slice.runs, run, layout_index, state.trial);
     slice.ends.emplace_back(run.sensor, slice.runs.size());
     state.sensor = run.sensor;
@@ -152,6 +157,8 @@ ByteSpan BlockWriter::Slice::runs_through(SensorId sensor) {
   const auto end = [this] { return runs.data() + (given == 0 ? 0 : ends[given - 1].second); };
   const std::uint8_t* start = end();
   while (given < ends.size() && ends[given].first <= sensor) ++given;
+  // The next band's tile is likely to be as long.
+  prefetch_bytes(end(), std::min(end() - start, runs.data() + runs.size() - end()));
   return {start, end()};
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "history/prefetch.h"
+
 namespace freezeframe::storage {
 
 SensorQueue::Piece SensorQueue::Piece::part(std::uint64_t first, std::uint64_t last) const {
@@ -123,11 +125,8 @@ void SensorQueue::drop_from(const Mark& mark) {
 }
 
 void SensorQueue::prefetch() const {
-  constexpr std::size_t line_size = 64;
-  constexpr std::size_t bytes_max = 2048;
-  const std::size_t size = std::min<std::size_t>((added_ - taken_).bytes, bytes_max);
   __builtin_prefetch(pieces_.data());
-  for (std::size_t at = 0; at < size; at += line_size) __builtin_prefetch(values_at(taken_) + at);
+  prefetch_bytes(values_at(taken_), (added_ - taken_).bytes);
 }
 
 Streak SensorQueue::streak_at(std::uint64_t first, std::uint64_t end,
