@@ -1,5 +1,6 @@
-// Answers the gateways whose effects wait for records of this group. They are told at the ack,
-// which is sooner than any replica knows of the delivery, and costs no search of its log.
+// Answers the gateways whose effects wait for records of this group, and has those records sent
+// soon. The replicas report one that is saved from now on. Of any other, only this writer knows at
+// once.
 #pragma once
 
 #include "gateway/group_state.h"
@@ -15,7 +16,7 @@ class Questions {
 
   void add(NodeId via, const AskWriter& ask);
 
-  void on_acked(const Draft& draft);
+  void on_acked(const Batch& batch);
 
   // Call it in each turn, after the records have been judged. It also insists on this group's own.
   Uptime review();
@@ -53,6 +54,7 @@ class Questions {
     bool behind_others = false;
     bool in_line = false;  // The record is known to wait here.
     Instant urgent_for;
+    std::uint64_t reported_from = UINT64_MAX;  // The replicas watch this batch, and later ones.
     std::optional<Judged> judged;
     std::uint64_t within = 0;  // It may be in so many batches, too far back to find until the ack.
   };
