@@ -33,7 +33,7 @@ shared its caches with a compiler. Each column is one run, and one program gave 
 | All | 101 | 82 |
 
 So the kernel alone took the whole goal there, and much of the rest is misses of the cache. Prefetching the totals, the end of the slice and the next band's tiles then gave 94 against 118 in one pair of runs,
-though parts that it does not touch also differed by a tenth. A quiet machine has not been measured.
+though parts that it does not touch also differed by a tenth. On `tidewater` with rewriting, one pair of runs gave 152 before this design and 61 with it, of which 23 are the kernel's. A quiet machine has not been measured.
 
 **Reads** share the new columns. Narrow values are unpacked in 32-bit lanes, and a summary takes a run's columns with no table between: every sensor of a group in 100 windows
 (`storage-bench past --seconds 20 --period 4`) took 250, 306 and 251 ms, against 387, 598 and 539 in turn. A range is sorted slice by slice, in the cache: a second of all sensors took 36, 30 and 35 ms,
