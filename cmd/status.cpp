@@ -31,6 +31,7 @@ std::string describe_frontier(const Diagnosis& diagnosis) {
                        format_instant(diagnosis.frontier), describe_duration(*diagnosis.lag),
                        format_duration(*diagnosis.lateness));
   }
+  if (diagnosis.behind) text += describe(*diagnosis.behind) + "\n";
   if (!diagnosis.held_by) return text + "Nothing holds the frontier back.\n";
   return text + fmt::format("Held back: {}.\n", printable(diagnosis.held_by->why));
 }

@@ -21,6 +21,12 @@ constexpr Duration forecast_max = 24h * 365 * 10;
 constexpr Duration warn_of_full_disk = 24h * 7;
 constexpr std::size_t worst_clocks_shown = 8;
 
+// Beyond the lateness. An idle group's frontier trails by up to two of its steps.
+constexpr Duration behind_from = 250ms;
+
+// A frontier whose speed is within this of the clock's neither gains nor loses.
+constexpr double speed_margin = 0.05;
+
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   GroupDiagnosis diagnosis{.id = group.id,
@@ -36,6 +42,11 @@ GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
     if (best->config->settings.kind == DatasetKind::live &&
         diagnosis.frontier > beginning_of_time) {
       diagnosis.lag = lag_of(status);
+      for (const auto& [node, replica] : status) {
+        if (is_verified(replica) && replica.frontier == diagnosis.frontier &&
+            replica.frontier_speed)
+          diagnosis.speed = replica.frontier_speed;
+      }
     }
   }
   for (const NodeId node : roster) {
@@ -353,6 +364,22 @@ std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const Grou
                                    describe_group(last.id), raw(last.id))};
 }
 
+std::optional<Behind> behind_of(const std::vector<GroupDiagnosis>& groups, Duration lateness) {
+  Behind behind{.caught_up_in = 0ns};
+  for (const GroupDiagnosis& group : groups) {
+    const Duration by = group.lag.value_or(0ns) - lateness;
+    if (by < behind_from) continue;
+    behind.by = std::max(behind.by, by);
+    if (group.speed) behind.speed = std::min(*group.speed, behind.speed.value_or(*group.speed));
+    const double gain = group.speed.value_or(0) - 1;
+    if (gain < speed_margin) behind.caught_up_in.reset();
+    if (!behind.caught_up_in) continue;
+    const Seconds left = std::min<Seconds>(Seconds(by) / gain, forecast_max);
+    behind.caught_up_in = std::max(*behind.caught_up_in, std::chrono::round<Duration>(left));
+  }
+  return behind.by > 0ns ? std::optional(behind) : std::nullopt;
+}
+
 void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
   std::map<GroupId, std::size_t> sensors;
   for (const Sensor& sensor : dataset.sensors) sensors[sensor.group] += sensor.retired ? 0 : 1;
@@ -365,6 +392,7 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
   diagnosis.frontier = last.frontier;
   diagnosis.lag = last.lag;
   if (!dataset.archive) diagnosis.lateness = dataset.lateness;
+  diagnosis.behind = behind_of(diagnosis.groups, dataset.lateness);
   Instant held_at = Instant::max();
   for (const GroupDiagnosis& group : diagnosis.groups) {
     if (!group.holdup || group.frontier >= held_at) continue;
@@ -378,6 +406,18 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
 }
 
 }  // namespace
+
+std::string describe(const Behind& behind) {
+  const std::string start = fmt::format("It is {} behind", describe_duration(behind.by));
+  if (!behind.speed) return start + ".";
+  if (behind.caught_up_in) {
+    return fmt::format("{}, and gains {:.2f} s a second: it should catch up in {}.", start,
+                       *behind.speed - 1, describe_duration(*behind.caught_up_in));
+  }
+  if (*behind.speed < speed_margin) return start + ", and its frontier stands still.";
+  if (*behind.speed > 1 - speed_margin) return start + ", and is not gaining.";
+  return fmt::format("{}, and loses {:.2f} s a second.", start, 1 - *behind.speed);
+}
 
 Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   Diagnosis diagnosis{.dataset = dataset,

@@ -15,6 +15,7 @@ struct GroupDiagnosis {
   Nodes learners;  // The rest of the roster.
   Instant frontier = beginning_of_time;
   std::optional<Duration> lag;  // Of a live group.
+  std::optional<double> speed;  // Of its frontier, in seconds a second.
   std::optional<Holdup> holdup;
   std::optional<Group::Replacement> replacement;
   bool removed = false;
@@ -44,6 +45,13 @@ struct TrackedClock {
   ClockReport report;
 };
 
+// A live dataset whose frontier trails by more than its lateness explains.
+struct Behind {
+  Duration by{};
+  std::optional<double> speed;           // Of the slowest group that is behind.
+  std::optional<Duration> caught_up_in;  // If each of those is gaining.
+};
+
 struct Diagnosis {
   std::string dataset;
   Instant taken_at;
@@ -51,6 +59,7 @@ struct Diagnosis {
   std::optional<Duration> lag;
   std::optional<Duration> lateness;  // Of a live dataset.
   std::optional<Holdup> held_by;
+  std::optional<Behind> behind;
   std::vector<GroupDiagnosis> groups;
   GroupDiagnosis directory;
   std::vector<NodeDiagnosis> nodes;
@@ -66,6 +75,9 @@ struct Diagnosis {
 
 // Fails if the directory is up and has no such dataset.
 Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset);
+
+// A sentence.
+std::string describe(const Behind& behind);
 
 nlohmann::ordered_json to_json(const Diagnosis& diagnosis);
 

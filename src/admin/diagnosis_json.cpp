@@ -26,6 +26,14 @@ Json count_json(const std::optional<Duration>& duration) {
   return duration ? Json(std::chrono::duration<double, Unit>(*duration).count()) : Json();
 }
 
+Json behind_json(const std::optional<Behind>& behind) {
+  if (!behind) return {};
+  return {{"by_ms", count_json<std::milli>(behind->by)},
+          {"frontier_speed", or_null(behind->speed)},
+          {"gaining", behind->caught_up_in.has_value()},
+          {"caught_up_in_ms", count_json<std::milli>(behind->caught_up_in)}};
+}
+
 Json nodes_json(const Nodes& nodes) { return std::vector(nodes.begin(), nodes.end()); }
 
 Json group_id_json(GroupId id) { return id == directory_group ? Json("directory") : Json(id); }
@@ -130,6 +138,7 @@ Json to_json(const Diagnosis& diagnosis) {
           {"dataset", diagnosis.dataset},
           {"now", instant_json(diagnosis.taken_at)},
           {"lag_ms", count_json<std::milli>(diagnosis.lag)},
+          {"behind", behind_json(diagnosis.behind)},
           {"lateness_ms", count_json<std::milli>(diagnosis.lateness)},
           {"directory", group_json(diagnosis.directory)},
           {"rejections", list_json(diagnosis.rejections, rejections_json)},

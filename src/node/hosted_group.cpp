@@ -10,6 +10,7 @@
 #include "history/base.h"
 #include "log/recovery.h"
 #include "node/ceiling_file.h"
+#include "node/frontier_speed.h"
 #include "node/key_service.h"
 #include "node/move_check.h"
 #include "node/read_service.h"
@@ -141,6 +142,7 @@ struct HostedGroup::Parts {
   MoveCheck moves;
   CeilingFile ceiling;
   std::optional<DirectoryService> directory;
+  FrontierSpeed speed;
 };
 
 HostedGroup::NotifyingWorkers::NotifyingWorkers(Workers& workers, std::function<void()> on_job_done)
@@ -349,6 +351,7 @@ Uptime HostedGroup::run_parts(Now now) {
   // One that has just been finished stays awake a while, to tell the others.
   if (!may_rest()) rest_.wake(now);
   parts_->moves.on_turn(now);
+  parts_->speed.on_turn(parts_->replica.frontier(), now.steady);
   const protocol::GroupClock& clock = parts_->replica.clock();
   if (phase_ == Phase::running && clock.ceiling() && parts_->history->room() != Store::Room::none)
     parts_->ceiling.keep(*clock.ceiling(), now.steady);
@@ -507,6 +510,7 @@ ReplicaStatus HostedGroup::status(Now now) const {
   status.blocks_overdue = usage.blocks_overdue;
   status.full = usage.full || no_space;
   status.growth = usage.growth;
+  status.frontier_speed = parts_->speed.at(status.frontier, now.steady);
   if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {
     status.waiting_for.clear();  // It has not been listening for its peers.
   }

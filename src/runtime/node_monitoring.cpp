@@ -54,6 +54,14 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
           seconds(replica.clock - replica.frontier));
     gauge("lateness_seconds", "How far the dataset lets its frontier trail, by design.",
           seconds(replica.config->settings.lateness));
+    gauge("behind_seconds", "How much further than that it trails.",
+          seconds(std::max(replica.clock - replica.frontier - replica.config->settings.lateness,
+                           Duration{})));
+    if (replica.frontier_speed) {
+      gauge("frontier_speed_ratio",
+            "Seconds that the frontier moves in a second. Above 1, it gains.",
+            *replica.frontier_speed);
+    }
   }
   gauge("group_members", "Members of the replica's epoch.", replica.view.members.size());
   gauge("open_streams", "Open streams, the clock stream included.", replica.streams.size());

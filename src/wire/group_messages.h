@@ -377,6 +377,7 @@ struct ReplicaStatus {
   std::optional<Instant> time_kept;  // While in doubt: a recalled ceiling that the clocks are past.
   std::uint32_t blocks_overdue = 0;  // Whole blocks of log that wait to be rewritten.
   Nodes know_given_way;              // As with `know_wide_rows`.
+  std::optional<double> frontier_speed;  // Lately, in seconds a second.
 };
 
 using GroupMessage =

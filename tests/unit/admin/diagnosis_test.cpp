@@ -99,6 +99,22 @@ TEST_F(Diagnose, CallsNoNodeSpareWithoutACatalogue) {
   EXPECT_EQ(diagnosis().nodes[3].state, "unknown");
 }
 
+TEST_F(Diagnose, SaysHowFarBehindItIsAndWhetherItGains) {
+  const auto said_at = [&](double speed) {
+    for (auto& [node, each] : survey.status[group]) each.frontier_speed = speed;
+    return describe(diagnosis().behind.value());
+  };
+  EXPECT_FALSE(diagnosis().behind);
+  set_lag(6s + diagnosis().lateness.value());
+  EXPECT_EQ(diagnosis().behind.value().by, 6s);
+  EXPECT_THAT(said_at(0), HasSubstr("stands still"));
+  EXPECT_THAT(said_at(0.75), HasSubstr("loses 0.25 s a second"));
+  EXPECT_THAT(said_at(1.01), HasSubstr("is not gaining"));
+  EXPECT_FALSE(diagnosis().behind.value().caught_up_in);
+  EXPECT_THAT(said_at(3), HasSubstr("gains 2.00 s a second"));
+  EXPECT_EQ(diagnosis().behind.value().caught_up_in, 3s);
+}
+
 TEST_F(Diagnose, TellsASilentGatewayFromASlowOne) {
   set_lag(200ms, 199ms);
   EXPECT_EQ(diagnosis().held_by.value().gateway, "north");
