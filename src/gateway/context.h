@@ -53,6 +53,7 @@ struct Setup {
 // the processor's cache.
 struct Scratch {
   BatchContent content;
+  SheetWriter sheets;
   std::vector<std::uint64_t> tickets;
   std::vector<Verdict> all_saved;
 };
@@ -97,6 +98,11 @@ struct Context {
   }
   bool came_ahead(const Offer& offer, Instant base) const {
     return is_ahead(offer.flags, base, shown_at(came(offer)));
+  }
+
+  // Quicker, for an offer that is being made. False leaves it open.
+  bool surely_came_in_time(const Offer& offer, Instant base) const {
+    return base <= clock - offer.waited + dataset->max_skew;
   }
 
   // Whether it names a record of another dataset, or of another life of this one.

@@ -40,8 +40,8 @@ constexpr Duration standby_gathers_for = 3ms;
 // P11. What a source has gathered is in no spool.
 constexpr Duration gathering_max = 10ms;
 
-// About as many as the processor can wait for at once.
-constexpr std::size_t frames_at_once = 64;
+// Their sensors are fetched together, and still fit the nearest cache.
+constexpr std::size_t offers_at_once = 128;
 
 // About a tenth of a millisecond of work.
 constexpr std::size_t clocks_at_once = 100;
@@ -226,41 +226,42 @@ void Core::offer(std::span<const Offer> offers) {
     }
     return;
   }
-  for (std::span<const Offer> rest = offers; !rest.empty();) rest = take_some(rest);
+  if (context_.policy.times_by_own_clock) note_times(offers);
+  for (std::span<const Offer> rest = offers; !rest.empty();) {
+    const std::span<const Offer> some = rest.first(std::min(rest.size(), offers_at_once));
+    prefetch(some);
+    take(some);
+    rest = rest.subspan(some.size());
+  }
   hear(offers.back());
 }
 
-// Sensors that report in no order each miss the cache, so a few dozen are fetched together.
-std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
-  struct Placed {
-    Frame frame;
-    const Place* place = nullptr;
-  };
-  const std::span<const Offer> first = offers;
-  boost::container::static_vector<Placed, frames_at_once> frames;
-  while (!offers.empty() && frames.size() < frames_at_once) {
-    const Frame frame = frame_at(offers);
-    const std::size_t id = raw(frame.front().key.sensor);
+// Even a few hundred sensors miss the cache, since the thread has slept or changed cores.
+void Core::prefetch(std::span<const Offer> offers) const {
+  for (const Offer& offer : offers) {
+    const std::size_t id = raw(offer.key.sensor);
     if (id < places_.size()) __builtin_prefetch(&places_[id]);
-    frames.push_back({frame});
-    offers = offers.subspan(frame.size());
   }
-  for (auto& [frame, place] : frames) {
-    place = place_of(frame.front().key.sensor);
-    if (place != nullptr) place->writer->sensors().prefetch_hot(place->index);
+  for (const Offer& offer : offers) {
+    if (const Place* place = place_of(offer.key.sensor))
+      place->writer->sensors().prefetch_hot(place->index);
   }
-  for (const auto& [frame, place] : frames) {
-    if (place != nullptr) place->live().prefetch(place->index, frame.front().time);
+  for (const Offer& offer : offers) {
+    if (const Place* place = place_of(offer.key.sensor))
+      place->live().prefetch(place->index, offer.time);
   }
-  if (context_.policy.times_by_own_clock) note_times(first.first(first.size() - offers.size()));
-  for (const auto& [frame, place] : frames) {
-    if (frame.size() == 1) {
-      take(place, frame.front());
+  asm volatile("");  // Or the compiler finds that this has no effect, and leaves out its call.
+}
+
+void Core::take(std::span<const Offer> offers) {
+  for (const Offer& offer : offers) {
+    const Place* place = place_of(offer.key.sensor);
+    if (place == nullptr || !is_in_span(offer.time)) [[unlikely]] {
+      refuse(offer);
     } else {
-      take(frame);
+      place->live().take(place->index, offer);
     }
   }
-  return offers;
 }
 
 void Core::note_times(std::span<const Offer> offers) {
@@ -272,22 +273,6 @@ void Core::note_times(std::span<const Offer> offers) {
 const Core::Place* Core::place_of(SensorId sensor) const {
   const bool known = raw(sensor) < places_.size() && places_[raw(sensor)].writer != nullptr;
   return known ? &places_[raw(sensor)] : nullptr;
-}
-
-[[gnu::always_inline]] inline void Core::take(const Place* place, const Offer& offer) {
-  if (place == nullptr || !is_in_span(offer.time)) [[unlikely]]
-    return refuse(offer);
-  place->live().take(place->index, offer);
-}
-
-void Core::take(Frame frame) {
-  while (!frame.empty()) {
-    const Place* place = place_of(frame.front().key.sensor);
-    const bool valid = place != nullptr && is_in_span(frame.front().time);
-    const std::size_t taken = valid ? place->live().take(place->index, frame) : 0;
-    if (taken == 0) take(place, frame.front());
-    frame = frame.subspan(std::max<std::size_t>(taken, 1));
-  }
 }
 
 // The last record of each span bears witness to the time. A script's are mostly timed by its own

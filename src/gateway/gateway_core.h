@@ -112,9 +112,8 @@ class Core final : public Machine, private Intake {
 
   void offer(std::span<const Offer> offers) override;
   const Place* place_of(SensorId sensor) const;
-  std::span<const Offer> take_some(std::span<const Offer> offers);
-  void take(const Place* place, const Offer& offer);
-  void take(Frame frame);
+  void prefetch(std::span<const Offer> offers) const;
+  void take(std::span<const Offer> offers);
   void note_times(std::span<const Offer> offers);
   void hear(const Offer& offer);
   void refuse(const Offer& offer);

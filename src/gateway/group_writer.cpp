@@ -30,29 +30,6 @@ GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
 
 // ---- Records ----
 
-std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
-  const Offer& first = frame.front();
-  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0 ||
-      !context_.clock_confirmed)
-    return 0;
-  frame = {frame.begin(), std::ranges::find_if(frame, [&](const Offer& each) {
-             return context_.came_ahead(each, instant_of(first.time));
-           })};
-  if (frame.empty()) return 0;
-  frame = frame.first(group_.sensors.observe(index, frame));
-  if (frame.empty()) return 0;
-  touched_ = true;
-  if (!flowing_) group_.backlog.add(frame, group_.sensors.hot(index).layout);
-  if (!flowing_ || door_.turn_away(index, frame)) return frame.size();
-  for (std::size_t done = 0; done < frame.size(); ++done) {
-    done += live_.save_plain(index + done, frame.subspan(done));
-    cut_if_full();
-    if (done == frame.size()) break;
-    let_in(index + done, frame[done], instant_of(first.time), context_.arrival());
-  }
-  return frame.size();
-}
-
 void GroupWriter::take(std::vector<Parcel> parcels) {
   // The seal goes by the first parcel, and must not pass older ones behind these.
   for (Parcel& parcel : parcels)
@@ -72,10 +49,11 @@ void GroupWriter::note_time(const Offer& offer) {
 void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
   if (!group_.sensors.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
-  take_slowly(index, offer, offer.flags, base);
+  take_with_care(index, offer, offer.flags, base);
 }
 
-void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base) {
+void GroupWriter::take_with_care(std::uint32_t index, Offer offer, std::uint32_t flags,
+                                 Instant base) {
   offer.flags = flags;
   base = nearest_stampable(base);
   // A free-running clock knows nothing of a leap second, and counts straight through it.
@@ -168,10 +146,8 @@ bool GroupWriter::replay() {
     // A record after a gap must not take the rest of its own parcel for read.
     const Instant drained = std::exchange(context_.drained, group_.backlog.drained());
     Parcel parcel = group_.backlog.pop_front();
-    parcel.records->for_each_frame([&](std::span<Offer> frame, Instant stamp) {
-      for (Offer& offer : frame.subspan(replay_plain(frame, stamp, parcel.arrival))) {
-        replay(offer, stamp, parcel.arrival);
-      }
+    parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+      replay(offer, stamp, parcel.arrival);
     });
     context_.drained = drained;
     done += parcel.count + 1;
@@ -180,19 +156,6 @@ bool GroupWriter::replay() {
     if (group_.backlog.empty()) group_.drafts.open().hurry();
   }
   return false;
-}
-
-// Were a backlog much dearer than the present, a busy gateway would never catch up.
-std::size_t GroupWriter::replay_plain(Frame frame, Instant stamp, const Arrival& arrival) {
-  const Offer& first = frame.front();
-  if (frame.size() == 1 || stamp != instant_of(first.time)) return 0;
-  const std::optional<std::uint32_t> index = group_.sensors.find_here(first.key.sensor);
-  if (!index || !door_.is_usual(*index, first)) return 0;
-  frame = frame.first(group_.sensors.count_trusted(*index, frame));
-  const std::size_t saved = frame.empty() ? 0 : live_.save_plain(*index, frame);
-  if (saved > 0) group_.drafts.open().include(arrival);
-  cut_if_full();
-  return saved;
 }
 
 void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {

@@ -43,16 +43,12 @@ class GroupWriter final : public Writer {
       return take_unusual(index, offer);
     std::uint32_t flags = offer.flags;
     const Instant base = group_.sensors.observe(index, offer, flags);
-    const bool taken =
-        flowing_ && !context_.came_ahead(offer, base) &&
-        (live_.save_if_plain(index, offer, flags, base) ||
-         (flags == offer.flags && live_.reorder(index, offer, base, context_.arrival())));
-    if (!taken) return take_slowly(index, offer, flags, base);
+    if (!flowing_ || !context_.surely_came_in_time(offer, base) ||
+        !live_.save_if_plain(index, offer, flags, base)) [[unlikely]] {
+      return take_with_care(index, offer, flags, base);
+    }
     cut_if_full();
   }
-
-  // Takes as many of a frame as it can at once, perhaps none, and gives their number.
-  std::size_t take(std::uint32_t index, Frame frame);
 
   // Records that were kept elsewhere: for the group that their sensor has left, or in the spool.
   void take(std::uint32_t index, Held held) { group_.waiting.push(index, std::move(held)); }
@@ -132,7 +128,7 @@ class GroupWriter final : public Writer {
   };
 
   void take_unusual(std::uint32_t index, Offer offer);
-  void take_slowly(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base);
+  void take_with_care(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base);
   void take_judging(std::uint32_t index, Offer offer, Instant base, const Arrival& arrival);
   void take_observed(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   void let_in(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
@@ -142,7 +138,6 @@ class GroupWriter final : public Writer {
   }
   void cut() override;
   bool replay();
-  std::size_t replay_plain(Frame frame, Instant stamp, const Arrival& arrival);
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
   void let_drafts_leave_memory();
   void replace_stream_if_drafts_left();

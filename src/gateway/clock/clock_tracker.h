@@ -53,8 +53,8 @@ class ClockTracker {
     Duration rest{};
     if (corrects_) {
       if (!in_rhythm(time, seq)) consider_step(time, seq, arrival, limits);
-      if (time <= last_time_ || fallen_) [[unlikely]]
-        consider_fall(time, content.value_or(0), arrival, limits);
+      if (content && (time <= last_time_ || fallen_)) [[unlikely]]
+        consider_fall(time, *content, arrival, limits);
       if (may_return_) [[unlikely]]
         consider_return(time, arrival);
       if (content && (seq != last_seq_ + 1 || risen_)) [[unlikely]]

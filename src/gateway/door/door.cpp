@@ -55,12 +55,6 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
   return true;
 }
 
-bool Door::turn_away(std::uint32_t index, Frame frame) {
-  if (instant_of(frame.front().time) > group_.drafts.seal() || has_room()) return false;
-  group_.late.add(frame, group_.sensors.hot(index).layout);
-  return true;
-}
-
 bool Door::has_room() const {
   return group_.drafts.open().unsaved_bytes() < unsaved_bytes_max && !group_.untold.full();
 }

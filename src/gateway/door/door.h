@@ -24,9 +24,6 @@ class Door {
   // False if the record is for the live lane. Otherwise it has been dealt with.
   bool turn_away(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
 
-  // The same for a whole frame, but only in a burst of late ones.
-  bool turn_away(std::uint32_t index, Frame frame);
-
   // Whether a key has lately come twice, so that acked drafts are worth keeping.
   bool sees_repeats() const;
 

@@ -11,9 +11,6 @@ using Presence = SensorState::Presence;
 
 constexpr std::size_t search_step = 128;
 
-// A frame fetches its sensors this far ahead.
-constexpr std::size_t sensors_ahead = 32;
-
 VECTORISED Instant least_of(std::span<const Instant> instants) {
   auto least = end_of_time.time_since_epoch().count();
   for (const Instant instant : instants) {
@@ -59,7 +56,7 @@ void Sensors::put_in(std::uint32_t index, Migrant migrant) {
 
 void Sensors::give_up(std::uint32_t index) {
   states_[index].presence = Presence::gone;
-  hot_[index].trusted = false;  // So a frame stops short of it.
+  hot_[index].trusted = false;
   close_window(index);
   set_reported(index, end_of_time);
   --present_;
@@ -170,28 +167,6 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
   return base;
 }
 
-std::size_t Sensors::observe(std::uint32_t index, Frame frame) {
-  const SensorTime time = frame.front().time;
-  const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
-  const Hot* hot = &hot_[index];
-  for (std::uint32_t nth = 0; nth < most; ++nth) {
-    __builtin_prefetch(hot + nth + sensors_ahead, 1);
-    if (!goes_on(index, frame, nth)) return nth;
-    if (hot[nth].spell == spell_of(index + nth, time)) [[likely]]
-      continue;
-    std::uint32_t flags = frame[nth].flags;
-    observe_clock(index + nth, frame[nth], flags);
-  }
-  return most;
-}
-
-std::size_t Sensors::count_trusted(std::uint32_t index, Frame frame) const {
-  const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
-  std::uint32_t count = 0;
-  while (count < most && goes_on(index, frame, count)) ++count;
-  return count;
-}
-
 Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const {
   const bool lifted = (offer.flags & flag::lifted) != 0;
   offer.flags &= ~flag::lifted;
@@ -255,20 +230,6 @@ void Sensors::judge_arrival(std::uint32_t index, Offer& offer, Instant base) con
     set_came(offer, context_.came(offer));
     offer.flags |= unjudged;
   }
-}
-
-std::size_t Sensors::save(std::uint32_t index, Frame frame) {
-  const Key key = frame.front().key;
-  const Instant base = instant_of(frame.front().time);
-  Hot* hot = &hot_[index];
-  Instant* reported = &reported_[index];
-  const Instant through = reported_by(base);
-  least_reported_.reset();
-  for (std::size_t nth = 0; nth < frame.size(); ++nth) {
-    if (!hot[nth].window.save(key, base)) return nth;
-    if (hot[nth].reports) reported[nth] = through;
-  }
-  return frame.size();
 }
 
 // ---- Reports ----

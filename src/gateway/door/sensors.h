@@ -168,13 +168,6 @@ class Sensors {
     return observe_clock(index, offer, flags);
   }
 
-  // Notes the arrival of as many of a frame, which starts with this sensor, as are of the next
-  // sensors here and need no correction. Gives their number.
-  std::size_t observe(std::uint32_t index, Frame frame);
-
-  // The same number, for a frame that has been observed already.
-  std::size_t count_trusted(std::uint32_t index, Frame frame) const;
-
   // The one place where a timed record is found to have come early, which may change its key. If
   // that cannot be told yet, it is marked `unjudged` and given the uptime at which it came.
   void judge_arrival(std::uint32_t index, Offer& offer, Instant base) const;
@@ -196,9 +189,6 @@ class Sensors {
     if (hot.reports) set_reported(index, reported_by(base));
     return true;
   }
-
-  // The same for as many of an observed frame as can be. Gives their number.
-  std::size_t save(std::uint32_t index, Frame frame);
 
   // ---- Reports ----
 
@@ -228,7 +218,7 @@ class Sensors {
   bool is_early_to_all(std::uint32_t index, const Offer& offer) const;
 
   // A trusted clock is only watched, so one record in each spell of 34 ms is enough: it is all that
-  // a slow sensor gives. Spells are staggered, so that a frame's sensors do not all start one.
+  // a slow sensor gives. Spells are staggered, so that sensors in step do not all start one.
   static std::uint8_t spell_of(std::uint32_t index, SensorTime time) {
     return ((time.time_since_epoch().count() >> 20) + index / 16) >> 5;
   }
@@ -237,13 +227,6 @@ class Sensors {
   bool is_watched_enough(std::uint32_t index, SensorTime time) const {
     const Hot& hot = hot_[index];
     return hot.trusted && static_cast<std::uint8_t>(hot.spell - spell_of(index, time)) <= 1;
-  }
-
-  // Whether the frame's nth record is of the nth sensor from `index`, which is like that one.
-  bool goes_on(std::uint32_t index, Frame frame, std::uint32_t nth) const {
-    const Hot& each = hot_[index + nth];
-    return ids_[index + nth] == frame[nth].key.sensor && each.trusted &&
-           each.layout == hot_[index].layout;
   }
 
   void note_rate(double rate);

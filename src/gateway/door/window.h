@@ -28,7 +28,7 @@ class Window {
   }
 
   // True if the key is the next, and `base`, which is above the seal, can be its stamp as it is.
-  bool save(const Key& key, Instant base) {
+  [[gnu::always_inline]] bool save(const Key& key, Instant base) {
     if (mode_ != Mode::saving || !is_next(key) || base <= through_) return false;
     seq_ = key.seq;
     through_ = base;

@@ -12,17 +12,6 @@ using Search = Held::Search;
 
 // ---- Ways in ----
 
-std::size_t LiveLane::save_plain(std::uint32_t index, Frame frame) {
-  const Instant base = instant_of(frame.front().time);
-  if (base <= group_.drafts.seal() || base > context_.clock + ahead_slack) return 0;
-  frame = frame.first(group_.sensors.save(index, frame));
-  if (frame.empty()) return 0;
-  Hot* hot = &group_.sensors.hot(index);
-  group_.drafts.open().save(frame, hot->layout,
-                            [hot](std::size_t nth) -> Link& { return hot[nth].latest; });
-  return frame.size();
-}
-
 bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
                        const Arrival& arrival) {
   Window& window = group_.sensors.hot(index).window;

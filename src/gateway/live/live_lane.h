@@ -29,9 +29,6 @@ class LiveLane {
     return fits;
   }
 
-  // The same for as many of an observed frame as can be. Gives their number.
-  std::size_t save_plain(std::uint32_t index, Frame frame);
-
   // The same for a record that would be usual, had it not overtaken others or been overtaken.
   bool reorder(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
 

@@ -15,7 +15,6 @@ Draft::Draft(Context& context)
 void Draft::start(std::uint64_t number, Instant seal_before) {
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
     part->table.clear();
-    part->earlier.clear();
     part->verdicts.clear();
   }
   notes_.clear();
@@ -28,16 +27,16 @@ void Draft::start(std::uint64_t number, Instant seal_before) {
 }
 
 void Draft::add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
-                      std::uint32_t layout) {
-  part.table.add(offer, offer.flags, stamp, layout);
+                      std::uint32_t layout, Link earlier) {
+  part.table.add(offer, offer.flags, stamp, layout, earlier);
   part.verdicts.push_back(verdict);
   other_bytes_ = rejected_.table.bytes() + repeats_.table.bytes();
 }
 
 void Draft::reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout,
                    Link& latest) {
-  add_other(rejected_, offer, {base}, reason, layout);
-  rejected_.earlier.push_back(std::exchange(latest, link_to_last(rejected_)));
+  add_other(rejected_, offer, {base}, reason, layout, latest);
+  latest = link_to(true, rejected_.table.size() - 1);
 }
 
 void Draft::reject_all(RunTable& records, Verdict reason) {
@@ -91,7 +90,6 @@ void Draft::send(StreamWriter& writer, Instant seal) {
 
 void Draft::report(GroupId group, const Keep& keep) {
   Scratch& scratch = context_.scratch;
-  Records& records = scratch.content.saved;
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
     if (part->table.size() == 0) continue;
     if (part != &saved_ &&
@@ -100,6 +98,7 @@ void Draft::report(GroupId group, const Keep& keep) {
     }
     if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
     part->table.list_tickets(scratch.tickets);
+    Records& records = part == &saved_ ? scratch.content.saved : scratch.content.rejected;
     part->table.lend(records);
     drop_own_flags(records);
     context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
@@ -111,13 +110,13 @@ void Draft::report(GroupId group, const Keep& keep) {
 std::optional<Judged> Draft::match(Link& link, const Key& key) const {
   const Part& part = link.rejected ? rejected_ : saved_;
   const std::size_t row = std::exchange(link, {}).row;
-  if (row >= part.earlier.size()) return std::nullopt;
+  if (row >= part.table.size()) return std::nullopt;
   const Record record = part.table.record(row);
   if (record.key.sensor != key.sensor) return std::nullopt;
   if (record.key == key) {
     return Judged{record, &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
   }
-  link = part.earlier[row];
+  link = part.table.rows()[row].earlier;
   return std::nullopt;
 }
 
@@ -125,8 +124,7 @@ std::optional<Judged> Draft::match(Link& link, const Key& key) const {
 Parcel Draft::label_of(const RunTable& table) const {
   Parcel parcel{.count = table.size(), .arrival = arrival_, .greatest_base = end_of_time};
   parcel.arrival.latest = std::min(sent_at_, context_.now.steady);
-  parcel.has_untimed = std::ranges::any_of(
-      table.runs(), [](const RunTable::Run& run) { return is_untimed(run.flags); });
+  parcel.has_untimed = std::ranges::any_of(table.rows(), is_untimed, &RunTable::Row::flags);
   return parcel;
 }
 

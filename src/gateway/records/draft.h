@@ -10,16 +10,6 @@
 
 namespace freezeframe::gateway {
 
-// The row in which a record lies, among a stream's drafts. Each record has one to its sensor's
-// record before it. The numbers wrap, so a link may lead astray, and only the key proves a match.
-struct Link {
-  static constexpr std::uint32_t nowhere = (1 << 15) - 1;
-
-  std::uint32_t batch : 16 = 0;
-  std::uint32_t row : 15 = nowhere;
-  std::uint32_t rejected : 1 = 0;
-};
-
 // A record that has been judged, in a batch that may or may not be acked.
 struct Judged {
   Record record;
@@ -39,22 +29,7 @@ class Draft {
   // `flags` replaces the offer's own. `latest` is the sensor's link, which is moved on.
   [[gnu::always_inline]] void save(const Offer& offer, std::uint32_t flags, Stamp stamp,
                                    std::uint32_t layout, Link& latest) {
-    saved_.table.add(offer, flags, stamp, layout);
-    saved_.earlier.push_back(latest);
-    latest = link_to_last(saved_);
-  }
-
-  // `latest(nth)` is the link of the frame's nth sensor.
-  template <class Latest>
-  void save(Frame frame, std::uint32_t layout, Latest latest) {
-    saved_.table.add(frame, layout);
-    saved_.earlier.resize(saved_.table.size());
-    const std::size_t first = saved_.table.size() - frame.size();
-    Link* const earlier = &saved_.earlier[first];
-    const Link link = link_to(saved_, first);
-    for (std::uint32_t nth = 0; nth < frame.size(); ++nth) {
-      earlier[nth] = std::exchange(latest(nth), {link.batch, link.row + nth, link.rejected});
-    }
+    latest = link_to(false, saved_.table.add(offer, flags, stamp, layout, latest));
   }
 
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
@@ -91,16 +66,11 @@ class Draft {
   // Calls `visit(key, verdict, stamp)` for each record that it stores.
   template <class Visit>
   void for_each_verdict(Visit visit) const {
-    std::size_t row = 0;
-    saved_.table.for_each([&](const Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
-      const bool lifted = (offer.flags & flag::lifted) != 0;
-      visit(offer.key, Verdict::saved, lifted ? saved_.table.record(row).stamp : Stamp{stamp});
-      ++row;
-    });
-    row = 0;
-    rejected_.table.for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
-      visit(offer.key, rejected_.verdicts[row++], Stamp{base});
-    });
+    for (const RunTable::Row& row : saved_.table.rows())
+      visit(row.key, Verdict::saved, Stamp{row.stamp, row.logical});
+    auto verdict = rejected_.verdicts.begin();
+    for (const RunTable::Row& row : rejected_.table.rows())
+      visit(row.key, *verdict++, Stamp{row.stamp});
   }
 
   std::uint64_t number() const { return number_; }
@@ -146,17 +116,14 @@ class Draft {
   // The columns beside the table have an entry for each of its rows, or are not used.
   struct Part {
     RunTable table;
-    std::vector<Link> earlier;
     std::vector<Verdict> verdicts;
   };
 
-  Link link_to(const Part& part, std::size_t row) const {
-    return {static_cast<std::uint16_t>(number_), static_cast<std::uint32_t>(row),
-            &part == &rejected_};
+  Link link_to(bool rejected, std::size_t row) const {
+    return {static_cast<std::uint16_t>(number_), static_cast<std::uint32_t>(row), rejected};
   }
-  Link link_to_last(const Part& part) const { return link_to(part, part.table.size() - 1); }
-  void add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
-                 std::uint32_t layout);
+  void add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict, std::uint32_t layout,
+                 Link earlier = {});
 
   Context& context_;
   std::uint64_t number_ = 0;

@@ -17,11 +17,6 @@ class ParcelQueue {
     add_to(open_parcel(raw(arrival.origin), arrival), offer, base, layout);
   }
 
-  // Of the gateway's own, each with its time for its base time.
-  void add(Frame frame, std::uint32_t layout) {
-    extend(open_parcel(0, context_.arrival()), instant_of(frame.front().time),
-           [&](RunTable& table) { table.add(frame, layout); });
-  }
   void push_back(Parcel parcel);
   void push_front(std::vector<Parcel> parcels);
 
@@ -65,16 +60,11 @@ class ParcelQueue {
   void add_to(Parcel& parcel, const Offer& offer, Instant base, std::uint32_t layout) {
     parcel.all_untimed = (parcel.all_untimed || parcel.count == 0) && is_untimed(offer.flags);
     parcel.has_untimed = parcel.has_untimed || is_untimed(offer.flags);
-    extend(parcel, base, [&](RunTable& table) { table.add(offer, offer.flags, {base}, layout); });
-  }
-
-  template <class Add>
-  void extend(Parcel& parcel, Instant base, Add add) {
     bytes_ -= parcel.records->bytes();
-    add(*parcel.records);
+    parcel.records->add(offer, offer.flags, {base}, layout);
     bytes_ += parcel.records->bytes();
-    count_ += parcel.records->size() - parcel.count;
-    parcel.count = parcel.records->size();
+    ++count_;
+    ++parcel.count;
     parcel.greatest_base = std::max(parcel.greatest_base, base);
   }
 
