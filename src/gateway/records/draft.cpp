@@ -77,14 +77,12 @@ std::size_t Draft::offers() const {
 void Draft::send(StreamWriter& writer, Instant seal, Duration age) {
   sent_at_ = context_.now.steady;
   BatchContent& content = context_.scratch.content;
-  saved_.table.lend(content.saved);
+  saved_.table.write(context_.scratch.sheets, body_order_);
   rejected_.table.lend(content.rejected);
-  drop_own_flags(content.saved);
   drop_own_flags(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
-  writer.send(seal, encode_body(content, &body_order_), context_.now, age);
-  saved_.table.take_back(content.saved);
+  writer.send(seal, encode_body(context_.scratch.sheets, content), context_.now, age);
   rejected_.table.take_back(content.rejected);
 }
 
@@ -97,9 +95,9 @@ void Draft::report(GroupId group, const Keep& keep) {
       continue;
     }
     if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
-    part->table.list_tickets(scratch.tickets);
     Records& records = part == &saved_ ? scratch.content.saved : scratch.content.rejected;
     part->table.lend(records);
+    part->table.list_tickets(scratch.tickets);
     drop_own_flags(records);
     context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
                      group, seal_before_, part == &repeats_});

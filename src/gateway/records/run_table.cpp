@@ -10,8 +10,9 @@ namespace {
 using Row = RunTable::Row;
 
 // By layout, then by sensor, and then as they came. It counts them, so the sensors of one group
-// mostly take a single pass.
-void sort_rows(std::span<const Row> rows, std::vector<std::uint32_t>& order) {
+// mostly take a single pass. It fetches the values too, which are then read in no order.
+void sort_rows(std::span<const Row> rows, const std::uint8_t* values,
+               std::vector<std::uint32_t>& order) {
   thread_local std::vector<std::uint64_t> all_keys;
   thread_local std::vector<std::uint32_t> all_places;
   thread_local std::vector<std::uint32_t> spare;
@@ -22,6 +23,8 @@ void sort_rows(std::span<const Row> rows, std::vector<std::uint32_t>& order) {
   std::uint32_t last_layout = 0;
   for (std::size_t row = 0; row < rows.size(); ++row) {
     const std::uint32_t sensor = raw(rows[row].key.sensor);
+    __builtin_prefetch(&rows[row] + 48);
+    __builtin_prefetch(values + rows[row].first_byte);
     least = std::min(least, sensor);
     greatest = std::max(greatest, sensor);
     last_layout = std::max(last_layout, rows[row].layout);
@@ -75,9 +78,14 @@ void RunTable::keep_the_rest(const Offer& offer, std::uint32_t flags) {
 void RunTable::write(SheetWriter& sheets, std::vector<std::uint32_t>& order) const {
   order.resize(size_);
   if (size_ == 0) return;
-  sort_rows(rows(), order);
+  sort_rows(rows(), values_.data(), order);
   std::uint32_t layout = UINT32_MAX;
-  for (const std::uint32_t row : order) {
+  for (std::size_t nth = 0, last = size_ - 1; nth <= last; ++nth) {
+    __builtin_prefetch(&rows_[order[std::min(nth + rows_ahead, last)]]);
+    const ByteSpan soon = values_of(rows_[order[std::min(nth + rows_ahead / 2, last)]]);
+    __builtin_prefetch(soon.data());
+    __builtin_prefetch(soon.data() + soon.size());
+    const std::uint32_t row = order[nth];
     if (std::exchange(layout, rows_[row].layout) != rows_[row].layout)
       sheets.begin(layouts_->all()[layout]);
     Record each = record(row);

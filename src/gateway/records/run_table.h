@@ -70,17 +70,6 @@ class RunTable {
     return row;
   }
 
-  // TEMP
-  struct Run {
-    Key key;
-    std::uint32_t count = 1;
-  };
-  std::vector<Run> runs() const {
-    std::vector<Run> all;
-    for (const Row& row : rows()) all.push_back({row.key});
-    return all;
-  }
-  static Key key(const Run& run, std::uint32_t) { return run.key; }
   std::size_t size() const { return size_; }
   std::span<const Row> rows() const { return {rows_.data(), size_}; }
 
