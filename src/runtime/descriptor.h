@@ -35,8 +35,12 @@ inline tl::unexpected<Error> fail_errno(std::string_view action, std::string_vie
   const int number = errno;
   ErrorCode code = ErrorCode::failed;
   if (number == ENOENT) code = ErrorCode::not_found;
-  if (number == ENOSPC || number == EDQUOT) code = ErrorCode::no_space;
-  return fail(code, "cannot {} {}: {}", action, object, std::generic_category().message(number));
+  std::string cause = std::generic_category().message(number);
+  if (number == ENOSPC || number == EDQUOT) {
+    code = ErrorCode::no_space;
+    cause = fmt::format("the disk is full ({})", cause);
+  }
+  return fail(code, "cannot {} {}: {}", action, object, cause);
 }
 
 }  // namespace freezeframe
