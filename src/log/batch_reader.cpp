@@ -26,7 +26,9 @@ Result<Batch> BatchReader::load(const BatchRef& ref) const {
 Result<std::shared_ptr<const BatchView>> BatchReader::view(const BatchRef& ref) {
   TRY(spend_on(ref));
   if (ref.recent) return ref.recent;
-  return BatchView::of(TRY(load(ref)));
+  const Batch batch = TRY(load(ref));
+  // One with a digest was checked as it came, in this run.
+  return BatchView::of(batch, ref.digest && ref.checksum == batch.checksum);
 }
 
 Result<const BatchContent*> BatchReader::read(const BatchRef& ref) {

@@ -59,7 +59,8 @@ VECTORISED void expand(const BatchView& view, const BatchView::Sensors& sensors,
 
 }  // namespace
 
-Result<BatchView> BatchView::of_body(const SharedBytes& body) {
+Result<BatchView> BatchView::parse(const Batch& batch, bool passed) {
+  const SharedBytes& body = batch.body;
   BatchView view;
   view.batch_.body = body;
   if (body.empty()) return view;
@@ -68,16 +69,18 @@ Result<BatchView> BatchView::of_body(const SharedBytes& body) {
   if (!parts.in_sheets) view.converted_ = TRY(sheets_from_table(parts.saved));
   for (codec::Reader in(parts.in_sheets ? parts.saved : view.converted_.span()); !in.at_end();) {
     Sheet& sheet = view.sheets_.emplace_back();
-    if (!sheet.get(in) || (view.saved_ += sheet.records()) > table_records_max)
+    if (!sheet.get(in) || (view.saved_ += sheet.records()) > table_records_max ||
+        !(passed || sheet.check_streaks()))
       return fail(ErrorCode::invalid, "sheet {} is cut short or malformed", view.sheets_.size());
+    if (passed) sheet.trust_streaks(batch.least, batch.greatest);
     view.batch_.least = std::min(view.batch_.least, sheet.least());
     view.batch_.greatest = std::max(view.batch_.greatest, sheet.greatest());
   }
   return view;
 }
 
-Result<std::shared_ptr<const BatchView>> BatchView::of(const Batch& batch) {
-  Result<BatchView> view = of_body(batch.body);
+Result<std::shared_ptr<const BatchView>> BatchView::of(const Batch& batch, bool passed) {
+  Result<BatchView> view = parse(batch, passed);
   if (!view) {
     return fail(ErrorCode::invalid, "batch {} of stream {}: {}", batch.number, raw(batch.stream),
                 view.error().message);

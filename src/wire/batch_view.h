@@ -13,11 +13,12 @@ class BatchView {
   using Sensors = std::optional<std::vector<SensorId>>;  // Sorted; or nothing, for all.
 
   // Safe on any bytes. Fails if the batch misstates the span of its stamps. Does not look at the
-  // checksum. A body with a table, as 0.6.0 wrote them, is converted.
-  static Result<std::shared_ptr<const BatchView>> of(const Batch& batch);
+  // checksum. A body with a table, as 0.6.0 wrote them, is converted. If these very bytes have
+  // `passed` before, their streaks are not checked again.
+  static Result<std::shared_ptr<const BatchView>> of(const Batch& batch, bool passed = false);
 
   // The same for a body alone, which gets a batch of no stream.
-  static Result<BatchView> of_body(const SharedBytes& body);
+  static Result<BatchView> of_body(const SharedBytes& body) { return parse({.body = body}, false); }
 
   const Batch& batch() const { return batch_; }  // As it came.
   std::span<const Sheet> sheets() const { return sheets_; }
@@ -47,6 +48,8 @@ class BatchView {
   void get_content(BatchContent& content) const;
 
  private:
+  static Result<BatchView> parse(const Batch& batch, bool passed);
+
   // The first streak from `i` on of one of the sensors. It drops those that it passes.
   static std::size_t next_selected(const Sheet& sheet, std::size_t i,
                                    std::span<const SensorId>& sensors);

@@ -26,7 +26,7 @@ bool Sheet::get(codec::Reader& in) {
   if (!get_wobbles(in)) return false;
   in.take(sheet_padding);
   // A byte for each record at least, so that a few bytes cannot claim to be a huge table.
-  return in.ok() && records_ <= left - in.left() && check_streaks();
+  return in.ok() && records_ <= left - in.left();
 }
 
 bool Sheet::get_wobbles(codec::Reader& in) {

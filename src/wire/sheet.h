@@ -39,12 +39,19 @@ constexpr std::size_t sheet_padding = 8;
 
 class Sheet {
  public:
-  // Safe on any bytes, which must outlive it. False if they are malformed.
+  // Safe on any bytes, which must outlive it. False if they are malformed. One of the two below
+  // must follow, before any streak is read.
   bool get(codec::Reader& in);
+  bool check_streaks();
+  void trust_streaks(Instant least, Instant greatest) {
+    std::tie(least_, greatest_) = std::pair(least, greatest);
+  }
 
   const Layout& layout() const { return layout_; }
   std::size_t size() const { return streaks_; }
   std::size_t records() const { return records_; }
+
+  // No stamp lies outside these.
   Instant least() const { return least_; }
   Instant greatest() const { return greatest_; }
 
@@ -80,7 +87,6 @@ class Sheet {
 
  private:
   bool get_wobbles(codec::Reader& in);
-  bool check_streaks();
 
   Layout layout_;
   std::size_t values_size_ = 0;
