@@ -39,9 +39,11 @@ def measure(cluster: Machines, round_trips: dict[str, float]) -> None:
 
         in_background(read)
         time.sleep(3)
-        before = status(cluster)["groups"][0]["epoch"]
+        before = status(cluster)["groups"][0]
         time.sleep(5)
-        changes = status(cluster)["groups"][0]["epoch"] - before
+        after = status(cluster)["groups"][0]
+        terms = after["term"] - before["term"]
+        views = after["view"] - (0 if terms else before["view"])
         late_before = len(late_log(cluster))
         first = len(arrivals) - 1
         with writer.paused(), paused(cluster, *sites.nodes("a")):
@@ -50,7 +52,7 @@ def measure(cluster: Machines, round_trips: dict[str, float]) -> None:
             assert_all_kept(cluster, device, len(device.sent))
             late = len(late_log(cluster)) - late_before
         stall = max(later - earlier for earlier, later in itertools.pairwise(times))
-        print(f"{changes} changes of members in 5 s; longest gap between pictures "
+        print(f"{terms} terms and then {views} views in 5 s; longest gap between pictures "
               f"{stall * 1000:.0f} ms; {late} frames late")
 
 

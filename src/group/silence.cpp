@@ -21,7 +21,9 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
   const bool working = reachable && state_.working() && state_.rows.in_force(state_.current->term);
   // An idle replica has few turns, and was working up to this one.
   if (std::exchange(was_working_, working) || working) worked_at_ = state_.running;
-  const bool is_out = state_.running - worked_at_ > timing::outage;
+  // V6. Between sites an ordinary term, or an eviction, takes a few round trips.
+  const Duration outage = timing::outage + 6 * state_.round_trip;
+  const bool is_out = state_.running - worked_at_ > outage;
 
   std::erase_if(streams_, [&](const auto& entry) {
     const Stream* stream = state_.current->find(entry.first);
@@ -51,7 +53,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
       entry.shown = shown;  // The writer has reached a peer, if not this replica.
       entry.spell = {};
     } else if (state_.rows.delivered(stream.id) < batches &&
-               (entry.undelivered_for += elapsed) > timing::outage) {
+               (entry.undelivered_for += elapsed) > outage) {
       // The group is behind, not the writer, whose buffer may be full because of it.
       entry.spell = {};
     } else if (working) {
