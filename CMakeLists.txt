@@ -40,7 +40,7 @@ include(cmake/dependencies.cmake)
 
 # A folder of src/ may include only those before it; scripts/check-layers enforces that. The core
 # is deterministic, and is all that the simulator links.
-set(core_parts base wire stream gateway log group history query reader collector directory node)
+set(core_parts base wire stream gateway log group history directory tier query reader collector node)
 set(outer_parts text formats runtime admin client frontend devices import export write web bench)
 
 function(add_parts library)

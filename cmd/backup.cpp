@@ -116,9 +116,15 @@ Result<> print(const Options& options, const backup::Outcome& outcome, const Rep
                         {"at", instant},
                         {"records", dataset.records ? Json(*dataset.records) : Json()},
                         {"hold", dataset.holds.empty() ? Json() : Json(dataset.holds.front())},
-                        {"holds", dataset.holds}});
+                        {"holds", dataset.holds},
+                        {"lost_through", json_of(dataset.lost_through.value_or(end_of_time))}});
     if (!instant.is_null() && (at.is_null() || instant < at)) at = instant;
     if (dataset.stalled_with_revision) warn_of_stall(dataset, *dataset.stalled_with_revision);
+    if (dataset.lost_through) {
+      holds +=
+          fmt::format("Reads of '{}' after {} and up to {} are `lost`.\n", printable(dataset.name),
+                      text_of(dataset.at), text_of(*dataset.lost_through));
+    }
     for (const std::uint32_t hold : dataset.holds) {
       holds += fmt::format(
           "Hold {0} keeps '{1}' from its retention, until `freezeframe hold drop {0} --dataset "
@@ -162,10 +168,18 @@ Result<> prune(const Options& options) {
 }
 
 Result<> back_up(const Options& options) {
+  if (std::ranges::any_of(std::array{options.folder, options.checked, options.pruned},
+                          backup::is_url))
+    return fail(ErrorCode::usage,
+                "this takes a folder. For an object store, see `dataset set --tier`");
   if (!options.pruned.empty()) return prune(options);
   if (!options.listed.empty()) {
     const backup::Outcome outcome = TRY(backup::list(options.listed));
-    return print(options, outcome, {.verdict = size_of(outcome), .lists_earlier = true});
+    const bool is_tier = backup::is_url(options.listed);
+    return print(
+        options, outcome,
+        {.verdict = is_tier ? "Each can be restored up to that instant." : size_of(outcome),
+         .lists_earlier = true});
   }
   if (!options.checked.empty()) {
     const backup::Outcome outcome = TRY(backup::check(options.checked));
@@ -203,7 +217,8 @@ Action define_backup(CLI::App& app) {
   };
   add_mode("--to", options->folder, "A new folder, or the last backup's");
   add_mode("--check", options->checked, "Only read a backup through, with no cluster");
-  add_mode("--list", options->listed, "Only list a backup's datasets and its earlier copies");
+  add_mode("--list", options->listed,
+           "Only list the datasets and earlier copies of a backup, or of a tier's URL");
   CLI::Option* pruning =
       add_mode("--prune", options->pruned,
                "Only delete earlier copies, which have what was dropped or has expired");
@@ -222,7 +237,14 @@ Action define_backup(CLI::App& app) {
 Action define_restore(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->common.add_to(app);
-  app.add_option("--from", options->folder, "The backup")->type_name("DIR")->required();
+  app.add_option("--from", options->folder, "A backup's folder, or a tier's URL")
+      ->type_name("URL_OR_DIR")
+      ->required();
+  app.add_option("--as", options->choice.new_name, "Give the one --dataset this name")
+      ->type_name("NEW");
+  app.add_flag("--salvage", options->choice.salvage,
+               "With --as: take all that each group of a tier has uploaded, though its last "
+               "pictures are partial");
   add_choice(app, options->choice, "Only this dataset, even if it was dropped; may be repeated",
              "Take its dataset from this earlier copy (see `backup --list`); may be repeated");
   return [options]() -> Result<> {
@@ -237,7 +259,8 @@ Action define_restore(CLI::App& app) {
 const Command backup_command(Section::operate, "backup",
                              "Copy what is new in the cluster to a folder, under load",
                              "freezeframe backup --to /mnt/vault/grid", define_backup);
-const Command restore_command(Section::operate, "restore", "Fill a new cluster from a backup",
+const Command restore_command(Section::operate, "restore",
+                              "Restore datasets from a backup or a tier",
                               "freezeframe restore --from /mnt/vault/grid", define_restore);
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "base/object_store.h"
 #include "directory/decide.h"
 #include "freezeframe/extent.h"
 #include "freezeframe/reader.h"
@@ -5,6 +6,7 @@
 #include "runtime/clock.h"
 #include "text/table.h"
 #include "text/time_text.h"
+#include "tier/keys.h"
 
 namespace freezeframe {
 namespace {
@@ -18,6 +20,8 @@ struct Options {
   std::optional<std::string> max_skew;
   std::optional<std::string> retention;
   std::optional<std::string> frontier;
+  std::optional<std::string> tier;
+  std::optional<std::string> local_retention;
   bool archive = false;
   bool yes = false;
   std::size_t groups = 1;
@@ -29,6 +33,12 @@ Result<DatasetOptions> settings_in(const Options& options) {
   if (options.max_skew) settings.max_skew = TRY(parse_limit("--max-skew", *options.max_skew));
   if (options.retention) {
     settings.retention.emplace(TRY(parse_limit("--retention", *options.retention, "forever")));
+  }
+  if (options.tier)
+    settings.tier = *options.tier == "none" ? "" : TRY(StoreUrl::parse(*options.tier)).text();
+  if (options.local_retention) {
+    settings.local_retention.emplace(
+        TRY(parse_limit("--local-retention", *options.local_retention, "forever")));
   }
   if (options.frontier) settings.majority_frontier = *options.frontier == "majority";
   return settings;
@@ -43,11 +53,26 @@ std::string retention_of(const Dataset& dataset) {
   return dataset.retention ? format_duration(*dataset.retention) : "forever";
 }
 
+std::string local_retention_of(const Dataset& dataset) {
+  return dataset.local_retention ? format_duration(*dataset.local_retention) : "forever";
+}
+
 const char* frontier_of(const Dataset& dataset) {
   return dataset.majority_frontier ? "majority" : "members";
 }
 
+Json tier_folders_of(const Dataset& dataset) {
+  if (dataset.tier.empty()) return Json::array();
+  Json folders = Json::array({tier::folder_of(dataset.life)});
+  for (const TierSource& source : dataset.tier_sources)
+    folders.push_back(tier::folder_of(source.life));
+  return folders;
+}
+
 Json json_of(const Dataset& dataset) {
+  Json lost = Json::array();
+  for (const auto& [after, through] : dataset.lost)
+    lost.push_back({{"after", format_instant(after)}, {"through", format_instant(through)}});
   return {{"name", dataset.name},
           {"kind", dataset.archive ? "archive" : "live"},
           {"state", state_of(dataset)},
@@ -57,7 +82,11 @@ Json json_of(const Dataset& dataset) {
           {"frontier", dataset.archive ? Json() : Json(frontier_of(dataset))},
           {"groups", dataset.groups},
           {"sensors", dataset.sensors.size()},
-          {"holds", dataset.holds.size()}};
+          {"holds", dataset.holds.size()},
+          {"tier", dataset.tier.empty() ? Json() : Json(dataset.tier)},
+          {"local_retention", dataset.tier.empty() ? Json() : Json(local_retention_of(dataset))},
+          {"tier_folders", tier_folders_of(dataset)},
+          {"lost", lost}};
 }
 
 std::string table_of(const std::vector<const Dataset*>& datasets) {
@@ -67,7 +96,14 @@ std::string table_of(const std::vector<const Dataset*>& datasets) {
                dataset->archive ? "-" : format_duration(dataset->lateness), retention_of(*dataset),
                std::to_string(dataset->groups.size()), std::to_string(dataset->sensors.size())});
   }
-  return table.take();
+  std::string text = table.take();
+  for (const Dataset* dataset : datasets) {
+    if (dataset->tier.empty()) continue;
+    text += fmt::format("The tier of '{}' is {}, and its local retention is {}.\n",
+                        printable(dataset->name), printable(dataset->tier),
+                        local_retention_of(*dataset));
+  }
+  return text;
 }
 
 Result<> show(const Options& options, const Admin& admin) {
@@ -171,8 +207,11 @@ Result<> confirm_retention(const Options& options, Admin& admin, Duration retent
 }
 
 Result<> set(const Options& options) {
-  if (!options.lateness && !options.max_skew && !options.retention && !options.frontier) {
-    return fail(ErrorCode::usage, "give --lateness, --max-skew, --retention or --frontier");
+  if (!options.lateness && !options.max_skew && !options.retention && !options.frontier &&
+      !options.tier && !options.local_retention) {
+    return fail(
+        ErrorCode::usage,
+        "give --lateness, --max-skew, --retention, --tier, --local-retention or --frontier");
   }
   const DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
@@ -192,8 +231,7 @@ Result<> finish(const Options& options) {
 Result<> drop(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   const CatalogPtr catalog = TRY(admin->catalog());
-  const Dataset& dataset = *TRY(catalog->dataset(options.name));
-  TRY(directory::check_has_no_hold(dataset));
+  const Dataset& dataset = *TRY(directory::dataset_to_drop(*catalog, options.name));
   if (!options.yes) {
     TRY(confirm_deletion(fmt::format("'{}', with all the history of its {} sensors,", dataset.name,
                                      dataset.sensors.size())));
@@ -231,6 +269,13 @@ void add_settings(CLI::App& app, Options& options) {
       ->type_name("D");
   app.add_option("--retention", options.retention,
                  "How long history is kept, such as 12h or 90d; or `forever`, as it is at first")
+      ->type_name("D");
+  app.add_option("--tier", options.tier,
+                 "An object store for the history: s3://BUCKET/PREFIX, file:///PATH, or `none`")
+      ->type_name("URL");
+  app.add_option(
+         "--local-retention", options.local_retention,
+         "How long the nodes keep what is in the tier, such as 1h; or `forever`, as at first")
       ->type_name("D");
   app.add_option(
          "--frontier", options.frontier,

@@ -13,6 +13,9 @@ namespace {
 
 Node* node_in(Process& process) { return static_cast<Node*>(process.machine()); }
 
+// So some groups have two replicas on one host, and none has three.
+std::string host_of(NodeId node) { return fmt::format("host{}", std::max(raw(node), 1U)); }
+
 }  // namespace
 
 Cluster::Cluster(World& world, const Plan& plan)
@@ -44,6 +47,8 @@ Cluster::Cluster(World& world, const Plan& plan)
     for (std::uint32_t i = 0; i < 3; ++i) roster.push_back(NodeId{(group + i) % plan.nodes});
     create(plan.directory ? directory_group : GroupId{group}, first_config(roster, plan.settings));
   }
+  has_tier_ = !plan.settings.tier.url.empty();
+  if (has_tier_) keep_making_cuts();
   const auto created = [this] {
     return std::ranges::all_of(nodes_, [this](Process* each) { return caught_up(*each->node()); });
   };
@@ -54,13 +59,16 @@ void Cluster::add_node(NodeId id, const HistoryShape& shape) {
   const auto program = [this, id, shape](Process& self) -> std::unique_ptr<Machine> {
     const std::uint64_t seed = world_.random().next();
     auto opened = Node::open(id, self, self.drive(), self, seed, {seed, raw(id)}, self.now(), shape,
-                             &self.memory());
+                             &self.memory(), tier_host_of(self));
     if (!opened) return nullptr;
     // It claims room that it may lack, as when another program fills the disk later.
     (*opened)->set_free_bytes(std::uint64_t{1} << 40);
     return std::move(*opened);
   };
   Process& process = processes_.emplace_back(world_, fabric_, show(id), id, program);
+  process.drive().on_removed = [this, id, &process](const std::string& path) {
+    if (process.is_running(Lane::tier)) tier_checker_.on_removed(host_of(id), path);
+  };
   process.after_turn = [this, id] { check_turn_of(id); };
   process.on_start = [this, id] {
     for (const auto& [group, checker] : checkers_) {
@@ -69,6 +77,23 @@ void Cluster::add_node(NodeId id, const HistoryShape& shape) {
   };
   nodes_.push_back(&process);
   process.start();
+}
+
+// A node may die before or after any call to the bucket, and others may use it in between.
+tier::Host Cluster::tier_host_of(Process& node) {
+  const auto is_alive = [this, &node] {
+    if (world_.random().one_in(8)) world_.random().pick(nodes_)->run_early(Lane::tier);
+    node.drive().count_a_change();
+    return !node.drive().halted();
+  };
+  const std::string host = host_of(*node.node());
+  return {[=, this](const std::string&) { return bucket_.connect(host, is_alive); }, host,
+          TierChecker::timing};
+}
+
+void Cluster::keep_making_cuts() {
+  tier_checker_.make_cuts(checkers_);
+  world_.after(2 * TierChecker::timing.round_pause, [this] { keep_making_cuts(); });
 }
 
 Process& Cluster::add_client(const std::string& name, Process::Program program) {
@@ -238,6 +263,7 @@ std::string Cluster::survey() {
       const std::optional<ReplicaStatus> found = status(node, group);
       text += fmt::format("    {}: {}\n", show(node), found ? show(*found) : "nothing");
     }
+    text += tier_checker_.describe(group);
   }
   return text;
 }

@@ -3,7 +3,9 @@
 
 #include "actors/administrator.h"
 #include "check/store_checker.h"
+#include "check/tier_checker.h"
 #include "group/replica.h"
+#include "tier/host.h"
 #include "world/fabric.h"
 
 namespace freezeframe::sim {
@@ -28,6 +30,9 @@ class Cluster {
 
   World& world() { return world_; }
   Fabric& fabric() { return fabric_; }
+  Bucket& bucket() { return bucket_; }
+  TierChecker& tier_checker() { return tier_checker_; }
+  bool has_tier() const { return has_tier_; }
   Truth& truth() { return truth_; }
   StoreChecker& store_checker() { return store_checker_; }
   std::map<GroupId, GroupChecker>& checkers() { return checkers_; }
@@ -82,6 +87,8 @@ class Cluster {
   };
 
   void add_node(NodeId id, const HistoryShape& shape);
+  tier::Host tier_host_of(Process& node);
+  void keep_making_cuts();
   void create(GroupId group, const Config& first);
   void ask(Administrator::Request request);
   Administrator& administrator() { return static_cast<Administrator&>(*operator_->machine()); }
@@ -93,6 +100,9 @@ class Cluster {
   Fabric fabric_;
   Truth truth_;
   StoreChecker store_checker_;
+  Bucket bucket_{world_.random()};
+  TierChecker tier_checker_{world_, bucket_, truth_};
+  bool has_tier_ = false;
   std::map<GroupId, GroupChecker> checkers_;
   std::uint64_t spot_check_odds_;
   std::deque<Process> processes_;

@@ -33,6 +33,17 @@ Faults::Faults(Cluster& cluster, Reach reach)
   for (const Strike strike : all) {
     strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
   }
+  if (cluster.has_tier()) {
+    strikes_.insert(strikes_.end(), random_.pick({0, 1, 3}), &Faults::spoil_tier);
+    strikes_.insert(strikes_.end(), random_.pick({0, 3}), &Faults::crash_while_writing);
+    // A replica that copies a base relies on the receipts, so that would be a second bad disk.
+    if (random_.one_in(4)) {
+      for (const Strike strike : {&Faults::wipe_disk, &Faults::restore_old_disk,
+                                  &Faults::damage_disk, &Faults::replace_replica})
+        std::erase(strikes_, strike);
+      strikes_.insert(strikes_.end(), 3, &Faults::harm_object);
+    }
+  }
   bad_time_server_ = !is_calm() && random_.one_in(4);
   if (bad_time_server_) strikes_.insert(strikes_.end(), 3, &Faults::jump_clock);
   if (cluster.has_directory()) {
@@ -93,6 +104,7 @@ void Faults::heal() {
   world_.note("every fault ends");
   active_ = false;
   cluster_.fabric().weather = {};
+  cluster_.bucket().weather = {};
   // Or what the blocks have held would queue behind an overload that is over.
   for (Process* process : cluster_.processes()) process->time_per_batch = {};
   cluster_.fabric().lift_all();
@@ -352,6 +364,20 @@ void Faults::damage_disk(Process& victim) {
   if (random_.one_in(2)) kill(victim);
 }
 
+// ---- The tier ----
+
+void Faults::spoil_tier(Process& /*victim*/) {
+  world_.note("the tier is unwell");
+  cluster_.bucket().weather = random_.pick<Bucket::Weather>({{.down = true},
+                                                             {.full = true},
+                                                             {.failure_odds = 4},
+                                                             {.failure_odds = 40},
+                                                             {.garble_odds = 2}});
+  undo_later([this] { cluster_.bucket().weather = {}; });
+}
+
+void Faults::harm_object(Process& /*victim*/) { cluster_.tier_checker().harm_an_object(); }
+
 // ---- The operator ----
 
 void Faults::replace_replica(Process& victim) {
@@ -375,6 +401,10 @@ void Faults::change_settings(Process& /*victim*/) {
     settings.holds.push_back({from, from + random_.any_scale(1ms, 300ms)});
   }
   if (!settings.holds.empty() && random_.one_in(6)) settings.holds.erase(settings.holds.begin());
+  if (cluster_.has_tier()) {
+    settings.tier.local_retention = random_.any_scale(1ms, 200ms);
+    if (random_.one_in(4)) settings.tier.local_retention.reset();
+  }
   cluster_.change_settings(group, std::move(settings));
 }
 

@@ -77,6 +77,10 @@ class Faults {
   void restore_old_disk(Process& victim);
   void damage_disk(Process& victim);
 
+  // Of the tier.
+  void spoil_tier(Process& victim);
+  void harm_object(Process& victim);
+
   // By the operator.
   void replace_replica(Process& victim);
   void change_settings(Process& victim);

@@ -18,6 +18,7 @@ int run_command_line(int argc, char** argv) {
   std::string story;
   bool beyond = false;
   bool unprompted = false;
+  bool tiered = false;
   std::string only;
   int verbosity = 0;
   app.add_option("--seed", seed, "Replay one seed");
@@ -33,6 +34,7 @@ int run_command_line(int argc, char** argv) {
       ->excludes("--beyond");
   app.add_flag("--unprompted", unprompted, "Demand that groups recover with no operator's help")
       ->excludes("--beyond");
+  app.add_flag("--tier", tiered, "Give every live dataset a tier, and not one in five");
   app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
       ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
@@ -41,9 +43,10 @@ int run_command_line(int argc, char** argv) {
     if (!story.empty()) return play_story(world, story);
     using enum Faults::Reach;
     const Operator kind = unprompted ? Operator::absent : Operator::prompt;
-    if (only == "both") return run(world, both, kind);
-    if (!only.empty()) return run(world, only == "storage" ? storage_only : gateways_only, kind);
-    run(world, beyond ? beyond_model : within_model, kind);
+    if (only == "both") return run(world, both, kind, tiered);
+    if (!only.empty())
+      return run(world, only == "storage" ? storage_only : gateways_only, kind, tiered);
+    run(world, beyond ? beyond_model : within_model, kind, tiered);
   };
   if (seed) {
     World world(*seed, static_cast<World::Verbosity>(std::min(verbosity, 2)));
@@ -52,9 +55,10 @@ int run_command_line(int argc, char** argv) {
                show(world.now()), world.fingerprint());
     return 0;
   }
-  campaign.replay = fmt::format(
-      "sim{}{}{}{} --seed", beyond ? " --beyond" : "", unprompted ? " --unprompted" : "",
-      only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
+  campaign.replay =
+      fmt::format("sim{}{}{}{}{} --seed", tiered ? " --tier" : "", beyond ? " --beyond" : "",
+                  unprompted ? " --unprompted" : "", only.empty() ? "" : " --only " + only,
+                  story.empty() ? "" : " --story " + story);
   campaign.run = [&](std::uint64_t each) {
     World world(each, World::Verbosity::quiet);
     play(world);

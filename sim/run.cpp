@@ -19,7 +19,7 @@ constexpr Duration patience = 10s;
 // As in docs/promises.md.
 constexpr Duration lone_fault_stall_max = 300ms;
 
-Cluster::Plan draw_plan(Random& random, Faults::Reach reach) {
+Cluster::Plan draw_plan(Random& random, Faults::Reach reach, bool always_tiered) {
   Cluster::Plan plan;
   plan.nodes = random.pick({3, 4, 4, 5});
   plan.groups = random.one_in(4) ? random.pick({2, 2, 3}) : 1;
@@ -39,13 +39,20 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach) {
     if (random.one_in(2)) plan.settings.holds = {{start_of_run + 40ms, start_of_run + 90ms}};
   }
   plan.settings.majority_frontier = plan.settings.kind == DatasetKind::live && random.one_in(5);
+  if (plan.settings.kind == DatasetKind::live && (always_tiered || random.one_in(5))) {
+    plan.shape = HistoryShape::tiny();
+    plan.settings.tier = {
+        std::string(TierChecker::url), random.any_scale(1ms, 200ms), {}, TierChecker::life};
+  }
   return plan;
 }
 
 class Run {
  public:
-  Run(World& world, Faults::Reach reach)
-      : world_(world), cluster_(world, draw_plan(world.random(), reach)), faults_(cluster_, reach) {
+  Run(World& world, Faults::Reach reach, bool always_tiered)
+      : world_(world),
+        cluster_(world, draw_plan(world.random(), reach, always_tiered)),
+        faults_(cluster_, reach) {
     if (cluster_.has_directory()) {
       workload_ = std::make_unique<CatalogChanges>(cluster_);
     } else if (reach < Faults::Reach::within_model || world.random().one_in(3)) {
@@ -124,6 +131,9 @@ class Run {
     demand_progress("after the faults");
     workload_->review();
     demand_whole_replicas();
+    if (!cluster_.has_tier()) return;
+    demand("a cut in the tier",
+           [this, now = world_.now()] { return cluster_.tier_checker().last_cut() >= now; });
   }
 
   // P8 and the request's first failure: one replica that stops holds nothing up for long.
@@ -238,12 +248,12 @@ class Run {
 
 }  // namespace
 
-void run(World& world, Faults::Reach reach, Operator kind) {
+void run(World& world, Faults::Reach reach, Operator kind, bool always_tiered) {
   using enum Faults::Reach;
   if (reach == within_model) {
     reach = world.random().pick({storage_only, gateways_only, both, reach, reach, reach});
   }
-  Run run(world, reach);
+  Run run(world, reach, always_tiered);
   run.suffer();
   if (reach == beyond_model) {
     world.run_for(600ms);  // It may well stay stuck. It must not answer wrongly.

@@ -10,6 +10,6 @@ namespace freezeframe::sim {
 enum class Operator : std::uint8_t { prompt, absent };
 
 // Returns only if every check held.
-void run(World& world, Faults::Reach reach, Operator kind);
+void run(World& world, Faults::Reach reach, Operator kind, bool always_tiered = false);
 
 }  // namespace freezeframe::sim

@@ -187,6 +187,19 @@ struct EventHold {
   std::string why;
 };
 
+// The dataset that another was restored from, and whose objects that one still reads.
+struct TierSource {
+  Life life{};
+  std::vector<GroupId> groups;  // For each of the restored dataset's, as far as it had them then.
+  std::uint64_t pin = 0;
+};
+
+// The instants between a restore's cut and its first new one. Reads of them are `lost`.
+struct LostSpan {
+  Instant after;
+  Instant through;
+};
+
 // Rows of one sensor that an import has begun to save. It is noted before the first is sent.
 struct ImportedRows {
   SensorId sensor{};
@@ -232,6 +245,12 @@ struct DatasetHead {
   bool majority_frontier = false;
   // The `settings_version` at which a sensor's `pictured_until` last changed.
   std::uint64_t omissions_version = 0;
+  std::string tier;  // The URL of the object store that has its history too, if any does.
+  std::optional<Duration>
+      local_retention;                   // With a tier. The nodes keep everything if it is empty.
+  std::vector<TierSource> tier_sources;  // Newest first.
+  std::vector<LostSpan> lost;
+  std::uint64_t restoring = 0;  // Names a restore of this dataset alone that has not ended.
 
   std::uint64_t labels_version(GroupId group) const;
 };
@@ -340,6 +359,8 @@ struct Catalog {
   Life life_of(GroupId id) const;
 
   Result<> check_not_restoring() const;
+  // Only the restore may make or change its replicas meanwhile.
+  bool is_restoring(const Group& group) const;
 
   // Null if there is none.
   const Group* find(GroupId id) const;

@@ -181,6 +181,13 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} will be full within a day.
 
+      - alert: FreezeframeTierTrouble
+        expr: max(freezeframe_tier_trouble) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: A tier is down, slow, full or damaged. Run `freezeframe status`.
+
       - alert: FreezeframeCertificateExpiring
         expr: freezeframe_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         labels: {severity: ticket}

@@ -98,10 +98,10 @@ std::string show(const Config& config) {
 
 std::string show(const ReplicaStatus& status) {
   constexpr std::array roles{"absent", "failed", "recovering", "learner", "member", "retired"};
-  return fmt::format("{} view={} frontier={} streams={} waiting_for={} {} {}",
+  return fmt::format("{} view={} frontier={} streams={} waiting_for={} {} {} {}",
                      roles.at(raw(status.role)), text_of(status.view), show(status.frontier),
                      text_of(status.streams), show(status.waiting_for), text_of(status.config),
-                     status.trouble);
+                     status.trouble, status.tier ? status.tier->trouble : "");
 }
 
 std::string_view kind_of(const Message& message) { return innermost_name(message.body); }

@@ -191,7 +191,9 @@ Result<> Drive::rename_folder(const std::string& from, const std::string& to) {
 
 Result<> Drive::remove(const std::string& path) {
   TRY(begin_change(false));
-  if (visible_.contains(path)) change_name({path, "", nullptr});
+  if (!visible_.contains(path)) return {};
+  if (on_removed) on_removed(path);
+  change_name({path, "", nullptr});
   return {};
 }
 

@@ -50,6 +50,10 @@ class Drive final : public Disk {
     troubled_ = true;
   }
   bool halted() const { return changes_left_ == 0; }
+  // A call to an object store counts as a change too.
+  void count_a_change() {
+    if (changes_left_ > 0) --*changes_left_;
+  }
   void cancel_halt() { changes_left_.reset(); }
 
   void fail_one_in(std::uint64_t odds) {
@@ -65,6 +69,8 @@ class Drive final : public Disk {
 
   // Whether it has ever been full, given errors, lost power or been halted.
   bool troubled() const { return troubled_; }
+
+  std::function<void(const std::string& path)> on_removed;
 
  private:
   struct Inode;

@@ -112,10 +112,18 @@ void Process::schedule_job(Lane lane) {
   });
 }
 
+void Process::run_early(Lane lane) {
+  std::deque<Job>& queue = lanes_.at(raw(lane));
+  if (running_ || queue.empty() || std::exchange(queue.front().has_run, true)) return;
+  running_ = lane;
+  queue.front().work();
+  running_.reset();
+}
+
 // The workers of a paused process go on, as when only its main thread is held up.
 void Process::run_job(Lane lane) {
   std::deque<Job>& queue = lanes_.at(raw(lane));
-  queue.front().work();
+  run_early(lane);
   if (die_if_halted()) return;
   post([job = std::move(queue.front())] {
     if (job.done) job.done();

@@ -42,6 +42,10 @@ class Process final : public Network, public Workers {
   // Runs on the machine's thread, before its next turn. Dropped if the process dies first.
   void post(Action action);
 
+  // Runs the lane's next job now, in the middle of another process's.
+  void run_early(Lane lane);
+  bool is_running(Lane lane) const { return running_ == lane; }
+
   Duration clock_error{};
   Duration job_time_max = usual_job_time_max;
   Duration time_per_batch{};  // If it is overloaded: how long it takes to read each from a link.
@@ -54,6 +58,7 @@ class Process final : public Network, public Workers {
   struct Job {
     Action work;
     Action done;
+    bool has_run = false;
   };
 
   void wake_in(Duration delay);
@@ -74,6 +79,7 @@ class Process final : public Network, public Workers {
   std::array<std::deque<Job>, all_lanes.size()> lanes_;
   std::uint64_t starts_ = 0;
   std::uint32_t life_ = 0;  // Rises at each death, which cancels all that was scheduled.
+  std::optional<Lane> running_;
   bool paused_ = false;
   BootId boot_{};  // At its last start. Its uptime goes on until that changes.
   Duration uptime_offset_{};

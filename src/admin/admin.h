@@ -72,6 +72,8 @@ class Admin {
   Result<> create_dataset(const std::string& name, bool archive, const DatasetOptions& options = {},
                           std::size_t groups = 1);
   Result<> set_dataset(const std::string& name, const DatasetOptions& options);
+  // The same, without asking the replicas about their tier.
+  Result<> set_options(const std::string& name, const DatasetOptions& options);
 
   // Returns once it is out of the catalogue, and the replicas that answer have deleted its files.
   Result<> drop_dataset(const DatasetHead& dataset);
@@ -151,6 +153,7 @@ class Admin {
   // Gives the parts of holds that some replica lacks.
   Result<std::vector<Hold>> await_keeping(const std::string& dataset);
   Result<> check_none_keeps_less(const Dataset& dataset, Duration retention);
+  Result<> try_tier(const std::string& dataset);
   Result<> await_made(const std::string& name);
   // Gives whether all the replicas that answer have a frontier.
   bool show_clock_to(const Catalog& catalog, const std::vector<GroupId>& groups);

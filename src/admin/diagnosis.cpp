@@ -74,7 +74,10 @@ void add_growth(Growth& growth, const ReplicaStatus& replica) {
   if (!replica.config || replica.config->settings.kind != DatasetKind::live) return;
   const double rate = replica.growth;
   if (rate <= 0) return;
-  const std::optional<Duration>& retention = replica.config->settings.retention;
+  std::optional<Duration> retention = replica.config->settings.retention;
+  const std::optional<Duration>& local = replica.config->settings.tier.local_retention;
+  if (local && replica.tier && replica.tier->trouble.empty())
+    retention = std::min(*local, retention.value_or(*local));
   growth.bytes_per_second += rate;
   growth.bytes_to_come +=
       retention ? std::max(0.0, rate * Seconds(*retention).count() - double(replica.stored_bytes))
@@ -145,6 +148,7 @@ std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::strin
 }
 
 void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
+  std::set<std::string> troubled_tiers;
   for (const auto& [id, group] : survey.catalog->groups) {
     const std::optional<Holdup> holdup = holdup_of(survey, group);
     const bool shown = diagnosis.held_by && diagnosis.held_by->group == id;
@@ -152,6 +156,12 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
       diagnosis.warnings.push_back(holdup->why);
     }
     for (const auto& [node, replica] : survey.status.at(id)) {
+      // One outage troubles every replica, and one line for each tier says as much.
+      if (replica.tier && !replica.tier->trouble.empty() &&
+          troubled_tiers.insert(replica.tier->url).second) {
+        diagnosis.warnings.push_back(fmt::format("node {}, in {}: {}", raw(node),
+                                                 describe_group(id), replica.tier->trouble));
+      }
       if (replica.trouble.empty() || (holdup && holdup->kind == Holdup::Kind::disk)) continue;
       diagnosis.warnings.push_back(
           fmt::format("node {}, in {}: {}", raw(node), describe_group(id), replica.trouble));
@@ -169,7 +179,7 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
 void warn_of_missing_replicas(const Survey& survey, Diagnosis& diagnosis) {
   std::map<NodeId, std::vector<GroupId>> missing;
   for (const auto& [id, group] : survey.catalog->groups) {
-    if (group.state == Group::State::forming || survey.catalog->restoring != 0) continue;
+    if (group.state == Group::State::forming || survey.catalog->is_restoring(group)) continue;
     for (const auto& [node, replica] : survey.status.at(id)) {
       const bool is_blank = replica.role == ReplicaStatus::Role::absent ||
                             (replica.role == ReplicaStatus::Role::recovering && !replica.intact);

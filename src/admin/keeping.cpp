@@ -1,8 +1,10 @@
 // Holds and retention: a command succeeds only once the replicas have said what they keep.
 #include "admin/admin.h"
 #include "admin/directory_link.h"
+#include "admin/tiers.h"
 #include "admin/timing.h"
 #include "base/fail.h"
+#include "base/object_store.h"
 #include "directory/decide.h"
 #include "directory/placement.h"
 #include "text/time_text.h"
@@ -99,6 +101,29 @@ Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset) {
 }
 
 Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& options) {
+  if (!options.tier && !options.local_retention) return set_options(name, options);
+  const CatalogPtr before = TRY(catalog());
+  const Dataset& dataset = *TRY(before->dataset(name));
+  TRY(check_nodes_know_tiers(*this));
+  std::string url = options.tier.value_or(dataset.tier);
+  if (!url.empty()) url = TRY(StoreUrl::parse(url)).text();
+  DatasetOptions whole = options;
+  if (!dataset.tier.empty() && url != dataset.tier) {
+    TRY(prepare_to_leave_tier(*this, dataset));
+    if (!url.empty() && !whole.local_retention)
+      whole.local_retention.emplace(dataset.local_retention);
+  }
+  TRY(set_options(name, whole));
+  return url.empty() ? Result<>() : try_tier(name);
+}
+
+Result<> Admin::try_tier(const std::string& dataset) {
+  const std::string trouble = TRY(await_tier(*this, dataset));
+  if (!trouble.empty()) notice_(fmt::format("The change is saved, but {}.", trouble));
+  return {};
+}
+
+Result<> Admin::set_options(const std::string& name, const DatasetOptions& options) {
   if (!options.retention) {
     TRY(change(SetDataset{name, options}));
     return await_settings(name);

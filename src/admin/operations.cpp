@@ -4,6 +4,7 @@
 #include "admin/admin.h"
 #include "admin/directory_link.h"
 #include "admin/survey.h"
+#include "admin/tiers.h"
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
@@ -100,8 +101,11 @@ Result<> Admin::create_dataset(const std::string& name, bool archive, const Data
   }
   // Spares stay spare while other nodes are as far apart.
   const std::vector<Nodes> rosters = TRY(pick_rosters(groups, directory::nodes_in_use(*known)));
+  const bool has_tier = !options.tier.value_or("").empty();
+  if (has_tier) TRY(check_nodes_know_tiers(*this));
   TRY(change(CreateDataset{name, archive, options, rosters, free_group_id(*this)}));
-  return await_made(name);
+  TRY(await_made(name));
+  return has_tier ? try_tier(name) : Result<>();
 }
 
 Result<> Admin::await_made(const std::string& name) {

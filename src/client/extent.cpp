@@ -9,7 +9,7 @@ namespace {
 
 using Found = std::optional<Instant>;
 
-Result<Found> first_in(Reader& reader, Duration wait, Instant from, Instant to) {
+Result<Found> first_in_whole(Reader& reader, Duration wait, Instant from, Instant to) {
   Found first;
   const Result<> read =
       reader.range(from, to, {.wait = wait}, [&](const Records& page) -> Result<> {
@@ -19,6 +19,18 @@ Result<Found> first_in(Reader& reader, Duration wait, Instant from, Instant to) 
       });
   if (!first && !read) return fail(read.error());
   return first;
+}
+
+// A span that a restore has left out has no record, and cannot be read.
+Result<Found> first_in(Reader& reader, Duration wait, Instant from, Instant to) {
+  const auto dataset = reader.dataset();
+  for (const auto& [after, through] : dataset->lost) {
+    if (through < from || to <= after) continue;
+    const Found first = TRY(first_in_whole(reader, wait, std::min(from, after), after));
+    if (first || to <= through) return first;
+    from = through;
+  }
+  return first_in_whole(reader, wait, from, to);
 }
 
 // A picture of all sensors leaves out those that were retired long enough ago.

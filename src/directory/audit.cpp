@@ -145,6 +145,7 @@ class Auditor {
     if (old == nullptr) {
       add("dataset", "", "created");
       if (head.retention) add("retention", "", retention(head));
+      add("tier", "", head.tier);
       return;
     }
     if (head.state == Dataset::State::dropped) return add("dataset", "", "dropped");
@@ -152,6 +153,11 @@ class Auditor {
       add("dataset", "", "finished");
     }
     add("retention", retention(*old), retention(head));
+    add("tier", old->tier, head.tier);
+    const auto local_retention = [this](const DatasetHead& each) {
+      return each.local_retention ? show_.duration(*each.local_retention) : "forever";
+    };
+    add("local_retention", local_retention(*old), local_retention(head));
     add("lateness", show_.duration(old->lateness), show_.duration(head.lateness));
     add("max_skew", show_.duration(old->max_skew), show_.duration(head.max_skew));
     const auto frontier = [](bool majority) { return majority ? "majority" : "all"; };

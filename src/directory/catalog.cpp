@@ -190,9 +190,21 @@ Result<> Catalog::check_not_restoring() const {
               "a restore is under way, or was interrupted; run `freezeframe restore` to its end");
 }
 
+bool Catalog::is_restoring(const Group& group) const {
+  const Dataset* dataset = find(group.dataset);
+  return group.id != directory_group &&
+         (restoring != 0 || (dataset != nullptr && dataset->restoring != 0));
+}
+
 Result<const Dataset*> Catalog::dataset(const std::string& name) const {
   TRY(check_not_restoring());
-  if (const Dataset* found = find(name)) return found;
+  if (const Dataset* found = find(name)) {
+    if (found->restoring == 0) return found;
+    return fail(ErrorCode::unavailable,
+                "the restore of '{}' is under way, or was interrupted; run `freezeframe restore` "
+                "to its end",
+                name);
+  }
   std::vector<std::string_view> names;
   names.reserve(datasets.size());
   for (const auto& [known, dataset] : datasets) names.push_back(known);

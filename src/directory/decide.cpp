@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "base/object_store.h"
 #include "base/overloaded.h"
 #include "directory/labels.h"
 #include "directory/names.h"
@@ -52,6 +53,29 @@ Edits with_new_settings(DatasetHead head) {
   return {PutDataset{std::move(head)}};
 }
 
+Result<> take_tier(const DatasetOptions& options, DatasetHead& head) {
+  if (head.archive && (options.tier || options.local_retention))
+    return fail(ErrorCode::usage, "only a live dataset can have a tier");
+  std::string url = options.tier.value_or(head.tier);
+  if (!url.empty()) url = TRY(StoreUrl::parse(url)).text();
+  if (url != head.tier) {
+    // O6. The client has also asked the replicas what they have.
+    if (head.local_retention)
+      return fail(ErrorCode::unsafe,
+                  "the tier of '{}' cannot change while it has a local retention", head.name);
+    head.tier = url;
+    head.tier_sources.clear();
+  }
+  head.local_retention = options.local_retention.value_or(head.local_retention);
+  if (!head.local_retention) return {};
+  if (head.tier.empty())
+    return fail(ErrorCode::usage, "a local retention needs a tier: give --tier URL");
+  if (*head.local_retention < Duration::zero() ||
+      *head.local_retention > end_of_time.time_since_epoch())
+    return fail(ErrorCode::usage, "local retention must be from 0 to 146 years, or `forever`");
+  return {};
+}
+
 Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   if (head.archive && (options.lateness || options.max_skew || options.retention)) {
     return fail(ErrorCode::usage, "an archive has no lateness, skew or retention");
@@ -59,6 +83,7 @@ Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   if (head.archive && options.majority_frontier) {
     return fail(ErrorCode::usage, "an archive has no frontier");
   }
+  TRY(take_tier(options, head));
   head.majority_frontier = options.majority_frontier.value_or(head.majority_frontier);
   head.lateness = options.lateness.value_or(head.lateness);
   head.lateness_pinned = head.lateness_pinned || options.lateness;
@@ -220,11 +245,10 @@ Result<Edits> edits_for(const Catalog& catalog, const FinishDataset& change) {
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const DropDataset& change) {
-  DatasetHead head = *TRY(catalog.dataset(change.name));
+  DatasetHead head = *TRY(dataset_to_drop(catalog, change.name));
   if (head.groups.front() != change.anchor) {
     return fail(ErrorCode::unsafe, "'{}' has meanwhile been dropped and made again", head.name);
   }
-  TRY(check_has_no_hold(head));
   head.state = Dataset::State::dropped;
   return Edits{PutDataset{std::move(head)}};
 }
@@ -338,12 +362,29 @@ Result<Edits> edits_for(const Catalog& /*catalog*/, const NoteRecovery& /*change
   return Edits();
 }
 
+// It may touch nothing of any other dataset, present or dropped.
+Result<bool> fits_beside(const Catalog& catalog, const RestoreEntry& change, const Entry& entry) {
+  TRY(check_text("a dataset's name", change.beside));
+  const auto is_its_own = [&](const Edit& edit) {
+    const auto* put = std::get_if<PutGroup>(&edit);
+    const Group* group = put != nullptr ? catalog.find(put->group.id) : nullptr;
+    return dataset_in(edit) == change.beside &&
+           (group == nullptr || group->dataset == change.beside) &&
+           (put == nullptr || !catalog.dropped_groups.contains(put->group.id));
+  };
+  const Dataset* dataset = catalog.find(change.beside);
+  return catalog.restoring == 0 && std::ranges::all_of(entry.edits, is_its_own) &&
+         (dataset == nullptr ? change.begins_at.has_value() : dataset->restoring == change.restore);
+}
+
 Result<Edits> edits_for(const Catalog& catalog, const RestoreEntry& change) {
-  if (change.restore == 0 || (change.begins_at ? catalog.version != *change.begins_at
-                                               : catalog.restoring != change.restore)) {
+  Entry entry = TRY(deserialize<Entry>(change.entry.span()));
+  bool fits =
+      change.begins_at ? catalog.version == *change.begins_at : catalog.restoring == change.restore;
+  if (!change.beside.empty()) fits = TRY(fits_beside(catalog, change, entry));
+  if (change.restore == 0 || !fits) {
     return fail(ErrorCode::unsafe, "someone else is changing the cluster, or restoring it");
   }
-  Entry entry = TRY(deserialize<Entry>(change.entry.span()));
   Catalog after = catalog;
   TRY(apply_entry(entry, after));
   for (const auto& [name, dataset] : after.datasets) {
@@ -386,10 +427,14 @@ std::uint32_t next_group_id(const Catalog& catalog) {
   return std::max(above(catalog.groups), above(catalog.dropped_groups));
 }
 
-Result<> check_has_no_hold(const DatasetHead& dataset) {
-  if (dataset.holds.empty()) return {};
+Result<const Dataset*> dataset_to_drop(const Catalog& catalog, const std::string& name) {
+  // The source of an interrupted restore still has all of it.
+  if (const Dataset* found = catalog.find(name); found != nullptr && found->restoring != 0)
+    return found;
+  const Dataset* dataset = TRY(catalog.dataset(name));
+  if (dataset->holds.empty()) return dataset;
   return fail(ErrorCode::unsafe, "hold {} keeps a part of '{}' ({}); see `freezeframe hold list`",
-              dataset.holds.front().id, dataset.name, dataset.holds.front().why);
+              dataset->holds.front().id, name, dataset->holds.front().why);
 }
 
 Settings settings_for(const DatasetHead& dataset, GroupId group) {
@@ -403,13 +448,25 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
                     .omissions_version = dataset.omissions_version};
   for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
+  for (const auto& [after, through] : dataset.lost) settings.lost.push_back({after, through});
+  settings.tier = {dataset.tier, dataset.local_retention};
+  for (const auto& [life, groups, pin] : dataset.tier_sources) {
+    const std::size_t place = std::ranges::find(dataset.groups, group) - dataset.groups.begin();
+    if (place < groups.size()) settings.tier.sources.push_back({life, groups[place], pin});
+  }
+  return settings;
+}
+
+Settings settings_for(const Dataset& dataset, GroupId group) {
+  Settings settings = settings_for(static_cast<const DatasetHead&>(dataset), group);
+  if (!dataset.tier.empty()) settings.tier.life = dataset.life;
   return settings;
 }
 
 bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
     return std::tie(each.lateness, each.max_skew, each.retention, each.holds, each.groups,
-                    each.labels_version, each.majority_frontier);
+                    each.labels_version, each.majority_frontier, each.tier, each.lost);
   };
   return held.version >= wanted.version || content(held) == content(wanted);
 }

@@ -10,6 +10,8 @@ Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now =
                      std::uint32_t least_group_id = 0);
 
 // The settings that one of the dataset's groups should hold.
+Settings settings_for(const Dataset& dataset, GroupId group);
+// The same but for the life of the tier, so no group may be given these.
 Settings settings_for(const DatasetHead& dataset, GroupId group);
 
 // Whether a group that holds `held` needs no term to learn `wanted`. Versions do not count, so
@@ -20,6 +22,6 @@ bool settings_agree(const Settings& held, const Settings& wanted);
 std::uint32_t next_group_id(const Catalog& catalog);
 
 // A hold forbids dropping a dataset.
-Result<> check_has_no_hold(const DatasetHead& dataset);
+Result<const Dataset*> dataset_to_drop(const Catalog& catalog, const std::string& name);
 
 }  // namespace freezeframe::directory

@@ -59,6 +59,14 @@ class DirectoryService::Impl {
     return std::min({next, editor_->on_turn(now), send_heartbeat(*config, now)});
   }
 
+  // A writer that was paused may have been replaced, and must not call its entries the newest.
+  bool is_writer(Now now) const {
+    return editor_ && editor_->in_charge() &&
+           now.steady < followed_at_ + directory::timing::writer_lost_after;
+  }
+
+  const std::vector<SharedBytes>& entries() const { return log_.entries(); }
+
  private:
   // Its own replica may be unable to store the log, while its heartbeats keep the others out.
   bool is_stuck(const directory::Editor& editor, Now now) {
@@ -86,12 +94,6 @@ class DirectoryService::Impl {
       if (node != node_) send(peer_of(node), {}, StillWriting{});
     }
     return heartbeat_at_ = now.steady + directory::timing::repeat_every;
-  }
-
-  // A writer that was paused may have been replaced, and must not call its entries the newest.
-  bool is_writer(Now now) const {
-    return editor_ && editor_->in_charge() &&
-           now.steady < followed_at_ + directory::timing::writer_lost_after;
   }
 
   void on(Peer from, RequestId id, AskChange& request, Now /*now*/) {
@@ -172,6 +174,10 @@ void DirectoryService::on_group_message(NodeId from, GroupId group, const GroupM
 }
 
 void DirectoryService::on_disconnect(Peer peer, Now now) { impl_->on_disconnect(peer, now); }
+
+const std::vector<SharedBytes>& DirectoryService::entries() const { return impl_->entries(); }
+
+bool DirectoryService::is_writer(Now now) const { return impl_->is_writer(now); }
 
 Uptime DirectoryService::on_turn(Now now) { return impl_->on_turn(now); }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "base/overloaded.h"
 #include "directory/labels.h"
 
 namespace freezeframe::directory {
@@ -157,6 +158,19 @@ Result<> apply_edit(const NoteImports& edit, Catalog& catalog) {
 SensorFacts facts_of(const Sensor& sensor) {
   return {sensor.name,         sensor.tags, sensor.timing,        sensor.group, sensor.retired,
           sensor.installation, {},          sensor.pictured_until};
+}
+
+std::string dataset_in(const Edit& edit) {
+  const Overloaded name_it{[](const PutDataset& put) { return put.head.name; },
+                           [](const PutGroup& put) { return put.group.dataset; },
+                           [](const auto& other) {
+                             if constexpr (requires { other.dataset; }) {
+                               return other.dataset;
+                             } else {
+                               return std::string();
+                             }
+                           }};
+  return std::visit(name_it, edit);
 }
 
 // A life is the random id of the request that began it, which every release has logged.

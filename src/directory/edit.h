@@ -69,6 +69,9 @@ using Edit = std::variant<PutNodes, SetReplaceAfter, PutDataset, PutGroup, AddSe
                           NoteImports, SetRestoring>;
 using Edits = std::vector<Edit>;
 
+// Empty for an edit of the whole cluster.
+std::string dataset_in(const Edit& edit);
+
 // One batch of the directory's group. Its edits take effect together.
 struct Entry {
   RequestId request{};  // Zero for the writer's own.

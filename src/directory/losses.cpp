@@ -135,6 +135,8 @@ std::optional<DatasetHead> Losses::take_back_settings(const DatasetHead& dataset
       head.lateness = lost.lateness;
       head.max_skew = lost.max_skew;
       head.majority_frontier = lost.majority_frontier;
+      if (std::exchange(head.tier, lost.tier.url) != lost.tier.url) head.tier_sources.clear();
+      head.local_retention = lost.tier.local_retention;
     }
     head.settings_version = std::max(head.settings_version, lost.version) + 1;
     return head;

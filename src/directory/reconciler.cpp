@@ -204,7 +204,7 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
   for (const GroupId id : take_awake(catalog, now)) {
     const Group& group = catalog.groups.at(id);
     awake_.insert(id);
-    if (catalog.restoring != 0 && id != directory_group) continue;
+    if (catalog.is_restoring(group)) continue;
     if (group.replacement && is_finished(catalog, group) &&
         ++archives_replaced > archives_replaced_at_once) {
       continue;
@@ -384,7 +384,7 @@ std::optional<std::uint64_t> Reconciler::size_if_idle(const Catalog& catalog,
 void Reconciler::send_placements(const Catalog& catalog, Now now) {
   std::map<NodeId, std::vector<AskStatus::Placed>> placed;
   for (const auto& [id, group] : catalog.groups) {
-    if (group.state == Group::State::forming || catalog.restoring != 0) continue;
+    if (group.state == Group::State::forming || catalog.is_restoring(group)) continue;
     for (const NodeId node : group.roster) placed[node].push_back({id, catalog.life_of(id)});
   }
   const std::vector<CrowdedGroups> crowded = count_crowded(catalog, nodes_.running(now));

@@ -61,6 +61,12 @@ struct KeySpan {
   Key greatest;
 };
 
+// Files that are in this tier with all that their base keeps beneath them.
+struct TieredFiles {
+  std::string url;
+  std::vector<FileRef> files;
+};
+
 struct Base {
   CheckpointEntry checkpoint;
   SensorTails sensor_tails;  // Of every batch beneath the base, and maybe of more.
@@ -86,6 +92,7 @@ struct Base {
   ExpiredCounts expired_counts;
   std::vector<EarlyLapse> early_lapses;  // A few for each sensor, by sensor and then by time.
   std::vector<KeySpan> lapsed_spans;  // Rising. One for each count, but that old ones are joined.
+  TieredFiles in_tier;  // Only in a base that is offered to a peer, which need not copy these.
 
   void add_lapsed(Key key);  // It stands for the lower keys of its count too.
   void add_lapsed(KeySpan span);

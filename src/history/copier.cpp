@@ -95,7 +95,8 @@ void Copier::on_installed() {
   }
 }
 
-void Copier::repair(const FileRef& file) {
+void Copier::repair(const FileRef& file, bool in_tier) {
+  if (in_tier) damaged_in_tier_.insert(file.name);
   if (damaged_.size() < damaged_max &&
       std::ranges::find(damaged_, file.name, &FileRef::name) == damaged_.end()) {
     damaged_.push_back(file);
@@ -133,8 +134,8 @@ Uptime Copier::on_turn(Now now) {
   return next_repair_;
 }
 
-void Copier::download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause) {
-  download_.emplace(peer, file, size_max, serial_++, pause);
+void Copier::download(NodeId peer, const FileRef& file, Duration pause) {
+  download_.emplace(peer, file.name, file.size, serial_++, pause, serialize(file));
 }
 
 void Copier::start_copy_step(Now now) {
@@ -142,14 +143,14 @@ void Copier::start_copy_step(Now now) {
   if (compactor_.busy() || copy_->adopting) return;
   if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
                         now.steady - timing::offer_life > copy_->offered)) {
-    download(copy_->peer, current_base, base_size_max, copy_->pause);
+    download(copy_->peer, {.name = current_base, .size = base_size_max}, copy_->pause);
   } else if (!copy_->lacking.empty()) {
     copy_->offer_outdated = true;
     const FileRef& file = copy_->lacking.back();
     const auto chunks = static_cast<std::int64_t>(file.size / holdings_.shape.chunk_bytes + 1);
     const Duration gaining =
         file.is_late() ? copy_->pause : (file.to - file.from) / chunks / lead_over_ingest;
-    download(copy_->peer, file.name, file.size, std::min(copy_->pause, gaining));
+    download(copy_->peer, file, std::min(copy_->pause, gaining));
   } else if (!copy_->plan) {
     plan_a_merge();
   } else {
@@ -159,10 +160,12 @@ void Copier::start_copy_step(Now now) {
 
 void Copier::start_repair_step(Now now) {
   while (!damaged_.empty() && !holdings_.base->keeps(damaged_.front())) damaged_.pop_front();
+  std::erase_if(damaged_in_tier_, [this](FileName name) {
+    return std::ranges::count(damaged_, name, &FileRef::name) == 0;
+  });
   if (damaged_.empty() || peers_.empty() || now.steady < next_repair_) return;
   if (peers_asked_ < peers_.size()) {
-    return download(peers_[peers_asked_++], damaged_.front().name, damaged_.front().size,
-                    timing::chunk_pause);
+    return download(peers_[peers_asked_++], damaged_.front(), timing::chunk_pause);
   }
   peers_asked_ = 0;
   next_repair_ = now.steady + timing::repair_pause;
@@ -171,7 +174,9 @@ void Copier::start_repair_step(Now now) {
   // A peer may only have been too busy to send the file, so the asking never slows down.
   if (now.steady < next_copy_) return;
   RARE_PATH("no peer has a damaged file, so its base is asked for");
-  next_copy_ = now.steady + repair_pause_;
+  // The peers nearly always share a damaged object, and then no merge can help.
+  const bool is_hopeless = damaged_in_tier_.size() == damaged_.size();
+  next_copy_ = now.steady + (is_hopeless ? timing::repair_pause_max : repair_pause_);
   begin({peers_[repair_merges_++ % peers_.size()], Purpose::repair});
   start_copy_step(now);
 }
@@ -202,6 +207,8 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   // The copy must gain on the ingest, however fast that is, so each further round is less polite.
   if (copy_->offer_outdated)
     copy_->pause = copy_->pause == timing::chunk_pause ? timing::chunk_pause / 4 : 0ns;
+  const TieredFiles tiered = std::exchange(offer->in_tier, {});
+  copy_->in_tier = tiered.url == holdings_.in_tier.url ? tiered.files : std::vector<FileRef>();
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;
@@ -261,12 +268,16 @@ void Copier::plan_a_merge() {
                  .damaged{damaged_.begin(), damaged_.end()},
                  .logged_through = std::max(holdings_.base->at(), holdings_.below_late_frontier()),
                  .log_has_entries = !rejections_beneath_offer().empty()};
+  std::erase_if(copy_->goal.damaged, [this](const FileRef& file) {
+    return !repairs() && damaged_in_tier_.contains(file.name);
+  });
   job_ = true;
-  holdings_.jobs.run(
-      Lane::upkeep, [own = holdings_.tree(), goal = copy_->goal] { return plan_merge(own, goal); },
-      [this](Result<MergePlan> plan) {
+  const Tree own = holdings_.tree();
+  run_on_files(
+      holdings_.jobs, own.folder(), [own, goal = copy_->goal] { return plan_merge(own, goal); },
+      [this, tier = own.folder().tier](Result<MergePlan> plan) {
         job_ = false;
-        if (!plan) return stop_copy();
+        if (!plan || (tier && tier->failure())) return stop_copy();
         // If this copy fails, those that the plan has found are still to be repaired.
         for (const FileRef& file : plan->damaged) repair(file);
         if (!plan->rises && may_find_a_better_peer(*plan)) return stop_copy();
@@ -277,6 +288,9 @@ void Copier::plan_a_merge() {
         const Spans& needed = plan->from_peer->kept;
         if (!copy_->unsound.empty() || !common(copy_->complete_without, needed).empty())
           copy_->complete->clear();
+        for (const FileRef& file : copy_->in_tier) {
+          if (!has_any(file, plan->damaged)) copy_->complete->insert(file.name);
+        }
         copy_->complete_without = without({{beginning_of_time, copy_->offer->at()}}, needed);
         copy_->plan = std::make_shared<const MergePlan>(std::move(*plan));
       });
@@ -310,16 +324,17 @@ void Copier::merge_offer() {
     log.batches = holdings_.index.overlapping(log.before.at, span.to);
   }
   job_ = true;
-  holdings_.jobs.run(
-      Lane::upkeep,
+  const Folder files = inputs.sources.tree.folder();
+  run_on_files(
+      holdings_.jobs, files,
       [inputs = std::move(inputs)]() mutable {
         Result<Base> next = merge(inputs);
         return std::pair(std::move(next), inputs.sources.tree.damaged());
       },
-      [this](std::pair<Result<Base>, std::optional<FileRef>> merged) {
+      [this, tier = files.tier](std::pair<Result<Base>, std::optional<FileRef>> merged) {
         job_ = false;
         auto& [next, damaged] = merged;
-        if (damaged) repair(*damaged);
+        if (damaged && !(tier && tier->failure())) repair(*damaged);
         if (next) {
           RARE_PATH("a peer's history is merged with this replica's");
           if (!without(next->kept, holdings_.base->kept).empty())
@@ -329,7 +344,7 @@ void Copier::merge_offer() {
         const ErrorCode code = next.error().code;
         if (code == ErrorCode::no_space) return on_file(fail(next.error()));
         if (code != ErrorCode::damaged && code != ErrorCode::unavailable &&
-            code != ErrorCode::not_found) {
+            code != ErrorCode::not_found && code != ErrorCode::lost) {
           return holdings_.on_failed(next.error());
         }
         stop_copy();

@@ -30,7 +30,8 @@ class Copier {
 
   // Asks each peer in turn for the same file. Replicas nearly always write the same ones; if no
   // peer has it, a peer's history is merged into ours.
-  void repair(const FileRef& file);
+  // If it is the tier's object that is damaged, no copy for another purpose waits for the repair.
+  void repair(const FileRef& file, bool in_tier = false);
   std::string trouble() const;
 
   void on_chunk(Peer from, const FileChunk& chunk, Now now);
@@ -46,6 +47,7 @@ class Copier {
     Instant whole_through = beginning_of_time;
     Spans wanted;
     std::shared_ptr<Base> offer;
+    std::vector<FileRef> in_tier;  // Of the offer. They stay there.
     MergeGoal goal;
     std::shared_ptr<const MergePlan> plan;
     std::set<FileName> unsound;  // Files that are here, but must be fetched all the same.
@@ -64,7 +66,7 @@ class Copier {
   Instant least_useful_base() const;
   void start_copy_step(Now now);
   void start_repair_step(Now now);
-  void download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause);
+  void download(NodeId peer, const FileRef& file, Duration pause);
   void finish_download(Now now);
   void take_offer(const Bytes& bytes, Now now);
   Spans own_spans() const;
@@ -93,7 +95,8 @@ class Copier {
   bool out_of_room_ = false;
   Uptime room_at_ = long_ago;
   std::deque<FileRef> damaged_;
-  std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
+  std::set<FileName> damaged_in_tier_;  // Of those.
+  std::size_t peers_asked_ = 0;         // For the first of `damaged_`.
   std::size_t repair_merges_ = 0;
   Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;

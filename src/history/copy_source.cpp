@@ -12,7 +12,10 @@ constexpr std::size_t reads_max = 4;
 constexpr std::size_t lacked_max = 1024;
 
 Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::size_t size_max) {
-  const std::shared_ptr<File> file = TRY(folder.disk->open(folder.path_of(file_name(ask.file))));
+  FileRef ref = deserialize<FileRef>(ask.ref).value_or(FileRef());
+  ref.name = ask.file;
+  // The asker is the one that checks it, so a damaged chunk must not stay in the cache.
+  const std::shared_ptr<File> file = TRY(open_file(folder, ref, false));
   const std::uint64_t size = TRY(file->size());
   Bytes bytes(std::min<std::uint64_t>(size - std::min(size, ask.offset), size_max));
   if (!bytes.empty()) TRY(read_exactly(*file, ask.offset, bytes));
@@ -40,25 +43,37 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   } else if (ask.file == offer_name_) {
     send_base(from, ask);
   } else if (reads_ < reads_max) {
-    ++reads_;
-    holdings_.jobs.run(
-        Lane::upkeep,
-        [folder = holdings_.tree_folder, ask, size_max = holdings_.shape.chunk_bytes] {
-          return read_chunk(folder, ask, size_max);
-        },
-        [this, from, ask](Result<FileChunk> chunk) {
-          --reads_;
-          // It will ask for the base next. Once is enough, since nobody may have the file.
-          if (!chunk && lacked_.insert(ask.file).second) compactor_.raise_for_a_peer();
-          if (lacked_.size() > lacked_max) lacked_.clear();
-          send_(from, std::move(chunk).value_or(FileChunk{ask.serial, ask.file, ask.offset}));
-        });
+    serve(from, ask, ask.ref.empty() ? holdings_.tree_folder : holdings_.all_files(), Lane::upkeep,
+          reads_);
   }
+}
+
+void CopySource::serve(Peer to, const AskChunk& ask, const Folder& folder, Lane lane,
+                       std::size_t& reads) {
+  ++reads;
+  holdings_.jobs.run(
+      lane,
+      [folder, ask, size_max = holdings_.shape.chunk_bytes] {
+        return read_chunk(folder, ask, size_max);
+      },
+      [this, to, ask, folder, &reads](Result<FileChunk> chunk) {
+        --reads;
+        if (folder.tier && folder.tier->needs_second_run()) {
+          if (tier_reads_ < reads_max) serve(to, ask, folder, Lane::tier_scan, tier_reads_);
+          return;
+        }
+        // It will ask for the base next. Once is enough, since nobody may have the file.
+        if (!chunk && lacked_.insert(ask.file).second) compactor_.raise_for_a_peer();
+        if (lacked_.size() > lacked_max) lacked_.clear();
+        send_(to, std::move(chunk).value_or(FileChunk{ask.serial, ask.file, ask.offset}));
+      });
 }
 
 void CopySource::on_turn() {
   if (waiting_.empty() || compactor_.busy()) return;
-  offer_ = wrap(serialize(*holdings_.base));
+  Base offer = *holdings_.base;
+  offer.in_tier = holdings_.in_tier;
+  offer_ = wrap(serialize(offer));
   offer_name_ = FileName{checksum(offer_)};
   for (const auto& [peer, ask] : std::exchange(waiting_, {})) send_base(peer, ask);
 }

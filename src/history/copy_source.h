@@ -20,6 +20,7 @@ class CopySource {
   bool pins_base(Now now) const { return now.steady < pinned_until_; }
 
  private:
+  void serve(Peer to, const AskChunk& ask, const Folder& folder, Lane lane, std::size_t& reads);
   void send_base(Peer to, const AskChunk& ask);
 
   Holdings& holdings_;
@@ -30,7 +31,8 @@ class CopySource {
   Bytes offer_;
   FileName offer_name_{};
   std::size_t reads_ = 0;
-  std::set<FileName> lacked_;  // Asked for in vain.
+  std::size_t tier_reads_ = 0;  // Apart, so that a slow tier holds up no other copy.
+  std::set<FileName> lacked_;   // Asked for in vain.
 };
 
 }  // namespace freezeframe::storage

@@ -20,7 +20,9 @@ void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   }
   bytes_.insert(bytes_.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
   if (bytes_.size() == chunk.file_size) state_ = State::complete;
-  ask_ = {ask_.serial + 1, chunk.file, bytes_.size()};
+  ++ask_.serial;
+  ask_.file = chunk.file;
+  ask_.offset = bytes_.size();
   unanswered_ = 0;
   due_ = std::max(now.steady, due_ - timing::retry_download_after + pause_);
 }

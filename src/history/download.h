@@ -14,8 +14,12 @@ class Download {
 
   // Serials start at `serial`, and must not have been used by an earlier download.
   // Asks are at least `pause` apart.
-  Download(NodeId peer, FileName file, std::uint64_t size_max, std::uint64_t serial, Duration pause)
-      : peer_(peer), size_max_(size_max), pause_(pause), ask_{serial, file, 0} {}
+  Download(NodeId peer, FileName file, std::uint64_t size_max, std::uint64_t serial, Duration pause,
+           Bytes ref = {})
+      : peer_(peer),
+        size_max_(size_max),
+        pause_(pause),
+        ask_{.serial = serial, .file = file, .ref = std::move(ref)} {}
 
   void on_chunk(Peer from, const FileChunk& chunk, Now now);
 

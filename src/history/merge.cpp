@@ -157,6 +157,8 @@ class Merger {
   // Whatever has a digest at the start or end of a file that was no root must agree on it. A file
   // that cannot be read is left to the scrubber.
   Result<> check_seams() const {
+    // A newcomer takes all from one peer, and must not wait to read the tier.
+    if (tree_.folder().tier && own_.roots.empty() && plan_.from_log.empty()) return {};
     std::set<FileName> old;
     for (const FileRef& ref : own_.roots) old.insert(ref.name);
     std::map<Instant, std::optional<DigestSum>> seams;
@@ -190,6 +192,7 @@ class Merger {
         std::ranges::equal(next_.roots, peers_.roots, {}, &FileRef::name, &FileRef::name)) {
       return {};
     }
+    if (tree_.folder().tier) return {};  // Most of the indexes are there.
     Tree merged(tree_.folder(),
                 std::make_shared<Base>(Base{.roots = next_.roots, .kept = next_.kept}));
     if (const auto all = merged.list([](const FileRef&) { return true; })) {

@@ -1,19 +1,12 @@
 #include "history/merge_plan.h"
 
 #include "base/check.h"
+#include "history/remote_files.h"
 #include "history/salvage.h"
 #include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
 namespace {
-
-// Whether it is one of them, or an index above one.
-bool has_any(const FileRef& ref, std::span<const FileRef> files) {
-  return std::ranges::any_of(files, [&](const FileRef& each) {
-    return each.name == ref.name || (!each.is_late() && each.level < ref.level &&
-                                     ref.from <= each.from && each.to <= ref.to);
-  });
-}
 
 bool has_entries(const FileRef& ref, const Base& base) {
   return ref.rejected != TimeSpan() && ref.to > base.late.through;
@@ -61,6 +54,8 @@ class Planner {
   }
 
   bool is_sound(const FileRef& ref) {
+    // It was checked as it left. If it is listed as damaged, an operator may yet put it back.
+    if (tree_.folder().tier && is_absent(tree_.folder(), ref.name)) return true;
     const Result<> checked = TreeFile::check(tree_.folder(), ref);
     if (checked) return true;
     if (ref.is_late() && !is_for_good(checked.error())) in_doubt_ = true;
@@ -205,6 +200,13 @@ Result<MergePlan> plan_one_gap(const Base& own, const MergeGoal& goal) {
 }
 
 }  // namespace
+
+bool has_any(const FileRef& ref, std::span<const FileRef> files) {
+  return std::ranges::any_of(files, [&](const FileRef& each) {
+    return each.name == ref.name || (!each.is_late() && each.level < ref.level &&
+                                     ref.from <= each.from && each.to <= ref.to);
+  });
+}
 
 Result<MergePlan> plan_merge(const Tree& own, const MergeGoal& goal) {
   Result<MergePlan> plan = Planner(own, goal).run();

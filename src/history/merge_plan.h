@@ -6,6 +6,9 @@
 
 namespace freezeframe::storage {
 
+// Whether it is one of them, or an index above one.
+bool has_any(const FileRef& ref, std::span<const FileRef> files);
+
 struct MergeGoal {
   std::shared_ptr<const Base> peers;
   // The merged base is at the peer's instant, as for catching up. In a repair it stays where it is.

@@ -9,12 +9,6 @@
 
 namespace freezeframe::storage {
 
-// Files that are in this tier with all that their base keeps beneath them.
-struct TieredFiles {
-  std::string url;
-  std::vector<FileName> files;
-};
-
 // Any thread may use it.
 class RemoteFiles {
  public:

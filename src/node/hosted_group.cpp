@@ -15,6 +15,7 @@
 #include "node/move_check.h"
 #include "node/read_service.h"
 #include "node/timing.h"
+#include "tier/directory_tier.h"
 #include "wire/life_marker.h"
 
 namespace freezeframe {
@@ -118,7 +119,7 @@ void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
 
 // In order of dependence, so that each is destroyed before what it uses.
 struct HostedGroup::Parts {
-  Parts(Node::Host& host, GroupId group, std::unique_ptr<LifeMarker> marker,
+  Parts(Node::Host& host, Workers& workers, GroupId group, std::unique_ptr<LifeMarker> marker,
         std::unique_ptr<History> opened, Now now)
       : copies(std::move(marker)),
         history(std::move(opened)),
@@ -130,8 +131,9 @@ struct HostedGroup::Parts {
         ceiling({&host.disk, folder_of(group)}, host.workers) {
     if (const std::optional<Duration> recalled = ceiling.recalled())
       replica.recall_ceiling(*recalled);
-    if (group == directory_group)
-      directory.emplace(host.id, host.network, replica, *history, host.random());
+    if (group != directory_group) return;
+    directory.emplace(host.id, host.network, replica, *history, host.random());
+    if (host.tier.open) cuts.emplace(host.tier, workers);
   }
 
   std::unique_ptr<LifeMarker> copies;  // The store's network.
@@ -143,6 +145,7 @@ struct HostedGroup::Parts {
   CeilingFile ceiling;
   std::optional<DirectoryService> directory;
   FrontierSpeed speed;
+  std::optional<tier::DirectoryTier> cuts;
 };
 
 HostedGroup::NotifyingWorkers::NotifyingWorkers(Workers& workers, std::function<void()> on_job_done)
@@ -360,6 +363,10 @@ Uptime HostedGroup::run_parts(Now now) {
       parts_->reads.on_turn(now),
       parts_->keys.on_turn(clock.shown(now), clock.kept(now)),
       parts_->directory ? parts_->directory->on_turn(clock.middle(now)) : never,
+      parts_->cuts && parts_->directory
+          ? parts_->cuts->on_turn(parts_->directory->entries(), parts_->directory->is_writer(now),
+                                  now)
+          : never,
       rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),
   });
@@ -467,16 +474,18 @@ void HostedGroup::open(Now now) {
   CHECK(!parts_, "two stores never share a folder");
   const Result<Term> retired_in = read_retirement({&host_.disk, folder_of(group_)});
   auto marker = std::make_unique<LifeMarker>(host_.network);
+  const tier::Seat seat{host_.tier.open ? &host_.tier : nullptr, host_.id};
   Result<std::unique_ptr<History>> history =
       retired_in ? History::open(host_.disk, workers_, *marker, group_, folder_of(group_), *this,
-                                 host_.shape)
+                                 host_.shape, seat)
                  : fail(retired_in.error());
   if (!history) {
     on_failed(history.error());
     probe_at_ = now.steady + timing::probe_disk_every;
     return;
   }
-  parts_ = std::make_unique<Parts>(host_, group_, std::move(marker), std::move(*history), now);
+  parts_ =
+      std::make_unique<Parts>(host_, workers_, group_, std::move(marker), std::move(*history), now);
   parts_->replica.recall_retirement(*retired_in);
   if (auto note = take_crash_note()) parts_->replica.recall(std::move(*note));
   if (const auto pledges = std::exchange(pledges_, {})) parts_->replica.carry_on_from(*pledges);
@@ -511,6 +520,7 @@ ReplicaStatus HostedGroup::status(Now now) const {
   status.full = usage.full || no_space;
   status.growth = usage.growth;
   status.frontier_speed = parts_->speed.at(status.frontier, now.steady);
+  status.tier = std::move(usage.tier);
   if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {
     status.waiting_for.clear();  // It has not been listening for its peers.
   }

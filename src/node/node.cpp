@@ -29,9 +29,18 @@ std::string warning_of(const std::vector<std::string>& former_folders) {
 
 Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk, Workers& workers,
                                          std::uint64_t seed, RowKey row_key, Now now,
-                                         const HistoryShape& shape, BootMemory* memory) {
-  auto node = std::make_unique<Node>(
-      Host{id, network, disk, workers, shape, std::mt19937_64(seed), row_key, memory});
+                                         const HistoryShape& shape, BootMemory* memory,
+                                         tier::Host tier) {
+  auto node = std::make_unique<Node>(Host{id,
+                                          network,
+                                          disk,
+                                          workers,
+                                          shape,
+                                          std::mt19937_64(seed),
+                                          row_key,
+                                          memory,
+                                          {},
+                                          std::move(tier)});
   const std::vector<std::string> folders = TRY(disk.list(""));
   for (std::string name : folders) {
     if (name.ends_with(dropped_suffix)) name.resize(name.size() - dropped_suffix.size());

@@ -8,6 +8,7 @@
 #include "node/boot_memory.h"
 #include "node/schedule.h"
 #include "query/history.h"
+#include "tier/host.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -25,6 +26,7 @@ class Node final : public Machine {
     RowKey row_key;
     BootMemory* memory = nullptr;  // Without it, every crash counts as a reboot.
     std::string site;
+    tier::Host tier;
   };
 
   // Opens the groups on the disk, which blocks. `seed` must differ at each start. Clients can work
@@ -32,7 +34,7 @@ class Node final : public Machine {
   static Result<std::unique_ptr<Node>> open(NodeId id, Network& network, Disk& disk,
                                             Workers& workers, std::uint64_t seed, RowKey row_key,
                                             Now now, const HistoryShape& shape = {},
-                                            BootMemory* memory = nullptr);
+                                            BootMemory* memory = nullptr, tier::Host tier = {});
   explicit Node(Host host);
   ~Node() override;
 

@@ -75,6 +75,20 @@ void query_with_latest(History& history, Query query, std::vector<SensorId> abse
   });
 }
 
+// Whether the answer is about an instant, or a revision, that a restore has left out.
+bool touches(const Query& query, const Hold& lost) {
+  const auto is_lost = [&](Instant at) { return lost.from < at && at <= lost.to; };
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  if (std::holds_alternative<LateQuery>(query) || (picture != nullptr && picture->last_only))
+    return false;
+  const Instant last = instant_needed(query);
+  Instant after = last;
+  if (const auto* range = std::get_if<RangeQuery>(&query)) after = range->from;
+  if (const auto* summary = std::get_if<SummaryQuery>(&query)) after = summary->from;
+  return is_lost(last) || is_lost(revision_of(query).value_or(last)) ||
+         (after < lost.to && lost.from < last);
+}
+
 }  // namespace
 
 void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
@@ -246,6 +260,13 @@ ReadService::Queue& ReadService::queue_for(const Read& read) {
 bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
   const Standing& replica = context_.replica;
   if (!replica.verified()) return false;
+  for (const Hold& lost : replica.current()->settings.lost) {
+    if (!touches(read.query, lost)) continue;
+    refuse(ticket, ErrorCode::lost,
+           fmt::format("the dataset was restored without the instants after @{} and up to @{}",
+                       lost.from.time_since_epoch().count(), lost.to.time_since_epoch().count()));
+    return true;
+  }
   const Revision revision = revision_of(read.query);
   const bool final =
       ticket.at <= (logged_awaited(read) ? replica.late_frontier() : replica.frontier());
@@ -300,7 +321,8 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     const auto* picture = std::get_if<PictureQuery>(&read.query);
     const bool may_compress = picture != nullptr && picture->may_compress;
     auto done = [this, job, bytes, may_compress, labels, omissions, first,
-                 shareable = std::move(shareable), absences = std::move(absences),
+                 lost = context_.replica.current()->settings.lost, shareable = std::move(shareable),
+                 absences = std::move(absences),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       running_bytes_ -= bytes;
@@ -310,6 +332,10 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       answer->labels_version = labels;
       answer->omissions_version = omissions;
       if (answer->revision) answer->revision = std::max(answer->revision, first);
+      for (const Hold& span : lost) {
+        if (answer->revision > span.from && answer->revision <= span.to)
+          answer->revision = span.to + 1ns;
+      }
       if (!shareable.empty())
         last_ = {std::move(shareable), reply.term, now_ + timing::combining_lasts, *answer};
       if (auto* page = std::get_if<RangeAnswer>(&answer->body))

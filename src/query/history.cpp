@@ -7,6 +7,7 @@
 #include "history/timing.h"
 #include "log/twin_file.h"
 #include "query/queries.h"
+#include "tier/group_tier.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -50,7 +51,8 @@ Result<Recovered> recover(const Folder& folder) {
 class StoredHistory final : public History {
  public:
   StoredHistory(const Folder& folder, Workers& workers, Network& network, GroupId group,
-                Listener& listener, const HistoryShape& shape, Recovered& recovered)
+                Listener& listener, const HistoryShape& shape, Recovered& recovered,
+                tier::Seat seat)
       : listener_(listener),
         send_([&network, group](Peer to, CopyMessage message) {
           network.send(to, {group, std::move(message)});
@@ -63,6 +65,8 @@ class StoredHistory final : public History {
             holdings_, retention_, [this] { on_installed(); }, repair_),
         source_(holdings_, compactor_, send_),
         copier_(holdings_, retention_, compactor_, send_, [this] { listener_.on_synced(); }),
+        tier_(std::move(seat), group, holdings_, retention_,
+              [this](const FileRef& file, bool in_tier) { copier_.repair(file, in_tier); }),
         scrubber_(holdings_, repair_),
         queries_(holdings_, workers, repair_),
         lane_(group == directory_group ? Lane::archive : Lane::log),
@@ -142,6 +146,7 @@ class StoredHistory final : public History {
   void configure(const Config& current) override {
     lane_ = current.settings.kind == DatasetKind::live ? Lane::log : Lane::archive;
     compactor_.configure(current);
+    tier_.configure(current);
     remembered_ = {current.forgotten, current.streams_opened, {}};
     for (const Stream& stream : current.streams) remembered_.streams.insert(stream.id);
     forget_streams();
@@ -151,6 +156,7 @@ class StoredHistory final : public History {
   void learn(const Settings& settings, const Nodes& peers) override {
     retention_.set(settings);
     copier_.set_peers(peers);
+    tier_.learn(settings);
   }
 
   Keeping keeping(const Config* committed) const override {
@@ -185,7 +191,8 @@ class StoredHistory final : public History {
     const bool trails = room() != Room::plenty &&
                         holdings_.index.weight_between(late_settled(), holdings_.frontier) >=
                             holdings_.shape.segment_bytes / 4;
-    return trails ? holdings_.below_frontier() : compactor_.revision_wanted();
+    return trails ? holdings_.below_frontier()
+                  : std::min(compactor_.revision_wanted(), tier_.revision_wanted());
   }
   void settle(Instant frontier, Instant late_frontier) override {
     late_frontier = std::min(frontier, late_frontier);
@@ -251,6 +258,9 @@ class StoredHistory final : public History {
         compactor_.growth(),
         compactor_.blocks_overdue()};
     if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
+    usage.tier = tier_.status();
+    if (usage.tier && usage.tier->local_bytes)
+      usage.stored_bytes = holdings_.log.stored_bytes() + *usage.tier->local_bytes;
     return usage;
   }
 
@@ -273,7 +283,8 @@ class StoredHistory final : public History {
     const bool behind = holdings_.advance(awaited_);
     const bool answered = queries_.resume();
     source_.on_turn();
-    const Uptime due = std::min({copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
+    const Uptime due = std::min({tier_.on_turn(now, copying()), copier_.on_turn(now),
+                                 scrubber_.on_turn(now), keep_up(now)});
     return behind || answered ? now.steady : due;
   }
 
@@ -376,13 +387,14 @@ class StoredHistory final : public History {
   Listener& listener_;
   const CopySource::Send send_;
   const std::function<void(const FileRef&)> repair_ = [this](const FileRef& file) {
-    copier_.repair(file);
+    tier_.on_read_failed(file);
   };
   Holdings holdings_;
   Retention retention_{*holdings_.base};
   Compactor compactor_;
   CopySource source_;
   Copier copier_;
+  tier::GroupTier tier_;
   Scrubber scrubber_;
   LogCleaner cleaner_{holdings_};
   Queries queries_;
@@ -409,11 +421,12 @@ class StoredHistory final : public History {
 
 Result<std::unique_ptr<History>> History::open(Disk& disk, Workers& workers, Network& network,
                                                GroupId group, std::string folder,
-                                               Listener& listener, const HistoryShape& shape) {
+                                               Listener& listener, const HistoryShape& shape,
+                                               tier::Seat seat) {
   const storage::Folder place{&disk, std::move(folder)};
   storage::Recovered recovered = TRY(storage::recover(place));
   return std::make_unique<storage::StoredHistory>(place, workers, network, group, listener, shape,
-                                                  recovered);
+                                                  recovered, std::move(seat));
 }
 
 Result<> History::erase(Disk& disk, const std::string& folder) {

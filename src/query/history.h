@@ -4,6 +4,7 @@
 
 #include "history/shape.h"
 #include "log/store.h"
+#include "tier/host.h"
 #include "wire/copy_messages.h"
 #include "wire/key_runs.h"
 #include "wire/query.h"
@@ -16,6 +17,7 @@ namespace freezeframe {
 //
 //   expired       past retention, and not kept by a hold
 //   damaged       or missing here, so ask another replica; a repair has been started
+//   unavailable   it needs the tier, which cannot be read at present
 //   overloaded    too many queries are waiting for the disk
 //   usage         the query makes no sense, or its answer would be too large
 class History : public Store {
@@ -26,7 +28,8 @@ class History : public Store {
   // Blocks while it checks the log. Its time does not depend on the length of the history.
   static Result<std::unique_ptr<History>> open(Disk& disk, Workers& workers, Network& network,
                                                GroupId group, std::string folder,
-                                               Listener& listener, const HistoryShape& shape = {});
+                                               Listener& listener, const HistoryShape& shape = {},
+                                               tier::Seat seat = {});
 
   // Deletes all the files of a History that is not open. Blocks.
   static Result<> erase(Disk& disk, const std::string& folder);
@@ -71,6 +74,7 @@ class History : public Store {
     bool full = false;                // Batches with records are refused.
     double growth = 0;                // Of the blocks, in bytes a second. Zero if it is unknown.
     std::uint32_t blocks_overdue = 0;
+    std::optional<TierStatus> tier;
   };
   virtual Usage usage() const = 0;
 

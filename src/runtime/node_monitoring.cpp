@@ -36,6 +36,10 @@ bool is_sound_archive(const ReplicaStatus& replica) {
          replica.role != Standing::failed && replica.trouble.empty();
 }
 
+std::string tier_trouble_of(const ReplicaStatus& replica) {
+  return replica.tier ? replica.tier->trouble : "";
+}
+
 void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& replica) {
   const Metrics::Labels labels{{"group", group_label(group)}};
   const auto gauge = [&](std::string_view name, std::string_view help, auto value) {
@@ -74,6 +78,16 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
   counter("epoch_changes_total", "Views and terms entered.", replica.epoch_changes);
   counter("evictions_total", "Times that this replica was evicted.", replica.evictions);
   counter("learner_seconds_total", "Time spent as a learner.", seconds(replica.time_as_learner));
+  gauge("tier_trouble", "1 while the tier is down, slow, full or damaged.",
+        !tier_trouble_of(replica).empty());
+  if (!replica.tier) return;
+  counter("tier_uploaded_bytes_total", "Bytes written to the tier.", replica.tier->uploaded_bytes);
+  counter("tier_evicted_bytes_total", "Bytes deleted here because the tier has them.",
+          replica.tier->evicted_bytes);
+  if (replica.tier->restorable_to > beginning_of_time) {
+    gauge("tier_cut_age_seconds", "This node's clock minus the last cut that the replica knows of.",
+          seconds(replica.clock - replica.tier->restorable_to));
+  }
 }
 
 }  // namespace
@@ -144,6 +158,11 @@ Result<> node_health(const NodeStatus& status) {
 void log_changes(const NodeStatus& before, const NodeStatus& after) {
   for (const auto& [group, replica] : after) {
     const auto old = before.find(group);
+    const std::string tier_trouble = tier_trouble_of(replica);
+    if (tier_trouble != (old != before.end() ? tier_trouble_of(old->second) : "")) {
+      log_event(tier_trouble.empty() ? Level::info : Level::error, "tier_changed",
+                {{"group", group_label(group)}, {"trouble", tier_trouble}});
+    }
     if (old != before.end() && old->second.role == replica.role &&
         old->second.trouble == replica.trouble &&
         old->second.view.members == replica.view.members) {

@@ -16,6 +16,7 @@
 #include "runtime/host_name.h"
 #include "runtime/log.h"
 #include "runtime/node_monitoring.h"
+#include "runtime/object_stores/open_store.h"
 #include "runtime/scheduling.h"
 #include "runtime/shared_memory.h"
 #include "runtime/timing.h"
@@ -169,7 +170,8 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   }));
   node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
                         {random_seed(), random_seed()}, loop->now(),
-                        {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr));
+                        {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr,
+                        {open_object_store, host}));
   node->set_host(std::move(host));
   node->set_site(std::string(directory::site_of(self->rack)));
 

@@ -23,6 +23,7 @@ struct AskChunk {
   bool can_wait = false;             // It knows of `FileChunk::rising`.
   bool needs_no_batches =
       false;  // It will fetch nothing above the base, so that need not stay put.
+  Bytes ref;  // The FileRef, by which the peer can find the file in its tier.
 };
 
 struct FileChunk {

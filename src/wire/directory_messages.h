@@ -32,6 +32,8 @@ struct DatasetOptions {
   std::optional<Duration> max_skew;
   std::optional<std::optional<Duration>> retention;  // An empty inner value is "for ever".
   std::optional<bool> majority_frontier;
+  std::optional<std::string> tier;                         // An empty URL is "none".
+  std::optional<std::optional<Duration>> local_retention;  // As `retention`.
 };
 
 struct CreateDataset {
@@ -154,6 +156,8 @@ struct RestoreEntry {
   SharedBytes entry;
   std::optional<std::uint64_t> begins_at;  // The version that the catalogue must still have.
   bool is_history = false;                 // It keeps the time and the author that it had.
+  // Set if only this dataset is restored, beside others. Then `begins_at` may be any version.
+  std::string beside;
 };
 
 // No sensor is placed in it any more. The caller moves its sensors out.

@@ -82,6 +82,7 @@ struct Settings {
   // The `version` of the last such change that bears on which sensors a picture leaves out.
   std::uint64_t omissions_version = 0;
   TierSettings tier;
+  std::vector<Hold> lost;  // A restore has left out the instants in (from, to].
 };
 
 struct Stream {

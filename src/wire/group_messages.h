@@ -378,6 +378,7 @@ struct ReplicaStatus {
   std::uint32_t blocks_overdue = 0;  // Whole blocks of log that wait to be rewritten.
   Nodes know_given_way;              // As with `know_wide_rows`.
   std::optional<double> frontier_speed;  // Lately, in seconds a second.
+  std::optional<TierStatus> tier;
 };
 
 using GroupMessage =

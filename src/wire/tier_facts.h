@@ -23,6 +23,7 @@ struct TierSettings {
   std::string url;                          // Empty if it has none.
   std::optional<Duration> local_retention;  // The nodes keep everything if it is empty.
   std::vector<Source> sources;              // Newest first.
+  Life life{};                              // Of the dataset. It names its folder there.
 
   bool operator==(const TierSettings&) const = default;
 };
@@ -30,6 +31,7 @@ struct TierSettings {
 struct TierStatus {
   std::string url;
   std::string trouble;
+  bool failing = false;  // A call to the tier has just failed.
   // The rest is as of its last round of work, which had these settings. Zero before the first.
   std::uint64_t settings_version = 0;
   bool has_all_files = false;  // Otherwise it may need the tier for a part of its history.

@@ -279,3 +279,17 @@ tests:
     alert_rule_test:
       - eval_time: 90m
         alertname: FreezeframeDiskFilling
+
+  - name: a tier fails for a moment, and then for good
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_tier_trouble{job="freezeframe",instance="a",group="0"}', values: 0x3 1x2 0x20 1x40}
+      - {series: 'freezeframe_tier_trouble{job="freezeframe",instance="b",group="1"}', values: 0x27 1x40}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: FreezeframeTierTrouble
+      - eval_time: 12m
+        alertname: FreezeframeTierTrouble
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A tier is down, slow, full or damaged. Run `freezeframe status`."}

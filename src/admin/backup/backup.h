@@ -19,6 +19,7 @@ struct Outcome {
     std::vector<std::uint32_t> holds;              // That a restore has added.
     std::optional<Instant> stalled_with_revision;  // As in a DatasetCut.
     std::optional<Instant> saved_through;          // Likewise.
+    std::optional<Instant> lost_through;  // After a restore from a tier: from `at` to here is lost.
   };
 
   std::vector<Dataset> datasets;
@@ -36,10 +37,16 @@ Result<Outcome> back_up(const std::string& cluster_file, const std::filesystem::
 struct Choice {
   std::vector<std::string> datasets;  // Only these. A dropped one comes from its newest copy.
   std::vector<std::uint32_t> copies;  // Each takes the place of the latest of its name.
+  std::string new_name;               // For the one dataset.
+  bool salvage = false;  // From a tier: each group as far as it has uploaded, past the cut.
 };
 
-// The cluster must have no sensors, or a restore that was interrupted. Until this succeeds, its
-// datasets can be neither read nor written.
+// Whether it names a tier, and not a backup's folder.
+bool is_url(std::string_view place);
+
+// `from` is a backup or a tier. Unless that is a tier or one dataset is chosen, the cluster must
+// have no sensors, or a restore that was interrupted. Until this succeeds, the datasets that it
+// restores can be neither read nor written.
 Result<Outcome> restore(const std::string& cluster_file, const std::filesystem::path& from,
                         const Choice& choice = {});
 

@@ -156,7 +156,14 @@ tl::unexpected<Error> BackupFolder::blame(GroupId group, FileName name,
               (path_ / of(group).path_of(storage::file_name(name))).native(), why);
 }
 
+std::unique_ptr<BackupFolder> BackupFolder::over(Fetch fetch) {
+  std::unique_ptr<BackupFolder> folder(new BackupFolder({}, {}, nullptr));
+  folder->fetch_ = std::move(fetch);
+  return folder;
+}
+
 Result<Bytes> BackupFolder::get(GroupId group, const Piece& piece) const {
+  if (fetch_) return fetch_(group, piece);
   Result<Bytes> bytes = of(group).read(storage::file_name(piece.name));
   if (!bytes) return blame(group, piece.name, bytes.error().message);
   if (FileName{checksum(*bytes)} == piece.name) return bytes;

@@ -19,6 +19,11 @@ class BackupFolder {
   // `unsafe` if a backup is being written there, or if it is to be written and holds other things.
   static Result<std::unique_ptr<BackupFolder>> open(const std::filesystem::path& path, Use use);
 
+  // One that has only pieces, which `fetch` gives and checks. Only `get` and `load` may be called.
+  using Fetch = std::function<Result<Bytes>(GroupId, const Piece&)>;
+  static std::unique_ptr<BackupFolder> over(Fetch fetch);
+  bool has_history_files() const { return !fetch_; }
+
   // Empty if no backup has been completed. Its twin stands in for one that has been deleted.
   Result<std::optional<Manifest>> manifest() const;
   Result<> check_twin() const;
@@ -67,6 +72,7 @@ class BackupFolder {
   std::filesystem::path path_;
   Descriptor lock_;
   std::unique_ptr<Disk> disk_;
+  Fetch fetch_;
   std::atomic<std::uint64_t> bytes_written_ = 0;
 };
 

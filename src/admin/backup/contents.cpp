@@ -2,7 +2,7 @@
 
 #include "admin/backup/coverage.h"
 #include "admin/backup/inventory.h"
-#include "base/overloaded.h"
+#include "admin/backup/tier_contents.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -52,20 +52,6 @@ Result<std::map<std::string, EarlierCopy>> chosen_copies(const Manifest& manifes
   return chosen;
 }
 
-// Empty for an edit of the whole cluster.
-std::string dataset_in(const directory::Edit& edit) {
-  const Overloaded name_it{[](const directory::PutDataset& put) { return put.head.name; },
-                           [](const directory::PutGroup& put) { return put.group.dataset; },
-                           [](const auto& other) {
-                             if constexpr (requires { other.dataset; }) {
-                               return other.dataset;
-                             } else {
-                               return std::string();
-                             }
-                           }};
-  return std::visit(name_it, edit);
-}
-
 // Leaves of each dataset's edits only those in so many entries. Gives what they then come to.
 Result<Catalog> cut_entries(std::vector<directory::Entry>& entries,
                             const std::function<std::uint64_t(const std::string&)>& count_for) {
@@ -98,17 +84,23 @@ Result<Contents> Contents::open(const std::filesystem::path& path, BackupFolder:
   }
   contents.manifest = std::move(*manifest);
   for (const Piece& piece : contents.manifest.entries) {
-    const auto entries =
-        TRY(contents.folder->load<std::vector<SharedBytes>>(directory_group, piece));
-    for (const SharedBytes& encoded : entries) {
-      contents.entries.push_back(TRY(deserialize<directory::Entry>(encoded.span())));
-      TRY(directory::apply_entry(contents.entries.back(), contents.catalog));
-    }
+    TRY(contents.add_entries(
+        TRY(contents.folder->load<std::vector<SharedBytes>>(directory_group, piece))));
   }
   if (agree(contents.manifest, contents.catalog)) return contents;
   return fail(ErrorCode::mismatch, "the manifest in {} does not match the catalogue there",
               path.native());
 }
+
+Result<> Contents::add_entries(const std::vector<SharedBytes>& encoded) {
+  for (const SharedBytes& each : encoded) {
+    entries.push_back(TRY(deserialize<directory::Entry>(each.span())));
+    TRY(directory::apply_entry(entries.back(), catalog));
+  }
+  return {};
+}
+
+bool Contents::is_consistent() const { return agree(manifest, catalog); }
 
 Result<std::vector<EarlierCopy>> Contents::choose(const Choice& choice) {
   if (choice.datasets.empty() && choice.copies.empty()) return {};
@@ -151,6 +143,7 @@ Outcome outcome_of(const BackupFolder& folder, const Manifest& manifest, const C
 }
 
 Result<Outcome> list(const std::filesystem::path& folder) {
+  if (is_url(folder.native())) return TRY(TierContents::open(folder)).list();
   const Contents contents = TRY(Contents::open(folder));
   Outcome outcome = outcome_of(*contents.folder, contents.manifest, contents.catalog);
   outcome.bytes = Inventory(*contents.folder, contents.manifest).bytes();

@@ -12,10 +12,17 @@ struct Contents {
   Manifest manifest;
   std::vector<directory::Entry> entries;
   Catalog catalog;  // What those come to.
+  // Set if it is one dataset of that tier, whose files stay where they are.
+  std::string tier;
+  TierSource source;
 
   // `invalid` if no backup was ever completed there.
   static Result<Contents> open(const std::filesystem::path& path,
                                BackupFolder::Use use = BackupFolder::Use::read);
+
+  Result<> add_entries(const std::vector<SharedBytes>& encoded);
+  // Whether the manifest and the catalogue each have all that the other needs.
+  bool is_consistent() const;
 
   // Makes this what a backup of only the chosen copies would be. Gives the earlier ones among them.
   Result<std::vector<EarlierCopy>> choose(const Choice& choice);

@@ -155,10 +155,14 @@ Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
   return copy_log(node, status);
 }
 
-Result<Bytes> GroupCopier::download(NodeId node, FileName file) {
+Result<Bytes> GroupCopier::download(NodeId node, const storage::FileRef& ref) {
+  FileName file = ref.name;
   Bytes bytes;
   while (true) {
-    const AskChunk ask{calls_.next_serial(), file, bytes.size()};
+    const AskChunk ask{.serial = calls_.next_serial(),
+                       .file = file,
+                       .offset = bytes.size(),
+                       .ref = serialize(ref)};
     const FileChunk chunk = TRY(calls_.call<CopyMessage, FileChunk>(
         node, {copy_.id, ask}, timing::chunk_patience,
         [&](const FileChunk& each) { return each.serial == ask.serial; }));
@@ -170,7 +174,7 @@ Result<Bytes> GroupCopier::download(NodeId node, FileName file) {
 }
 
 Result<> GroupCopier::copy_base(NodeId node) {
-  const Bytes wrapped = TRY(download(node, current_base));
+  const Bytes wrapped = TRY(download(node, {current_base}));
   const Result<ByteSpan> encoded = storage::unwrap(wrapped);
   if (!encoded) return moved_on(node);
   storage::Base base = TRY(deserialize<storage::Base>(*encoded));
@@ -180,7 +184,7 @@ Result<> GroupCopier::copy_base(NodeId node) {
   const auto copy_file = [&](const storage::FileRef& file) -> Result<> {
     seen.insert(file.name);
     if (folder_.has(copy_.id, {file.name, file.size})) return {};
-    const Bytes bytes = TRY(download(node, file.name));
+    const Bytes bytes = TRY(download(node, file));
     if (!storage::TreeFile::check(file, bytes)) return moved_on(node);
     return folder_.write(copy_.id, file.name, bytes);
   };

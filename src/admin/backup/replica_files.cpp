@@ -27,7 +27,9 @@ Result<> for_each_batch(const BackupFolder& folder, const GroupCopy& group,
   for (const LogPiece& piece : group.log) {
     std::vector<Batch> batches = TRY(folder.load<std::vector<Batch>>(group.id, piece.file));
     for (Batch& batch : batches) {
-      if (batch.number > beneath[batch.stream]) TRY(take(std::move(batch)));
+      // A tier's piece may still have batches of a stream that has since been forgotten.
+      if (batch.number > beneath[batch.stream] && group.config.find(batch.stream) != nullptr)
+        TRY(take(std::move(batch)));
     }
   }
   return {};
@@ -136,9 +138,11 @@ Result<> count_moved(const BackupFolder& folder, const std::vector<const GroupCo
 Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, const Cut& cut,
                             Renumbering renumber, const FileSink& sink) {
   storage::Base base = TRY(folder.load<storage::Base>(group.id, group.base));
-  TRY(folder.walk(group.id, base, [&](const storage::FileRef& file) -> Result<> {
-    return sink({SeedFile::Kind::history, raw(file.name)}, TRY(folder.get(group.id, file)));
-  }));
+  if (folder.has_history_files()) {
+    TRY(folder.walk(group.id, base, [&](const storage::FileRef& file) -> Result<> {
+      return sink({SeedFile::Kind::history, raw(file.name)}, TRY(folder.get(group.id, file)));
+    }));
+  }
   std::vector<Key> left_out = TRY(make_log(folder, group, base, cut, renumber, sink));
   TRY(cut_tails(base, cut, std::move(left_out)));
   base.first_ordinal = 0;

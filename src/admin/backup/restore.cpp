@@ -1,13 +1,16 @@
 // The catalogue is replayed behind a mark that keeps everyone out. Then each replica gets its
 // files, and starts from them as from its own disk. The mark goes once every digest is the
-// backup's.
+// backup's. The mark is on the whole cluster, or on the one dataset that is restored beside others.
 #include <thread>
 
 #include "admin/admin.h"
 #include "admin/backup/contents.h"
 #include "admin/backup/node_calls.h"
 #include "admin/backup/replica_files.h"
+#include "admin/backup/tier_contents.h"
+#include "admin/releases.h"
 #include "admin/timing.h"
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "directory/decide.h"
 #include "directory/placement.h"
@@ -21,6 +24,8 @@ using directory::Entry;
 
 constexpr std::size_t threads_max = 48;
 constexpr std::size_t chunk_bytes = 1 << 20;
+// A lost cluster's frontier may have been ahead by its `max_skew`. No more than this is waited out.
+constexpr Duration lead_max = 10s;
 
 // From the cut on, or from where its stream had stalled, every sensor that had a gateway is without
 // one.
@@ -44,33 +49,71 @@ std::vector<Absence> absences_in(const Config& config, Instant cut) {
   return absences;
 }
 
+void rename_dataset(Edit& edit, const std::string& name) {
+  const Overloaded rename{[&](directory::PutDataset& put) { put.head.name = name; },
+                          [&](directory::PutGroup& put) { put.group.dataset = name; },
+                          [&](auto& other) {
+                            if constexpr (requires { other.dataset; }) other.dataset = name;
+                          }};
+  std::visit(rename, edit);
+}
+
+// One with no sensors, such as a new cluster's `live`, gives way.
+Result<> check_name_is_free(const Catalog& present, const std::string& name) {
+  TRY(present.check_not_restoring());
+  const Dataset* dataset = present.find(name);
+  if (dataset == nullptr || dataset->restoring != 0 || dataset->sensors.empty()) return {};
+  return fail(
+      ErrorCode::unsafe,
+      "'{0}' has sensors here. Restore beside it with `--dataset {0} --as NEW`, or drop it first",
+      name);
+}
+
 class Restore {
  public:
-  Restore(Admin& admin, NodeCalls& calls, Contents backup)
-      : admin_(admin), calls_(calls), backup_(std::move(backup)) {}
+  // Given a name, it restores the backup's only dataset under that, beside the cluster's others.
+  Restore(Admin& admin, NodeCalls& calls, Contents backup, std::string beside = {},
+          bool loses = false)
+      : admin_(admin),
+        calls_(calls),
+        backup_(std::move(backup)),
+        beside_(std::move(beside)),
+        loses_(loses) {}
+
+  // The directory may have an entry of it.
+  bool has_begun() const { return has_begun_; }
 
   Result<Outcome> run() {
     Outcome outcome = outcome_of(*backup_.folder, backup_.manifest, backup_.catalog);
     TRY(make_cuts());
-    TRY(begin());
+    TRY(beside_.empty() ? begin() : begin_beside());
     for (Entry& entry : backup_.entries) TRY(replay(std::move(entry)));
     catalog_ = *admin_.cached();
     // The answer to the last change may come with later ones, which have dropped these datasets.
-    if (catalog_.restoring != id_)
+    const Dataset* restored = catalog_.find(beside_);
+    if ((restored != nullptr ? restored->restoring : catalog_.restoring) != id_)
       return fail(ErrorCode::unsafe, "someone else is restoring the cluster");
+    if (loses_) TRY(mark_lost_span(outcome.datasets.front()));
     Entry last = TRY(hold_history(outcome));
     TRY(directory::apply_entry(last, catalog_));
 
     const std::vector<GroupCopy>& groups = backup_.manifest.groups;
     constexpr std::size_t copies = directory::roster_size;
-    TRY(in_parallel(groups.size() * copies, threads_max, [&](std::size_t i) {
-      return seed(groups[i / copies], rosters_.at(groups[i / copies].id)[i % copies]);
-    }));
+    TRY(in_parallel(groups.size(), threads_max / copies,
+                    [&](std::size_t i) { return seed(groups[i]); }));
     TRY(in_parallel(groups.size(), threads_max / copies,
                     [&](std::size_t i) { return start(groups[i]); }));
 
-    last.edits.emplace_back(directory::SetRestoring{});
-    TRY(admin_.change(RestoreEntry{id_, SharedBytes(serialize(last))}));
+    if (beside_.empty()) {
+      last.edits.emplace_back(directory::SetRestoring{});
+    } else {
+      DatasetHead head = catalog_.datasets.at(beside_);
+      head.restoring = 0;
+      last.edits = {directory::PutDataset{std::move(head)}};
+      outcome.datasets.front().name = beside_;
+    }
+    TRY(admin_.change(
+        RestoreEntry{.restore = id_, .entry = SharedBytes(serialize(last)), .beside = beside_}));
     return outcome;
   }
 
@@ -93,7 +136,7 @@ class Restore {
       if (present->restoring == 0 && !dataset.sensors.empty()) {
         return fail(ErrorCode::unsafe,
                     "a restore needs a new cluster, and '{}' has sensors here. Drop it first, if "
-                    "it is of no use",
+                    "it is of no use, or restore one --dataset beside it",
                     name);
       }
       DatasetHead head = dataset;
@@ -103,6 +146,46 @@ class Restore {
     TRY(choose_rosters(*present));
     renumber_.offset = directory::next_group_id(*present);
     return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present->version});
+  }
+
+  // Its first entry has all its groups, so that nobody else takes their ids meanwhile.
+  Result<> begin_beside() {
+    const CatalogPtr present = TRY(admin_.catalog(Admin::default_patience));
+    TRY(check_name_is_free(*present, beside_));
+    TRY(check_upgraded_to({0, 7}, admin_.status()));
+    TRY(choose_rosters(*present));
+    if (const Dataset* unused = present->find(beside_))
+      TRY(admin_.change(DropDataset{beside_, unused->groups.front()}));
+
+    const Dataset& dataset = backup_.catalog.datasets.begin()->second;
+    std::vector<Entry>& entries = backup_.entries;
+    entries.erase(entries.begin(),
+                  std::ranges::find(entries, RequestId{raw(dataset.life)}, &Entry::request));
+    for (Entry& entry : entries) {
+      std::erase_if(entry.edits,
+                    [&](const Edit& edit) { return dataset_in(edit) != dataset.name; });
+      std::erase_if(entry.recovered, [&](GroupId group) { return !rosters_.contains(group); });
+    }
+    CHECK(!entries.empty(), "a dataset's life is the id of its first entry");
+    directory::Edits& first = entries.front().edits;
+    for (const auto& [id, roster] : rosters_)
+      first.insert(first.begin(), directory::PutGroup{{id, dataset.name}});
+    renumber_.offset = directory::next_group_id(*admin_.cached()) - raw(rosters_.begin()->first);
+    return {};
+  }
+
+  // The old cluster may have answered up to its last moment, and those answers must not be
+  // contradicted (P3).
+  Result<> mark_lost_span(Outcome::Dataset& restored) {
+    DatasetHead head = catalog_.datasets.at(beside_);
+    restored.lost_through = std::max(wall_now(), restored.at) + std::min(head.max_skew, lead_max);
+    head.lost.push_back({restored.at, *restored.lost_through});
+    ++head.settings_version;
+    return directory::apply_entry({.edits{directory::PutDataset{std::move(head)}}}, catalog_);
+  }
+
+  const Dataset& restored_as(const std::string& old_name) const {
+    return catalog_.datasets.at(beside_.empty() ? old_name : beside_);
   }
 
   // Spares stay spare while other nodes are as far apart, and live groups choose first.
@@ -120,8 +203,14 @@ class Restore {
     }
     std::stable_partition(groups.begin(), groups.end(),
                           [&](GroupId id) { return !dataset_of(id).archive; });
-    const std::vector<Nodes> rosters = directory::choose_rosters(
-        {.racks = present.racks, .hosts = present.hosts}, running, groups.size(), in_use);
+    Catalog staying{.racks = present.racks, .hosts = present.hosts};
+    for (const auto& [id, group] : present.groups) {
+      if (beside_.empty() || id == directory_group || group.dataset == beside_) continue;
+      staying.groups.emplace(id, group);
+      staying.datasets.insert(*present.datasets.find(group.dataset));
+    }
+    const std::vector<Nodes> rosters =
+        directory::choose_rosters(staying, running, groups.size(), in_use);
     for (std::size_t i = 0; i < groups.size(); ++i) rosters_[groups[i]] = rosters[i];
     return {};
   }
@@ -149,6 +238,17 @@ class Restore {
     return {};
   }
 
+  // A backup has all the files, and the pins at its dataset's sources are not this one's.
+  void translate(DatasetHead& head) const {
+    for (GroupId& group : head.groups) group = renumber_(group);
+    head.restoring = beside_.empty() ? 0 : id_;
+    head.tier_sources.clear();
+    if (backup_.tier.empty()) return;
+    head.tier = backup_.tier;
+    head.tier_sources = backup_.catalog.datasets.begin()->second.tier_sources;
+    head.tier_sources.insert(head.tier_sources.begin(), backup_.source);
+  }
+
   // Returns false for what concerned only the old cluster's machines.
   bool translate(Edit& edit) {
     if (auto* put = std::get_if<directory::PutGroup>(&edit)) {
@@ -161,13 +261,14 @@ class Restore {
                .roster{roster.begin(), roster.end()},
                .removed = group.removed};
     } else if (auto* dataset = std::get_if<directory::PutDataset>(&edit)) {
-      for (GroupId& group : dataset->head.groups) group = renumber_(group);
+      translate(dataset->head);
       if (auto& known = dataset->labels_known) known->group = renumber_(known->group);
     } else if (auto* added = std::get_if<directory::AddSensors>(&edit)) {
       for (directory::SensorFacts& facts : added->sensors) facts.group = renumber_(facts.group);
     } else if (auto* sensor = std::get_if<directory::PutSensor>(&edit)) {
       sensor->facts.group = renumber_(sensor->facts.group);
     }
+    if (!beside_.empty()) rename_dataset(edit, beside_);
     return !is_one_of<PutNodes, directory::SetRestoring>(edit);
   }
 
@@ -177,8 +278,10 @@ class Restore {
     }
     for (GroupId& group : entry.recovered) group = renumber_(group);
     if (entry.edits.empty() && entry.recovered.empty()) return {};
-    return admin_.change(
-        RestoreEntry{.restore = id_, .entry = SharedBytes(serialize(entry)), .is_history = true});
+    RestoreEntry change{id_, SharedBytes(serialize(entry)), {}, true, beside_};
+    if (!std::exchange(has_begun_, true) && !beside_.empty())
+      change.begins_at = admin_.cached()->version;
+    return admin_.change(std::move(change));
   }
 
   // The first span is from the least horizon, which an outage leaves further back than the
@@ -205,9 +308,9 @@ class Restore {
   Result<Entry> hold_history(Outcome& outcome) const {
     Entry entry;
     for (Outcome::Dataset& restored : outcome.datasets) {
-      DatasetHead head = *catalog_.find(restored.name);
+      DatasetHead head = restored_as(restored.name);
       if (!head.retention || cut_of(restored.name).reach() == beginning_of_time) continue;
-      const storage::Spans spans = TRY(spans_to_hold(head));
+      const storage::Spans spans = TRY(spans_to_hold(backup_.catalog.datasets.at(restored.name)));
       for (const Hold& span : spans) {
         restored.holds.push_back(++head.holds_made);
         head.holds.push_back({head.holds_made, span.from, span.to, "restored from a backup"});
@@ -218,9 +321,9 @@ class Restore {
     return entry;
   }
 
-  Result<> seed(const GroupCopy& group, NodeId node) {
+  Result<> seed(const GroupCopy& group) {
     const Dataset& dataset = dataset_of(group.id);
-    const auto send = [&](SeedFile file, ByteSpan bytes) -> Result<> {
+    const auto send = [&](NodeId node, SeedFile file, ByteSpan bytes) -> Result<> {
       for (std::size_t offset = 0; offset < bytes.size(); offset += chunk_bytes) {
         const ByteSpan part = bytes.subspan(offset, std::min(chunk_bytes, bytes.size() - offset));
         const Seed chunk{calls_.next_serial(), file, offset, bytes.size(), SharedBytes(part)};
@@ -232,19 +335,26 @@ class Restore {
       }
       return {};
     };
-    return make_replica_files(*backup_.folder, group, cuts_.at(dataset.name), renumber_, send);
+    const Nodes& roster = rosters_.at(group.id);
+    const auto send_to_all = [&](SeedFile file, ByteSpan bytes) {
+      return in_parallel(roster.size(), roster.size(),
+                         [&](std::size_t i) { return send(roster[i], file, bytes); });
+    };
+    return make_replica_files(*backup_.folder, group, cuts_.at(dataset.name), renumber_,
+                              send_to_all);
   }
 
   Config first_config_of(const GroupCopy& group) const {
-    const Dataset& dataset = *catalog_.find(dataset_of(group.id).name);
-    Config config =
-        first_config(rosters_.at(group.id), directory::settings_for(dataset, renumber_(group.id)),
-                     dataset.archive ? group.config.bound : cut_of(dataset.name).reach());
+    const Dataset& dataset = restored_as(dataset_of(group.id).name);
+    Config config = first_config(
+        rosters_.at(group.id), directory::settings_for(dataset, renumber_(group.id)),
+        dataset.archive ? group.config.bound : cut_of(dataset_of(group.id).name).reach());
     config.streams = group.config.streams;
     config.streams_opened = group.config.streams_opened;
     config.forgotten = group.config.forgotten;
     config.revisions_from = group.config.revisions_from;
     if (!dataset.archive) config.absences = absences_in(group.config, config.bound);
+    if (loses_) config.bound = dataset.lost.back().through;
     for (Stream& stream : config.streams) stream.claims.clear();
     return config;
   }
@@ -280,6 +390,9 @@ class Restore {
   Admin& admin_;
   NodeCalls& calls_;
   Contents backup_;
+  const std::string beside_;
+  const bool loses_;  // The instants from the cut to the present become `lost`.
+  bool has_begun_ = false;
   const std::uint64_t id_ = random_seed() | 1U;
   Renumbering renumber_;
   std::map<std::string, Cut> cuts_;   // By dataset.
@@ -287,17 +400,85 @@ class Restore {
   Catalog catalog_;                   // As it will be.
 };
 
+struct Links {
+  std::unique_ptr<Admin> admin;
+  std::unique_ptr<NodeCalls> calls;
+  CatalogPtr present;
+
+  static Result<Links> to(const std::string& cluster_file) {
+    Links links;
+    links.admin = TRY(Admin::connect(cluster_file, Role::admin));
+    links.calls = TRY(NodeCalls::connect(links.admin->cluster()));
+    links.present = TRY(links.admin->catalog(Admin::default_patience));
+    return links;
+  }
+};
+
+Result<Outcome> restore_backup(const std::string& cluster_file, const std::filesystem::path& from,
+                               const Choice& choice) {
+  Contents backup = TRY(Contents::open(from));
+  std::vector<EarlierCopy> copies = TRY(backup.choose(choice));
+  const auto [admin, calls, present] = TRY(Links::to(cluster_file));
+  const auto is_in_use = [](const auto& each) { return !each.second.sensors.empty(); };
+  std::string beside = choice.new_name;
+  if (beside.empty() && choice.datasets.size() == 1 && present->restoring == 0 &&
+      std::ranges::any_of(present->datasets, is_in_use)) {
+    beside = choice.datasets.front();
+  }
+  if (!beside.empty() && backup.catalog.datasets.size() != 1)
+    return fail(ErrorCode::usage, "only one dataset at a time can be restored beside others");
+  Outcome outcome = TRY(Restore(*admin, *calls, std::move(backup), beside).run());
+  outcome.changed = std::move(copies);
+  return outcome;
+}
+
+Result<Outcome> restore_tier(const std::string& cluster_file, const std::string& url,
+                             const Choice& choice) {
+  TierContents tier = TRY(TierContents::open(url));
+  std::vector<TierContents::Point> points = TRY(tier.choose(choice));
+  const Links links = TRY(Links::to(cluster_file));
+  const auto name_for = [&](const auto& point) {
+    return choice.new_name.empty() ? point.name : choice.new_name;
+  };
+  // An interrupted restore of several goes on with those that are left.
+  const auto is_done = [&](const TierContents::Point& point) {
+    const Dataset* dataset = links.present->find(name_for(point));
+    return dataset != nullptr && dataset->restoring == 0 && !dataset->tier_sources.empty() &&
+           (dataset->life == point.life || dataset->tier_sources.front().life == point.life);
+  };
+  if (!std::ranges::all_of(points, is_done)) std::erase_if(points, is_done);
+  for (const TierContents::Point& point : points)
+    TRY(check_name_is_free(*links.present, name_for(point)));
+
+  Outcome outcome;
+  for (const TierContents::Point& point : points) {
+    Contents contents = TRY(tier.take(point, choice.salvage));
+    const TierSource source = contents.source;
+    Restore restore(*links.admin, *links.calls, std::move(contents), name_for(point),
+                    !choice.salvage);
+    Result<Outcome> one = restore.run();
+    if (!one && !restore.has_begun()) tier.give_back(source);
+    if (!one) return one;
+    outcome.datasets.push_back(std::move(one->datasets.front()));
+    outcome.bytes += one->bytes;
+  }
+  // A record from before then would be late.
+  std::this_thread::sleep_for(std::min<Duration>(
+      outcome.datasets.back().lost_through.value_or(wall_now()) - wall_now(), lead_max));
+  return outcome;
+}
+
 }  // namespace
 
 Result<Outcome> restore(const std::string& cluster_file, const std::filesystem::path& from,
                         const Choice& choice) {
-  Contents backup = TRY(Contents::open(from));
-  std::vector<EarlierCopy> copies = TRY(backup.choose(choice));
-  const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::admin));
-  const std::unique_ptr<NodeCalls> calls = TRY(NodeCalls::connect(admin->cluster()));
-  Outcome outcome = TRY(Restore(*admin, *calls, std::move(backup)).run());
-  outcome.changed = std::move(copies);
-  return outcome;
+  if (!choice.new_name.empty() && choice.datasets.size() != 1)
+    return fail(ErrorCode::usage, "--as needs exactly one --dataset");
+  if (choice.salvage &&
+      (choice.new_name.empty() || !is_url(from.native()) || !choice.copies.empty()))
+    return fail(ErrorCode::usage, "--salvage needs a tier and --as, and takes no --copy");
+  return is_url(from.native()) ? restore_tier(cluster_file, from, choice)
+                               : restore_backup(cluster_file, from, choice);
 }
 
 }  // namespace freezeframe::backup

@@ -1,0 +1,46 @@
+// A tier, opened as a backup of one dataset at a time.
+#pragma once
+
+#include "admin/backup/contents.h"
+#include "tier/restore_points.h"
+
+namespace freezeframe::backup {
+
+// Calls block.
+class TierContents {
+ public:
+  // One cut of one dataset.
+  struct Point {
+    std::string name;
+    Life life{};
+    std::optional<std::uint32_t> copy;  // Otherwise it is the latest.
+  };
+
+  static Result<TierContents> open(const std::string& url);
+
+  Outcome list() const;
+  Result<std::vector<Point>> choose(const Choice& choice) const;
+  // Pins the files, and leaves them where they are.
+  Result<Contents> take(const Point& point, bool salvage);
+  // For a restore that has failed before the cluster knew of its pins.
+  void give_back(const TierSource& source) const;
+
+ private:
+  struct Found {
+    tier::Cuts cuts;
+    std::vector<Life> sources;                // It was restored from the first of these,
+    Instant restored_at = beginning_of_time;  // and began again here.
+  };
+
+  // Its name; and its life too, if that is needed to choose it.
+  std::string label_of(Life life) const;
+  std::vector<Life> meant_by(const std::string& name) const;
+  Result<Point> point_for(const std::string& name, std::optional<std::uint32_t> copy) const;
+  Result<> fill(Contents& contents, const Point& point, bool salvage);
+
+  std::string url_;
+  std::shared_ptr<ObjectStore> store_;
+  std::map<Life, Found> datasets_;
+};
+
+}  // namespace freezeframe::backup

@@ -1,0 +1,19 @@
+// Giving a dataset a tier, and taking one away.
+#pragma once
+
+#include "admin/admin.h"
+
+namespace freezeframe {
+
+// An earlier release would ignore the tier's settings, and say nothing.
+Result<> check_nodes_know_tiers(Admin& admin);
+
+// O6. Fails as `unsafe` while the tier may have the only copy of something. Otherwise it leaves the
+// dataset with no local retention, so that this stays true.
+Result<> prepare_to_leave_tier(Admin& admin, const DatasetHead& dataset);
+
+// Waits until the replicas that answer have tried their tier, and fails if one could not use it.
+// Gives any other trouble that they report.
+Result<std::string> await_tier(Admin& admin, const std::string& dataset);
+
+}  // namespace freezeframe

@@ -1,0 +1,68 @@
+#include "tier/auditor.h"
+
+#include "history/tree.h"
+
+namespace freezeframe::tier {
+
+Result<> Auditor::run(Round& round, const std::shared_ptr<TierFiles>& files) {
+  const std::vector<FileRef>& suspects = round.in.suspects;
+  std::erase_if(findings_, [&](const auto& each) {
+    return std::ranges::count(suspects, each.first, &FileRef::name) == 0;
+  });
+  const bool is_due = round.in.now >= due_;
+  if (is_due) {
+    due_ = round.in.now + round.in.timing.audit_every();
+    ++turn_;
+    for (const FileRef& file : next_files(round, files)) TRY(check(round, file));
+  }
+  for (std::size_t nth = 0; nth < suspects.size(); ++nth) {
+    const FileRef& file = suspects[nth];
+    if (!findings_.contains(file.name) || !round.is_absent(file) ||
+        (is_due && nth == turn_ % suspects.size())) {
+      TRY(check(round, file));
+    }
+    if (!findings_.contains(file.name)) round.out.cleared.push_back(file.name);
+  }
+  if (!findings_.empty()) round.note_trouble(findings_.begin()->second);
+  return {};
+}
+
+// The next block, any index that begins with it, and a file of the late log.
+std::vector<FileRef> Auditor::next_files(const Round& round,
+                                         const std::shared_ptr<TierFiles>& files) {
+  storage::Folder folder = round.in.files;
+  folder.tier = std::make_shared<storage::TierAccess>(files, true);
+  const Instant after = std::exchange(checked_through_, beginning_of_time);
+  std::vector<FileRef> found;
+  bool has_block = false;
+  storage::Tree tree(folder, round.in.base);
+  std::ignore = tree.list([&](const FileRef& file) {
+    if (has_block || file.to <= after || file.from >= round.in.evict_through) return false;
+    has_block = file.level == 0;
+    checked_through_ = file.to;
+    if (has_block || file.from >= after) found.push_back(file);
+    return true;
+  });
+  if (const std::optional<FileRef>& damaged = tree.damaged()) found.push_back(*damaged);
+  const std::vector<storage::LateRef>& late = round.in.base->late.files;
+  if (!late.empty()) found.push_back(late[turn_ % late.size()].file);
+  return found;
+}
+
+// The scrubber sees to a file that is on the disk.
+Result<> Auditor::check(Round& round, const FileRef& file) {
+  GroupObjects& objects = round.objects;
+  findings_.erase(file.name);
+  if (!round.is_absent(file)) return {};
+  const std::optional<std::string> key = TRY(objects.find(file, Witness::another_node));
+  const Result<Bytes> read = objects.read(key.value_or(objects.home.key_of(file)), file);
+  if (read) return {};
+  if (read.error().code != ErrorCode::damaged) return fail(read.error());
+  (key ? round.out.damaged_in_tier : round.out.damaged).push_back(file);
+  // It may just have expired, or have been merged away, before it was uploaded.
+  if (std::ranges::count(round.in.suspects, file.name, &FileRef::name) > 0)
+    findings_[file.name] = read.error().message + ", and this node has no copy";
+  return {};
+}
+
+}  // namespace freezeframe::tier

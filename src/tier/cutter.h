@@ -1,0 +1,51 @@
+// The directory's work for one dataset's tier: making cuts, keeping earlier ones for their grace,
+// and deleting the objects of a dropped dataset after that (O4).
+#pragma once
+
+#include "tier/dataset_entries.h"
+#include "tier/deleter.h"
+#include "tier/group_objects.h"
+#include "tier/timing.h"
+
+namespace freezeframe::tier {
+
+// The whole snapshots of each group that go with the catalogue. Gives the earliest or the latest
+// instant that they all cover.
+using Candidates = std::map<GroupId, std::vector<Manifest::Snapshot>>;
+std::optional<Cut> choose_cut(const Candidates& candidates, bool earliest);
+
+class Cutter {
+ public:
+  Cutter(const std::shared_ptr<ObjectStore>& store, Life life, const Timing& timing)
+      : store_(store), life_(life), timing_(timing), cuts_(store, cuts_of(life)) {}
+
+  // Blocks.
+  Result<> run(const DatasetEntries& dataset, Now now);
+  // It has begun to delete, and should be run again at once.
+  bool is_purging() const { return purging_.has_value(); }
+
+ private:
+  Duration count_to(Uptime now);
+  GroupObjects& objects_of(const DatasetHead& head, GroupId group);
+  Result<std::optional<Cut>> next_cut(const DatasetEntries& dataset);
+  Result<std::vector<Piece>> upload_catalogue(const DatasetEntries& dataset);
+  Result<> remove_old_catalogues(std::uint64_t entries);
+  void keep_for_grace(Cuts& cuts, Cut cut, Now now) const;
+  Result<> tend_dropped(const DatasetHead& head, Now now);
+  // Returns whether all that can go has gone.
+  Result<bool> purge(GroupObjects& objects);
+
+  const std::shared_ptr<ObjectStore> store_;
+  const Life life_;
+  const Timing timing_;
+  Chain<Cuts> cuts_;
+  std::map<GroupId, GroupObjects> groups_;
+  std::map<GroupId, Deleter> deleters_;
+  std::optional<std::size_t> purging_;  // The place of a group in the dataset's list.
+  bool marked_ = false;
+  std::optional<Uptime> count_began_;                     // By this process's clock.
+  std::pair<std::size_t, std::vector<Piece>> catalogue_;  // Of so many entries.
+  Uptime rests_until_ = long_ago;
+};
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,55 @@
+#include "tier/dataset_entries.h"
+
+#include <set>
+
+#include "base/codec.h"
+
+namespace freezeframe::tier {
+
+using directory::Edit;
+using directory::Entry;
+using directory::PutDataset;
+
+void TieredDatasets::take(const SharedBytes& encoded) {
+  const Entry entry = deserialize<Entry>(encoded.span()).value_or(Entry());
+  std::set<std::string> names;
+  std::vector<std::string> dropped;
+  for (const Edit& edit : entry.edits) {
+    names.insert(dataset_in(edit));
+    if (const auto* mark = std::get_if<directory::SetRestoring>(&edit))
+      restoring_ = mark->restore != 0;
+    const auto* put = std::get_if<PutDataset>(&edit);
+    if (put == nullptr) continue;
+    const Life life =
+        present_.try_emplace(put->head.name, Present{Life{raw(entry.request)}}).first->second.life;
+    if (!put->head.tier.empty()) tiered_[life];
+    if (put->head.state == Dataset::State::dropped) dropped.push_back(put->head.name);
+  }
+  for (const std::string& name : names) {
+    const auto present = present_.find(name);
+    if (present == present_.end()) continue;
+    present->second.unsorted.push_back(encoded);
+    const auto tiered = tiered_.find(present->second.life);
+    if (tiered == tiered_.end()) continue;
+    for (const SharedBytes& each : std::exchange(present->second.unsorted, {}))
+      add(tiered->second, name, each);
+  }
+  for (const std::string& name : dropped) present_.erase(name);
+}
+
+void TieredDatasets::add(DatasetEntries& dataset, const std::string& name,
+                         const SharedBytes& encoded) {
+  Entry entry = deserialize<Entry>(encoded.span()).value_or(Entry());
+  const std::size_t left_out =
+      std::erase_if(entry.edits, [&](const Edit& edit) { return dataset_in(edit) != name; });
+  dataset.entries.push_back(left_out == 0 ? encoded : SharedBytes(serialize(entry)));
+  std::ignore = directory::apply_entry(entry, dataset.catalog);
+  for (const Edit& edit : entry.edits) {
+    const auto* put = std::get_if<PutDataset>(&edit);
+    if (put == nullptr) continue;
+    if (put->head.tier != dataset.head.tier) dataset.when_tiered = put->head;
+    dataset.head = put->head;
+  }
+}
+
+}  // namespace freezeframe::tier

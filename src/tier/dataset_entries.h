@@ -1,0 +1,36 @@
+// The directory's log, sorted by dataset, for those that have a tier.
+#pragma once
+
+#include "directory/edit.h"
+
+namespace freezeframe::tier {
+
+struct DatasetEntries {
+  std::vector<SharedBytes> entries;  // Those that touch the dataset, with its edits alone.
+  Catalog catalog;                   // What they come to.
+  DatasetHead head;                  // The last, even if it was dropped.
+  DatasetHead when_tiered;           // As it was given this tier.
+};
+
+class TieredDatasets {
+ public:
+  void take(const SharedBytes& encoded);
+
+  const std::map<Life, DatasetEntries>& all() const { return tiered_; }
+  // A restore is replaying old settings, and these must not be acted on.
+  bool is_restoring() const { return restoring_; }
+
+ private:
+  struct Present {
+    Life life{};
+    std::vector<SharedBytes> unsorted;  // Until it has a tier.
+  };
+
+  static void add(DatasetEntries& dataset, const std::string& name, const SharedBytes& encoded);
+
+  std::map<std::string, Present> present_;
+  std::map<Life, DatasetEntries> tiered_;
+  bool restoring_ = false;
+};
+
+}  // namespace freezeframe::tier

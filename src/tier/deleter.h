@@ -1,0 +1,25 @@
+// Deletes the files of a group that its manifest no longer keeps, a page at a time.
+#pragma once
+
+#include "tier/chain.h"
+#include "tier/manifest.h"
+
+namespace freezeframe::tier {
+
+class Deleter {
+ public:
+  // Blocks. Returns whether there is more to do.
+  Result<bool> step(ObjectStore& store, const Home& home, Chain<Manifest>& manifests);
+
+ private:
+  struct Pass {
+    Need kept;  // When it began.
+    bool late = false;
+    std::string after;
+  };
+
+  std::optional<Pass> pass_;
+  Need done_ = Need::everything();
+};
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,28 @@
+// Runs a cutter for each dataset that has a tier, while this node is the directory's writer.
+#pragma once
+
+#include "log/jobs.h"
+#include "tier/host.h"
+
+namespace freezeframe::tier {
+
+class DirectoryTier {
+ public:
+  DirectoryTier(const Host& host, Workers& workers);
+
+  // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
+  Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Now now);
+
+ private:
+  class Cutters;
+
+  const Host& host_;
+  storage::Jobs jobs_;
+  std::shared_ptr<Cutters> cutters_;  // Only the job touches it.
+  std::size_t entries_taken_ = 0;
+  bool has_tiers_ = false;
+  bool busy_ = false;
+  Uptime due_ = long_ago;
+};
+
+}  // namespace freezeframe::tier

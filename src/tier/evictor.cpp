@@ -1,0 +1,231 @@
+#include "tier/evictor.h"
+
+#include "base/check.h"
+#include "history/remote_files.h"
+#include "history/strays.h"
+
+namespace freezeframe::tier {
+namespace {
+
+using namespace storage;
+
+// Looking at a file of the disk counts as this much, so a round looks at 4,000.
+constexpr std::uint64_t bytes_per_look = 16 << 10;
+
+// New entries are merged with the last files of their kind, whose sizes double from one to the
+// next.
+bool may_grow(const LateRef& file, std::span<const LateRef> all) {
+  constexpr int merged_max = 7;
+  int later = 0;
+  for (const LateRef& each : all.subspan(static_cast<std::size_t>(&file - all.data()) + 1)) {
+    if (each.shown != file.shown) continue;
+    if (++later == merged_max || 2 * each.weight > file.weight) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+// An index leaves after its children and comes back before them. So whatever is on the disk can be
+// found without the tier.
+class Evictor::Walk {
+ public:
+  // Of a file and all that is kept beneath it.
+  struct Found {
+    bool any_local = false;
+    bool any_absent = false;
+    std::uint64_t local_bytes = 0;
+
+    void add(const Found& other) {
+      any_local |= other.any_local;
+      any_absent |= other.any_absent;
+      local_bytes += other.local_bytes;
+    }
+  };
+
+  Walk(Evictor& evictor, Round& round, Uploader& uploader, bool uses_tier)
+      : own_(evictor),
+        round_(round),
+        uploader_(uploader),
+        uses_tier_(uses_tier),
+        budget_(round.out) {}
+
+  Result<> visit_all() {
+    Found all;
+    for (const FileRef& root : round_.in.base->roots) all.add(TRY(visit(root)));
+    for (const LateRef& late : round_.in.base->late.files) all.add(TRY(visit(late)));
+    round_.out.status.has_all_files = !all.any_absent;
+    if (saw_everything_) round_.out.status.local_bytes = all.local_bytes;
+    return {};
+  }
+
+  Result<Found> visit(const FileRef& file) {
+    const Instant limit = round_.in.evict_through;
+    return visit(file, file.from < limit, file.to <= limit && !has_entries(file));
+  }
+
+  Result<Found> visit(const LateRef& late) {
+    // The next block may merge a small one, and rewriting the log should not need the tier.
+    const bool is_old = late.logged.greatest <= round_.in.evict_through &&
+                        !may_grow(late, round_.in.base->late.files);
+    return visit(late.file, is_old, is_old);
+  }
+
+  // Returns whether the file is gone from the disk.
+  Result<bool> evict(const FileRef& file) {
+    GroupObjects& objects = round_.objects;
+    if (!may_evict() || objects.manifest().awaits_reading(file.name) ||
+        !objects.manifest().kept.covers_span_of(file) || !budget_.allows_more()) {
+      return false;
+    }
+    budget_.spend_a_request();
+    if (const std::optional<std::string> key = TRY(objects.find(file, Witness::another_host))) {
+      // The receipt may be days old.
+      budget_.spend(file.size);
+      const Result<Bytes> read = objects.read(*key, file);
+      // Another replica may have mended the object meanwhile, and then it needs a new receipt.
+      if (read) return TRY(objects.find(file, Witness::another_host)) == key && remove(file);
+      if (read.error().code != ErrorCode::damaged) return fail(read.error());
+      round_.note_trouble(read.error().message + ", and is being uploaded again");
+      // A missing object is made afresh, and its old receipt must not vouch for that.
+      TRY(objects.store->remove(receipt_of(objects.home.key_of(file), Witness::another_host)));
+    }
+    TRY(uploader_.upload(round_, file));
+    return false;
+  }
+
+  bool got_anywhere() const { return moved_; }
+
+ private:
+  // A replica with no claim may be unable to read the tier, and could then copy from nobody.
+  bool may_evict() const {
+    return uses_tier_ && round_.witness() == Witness::another_host &&
+           round_.objects.manifest().has_claims_of(round_.in.replicas);
+  }
+
+  // Such a block is read when it expires, and what that finds must not depend on the tier.
+  bool has_entries(const FileRef& file) const {
+    return file.rejected != TimeSpan() && file.to > round_.in.base->late.through;
+  }
+
+  // The uploader has yet to get to any other, and must do so in its own order.
+  bool is_uploaded(const FileRef& file) const {
+    return beneath_stored_ || uploader_.has_stored(file);
+  }
+
+  Result<Found> visit(const FileRef& file, bool partly_old, bool is_old) {
+    if (!round_.in.base->keeps(file)) return Found{};
+    const auto known = own_.local_.find(file.name);
+    const bool may_change = partly_old && may_evict() &&
+                            (is_uploaded(file) || file.from < round_.out.status.stored_through);
+    if (known != own_.local_.end() && !may_change) return Found{true, false, known->second};
+    if (!budget_.allows_more()) return unknown();
+    const bool was_known = own_.local_.erase(file.name) > 0;
+
+    if (is_absent(round_.in.files, file.name) && (is_old || !uses_tier_ || !TRY(recall(file)))) {
+      if (is_uploaded(file)) round_.out.evicted.push_back(file);
+      return Found{.any_absent = true};
+    }
+    budget_.spend(bytes_per_look);
+    const auto children = round_.children_of(file);
+    if (!children) return unknown();
+    Found found;
+    const bool was_beneath = std::exchange(beneath_stored_, is_uploaded(file));
+    for (const FileRef& child : *children) found.add(TRY(visit(child)));
+    beneath_stored_ = was_beneath;
+
+    if (is_old && !found.any_local && is_uploaded(file) && TRY(evict(file))) {
+      round_.out.evicted.push_back(file);
+      return Found{.any_absent = true};
+    }
+    found.add({true, false, file.size});
+    if (found.any_absent) return found;
+    for (const FileRef& child : *children) own_.local_.erase(child.name);
+    own_.local_[file.name] = found.local_bytes;
+    moved_ = moved_ || (!was_known && !may_change);
+    return found;
+  }
+
+  Found unknown() {
+    saw_everything_ = false;
+    return {true, true};
+  }
+
+  bool remove(const FileRef& file) {
+    const Folder& folder = round_.in.files;
+    if (!folder.disk->remove(folder.path_of(file_name(file.name)))) return false;
+    RARE_PATH("tier: a file is evicted");
+    round_.out.status.evicted_bytes += file.size;
+    return moved_ = true;
+  }
+
+  // Returns whether the file is on the disk now. It leaves the room that ingest needs.
+  Result<bool> recall(const FileRef& file) {
+    const Folder& folder = round_.in.files;
+    if (folder.disk->free_bytes().value_or(0) < 4 * round_.in.reserve_bytes + file.size)
+      return false;
+    budget_.spend_a_request();
+    const std::optional<std::string> key = TRY(round_.objects.find(file, Witness::another_node));
+    if (!key) {
+      round_.out.damaged.push_back(file);
+      return false;
+    }
+    budget_.spend(file.size);
+    const Result<Bytes> bytes = round_.objects.read(*key, file);
+    if (!bytes && bytes.error().code != ErrorCode::damaged) return fail(bytes.error());
+    if (!bytes) round_.out.damaged_in_tier.push_back(file);
+    if (!bytes || !folder.replace(file_name(file.name), *bytes, "recalled")) return false;
+    RARE_PATH("tier: a file is brought back");
+    return moved_ = true;
+  }
+
+  Evictor& own_;
+  Round& round_;
+  Uploader& uploader_;
+  const bool uses_tier_;
+  Budget budget_;
+  bool beneath_stored_ = false;
+  bool saw_everything_ = true;
+  bool moved_ = false;
+};
+
+void Evictor::drop_what_is_outdated(const Round& round) {
+  const Base& base = *round.in.base;
+  // Names of files that have expired are only ever dropped here.
+  const bool is_cluttered = local_.size() > 4096 + 2 * base.late.files.size();
+  if (adoptions_ != round.in.adoptions || is_cluttered) {
+    local_.clear();
+    if (const Result<Leftovers> found = find_leftovers(Tree(round.in.files, round.in.base))) {
+      strays_ = found->strays;
+      adoptions_ = round.in.adoptions;
+    }
+  }
+  for (const FileRef& suspect : round.in.suspects) {
+    if (std::ranges::count(strays_, suspect.name, &FileRef::name) == 0) strays_.push_back(suspect);
+  }
+}
+
+void Evictor::survey(Round& round, Uploader& uploader) {
+  drop_what_is_outdated(round);
+  std::ignore = Walk(*this, round, uploader, false).visit_all();
+}
+
+Result<> Evictor::run(Round& round, Uploader& uploader) {
+  drop_what_is_outdated(round);
+  const bool had_more = round.out.has_more;
+  Walk walk(*this, round, uploader, true);
+  TRY(walk.visit_all());
+
+  std::erase_if(strays_, [&](const FileRef& file) {
+    return is_absent(round.in.files, file.name) ||
+           !is_beneath_absent_index(Tree(round.in.files, round.in.base), file).value_or(true);
+  });
+  for (const FileRef& stray : strays_) {
+    if (stray.to <= round.in.evict_through) TRY(walk.evict(stray));
+  }
+
+  if (!walk.got_anywhere()) round.out.has_more = had_more;
+  return uploader.commit(round);
+}
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,49 @@
+// One group's part of a tier: its manifests, its files and their receipts.
+#pragma once
+
+#include "tier/chain.h"
+#include "tier/manifest.h"
+
+namespace freezeframe::tier {
+
+// For one thread at a time. Every call that gives a Result blocks.
+class GroupObjects {
+ public:
+  GroupObjects(const std::shared_ptr<ObjectStore>& store, const Home& home,
+               const std::vector<TierSettings::Source>& sources);
+
+  const std::shared_ptr<ObjectStore> store;
+  const Home home;
+  Chain<Manifest> manifests;
+
+  const Manifest& manifest() const { return manifests.latest(); }
+
+  // The key of an object with this file, which has at least such a receipt and will be kept.
+  Result<std::optional<std::string>> find(const FileRef& file, Witness least);
+  // Whether that holds of all that is beneath it in these spans too.
+  Result<bool> has_whole(const FileRef& file, Witness least, const std::vector<Hold>& kept);
+  // Checks every byte. Fails as `damaged` if the object is missing too.
+  Result<Bytes> read(const std::string& key, const FileRef& file) const;
+
+  // O5. Reads this group's pins at its sources, and gives back what it no longer keeps.
+  Result<> tend_pins(const Need& kept);
+
+ private:
+  struct Source {
+    Home home;
+    std::uint64_t pin = 0;
+    Need pinned;
+  };
+
+  struct Found {
+    std::string key;
+    Bytes receipt;
+  };
+
+  Result<std::optional<Found>> find_receipt(const FileRef& file, Witness least) const;
+
+  std::vector<Source> sources_;
+  std::optional<Need> pinned_for_;
+};
+
+}  // namespace freezeframe::tier

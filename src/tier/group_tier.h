@@ -1,0 +1,77 @@
+// A replica's tier, on the machine's thread: it takes captures, starts rounds, and keeps what they
+// report. docs/tier.md explains the whole.
+#pragma once
+
+#include "history/holdings.h"
+#include "history/retention.h"
+#include "tier/host.h"
+#include "tier/worker.h"
+
+namespace freezeframe::tier {
+
+class GroupTier {
+ public:
+  using OnDamaged = std::function<void(const FileRef&, bool in_tier)>;  // As `Copier::repair`.
+
+  // It blocks, to read the replica's note.
+  GroupTier(Seat seat, GroupId group, storage::Holdings& holdings,
+            const storage::Retention& retention, OnDamaged on_damaged);
+
+  // As in a Store.
+  void learn(const Settings& settings);
+  void configure(const Config& current);
+  Instant revision_wanted() const;
+
+  // A read has failed on this file.
+  void on_read_failed(const FileRef& file);
+  std::optional<TierStatus> status() const;
+
+  // Call it before the base can rise in this turn.
+  Uptime on_turn(Now now, bool copying) {
+    return worker_ || !settings_.url.empty() ? tend(now, copying) : never;
+  }
+
+ private:
+  Uptime tend(Now now, bool copying);
+  void attach(Note note);
+  bool is_leaving() const { return note_.url != settings_.url; }
+  void suspect(const FileRef& file);
+  void capture_if_due(Now now);
+  void start_round(Now now);
+  void take_findings(const RoundOutcome& outcome, const RoundInputs& inputs);
+  void take_offer(const RoundOutcome& outcome, const RoundInputs& inputs);
+  void take_status(RoundOutcome outcome, const RoundInputs& inputs);
+
+  const Seat seat_;
+  const GroupId group_;
+  storage::Holdings& holdings_;
+  const storage::Retention& retention_;
+  const OnDamaged on_damaged_;
+
+  TierSettings settings_;
+  std::optional<std::uint64_t> settings_version_;
+  std::optional<Config> config_;
+
+  Note note_;
+  std::shared_ptr<TierFiles> files_;
+  std::shared_ptr<Worker> worker_;
+  std::optional<Uptime> round_began_;
+  Uptime next_round_ = long_ago;
+
+  TierStatus status_;
+  std::string slowness_;
+  std::uint64_t surveyed_adoptions_ = 0;
+  Uptime unobstructed_at_ = never;
+  // It had caught up then with the base as it was at the time before.
+  Uptime caught_up_at_ = never;
+  Instant catch_up_to_ = beginning_of_time;
+  Uptime cut_moved_at_ = never;
+  std::vector<FileRef> suspects_;
+  std::vector<FileRef> stored_;  // As in a RoundOutcome, by name.
+  std::map<FileName, FileRef> evicted_;
+
+  Instant next_mark_ = beginning_of_time;
+  std::vector<std::shared_ptr<const Capture>> captures_;
+};
+
+}  // namespace freezeframe::tier

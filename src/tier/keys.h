@@ -1,0 +1,55 @@
+// The names of a tier's objects. docs/stored-formats.md has the layout.
+#pragma once
+
+#include "history/tree_file.h"
+
+namespace freezeframe::tier {
+
+using storage::FileRef;
+
+// Where one group's objects are. The life keeps any two datasets apart, a restored one included.
+struct Home {
+  Life life{};
+  GroupId group{};
+
+  std::string folder() const;
+  std::string manifests() const { return folder() + "manifests/"; }
+  std::string snapshots() const { return folder() + "snapshots/"; }
+  // Their keys are in order of their last instants.
+  std::string files(bool late) const { return folder() + (late ? "late/" : "history/"); }
+  std::string key_of(const FileRef& file) const;
+};
+
+std::string folder_of(Life life);
+std::string cuts_of(Life life);
+std::string catalogue_of(Life life);
+// An empty object for each life, so that a restore need not list everything.
+constexpr std::string_view lives_folder = "datasets/";
+std::string mark_of(Life life);
+std::optional<Life> life_in_mark(std::string_view key);
+
+// Who has read a file back. A group that is all on one host can do no better than the first.
+enum class Witness : std::uint8_t { another_node, another_host };
+std::string receipt_of(const std::string& key, Witness witness);
+
+// As much of a file as its key shows: its name and its span. The key may go on, as a receipt's
+// does.
+std::optional<FileRef> file_in(std::string_view key, bool late);
+
+// An object that is named by the checksum of its bytes, after a number that shows its age.
+struct Piece {
+  std::uint64_t order = 0;
+  std::uint64_t checksum = 0;
+
+  auto operator<=>(const Piece&) const = default;
+};
+
+std::uint64_t order_of(Instant instant);
+std::string key_of(const std::string& folder, const Piece& piece);
+std::optional<Piece> piece_in(std::string_view key);
+
+// The newest comes first in a listing.
+std::string key_of_number(const std::string& folder, std::uint64_t number);
+std::optional<std::uint64_t> number_in(std::string_view key);
+
+}  // namespace freezeframe::tier

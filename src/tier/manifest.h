@@ -1,0 +1,122 @@
+// What a group's replicas tell each other through the tier, and what the directory tells them.
+// These are stored as they are. docs/tier.md has the rules, O1 to O6.
+#pragma once
+
+#include <set>
+
+#include "tier/need.h"
+#include "wire/epoch.h"
+
+namespace freezeframe::tier {
+
+// An instant to which a whole dataset can be restored.
+struct Cut {
+  struct Part {
+    GroupId group{};
+    Piece snapshot;
+  };
+
+  Instant at = beginning_of_time;
+  std::vector<Part> parts;
+  std::vector<Piece>
+      catalogue;  // Lists of the directory's entries, with only this dataset's edits.
+  std::optional<Duration> retention;  // As those entries have it.
+  std::vector<Hold> holds;
+};
+
+// The directory's chain for one dataset.
+struct Cuts {
+  // The last cut before an operator dropped or shortened something.
+  struct Earlier {
+    std::uint32_t number = 0;
+    Cut cut;
+    Duration until{};    // Of `count`.
+    Instant kept_since;  // By the directory's clock. It is only shown.
+  };
+
+  std::string name;
+  std::optional<Cut> latest;  // Empty once the dataset is dropped.
+  std::vector<Earlier> earlier;
+  std::uint32_t numbered = 0;
+  Duration count{};                  // Monotonic time that the directory has seen pass.
+  std::optional<Duration> purge_at;  // Set once the dataset is dropped.
+};
+
+struct Manifest {
+  // O3. What a replica has not yet let go, by E1 to E5.
+  struct Claim {
+    NodeId node{};
+    std::string host;
+    Need need;
+  };
+
+  // O1. That node has written the object, or has read all of it. Another must read it back.
+  struct Upload {
+    FileRef file;
+    NodeId node{};
+    std::string host;
+    std::vector<Hold> spans;  // For an index: the files beneath it of these spans have receipts.
+  };
+
+  // It can restore the group to any instant from `base` to `through`.
+  struct Snapshot {
+    Piece head;  // A SnapshotHead.
+    std::vector<Piece> log;
+    Instant base;
+    Instant through;
+    Need need;
+    std::vector<FileRef> awaited;  // It is of no use until these have receipts.
+    // A catalogue must have got this far to go with it.
+    std::uint64_t settings_version = 0;
+    std::uint64_t labels_version = 0;
+    std::uint64_t sensors = 0;
+    std::uint64_t log_bytes = 0;
+  };
+
+  // O5. A restored dataset reads these files.
+  struct Pin {
+    std::uint64_t id = 0;
+    std::vector<Hold> spans;
+    std::vector<FileRef> late_files;
+    std::optional<Piece> snapshot;  // Until the restored group runs.
+
+    Need need() const;
+  };
+
+  std::vector<Claim> claims;
+  std::vector<Upload> uploads;
+  std::vector<Snapshot> snapshots;  // By `through`.
+  std::vector<Pin> pins;
+  // Anything else may be deleted. It never gains a span.
+  Need kept = Need::everything();
+  Term term;                        // The latest whose replicas have been heard.
+  Instant cut = beginning_of_time;  // The latest that a replica has seen.
+  // No piece from before this is newly listed, so any that is not listed may be deleted.
+  Instant closed_before = beginning_of_time;
+
+  const Claim* claim_of(NodeId node) const;
+  bool has_claims_of(const Nodes& replicas) const;
+  const Snapshot* find(const Piece& head) const;
+  bool awaits_reading(FileName file) const;
+  std::set<Piece> pieces() const;
+  Need pinned() const;
+
+  void put(Claim claim);
+  // Lets go of what nobody needs, if all the replicas of this term have said what they do.
+  void narrow(const Nodes& replicas, Term latest);
+  // Returns false if something that it needs may have been deleted.
+  bool add(const Snapshot& snapshot);
+  // Drops the snapshots that no cut has, or is likely to take.
+  void follow(const Cuts& cuts, GroupId group);
+  // The dataset was dropped, and its grace is over.
+  void keep_only_pins();
+};
+
+// O1. The reader has found the object sound.
+struct Receipt {
+  Manifest::Upload upload;
+  NodeId reader{};
+  std::string host;
+};
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,35 @@
+#include "tier/need.h"
+
+namespace freezeframe::tier {
+
+using namespace storage;
+
+Need Need::of(const Base& base) {
+  Need need{base.kept, base.horizon};
+  for (const LateRef& late : base.late.files) {
+    if (!need.covers_span_of(late.file)) need.late_files.push_back(late.file.name);
+  }
+  std::ranges::sort(need.late_files);
+  return need;
+}
+
+bool Need::covers(const FileRef& file) const {
+  return covers_span_of(file) ||
+         (file.is_late() && std::ranges::binary_search(late_files, file.name));
+}
+
+bool Need::covers_span_of(const FileRef& file) const {
+  if (file.is_late()) return file.rejected.greatest > late_after;
+  return std::ranges::any_of(spans,
+                             [&](Hold span) { return span.from < file.to && file.from < span.to; });
+}
+
+void Need::add(const Need& other) {
+  spans = either(std::move(spans), other.spans);
+  late_after = std::min(late_after, other.late_after);
+  std::vector<FileName> both;
+  std::ranges::set_union(late_files, other.late_files, std::back_inserter(both));
+  late_files = std::move(both);
+}
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,59 @@
+#include "tier/round.h"
+
+#include "history/remote_files.h"
+#include "tier/capture.h"
+
+namespace freezeframe::tier {
+
+Witness Round::witness() const {
+  const auto is_elsewhere = [this](NodeId node) {
+    const Manifest::Claim* claim = objects.manifest().claim_of(node);
+    return claim != nullptr && claim->host != in.host;
+  };
+  const auto has_claim = [this](NodeId node) {
+    return objects.manifest().claim_of(node) != nullptr;
+  };
+  const bool on_one_host = std::ranges::count_if(in.replicas, has_claim) > 1 &&
+                           std::ranges::none_of(in.replicas, is_elsewhere);
+  return on_one_host ? Witness::another_node : Witness::another_host;
+}
+
+Duration Round::wait_for_others() const {
+  return in.timing.stagger() * (std::ranges::find(in.replicas, in.node) - in.replicas.begin());
+}
+
+void Round::note_trouble(std::string trouble) {
+  if (out.status.trouble.empty()) out.status.trouble = std::move(trouble);
+}
+
+bool Round::is_absent(const FileRef& file) const {
+  const Result<std::shared_ptr<File>> opened = open(file);
+  return !opened && opened.error().code == ErrorCode::not_found;
+}
+
+// A file that the base has dropped since a capture is still open there.
+Result<std::shared_ptr<File>> Round::open(const FileRef& file) const {
+  for (const auto& capture : in.captures) {
+    const auto held = capture->late_files.find(file.name);
+    if (held != capture->late_files.end()) return held->second;
+  }
+  return storage::open_file(in.files, file);
+}
+
+std::optional<Bytes> Round::read_local(const FileRef& file) {
+  Bytes bytes(file.size);
+  const Result<std::shared_ptr<File>> opened = open(file);
+  if (opened && storage::read_exactly(**opened, 0, bytes) && storage::TreeFile::check(file, bytes))
+    return bytes;
+  out.damaged.push_back(file);
+  return std::nullopt;
+}
+
+std::optional<std::vector<FileRef>> Round::children_of(const FileRef& file) {
+  if (file.level == 0) return std::vector<FileRef>();
+  if (const auto index = storage::TreeFile::open(in.files, file)) return index->contents().children;
+  out.damaged.push_back(file);
+  return std::nullopt;
+}
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,91 @@
+// One round of a replica's work on its tier: what it is told, and what it finds.
+#pragma once
+
+#include "tier/group_objects.h"
+#include "tier/timing.h"
+
+namespace freezeframe::tier {
+
+struct Capture;
+
+struct RoundInputs {
+  Timing timing;
+  NodeId node{};
+  std::string host;
+  Nodes replicas;  // In order of position. Empty while it has no current config.
+  Term term;
+  storage::Folder files;  // The disk's alone.
+  std::shared_ptr<const storage::Base> base;
+  std::uint64_t adoptions = 0;  // When it changes, any part of the base may have.
+  bool evicts = false;          // There is a local retention.
+  // Files that end by this have outlived the local retention.
+  Instant evict_through = beginning_of_time;
+  std::uint64_t reserve_bytes = 0;
+  std::vector<FileRef> suspects;  // Each was absent when a read of it failed.
+  std::vector<std::shared_ptr<const Capture>> captures;
+  Uptime now;
+};
+
+struct RoundOutcome {
+  TierStatus status;
+  std::optional<Error> failure;  // It ended early.
+  std::string obstacle;          // It is trouble if it lasts.
+  bool has_more = false;         // The next round should follow at once.
+  // O2. Files that are in the tier with all that the base keeps beneath them; and those that are
+  // nowhere else, as far as this replica goes.
+  std::vector<FileRef> stored;
+  std::vector<FileRef> evicted;
+  std::vector<FileRef> damaged;                  // Only a peer can mend these.
+  std::vector<FileRef> damaged_in_tier;          // Likewise, and they have been evicted.
+  std::vector<FileName> cleared;                 // Suspects that are sound.
+  Instant captured_through = beginning_of_time;  // Captures up to here have been dealt with.
+};
+
+// A node's groups take turns, so each task of a round moves only so much.
+class Budget {
+ public:
+  explicit Budget(RoundOutcome& outcome) : outcome_(outcome) {}
+
+  // Whether there is any left. If not, the next round follows at once.
+  bool allows_more() {
+    outcome_.has_more |= spent_ >= bytes_max;
+    return spent_ < bytes_max;
+  }
+  void spend(std::uint64_t bytes) { spent_ += bytes; }
+  void spend_a_request() { spend(1 << 20); }
+
+ private:
+  // Ten seconds of a busy group.
+  static constexpr std::uint64_t bytes_max = 64 << 20;
+
+  RoundOutcome& outcome_;
+  std::uint64_t spent_ = 0;
+};
+
+// Every call that gives a Result blocks.
+class Round {
+ public:
+  Round(const RoundInputs& inputs, GroupObjects& objects) : in(inputs), objects(objects) {}
+
+  const RoundInputs& in;
+  GroupObjects& objects;
+  RoundOutcome out;
+
+  // The best that the group's replicas can do.
+  Witness witness() const;
+  // How long this replica leaves a task to the others.
+  Duration wait_for_others() const;
+
+  // The first is shown.
+  void note_trouble(std::string trouble);
+
+  bool is_absent(const FileRef& file) const;
+  // These give nothing, and have the file repaired, unless it is sound.
+  std::optional<Bytes> read_local(const FileRef& file);
+  std::optional<std::vector<FileRef>> children_of(const FileRef& file);
+
+ private:
+  Result<std::shared_ptr<File>> open(const FileRef& file) const;
+};
+
+}  // namespace freezeframe::tier

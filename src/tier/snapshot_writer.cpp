@@ -1,0 +1,168 @@
+#include "tier/snapshot_writer.h"
+
+#include "base/check.h"
+#include "tier/pieces.h"
+
+namespace freezeframe::tier {
+namespace {
+
+constexpr std::uint64_t log_piece_bytes = 8 << 20;
+// With more than this, the uploads are too far behind for a snapshot to be of use.
+constexpr std::size_t awaited_max = 128;
+
+// Children first. Any of them may yet expire before it is uploaded, so each is named. Returns false
+// if that cannot be done.
+Result<bool> list_awaited(Round& round, const Uploader& uploader, const storage::Base& base,
+                          const std::vector<FileRef>& files, std::vector<FileRef>& awaited) {
+  const auto expired_since = storage::without(base.kept, round.in.base->kept);
+  for (const FileRef& file : files) {
+    const bool is_known =
+        uploader.has_stored(file) &&
+        (file.level == 0 || storage::common(expired_since, {span_of(file)}).empty());
+    if (!base.keeps(file) || is_known ||
+        TRY(round.objects.has_whole(file, Witness::another_node, base.kept)))
+      continue;
+    if (file.level > 0) {
+      const auto index = storage::TreeFile::open(round.in.files, file);
+      // An index is evicted only after all that is beneath it.
+      if (!index && round.in.base->keeps(file) && round.is_absent(file) &&
+          TRY(round.objects.find(file, Witness::another_node)))
+        continue;
+      if (!index || !TRY(list_awaited(round, uploader, base, index->contents().children, awaited)))
+        return false;
+    }
+    if (awaited.size() == awaited_max) return false;
+    awaited.push_back(file);
+  }
+  return true;
+}
+
+}  // namespace
+
+bool SnapshotWriter::LogPiece::has(const Capture::Logged& batch) const {
+  const auto found = numbers.find(batch.stream);
+  return found != numbers.end() && found->second.first <= batch.number &&
+         batch.number <= found->second.second;
+}
+
+Result<> SnapshotWriter::run(Round& round, Uploader& uploader) {
+  for (const auto& capture : round.in.captures) {
+    const Manifest& manifest = round.objects.manifest();
+    const auto has_mark = [&](const Manifest::Snapshot& each) {
+      return each.base <= capture->mark && capture->mark <= each.through;
+    };
+    if (capture->mark > manifest.cut && std::ranges::none_of(manifest.snapshots, has_mark)) {
+      if (round.in.now < capture->taken_at + round.wait_for_others()) break;
+      TRY(write(round, uploader, *capture));
+    }
+    round.out.captured_through = capture->mark;
+  }
+  return note_receipts(round, uploader);
+}
+
+// A new piece takes in the last ones while they are no larger. So there are few, and each batch is
+// uploaded only a few times.
+std::vector<const Capture::Logged*> SnapshotWriter::choose_batches(const Round& round,
+                                                                   const Capture& capture) {
+  const std::set<Piece> listed = round.objects.manifest().pieces();
+  // Each stream's batches must stay in order, so no piece can be replaced alone.
+  if (!std::ranges::all_of(log_, [&](const LogPiece& each) { return listed.contains(each.piece); }))
+    log_.clear();
+  std::erase_if(log_, [&](const LogPiece& each) {
+    return std::ranges::none_of(capture.batches,
+                                [&](const auto& batch) { return each.has(batch); });
+  });
+  const auto is_lacking = [this](const Capture::Logged& batch) {
+    return std::ranges::none_of(log_, [&](const LogPiece& each) { return each.has(batch); });
+  };
+  std::uint64_t bytes = 0;
+  for (const Capture::Logged& batch : capture.batches)
+    bytes += is_lacking(batch) ? batch.place.size : 0;
+  for (; !log_.empty() && log_.back().bytes <= std::min(bytes, log_piece_bytes / 2);
+       log_.pop_back())
+    bytes += log_.back().bytes;
+
+  std::vector<const Capture::Logged*> chosen;
+  for (const Capture::Logged& batch : capture.batches) {
+    if (is_lacking(batch)) chosen.push_back(&batch);
+  }
+  return chosen;
+}
+
+Result<bool> SnapshotWriter::write_log(Round& round, const Capture& capture) {
+  const std::vector<const Capture::Logged*> chosen = choose_batches(round, capture);
+  for (auto next = chosen.begin(); next != chosen.end();) {
+    LogPiece written;
+    std::vector<Batch> batches;
+    for (; next != chosen.end() && written.bytes < log_piece_bytes; ++next) {
+      const auto& [stream, number, place] = **next;
+      Result<Batch> batch =
+          storage::read_batch({.stream = stream, .number = number, .place = place});
+      if (!batch) return false;
+      batches.push_back(std::move(*batch));
+      written.bytes += place.size;
+      written.numbers.try_emplace(stream, number, number).first->second.second = number;
+    }
+    written.piece = TRY(put_piece(*round.objects.store, round.objects.home.snapshots(),
+                                  order_of(capture.through), serialize(batches)));
+    round.out.status.uploaded_bytes += written.bytes;
+    log_.push_back(std::move(written));
+  }
+  return true;
+}
+
+Result<> SnapshotWriter::write(Round& round, Uploader& uploader, const Capture& capture) {
+  GroupObjects& objects = round.objects;
+  const storage::Base& base = *capture.base;
+  Manifest::Snapshot snapshot{.base = base.at(),
+                              .through = capture.through,
+                              .need = Need::of(base),
+                              .settings_version = capture.config.settings.version,
+                              .labels_version = capture.config.settings.labels_version,
+                              .sensors = capture.config.sensors_claimed};
+  for (const std::vector<FileRef>& files : {base.roots, base.late.refs()}) {
+    if (!TRY(list_awaited(round, uploader, base, files, snapshot.awaited))) return {};
+  }
+  for (const FileRef& file : snapshot.awaited) {
+    if (capture.late_files.contains(file.name)) TRY(uploader.upload(round, file));
+  }
+  TRY(uploader.commit(round));
+  if (!TRY(write_log(round, capture))) return {};
+  for (const LogPiece& each : log_) {
+    snapshot.log.push_back(each.piece);
+    snapshot.log_bytes += each.bytes;
+  }
+  snapshot.head = TRY(put_piece(*objects.store, objects.home.snapshots(), order_of(capture.through),
+                                serialize(SnapshotHead{capture.config, base})));
+
+  TRY(cuts_.refresh());
+  TRY(objects.manifests.change([&](Manifest& next) -> Result<> {
+    if (next.add(snapshot)) RARE_PATH("tier: a snapshot is listed");
+    next.follow(cuts_.latest(), objects.home.group);
+    return {};
+  }));
+  const Manifest& manifest = objects.manifest();
+  return remove_pieces(*objects.store, objects.home.snapshots(), order_of(manifest.closed_before),
+                       manifest.pieces());
+}
+
+// The receipts come in the order of the files, so the first that is lacking ends the search.
+Result<> SnapshotWriter::note_receipts(Round& round, const Uploader& uploader) {
+  GroupObjects& objects = round.objects;
+  std::map<FileName, bool> stored;
+  for (const Manifest::Snapshot& snapshot : objects.manifest().snapshots) {
+    for (const FileRef& file : snapshot.awaited) {
+      const auto [known, is_new] = stored.try_emplace(file.name, uploader.has_stored(file));
+      if (is_new && !known->second && !objects.manifest().awaits_reading(file.name))
+        known->second = TRY(objects.find(file, Witness::another_node)).has_value();
+      if (!known->second) break;
+    }
+  }
+  return objects.manifests.change([&](Manifest& next) -> Result<> {
+    for (Manifest::Snapshot& snapshot : next.snapshots)
+      std::erase_if(snapshot.awaited, [&](const FileRef& file) { return stored[file.name]; });
+    return {};
+  });
+}
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,26 @@
+// Every delay of the tier. None affects what an answer holds, or whether a file may go (P9).
+#pragma once
+
+#include "base/host.h"
+
+namespace freezeframe::tier {
+
+// Tests and the simulator shorten them.
+struct Timing {
+  // Between two rounds of a replica, or of the directory. Each lists the manifests once. A record
+  // is in a cut after one `snapshot_every` and up to six of these.
+  Duration round_pause = 2s;
+  // Every group takes a snapshot as its frontier passes a multiple of this.
+  Duration snapshot_every = 10s;
+  // What an operator drops or shortens can be restored for this long.
+  Duration grace = 7 * 24h;
+
+  // Each replica leaves a task to the one before it in the roster for this long.
+  Duration stagger() const { return 2 * round_pause; }
+  // Work that has waited this long is an alert.
+  Duration overdue() const { return 6 * snapshot_every; }
+  // Each replica reads one of its evicted files back this often.
+  Duration audit_every() const { return snapshot_every; }
+};
+
+}  // namespace freezeframe::tier

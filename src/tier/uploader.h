@@ -1,0 +1,45 @@
+// O1. Puts a replica's files in the tier, and reads back those that others have put there.
+//
+// Replicas nearly always write the same files. So the first of the roster uploads, and each of the
+// others only what is still lacking after a wait.
+#pragma once
+
+#include <map>
+
+#include "tier/round.h"
+
+namespace freezeframe::tier {
+
+// Every call blocks.
+class Uploader {
+ public:
+  // Reads back, uploads what the base has, and commits both.
+  Result<> run(Round& round);
+
+  // Whether the file is known to be in the tier, with all that is beneath it.
+  bool has_stored(const FileRef& file) const { return stored_.contains(file.name); }
+  // Uploads this one file now, or mends its object. It is listed at the next `commit`.
+  Result<> upload(Round& round, const FileRef& file);
+  Result<> commit(Round& round);
+
+ private:
+  class Walk;
+
+  Result<> read_back(Round& round);
+  static bool is_its_turn_to_read(const Round& round, const Manifest::Upload& upload, Uptime since);
+  void report(Round& round) const;
+
+  std::map<FileName, FileRef> stored_;  // The topmost.
+  std::pair<std::uint64_t, Witness> stored_under_;
+  // Since when files have been seen to wait: for an upload, and for a reading.
+  std::map<FileName, Uptime> unlisted_;
+  std::map<FileName, Uptime> unread_;
+  // When another replica's upload was last seen, and the latest end of any file that is stored.
+  Uptime other_uploaded_at_ = long_ago;
+  Instant passed_ = beginning_of_time;
+
+  std::vector<Manifest::Upload> uploaded_;
+  std::vector<Manifest::Upload> finished_;
+};
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,47 @@
+// The rounds of one replica on one tier, and what they remember from one to the next. None of that
+// is stored: a replica that starts finds out again from the receipts.
+#pragma once
+
+#include "tier/auditor.h"
+#include "tier/deleter.h"
+#include "tier/evictor.h"
+#include "tier/snapshot_writer.h"
+
+namespace freezeframe::tier {
+
+// Stored in a replica's folder, so that it can read its history before it has heard its group.
+constexpr std::string_view note_name = "tier";
+struct Note {
+  std::string url;
+  Life life{};
+  std::vector<TierSettings::Source> sources;
+
+  bool operator==(const Note&) const = default;
+};
+
+class Worker {
+ public:
+  Worker(Note note, storage::Folder folder, GroupId group,
+         const std::shared_ptr<ObjectStore>& store, std::shared_ptr<TierFiles> files);
+
+  // Blocks. One runs at a time.
+  RoundOutcome run(const RoundInputs& inputs);
+
+ private:
+  Result<> read_manifest(Round& round);
+  Result<> claim(Round& round);
+  static void look_for_obstacles(Round& round);
+
+  const Note note_;
+  const storage::Folder folder_;
+  const std::shared_ptr<TierFiles> files_;
+  GroupObjects objects_;
+  bool checked_ = false;
+  Uploader uploader_;
+  SnapshotWriter snapshots_{objects_};
+  Evictor evictor_;
+  Auditor auditor_;
+  Deleter deleter_;
+};
+
+}  // namespace freezeframe::tier

@@ -1,0 +1,204 @@
+// When objects may go: claims, the grace, pins, and a purge that is killed at each of its steps.
+#include <gmock/gmock.h>
+
+#include "tier/cutter.h"
+#include "tier/pieces.h"
+#include "tier/restore_points.h"
+#include "world/bucket.h"
+
+namespace freezeframe::tier {
+namespace {
+
+constexpr Instant second(int count) { return Instant(std::chrono::seconds(count)); }
+
+constexpr Home home{Life{7}, GroupId{0}};
+constexpr Duration grace = Timing().grace;
+const Nodes replicas{NodeId{0}, NodeId{1}, NodeId{2}};
+
+Need need_from(int start) { return {{{second(start), end_of_time}}, second(start)}; }
+
+// The group has a block for each second from -5 to 5.
+class DeletionTest : public testing::Test {
+ protected:
+  DeletionTest() {
+    for (int start = -5; start < 5; ++start) {
+      const std::string key = home.key_of({FileName{1}, 0, second(start), second(start + 1)});
+      bucket.objects[key] = bucket.objects[receipt_of(key, Witness::another_host)] = {};
+    }
+    head.state = Dataset::State::open;
+    head.groups = {home.group};
+    dataset.when_tiered = head;
+  }
+
+  // Every replica has let go of all before `start`, and one takes a snapshot.
+  Piece snapshot(int start) {
+    const Instant through = second(++clock);
+    SnapshotHead content;
+    content.base.checkpoint.at = second(5);
+    content.base.kept = need_from(start).spans;
+    const Piece piece =
+        put_piece(*store, home.snapshots(), order_of(through), serialize(content)).value();
+    Chain<Cuts> cuts(store, cuts_of(home.life));
+    EXPECT_TRUE(cuts.refresh());
+    change([&](Manifest& next) {
+      EXPECT_TRUE(next.add({piece, {}, second(5), through, need_from(start)}));
+      next.follow(cuts.latest(), home.group);
+      for (const NodeId node : replicas) next.put({node, "host", need_from(start)});
+      next.narrow(replicas, {});
+    });
+    return piece;
+  }
+
+  void change(const std::function<void(Manifest&)>& edit) {
+    EXPECT_TRUE(manifests.refresh() && manifests.change([&](Manifest& next) -> Result<> {
+      edit(next);
+      return {};
+    }));
+    for (Deleter deleter; deleter.step(*store, home, manifests).value();) {
+    }
+  }
+
+  Result<> run(Cutter& cutter, Duration uptime) {
+    static_cast<DatasetHead&>(dataset.catalog.datasets[""]) = dataset.head = head;
+    do {
+      // The wall clock is years ahead.
+      TRY(cutter.run(dataset, {second(clock * 100'000'000), Uptime(uptime)}));
+    } while (cutter.is_purging());
+    return {};
+  }
+
+  // Enough rounds for a cut to be made, seen and acted on.
+  void settle(int start, Duration uptime) {
+    for (int round = 0; round < 3; ++round) {
+      snapshot(start);
+      EXPECT_TRUE(run(*cutter, uptime));
+    }
+  }
+
+  std::ptrdiff_t blocks() const {
+    return std::ranges::count_if(bucket.objects,
+                                 [](const auto& each) { return sim::Bucket::is_file(each.first); });
+  }
+
+  sim::Random random{1};
+  sim::Bucket bucket{random};
+  std::shared_ptr<ObjectStore> store = bucket.connect("host");
+  Chain<Manifest> manifests{store, home.manifests()};
+  std::unique_ptr<Cutter> cutter = std::make_unique<Cutter>(store, home.life, Timing());
+  DatasetHead head;
+  DatasetEntries dataset;
+  int clock = 5;
+};
+
+TEST_F(DeletionTest, AnObjectGoesOnlyOnceEveryReplicaHasLetItsSpanGo) {
+  const Manifest::Snapshot recent{.through = second(5), .need = need_from(4)};
+  change([&](Manifest& next) {
+    next.add(recent);
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) next.put({node, "host", need_from(3)});
+    next.narrow(replicas, {2});
+  });
+  EXPECT_EQ(blocks(), 10);
+  change([&](Manifest& next) {
+    next.put({NodeId{2}, "host", {{{second(-3), second(-2)}, {second(1), end_of_time}}}});
+    next.narrow(replicas, {2});
+  });
+  EXPECT_EQ(blocks(), 5);
+  change([&](Manifest& next) { next.narrow({NodeId{0}, NodeId{1}}, {1}); });
+  EXPECT_EQ(blocks(), 5) << "an earlier roster counts for nothing";
+}
+
+TEST_F(DeletionTest, WhatIsShortenedStaysForItsGraceWhateverTheWallClockSays) {
+  settle(-3, 0s);
+  EXPECT_EQ(blocks(), 8);
+  head.retention = 1s;
+  settle(4, 1s);
+  settle(4, grace - 1h);
+  EXPECT_EQ(blocks(), 8);
+  // A new writer's clock says nothing of the time that has passed.
+  cutter = std::make_unique<Cutter>(store, home.life, Timing());
+  settle(4, 100 * grace);
+  EXPECT_EQ(blocks(), 8);
+  settle(4, 100 * grace + 2h);
+  EXPECT_EQ(blocks(), 1);
+}
+
+TEST_F(DeletionTest, ADroppedHoldStaysForItsGrace) {
+  head.holds = {{1, second(-5), second(0)}};
+  settle(-5, 0s);
+  head.holds.clear();
+  settle(4, 1s);
+  EXPECT_EQ(blocks(), 10);
+  settle(4, grace + 1h);
+  EXPECT_EQ(blocks(), 1);
+}
+
+TEST_F(DeletionTest, APinOutlastsRetentionAndAPurge) {
+  ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
+  settle(4, 0s);
+  EXPECT_EQ(blocks(), 5);
+  head.state = Dataset::State::dropped;
+  for (const int weeks : {0, 1, 2}) ASSERT_TRUE(run(*cutter, weeks * grace));
+  EXPECT_EQ(blocks(), 5);
+
+  GroupObjects heir(store, {Life{8}, GroupId{3}}, {{home.life, home.group, 1}});
+  ASSERT_TRUE(heir.tend_pins(need_from(3)) && run(*cutter, 3 * grace));
+  EXPECT_EQ(blocks(), 2);
+  ASSERT_TRUE(heir.tend_pins(need_from(6)) && run(*cutter, 4 * grace));
+  EXPECT_THAT(store->list(folder_of(home.life), "", 1).value(), testing::IsEmpty());
+}
+
+TEST_F(DeletionTest, APinThatIsKilledAtAnyStepEitherFailsOrHolds) {
+  const Piece piece = snapshot(0);
+  const auto before = bucket.objects;
+  for (int steps = 0, left = -1; left < 0; ++steps) {
+    bucket.objects = before;
+    manifests = {store, home.manifests()};
+    cutter = std::make_unique<Cutter>(store, home.life, Timing());
+    clock = 6;
+    left = steps;
+    const auto pinned =
+        pin_snapshot(bucket.connect("host", [&] { return left-- > 0; }), home, piece, 1);
+    if (!pinned) {
+      ASSERT_TRUE(unpin(store, home, 1));
+    }
+    settle(4, 0s);
+    EXPECT_EQ(blocks(), pinned ? 5 : 1);
+    EXPECT_EQ(pin_snapshot(store, home, piece, 2).has_value(), pinned.has_value());
+  }
+}
+
+TEST_F(DeletionTest, APurgeThatIsKilledAtAnyStepIsFinishedByTheNextWriter) {
+  settle(-5, 0s);
+  head.state = Dataset::State::dropped;
+  ASSERT_TRUE(run(*cutter, 0s) && run(*cutter, grace - 2h) && run(*cutter, grace - 1h));
+  EXPECT_EQ(blocks(), 10);
+  EXPECT_EQ(list_datasets(store)->at(home.life).earlier.size(), 1U);
+  ASSERT_TRUE(run(*cutter, grace));
+  bucket.objects[Home{Life{8}, home.group}.key_of({})];
+  const auto before = bucket.objects;
+  for (int steps = 0, left = -1; left < 0; ++steps) {
+    bucket.objects = before;
+    left = steps;
+    Cutter killed(bucket.connect("host", [&] { return left-- > 0; }), home.life, {});
+    std::ignore = run(killed, 0s);
+    Cutter next(store, home.life, {});
+    for (const int weeks : {0, 1, 2}) ASSERT_TRUE(run(next, weeks * grace));
+    ASSERT_EQ(bucket.objects.size(), 2U)
+        << "the probe, and another dataset's block; after " << steps;
+  }
+}
+
+TEST(ChooseCut, TakesOnlyAnInstantThatEveryGroupCovers) {
+  const auto covering = [](int base, int through) {
+    return Manifest::Snapshot{.base = second(base), .through = second(through)};
+  };
+  Candidates candidates{{GroupId{0}, {covering(8, 11), covering(18, 20), covering(28, 30)}},
+                        {GroupId{1}, {covering(0, 10), covering(0, 21)}}};
+  EXPECT_EQ(choose_cut(candidates, true).value_or(Cut()).at, second(10));
+  EXPECT_EQ(choose_cut(candidates, false).value_or(Cut()).at, second(20));
+  candidates[GroupId{2}] = {covering(22, 30)};
+  EXPECT_FALSE(choose_cut(candidates, false));
+}
+
+}  // namespace
+}  // namespace freezeframe::tier
