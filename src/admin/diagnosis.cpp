@@ -21,6 +21,12 @@ constexpr Duration forecast_max = 24h * 365 * 10;
 constexpr Duration warn_of_full_disk = 24h * 7;
 constexpr std::size_t worst_clocks_shown = 8;
 
+// Beyond the lateness. An idle group's frontier trails by up to two of its steps.
+constexpr Duration behind_from = 250ms;
+
+// A frontier whose speed is within this of the clock's neither gains nor loses.
+constexpr double speed_margin = 0.05;
+
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   GroupDiagnosis diagnosis{.id = group.id,
@@ -36,6 +42,11 @@ GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
     if (best->config->settings.kind == DatasetKind::live &&
         diagnosis.frontier > beginning_of_time) {
       diagnosis.lag = lag_of(status);
+      for (const auto& [node, replica] : status) {
+        if (is_verified(replica) && replica.frontier == diagnosis.frontier &&
+            replica.frontier_speed)
+          diagnosis.speed = replica.frontier_speed;
+      }
     }
   }
   for (const NodeId node : roster) {
@@ -63,7 +74,10 @@ void add_growth(Growth& growth, const ReplicaStatus& replica) {
   if (!replica.config || replica.config->settings.kind != DatasetKind::live) return;
   const double rate = replica.growth;
   if (rate <= 0) return;
-  const std::optional<Duration>& retention = replica.config->settings.retention;
+  std::optional<Duration> retention = replica.config->settings.retention;
+  const std::optional<Duration>& local = replica.config->settings.tier.local_retention;
+  if (local && replica.tier && replica.tier->trouble.empty())
+    retention = std::min(*local, retention.value_or(*local));
   growth.bytes_per_second += rate;
   growth.bytes_to_come +=
       retention ? std::max(0.0, rate * Seconds(*retention).count() - double(replica.stored_bytes))
@@ -134,6 +148,7 @@ std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::strin
 }
 
 void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
+  std::set<std::string> troubled_tiers;
   for (const auto& [id, group] : survey.catalog->groups) {
     const std::optional<Holdup> holdup = holdup_of(survey, group);
     const bool shown = diagnosis.held_by && diagnosis.held_by->group == id;
@@ -141,6 +156,12 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
       diagnosis.warnings.push_back(holdup->why);
     }
     for (const auto& [node, replica] : survey.status.at(id)) {
+      // One outage troubles every replica, and one line for each tier says as much.
+      if (replica.tier && !replica.tier->trouble.empty() &&
+          troubled_tiers.insert(replica.tier->url).second) {
+        diagnosis.warnings.push_back(fmt::format("node {}, in {}: {}", raw(node),
+                                                 describe_group(id), replica.tier->trouble));
+      }
       if (replica.trouble.empty() || (holdup && holdup->kind == Holdup::Kind::disk)) continue;
       diagnosis.warnings.push_back(
           fmt::format("node {}, in {}: {}", raw(node), describe_group(id), replica.trouble));
@@ -158,7 +179,7 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
 void warn_of_missing_replicas(const Survey& survey, Diagnosis& diagnosis) {
   std::map<NodeId, std::vector<GroupId>> missing;
   for (const auto& [id, group] : survey.catalog->groups) {
-    if (group.state == Group::State::forming || survey.catalog->restoring != 0) continue;
+    if (group.state == Group::State::forming || survey.catalog->is_restoring(group)) continue;
     for (const auto& [node, replica] : survey.status.at(id)) {
       const bool is_blank = replica.role == ReplicaStatus::Role::absent ||
                             (replica.role == ReplicaStatus::Role::recovering && !replica.intact);
@@ -353,6 +374,22 @@ std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const Grou
                                    describe_group(last.id), raw(last.id))};
 }
 
+std::optional<Behind> behind_of(const std::vector<GroupDiagnosis>& groups, Duration lateness) {
+  Behind behind{.caught_up_in = 0ns};
+  for (const GroupDiagnosis& group : groups) {
+    const Duration by = group.lag.value_or(0ns) - lateness;
+    if (by < behind_from) continue;
+    behind.by = std::max(behind.by, by);
+    if (group.speed) behind.speed = std::min(*group.speed, behind.speed.value_or(*group.speed));
+    const double gain = group.speed.value_or(0) - 1;
+    if (gain < speed_margin) behind.caught_up_in.reset();
+    if (!behind.caught_up_in) continue;
+    const Seconds left = std::min<Seconds>(Seconds(by) / gain, forecast_max);
+    behind.caught_up_in = std::max(*behind.caught_up_in, std::chrono::round<Duration>(left));
+  }
+  return behind.by > 0ns ? std::optional(behind) : std::nullopt;
+}
+
 void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
   std::map<GroupId, std::size_t> sensors;
   for (const Sensor& sensor : dataset.sensors) sensors[sensor.group] += sensor.retired ? 0 : 1;
@@ -365,6 +402,7 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
   diagnosis.frontier = last.frontier;
   diagnosis.lag = last.lag;
   if (!dataset.archive) diagnosis.lateness = dataset.lateness;
+  diagnosis.behind = behind_of(diagnosis.groups, dataset.lateness);
   Instant held_at = Instant::max();
   for (const GroupDiagnosis& group : diagnosis.groups) {
     if (!group.holdup || group.frontier >= held_at) continue;
@@ -378,6 +416,18 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
 }
 
 }  // namespace
+
+std::string describe(const Behind& behind) {
+  const std::string start = fmt::format("It is {} behind", describe_duration(behind.by));
+  if (!behind.speed) return start + ".";
+  if (behind.caught_up_in) {
+    return fmt::format("{}, and gains {:.2f} s a second: it should catch up in {}.", start,
+                       *behind.speed - 1, describe_duration(*behind.caught_up_in));
+  }
+  if (*behind.speed < speed_margin) return start + ", and its frontier stands still.";
+  if (*behind.speed > 1 - speed_margin) return start + ", and is not gaining.";
+  return fmt::format("{}, and loses {:.2f} s a second.", start, 1 - *behind.speed);
+}
 
 Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   Diagnosis diagnosis{.dataset = dataset,

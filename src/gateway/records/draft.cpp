@@ -15,7 +15,6 @@ Draft::Draft(Context& context)
 void Draft::start(std::uint64_t number, Instant seal_before) {
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
     part->table.clear();
-    part->earlier.clear();
     part->verdicts.clear();
   }
   notes_.clear();
@@ -28,16 +27,16 @@ void Draft::start(std::uint64_t number, Instant seal_before) {
 }
 
 void Draft::add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
-                      std::uint32_t layout) {
-  part.table.add(offer, offer.flags, stamp, layout);
+                      std::uint32_t layout, Link earlier) {
+  part.table.add(offer, offer.flags, stamp, layout, earlier);
   part.verdicts.push_back(verdict);
   other_bytes_ = rejected_.table.bytes() + repeats_.table.bytes();
 }
 
 void Draft::reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout,
                    Link& latest) {
-  add_other(rejected_, offer, {base}, reason, layout);
-  rejected_.earlier.push_back(std::exchange(latest, link_to_last(rejected_)));
+  add_other(rejected_, offer, {base}, reason, layout, latest);
+  latest = link_to(true, rejected_.table.size() - 1);
 }
 
 void Draft::reject_all(RunTable& records, Verdict reason) {
@@ -78,20 +77,17 @@ std::size_t Draft::offers() const {
 void Draft::send(StreamWriter& writer, Instant seal, Duration age) {
   sent_at_ = context_.now.steady;
   BatchContent& content = context_.scratch.content;
-  saved_.table.lend(content.saved);
+  saved_.table.write(context_.scratch.sheets, body_order_);
   rejected_.table.lend(content.rejected);
-  drop_own_flags(content.saved);
   drop_own_flags(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
-  writer.send(seal, encode_body(content, &body_order_), context_.now, age);
-  saved_.table.take_back(content.saved);
+  writer.send(seal, encode_body(context_.scratch.sheets, content), context_.now, age);
   rejected_.table.take_back(content.rejected);
 }
 
 void Draft::report(GroupId group, const Keep& keep) {
   Scratch& scratch = context_.scratch;
-  Records& records = scratch.content.saved;
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
     if (part->table.size() == 0) continue;
     if (part != &saved_ &&
@@ -99,8 +95,9 @@ void Draft::report(GroupId group, const Keep& keep) {
       continue;
     }
     if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
-    part->table.list_tickets(scratch.tickets);
+    Records& records = part == &saved_ ? scratch.content.saved : scratch.content.rejected;
     part->table.lend(records);
+    part->table.list_tickets(scratch.tickets);
     drop_own_flags(records);
     context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
                      group, seal_before_, part == &repeats_});
@@ -111,13 +108,13 @@ void Draft::report(GroupId group, const Keep& keep) {
 std::optional<Judged> Draft::match(Link& link, const Key& key) const {
   const Part& part = link.rejected ? rejected_ : saved_;
   const std::size_t row = std::exchange(link, {}).row;
-  if (row >= part.earlier.size()) return std::nullopt;
+  if (row >= part.table.size()) return std::nullopt;
   const Record record = part.table.record(row);
   if (record.key.sensor != key.sensor) return std::nullopt;
   if (record.key == key) {
     return Judged{record, &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
   }
-  link = part.earlier[row];
+  link = part.table.rows()[row].earlier;
   return std::nullopt;
 }
 
@@ -125,8 +122,7 @@ std::optional<Judged> Draft::match(Link& link, const Key& key) const {
 Parcel Draft::label_of(const RunTable& table) const {
   Parcel parcel{.count = table.size(), .arrival = arrival_, .greatest_base = end_of_time};
   parcel.arrival.latest = std::min(sent_at_, context_.now.steady);
-  parcel.has_untimed = std::ranges::any_of(
-      table.runs(), [](const RunTable::Run& run) { return is_untimed(run.flags); });
+  parcel.has_untimed = std::ranges::any_of(table.rows(), is_untimed, &RunTable::Row::flags);
   return parcel;
 }
 
