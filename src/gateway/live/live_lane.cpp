@@ -229,7 +229,13 @@ Uptime LiveLane::on_turn() {
       next = now + 1ns;
     }
   }
-  if (gap_ends != end_of_time) next = std::min(next, now + (gap_ends - context_.clock));
+  // A turn for each lost record would be a quarter of all. The next batch's turn is soon enough,
+  // unless a caller waits, or the gap may be keeping the seal from an awaited instant.
+  const bool can_wait = !context_.policy.has_callers && group_.stream.is_open() &&
+                        bytes_blocked_ == 0 &&
+                        group_.stream.writer()->awaited() > gap_ends - group_.stream.lateness();
+  if (gap_ends != end_of_time && !can_wait)
+    next = std::min(next, now + (gap_ends - context_.clock));
   return std::min(next, doubts_.on_turn(in_doubt));
 }
 

@@ -51,6 +51,9 @@ Waiting::Line& Waiting::line_for(std::uint32_t index) {
   if (places_[index] == 0) {
     if (count_ == lines_.size()) lines_.emplace_back();
     if (count_ + lines_ahead < lines_.size()) prefetch(lines_[count_ + lines_ahead].held_.data());
+    const Line* later = &lines_[std::min(count_ + 4 * lines_ahead, lines_.size() - 1)];
+    __builtin_prefetch(later, 1);
+    __builtin_prefetch(&later->held_, 1);
     lines_[count_].index = index;
     places_[index] = static_cast<std::uint32_t>(++count_);
   }
