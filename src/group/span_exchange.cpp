@@ -50,7 +50,7 @@ Surplus surplus_of(const Hello& giver, const Hello& taker, const Config& config)
 // to a replica that takes another's place, and from one that has left.
 Spans spans_to_fetch(const Hello& giver, const Hello& taker, bool taker_is_new,
                      const Config& config) {
-  const Spans spans = surplus_of(giver, taker, config).all();
+  Spans spans = surplus_of(giver, taker, config).all();
   const bool can_take_all = taker.keeping && taker.keeping->inventory;
   if (spans.empty() || giver.has_left ||
       (taker_is_new && can_take_all && giver.verified && !giver.full)) {
