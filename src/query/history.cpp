@@ -65,7 +65,7 @@ class StoredHistory final : public History {
             holdings_, retention_, [this] { on_installed(); }, repair_),
         source_(holdings_, compactor_, send_),
         copier_(holdings_, retention_, compactor_, send_, [this] { listener_.on_synced(); }),
-        tier_(std::move(seat), group, holdings_, retention_,
+        tier_(seat, group, holdings_, retention_,
               [this](const FileRef& file, bool in_tier) { copier_.repair(file, in_tier); }),
         scrubber_(holdings_, repair_),
         queries_(holdings_, workers, repair_),
@@ -426,7 +426,7 @@ Result<std::unique_ptr<History>> History::open(Disk& disk, Workers& workers, Net
   const storage::Folder place{&disk, std::move(folder)};
   storage::Recovered recovered = TRY(storage::recover(place));
   return std::make_unique<storage::StoredHistory>(place, workers, network, group, listener, shape,
-                                                  recovered, std::move(seat));
+                                                  recovered, seat);
 }
 
 Result<> History::erase(Disk& disk, const std::string& folder) {

@@ -133,7 +133,7 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
 // They are cut from the start, so all but the last stay the same.
 Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& dataset) {
   const std::vector<SharedBytes>& entries = dataset.entries;
-  const std::vector<Piece> listed = cuts_.latest().latest.value_or(Cut()).catalogue;
+  std::vector<Piece> listed = cuts_.latest().latest.value_or(Cut()).catalogue;
   if (catalogue_ == std::pair(entries.size(), listed)) return listed;
   std::vector<Piece> pieces;
   for (std::size_t next = 0; next < entries.size();) {

@@ -18,7 +18,7 @@ std::int64_t whole_seconds(Duration duration) {
 
 GroupTier::GroupTier(Seat seat, GroupId group, storage::Holdings& holdings,
                      const storage::Retention& retention, OnDamaged on_damaged)
-    : seat_(std::move(seat)),
+    : seat_(seat),
       group_(group),
       holdings_(holdings),
       retention_(retention),

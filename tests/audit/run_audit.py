@@ -45,6 +45,8 @@ def parse_options() -> argparse.Namespace:
                         help="also judge all that depends on time; needs cores to spare")
     parser.add_argument("--percentile", type=float, default=99,
                         help="with --timed, of the pictures that must come within 10 ms")
+    parser.add_argument("--tier", action="store_true",
+                        help="give every dataset a tier, and make that fail too")
     parser.add_argument("--only", nargs="+", default=[], metavar="FAULT",
                         help="draw only these, by their names in the folder's events.log; "
                              "or play only these drills")
@@ -79,7 +81,7 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
         if options.drills:
             run_drills(site, trial.record, options.only)
         else:
-            trial.run(options.seconds, options.period, upgrade_to)
+            trial.run(options.seconds, options.period, upgrade_to, options.tier)
     finally:
         site.close()
     trial.record.troubles += site.crashes

@@ -20,8 +20,9 @@ SECRET = "not-a-real-secret"
 def program(name: str) -> str:
     found = shutil.which(name, path=f"{SERVERS}:{os.environ['PATH']}")
     if not found:
-        (pytest.fail if os.environ.get("FREEZEFRAME_NEED_S3") else pytest.skip)(
-            f"needs {name}: run scripts/install-packages test")
+        remedy = f"needs {name}: run scripts/install-packages test"
+        assert not os.environ.get("FREEZEFRAME_NEED_S3"), remedy
+        pytest.skip(remedy)
     return str(found)
 
 

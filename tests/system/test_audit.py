@@ -39,6 +39,11 @@ def test_every_promise_holds_when_faults_of_clocks_overlap(tmp_path: Path, seed:
     audit(tmp_path, "--seed", seed, "--without", NO_RIGHT_CLOCK[1])
 
 
+def test_every_promise_holds_with_a_tier_that_fails(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "6", "--seconds", "40", "--tier", "--only", "lose_tier", "kill_node",
+          "kill_cluster", "wipe_disk", "replace_node", "add_hold", "drop_hold", "change_retention")
+
+
 def test_a_group_that_starts_with_two_wrong_clocks_saves_nothing_ahead(tmp_path: Path) -> None:
     audit(tmp_path, "--seed", "1", "--only", TWO_CLOCKS[0])
 

@@ -7,8 +7,8 @@ import pytest
 from harness import Cluster, eventually
 from nodes import paused
 from object_stores import Folder, MakeStore, Minio, Store
-from tiers import (SENSORS, Site, answers, await_cut, await_eviction, fill, listing, local_blocks,
-                   site)
+from tiers import (SENSORS, Site, Written, answers, await_cut, await_eviction, fill, listing,
+                   local_blocks, site)
 from usage import (EXPIRED, MakeCluster, digest, import_text, nanos, now, picture, place, record,
                    save, shifted, verdict)
 
@@ -53,7 +53,7 @@ def test_a_new_cluster_attaches_to_the_tier(site: Site, make_store: MakeStore) -
 def test_a_restored_dataset_can_be_lost_and_restored_in_its_turn(site: Site) -> None:
     store = site.folder()
     cluster = site.tiered(store)
-    history = []
+    history: list[tuple[Written, list[str]]] = []
     for _ in range(2):
         written = fill(cluster)
         written.start = written.early if history else written.start

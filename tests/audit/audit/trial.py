@@ -26,6 +26,7 @@ from .retention_faults import LONG_RETENTION
 from .scene import ClientScene, Scene
 from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one
 from .statuses import watch_status
+from .tier_faults import give_tiers, has_files, lose_tier
 from .writers import Tokens, Writer
 
 WRITERS = 3
@@ -143,11 +144,12 @@ class Trial:
         self._only, self._without = only, without
         self._exclusive = [BAD_DISKS, CLOCK_FAULTS] if clocks_apart else [BAD_DISKS]
         self._upgrading = False
+        self._tiered = False
         self._replica_faults = 0  # Since the cluster was last whole.
         self._deck: list[Fault] = []
         self._statuses: dict[str, Any] = {}
 
-    def run(self, seconds: float, period_s: float, upgrade_to: Path | None) -> None:
+    def run(self, seconds: float, period_s: float, upgrade_to: Path | None, tiered: bool) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
         site.superseded = upgrade_to is not None
@@ -166,6 +168,9 @@ class Trial:
                 self._upgrade(upgrade_to, clients)
             for dataset in DATASETS if self._seed % 4 >= 2 and not upgrade_to else ():
                 site.run("dataset", "set", dataset, "--frontier", "majority").check_returncode()
+            if tiered:
+                give_tiers(site, DATASETS)
+                self._tiered = True
             untried, deadline = set(self._possible()), time.monotonic() + seconds
             while (untried or time.monotonic() < deadline) and not record.troubles:
                 untried -= set(self._round(clients))
@@ -173,6 +178,7 @@ class Trial:
                 self._wait_until_whole()
                 wait_for(record, "pictures through each collector",
                          lambda: all(map(site.shares_gathered, site.collectors)))
+                wait_for(record, "a block in the tier", lambda: not tiered or has_files(site))
         if set(BACKUPS) & set(self._possible()) and not record.troubles:
             read_restored(site, record, self._seed)
 
@@ -191,7 +197,8 @@ class Trial:
                           "--yes").check_returncode()
 
     def _possible(self) -> list[Fault]:
-        return [fault for fault in possible_faults(self.site)
+        of_tier: list[Fault] = [lose_tier] * 3 if self._tiered else []
+        return [fault for fault in possible_faults(self.site) + of_tier
                 if fault.__name__ in (self._only or [fault.__name__])
                 and fault.__name__ not in self._without
                 and not (self._upgrading and fault in mended_since(self.site.program))]
