@@ -85,8 +85,8 @@ class Compactor {
   std::uint64_t began_under_ = 0;
   Instant wanted_by_peer_ = beginning_of_time;
   Instant peers_base_ = beginning_of_time;
-  std::deque<Rewrite> rewrites_;  // As many as make an index.
-  Duration stamps_ahead_max_{};   // Of the seal of their batch.
+  std::deque<Rewrite> rewrites_;     // As many as make an index.
+  Duration stamps_ahead_max_{};      // Of the seal of their batch.
   bool expiry_awaits_tier_ = false;  // The log is still rewritten meanwhile.
   bool busy_ = false;
   bool swept_ = false;  // Whether files that a crash or a copy left behind have been removed.
