@@ -24,6 +24,7 @@ And `--groups` does not scale chains: at two groups, all 200 a second took a str
 | For a while after an awaited batch the period is 7 ms, not 4, so one batch comes between two pictures | In lock step 330 batches a second became 190. The median ack went from 1.6 ms to 3.2, and the median lag from 0.7 to 0.9, since the awaited batch is larger. |
 | A source may gather for 2 ms, except from just before an awaited seal has lately been reachable | With the above, 5,400 waits a second became 2,200, and the kernel's 200 ns about 150 |
 | No wake-up for a gap that runs out, unless a picture or a caller waits | 2,140 waits became 1,740 |
+| Over 16 writers of one group share 2,000 unawaited batches a second, with a period of at most 14 ms | `light-gateways` with 30, three runs: all CPU fell by 9 to 23%, and the p99 was 11.0, 9.9 and 8.6 ms against 26.9, 13.2 and 8.3. The median ack is 6.4 ms, and was 4 to 8. |
 | The benchmark's sensors are drawn a class at a time, and their verdicts are folded as they come | 95 ns became 60. Records, arrivals and values are the same, but within a quarter of a millisecond they are now offered class by class. |
 | One path: no frames and no runs, but a row of one cache line for each record | Judging and keeping went from about 50 ns to 36 |
 | A batch is encoded from those rows, after one pass of a counting sort | 25 ns, where columns, three passes and the same encoder took about 48 |

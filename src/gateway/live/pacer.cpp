@@ -50,6 +50,11 @@ constexpr int unawaited_choices = 8;
 constexpr double pictures_apart = 2.5;
 constexpr double between_pictures = 7.0 / 4;
 
+// Each replica has one thread for all its writers. So many share about 2,000 unawaited batches a
+// second, until at 100 pictures a second they cut none.
+constexpr Duration period_per_writer = 500us;
+constexpr Duration crowded_period_max = 14ms;
+
 // Sources are read promptly from this long before an awaited seal has lately been reachable. That
 // estimate rises by the step with each seal that comes later.
 constexpr Duration seal_delay_margin = 300us;
@@ -94,7 +99,11 @@ Duration Pacer::period(const State& state) const {
   if (state.unacked_batches >= unacked_batches_many)
     return times(options.batch_period, slow_period);
   if (state.prompt) return options.batch_period;
-  const Duration longest = unawaited_period(state);
+  const Duration crowded = std::min(state.writers * period_per_writer, crowded_period_max);
+  const bool is_crowded = crowded > stretch_max * options.unawaited_period &&
+                          !context_.policy.shares_slot &&
+                          options.unawaited_period > options.batch_period;
+  const Duration longest = is_crowded ? crowded : unawaited_period(state);
   const Duration drawn = longest - shorter_by_;
   if (state.awaited <= state.seal + longest) return longest;
   const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);

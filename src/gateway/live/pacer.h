@@ -25,6 +25,7 @@ class Pacer {
     bool deaf = false;     // No replica is heard, so no acks may come for long.
     bool held = false;     // By an effect, whose cause is ruled out only as batches are delivered.
     Duration behind{};     // How long ago the records came that are being judged.
+    int writers = 1;       // That hold the group's frontier.
   };
 
   explicit Pacer(Context& context) : context_(context) {}

@@ -112,22 +112,27 @@ Instant Sealer::furthest_seal() {
 
 Pacer::State Sealer::pace(bool prompt) {
   prompt = prompt || group_.drafts.open().large();
-  return {seal(),
-          group_.stream.writer()->awaited(),
-          least_reported(),
-          lateness(),
-          group_.drafts.unacked_batches(),
-          prompt || (context_.policy.has_callers && !group_.drafts.open().empty()),
-          group_.drafts.open().urgent(),
-          questions_.want_a_batch(),
-          group_.is_saturated() && group_.drafts.open().empty(),
-          group_.stream.writer()->is_deaf(context_.now.steady),
-          group_.waiting.seal_limit() <= seal(),
-          std::max(context_.clock - std::max(group_.backlog.drained(), seal()),
-                   group_.drafts.waited())};
+  return {
+      seal(),
+      group_.stream.writer()->awaited(),
+      least_reported(),
+      lateness(),
+      group_.drafts.unacked_batches(),
+      prompt || (context_.policy.has_callers && !group_.drafts.open().empty()),
+      group_.drafts.open().urgent(),
+      questions_.want_a_batch(),
+      group_.is_saturated() && group_.drafts.open().empty(),
+      group_.stream.writer()->is_deaf(context_.now.steady),
+      group_.waiting.seal_limit() <= seal(),
+      std::max(context_.clock - std::max(group_.backlog.drained(), seal()), group_.drafts.waited()),
+      writers_};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {
+  const Config& config = *group_.stream.writer()->config();
+  if (std::exchange(counted_in_, config.term) != config.term)
+    writers_ =
+        static_cast<int>(std::ranges::count_if(config.streams, &Stream::writer_holds_frontier));
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();

@@ -66,6 +66,8 @@ class Sealer {
   std::optional<Instant> guard_;
   Uptime guard_ends_at_;
   std::uint32_t tend_next_ = 0;
+  int writers_ = 1;  // That hold the frontier.
+  Term counted_in_;
   bool cut_unsealed_ = false;
 };
 

@@ -66,16 +66,6 @@ class Draft {
                                   Instant seal, bool repeats)>;
   void report(GroupId group, const Keep& keep);
 
-  // Calls `visit(key, verdict, stamp)` for each record that it stores.
-  template <class Visit>
-  void for_each_verdict(Visit visit) const {
-    for (const RunTable::Row& row : saved_.table.rows())
-      visit(row.key, Verdict::saved, Stamp{row.stamp, row.logical});
-    auto verdict = rejected_.verdicts.begin();
-    for (const RunTable::Row& row : rejected_.table.rows())
-      visit(row.key, *verdict++, Stamp{row.stamp});
-  }
-
   std::uint64_t number() const { return number_; }
   Instant seal_before() const { return seal_before_; }
   Uptime sent_at() const { return sent_at_; }

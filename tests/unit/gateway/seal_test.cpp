@@ -81,6 +81,17 @@ TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
   }
 }
 
+TEST(Seal, BatchesAreFewerAmongManyGateways) {
+  Rig rig({});
+  rig.on_demand = true;
+  Station& first = rig.add_gateway({rig.add_sensor(0, rising)});
+  for (int other = 0; other < 23; ++other)
+    rig.add_gateway({rig.add_sensor(0, rising)}, {.slot = std::to_string(other)});
+  const std::uint64_t before = first.core().status().batches;
+  rig.run_for(400ms);
+  EXPECT_NEAR(static_cast<double>(first.core().status().batches - before), 36, 4);
+}
+
 // Each of its records has come by the next tick.
 struct BusySource final : Source {
   Progress poll(Instant now, Intake& intake) override {
