@@ -165,8 +165,8 @@ const Epoch* RowTable::latest_epoch() const {
 }
 
 const Row* RowTable::latest_row(NodeId node) const {
-  for (auto page = pages_.rbegin(); page != pages_.rend(); ++page) {
-    if (const Row* row = page->find(node)) return row;
+  for (std::size_t place = pages_.size(); place-- > 0;) {
+    if (const Row* row = pages_[place].find(node)) return row;
   }
   return nullptr;
 }

@@ -119,7 +119,8 @@ class DataSetReader {
       boost::split(path, text_of(member, "doName") + "." + text_of(member, "daName"),
                    [](char c) { return c == '.'; });
       std::erase(path, "");
-      name = (spans_devices ? device + "/" : "") + name + "." + boost::join(path, ".");
+      name = fmt::format("{}.{}", name, boost::join(path, "."));
+      if (spans_devices) name = fmt::format("{}/{}", device, name);
       TRY(add(types_.part_of(logical_, path), path, name));
     }
     return std::move(attributes_);
