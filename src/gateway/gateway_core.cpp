@@ -517,8 +517,14 @@ Uptime Core::drain_late() {
   const auto fresh = static_cast<double>(offered - std::exchange(late_paid_for_, offered));
   if (fresh > 0) offered_at_ = now;
   const bool idle = context_.input_ended || now >= offered_at_ + idle_after;
-  const double earned =
-      late_per_offered * fresh + (idle ? late_per_idle_second : late_per_second) * elapsed.count();
+  // P12. While on-time records are behind, at the sources or on their way, late ones get a trickle.
+  const bool behind = context_.drained < context_.clock - late_gives_way_for ||
+                      std::ranges::any_of(writers_, [&](const auto& each) {
+                        const GroupWriter& writer = each.second;
+                        return writer.drafts().unacked_for(late_gives_way_for) &&
+                               now < writer.acked_at() + late_gives_way_for;
+                      });
+  const double earned = (behind && !context_.policy.has_callers ? 0 : late_per_offered * fresh) + (idle ? late_per_idle_second : late_per_second) * elapsed.count();
   late_allowance_ = std::min(late_allowance_max, late_allowance_ + earned);
   if (context_.drained >= context_.clock || full()) sources_read_at_ = now;
   if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
