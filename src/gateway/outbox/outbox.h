@@ -38,7 +38,8 @@ class Outbox {
   // Gives the writer the open draft, whose last record came `age` ago, and opens the next.
   void cut(StreamWriter& writer, Instant seal, Duration age = {});
 
-  // Whether the oldest that is unacked is at hand; and that one, which has been acked now.
+  // Whether the oldest that is unacked is at hand; and that one, which has been acked now. If it
+  // was shelved, this reports what it saved, and gives the rest.
   bool can_ack() const { return shelved_ == 0 || cut_[acked_].is_back; }
   Draft& ack();
 

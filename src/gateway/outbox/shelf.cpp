@@ -14,6 +14,16 @@ constexpr Duration long_wait = 15 * Spool::patience;
 // In windows: as much as a replica that has lost batches is sent at a time.
 constexpr std::size_t read_ahead = 8;
 
+// Straight from the batch, since putting them back in a draft would cost as much again.
+void report_saved(Context& context, GroupId group, const StoredEntry& entry, Instant seal) {
+  Result<SpoolBody> saved = entry.decode();
+  CHECK(saved.has_value(), "a batch that passed its checksum decodes");
+  if (saved->records.empty()) return;
+  drop_own_flags(saved->records);
+  context.scratch.all_saved.resize(saved->records.size(), Verdict::saved);
+  context.report({saved->records, context.scratch.all_saved, saved->tickets, group, seal});
+}
+
 }  // namespace
 
 std::size_t Outbox::Cut::spooled_bytes() const {
@@ -90,14 +100,14 @@ std::optional<std::size_t> Outbox::read_back(std::size_t first, std::size_t byte
     for (Spooled& each : cut.spooled) {
       if (!context_.spool->fetch(each.parcel)) {
         fetched = false;
-      } else if (!Spool::batch_of(each.parcel)) {
+      } else if (Spool::entry_of(each.parcel) == nullptr) {
         return std::nullopt;
       }
     }
     if (!fetched) continue;
     cut.is_back = true;
     set_bytes(cut, cut.spooled_bytes());
-    writer.give_back_body(number_of(nth), Spool::batch_of(cut.spooled.front().parcel).value());
+    writer.give_back_body(number_of(nth), Spool::entry_of(cut.spooled.front().parcel)->stored.batch);
   }
   return nth;
 }
@@ -137,6 +147,10 @@ void Outbox::unshelve(Cut& cut, std::uint64_t number) {
   cut.draft = new_draft(number, cut.seal_before);
   for (Spooled& each : std::exchange(cut.spooled, {})) {
     RARE_PATH("gateway: a shelved batch is reported");
+    if (each.part == 0) {
+      report_saved(context_, group_, *Spool::entry_of(each.parcel), cut.seal_before);
+      continue;
+    }
     const std::size_t count = each.parcel.count;
     const bool read = context_.spool->read(each.parcel);
     CHECK(read && each.parcel.count == count, "a batch that passed its checksum decodes whole");

@@ -374,9 +374,9 @@ bool Spool::fetch(Parcel& parcel) {
   return parcel.read->done;
 }
 
-std::optional<SharedBytes> Spool::batch_of(const Parcel& parcel) {
+const StoredEntry* Spool::entry_of(const Parcel& parcel) {
   const std::vector<StoredEntry>& entries = parcel.read->entries;
-  return entries.empty() ? std::nullopt : std::optional(entries.front().stored.batch);
+  return entries.empty() ? nullptr : entries.data();
 }
 
 bool Spool::read(Parcel& parcel) {

@@ -105,8 +105,8 @@ class Spool {
   // Starts to bring back a parcel's bytes. True once that has ended.
   bool fetch(Parcel& parcel);
 
-  // Then, for a parcel of one write: the `batch` that it was given. Nothing if it is unreadable.
-  static std::optional<SharedBytes> batch_of(const Parcel& parcel);
+  // Then, for a parcel of one write: that entry. Null if it is unreadable.
+  static const StoredEntry* entry_of(const Parcel& parcel);
 
   // Fetches a parcel's records. True once it has them, less any that are damaged.
   bool read(Parcel& parcel);
