@@ -39,7 +39,7 @@ Log::Log(Folder folder, Jobs& jobs, std::size_t segment_bytes, RecoveredLog& rec
 
 EntryPlace Log::append(LogEntry entry) {
   if (vote_is_stale_) queue_vote();
-  if (offset_ >= capacity_) start_segment();
+  if (offset_ >= capacity_ && may_end_segment()) start_segment();
   witnessed_ = synced_ordinal_;
   if (std::holds_alternative<BatchEntry>(entry)) batches_end_ = next_ordinal_ + 1;
   SegmentUse& last = segments_.back();
@@ -130,6 +130,13 @@ std::size_t Log::segment_size() const {
 std::shared_ptr<Segment> Log::name_segment() {
   const std::string name = fmt::format("{}{:06}", segment_prefix, next_file_++);
   return std::make_shared<Segment>(Segment{folder_->path_of(name), nullptr});
+}
+
+// Each further segment in a flush is one more sync, and one that is no spare is another. A slow
+// disk would then take only a segment or less for each sync, so there a segment grows instead.
+bool Log::may_end_segment() const {
+  if (!flushing_ || capacity_ == 0 || offset_ >= segment_bytes_ * steps_max) return true;
+  return waiting_.empty() && (!spares_.empty() || !keeps_spares_);
 }
 
 void Log::start_segment() {

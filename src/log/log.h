@@ -61,6 +61,7 @@ class Log {
   static Result<> perform(const Folder& folder, const std::vector<Write>& writes);
 
   void queue_vote();
+  bool may_end_segment() const;
   void start_segment();
   void prepare_spare();
   std::size_t segment_size() const;

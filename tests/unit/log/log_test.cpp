@@ -126,6 +126,21 @@ TEST_F(LogTest, DamageIsRememberedUntilRepairedAndNoLonger) {
   EXPECT_FALSE(log->damaged());
 }
 
+TEST_F(LogTest, WhatComesDuringASyncTakesOnlyOneMore) {
+  open(0, 100);
+  append(0);
+  log->flush(Lane::log);
+  const EntryPlace first = append(1);
+  for (std::uint64_t count = 2; count < 10; ++count)
+    EXPECT_EQ(append(count).segment, first.segment);
+  workers.run_all();
+  flush();
+  EXPECT_NE(append(10).segment, first.segment);
+  flush();
+  open();
+  EXPECT_EQ(found.entries.size(), 11U);
+}
+
 TEST_F(LogTest, AMissingSegmentIsDamage) {
   open(0, 100);
   write_five();
