@@ -64,6 +64,8 @@ bool Door::has_room() const {
 bool Door::may_follow_a_first_attempt(Instant base, const Arrival& arrival) const {
   if (group_.put_off.has(base)) return true;
   if (group_.late.empty() || !context_.policy.has_side_streams) return !group_.late.empty();
+  // A source that is far behind may have seconds of them, and every picture waits until it is read.
+  if (context_.drained < context_.clock - context_.dataset->max_skew) return true;
   if (arrival.latest < group_.late.front().arrival.earliest) return false;
   for (const Parcel& parcel : boost::adaptors::reverse(group_.late.parcels())) {
     if (context_.greatest_base_of(parcel) >= base) return true;

@@ -163,6 +163,18 @@ TEST_F(Pressure, AnOnTimeRecordBehindABurstOfLateOnesIsSaved) {
   EXPECT_GT(rig.frontier(), rig.now() - 10ms);
 }
 
+TEST_F(Pressure, AGatewayThatWakesReadsItsSourceBeforeItLogsWhatIsLate) {
+  start({.slot = "north"});
+  run(20);
+  gateway->seat.paused = true;
+  run(3000);
+  gateway->per_poll = 40;
+  gateway->seat.paused = false;
+  ASSERT_TRUE(rig.run_until([&] { return gateway->core().status().offered == sent; }));
+  EXPECT_GT(gateway->core().status().late_backlog, sent * 3 / 4);
+  ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
+}
+
 TEST_F(Pressure, ASourceThatIsAlwaysBehindDoesNotStopTheLateLane) {
   const SensorId slow = rig.add_sensor(0);
   Station& station = rig.add_gateway({slow});
