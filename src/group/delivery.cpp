@@ -79,6 +79,7 @@ void Delivery::adopt(const View& view) {
 void Delivery::move_to(const Epoch& wanted) {
   if (row() == nullptr || !state_.working() || wanted.term != row_.epoch.term) return;
   if (state_.spans_sites()) return;  // V6. Some member is always the furthest from a reader.
+  if (pace_.is_majority_slow()) return;
   const Nodes& members = wanted.view.members;
   const Nodes replicas = state_.current->replicas();
   const bool well_formed =

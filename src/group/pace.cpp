@@ -7,6 +7,9 @@
 namespace freezeframe::protocol {
 namespace {
 
+// However slow a majority is, a member that has died is evicted after this.
+constexpr Duration slow_ack_time_max = 40 * timing::patience_max;
+
 template <class Counts>
 bool covers(const Row* row, const Counts& counts) {
   return row != nullptr &&
@@ -41,6 +44,7 @@ Pace::Advice Pace::review(const Row& mine) {
   if (term_ != mine.epoch.term) {
     term_ = mine.epoch.term;
     erase_where(runners_, [&](const auto& entry) { return !contains(replicas, entry.first); });
+    majority_ack_time_ = {};
     for (auto& [node, runner] : runners_) runner.target.clear();  // Its streams have changed.
   }
   Advice advice;
@@ -96,6 +100,7 @@ void Pace::on_ack_times(const AckTimes& times) {
   }
 
   const Duration majority = second_least(runners_, &Runner::ack_time);
+  majority_ack_time_ = std::min(majority, slow_ack_time_max);
   follow(usual_ack_time_, majority, 10, 64, timing::patience_min / 2, timing::patience_max / 2);
 
   // A replica that trails by less than an eviction takes is better waited for.
@@ -211,6 +216,7 @@ Duration Pace::behind_for(const Runner& runner) const {
 }
 
 Duration Pace::evict_after() const {
+  if (is_majority_slow()) return majority_ack_time_;
   return state_.current->settings.kind == DatasetKind::live ? patience()
                                                             : timing::evict_from_archive_after;
 }

@@ -32,6 +32,10 @@ class Pace {
   // How long a healthy replica may trail a majority, on this group's network and disks.
   Duration patience() const { return 2 * usual_ack_time_ + allowance(); }
 
+  // A new view is in force only once its members hold all that the quickest does. If a majority is
+  // slow, two slow replicas that overtake each other would be swapped before any view ever was.
+  bool is_majority_slow() const { return majority_ack_time_ > 4 * timing::patience_max; }
+
  private:
   using Counts = boost::container::small_vector<std::uint64_t, 2>;
 
@@ -65,6 +69,7 @@ class Pace {
   const ReplicaState& state_;
   FewByKey<NodeId, Runner, 3> runners_;
   Term term_;
+  Duration majority_ack_time_{};                        // The latest, in this term.
   Duration usual_ack_time_ = timing::patience_min / 2;  // Of a majority, nine times in ten.
 };
 

@@ -172,10 +172,12 @@ void WorkerThreads::run_scan(const std::function<void()>& work) {
 }
 
 void WorkerThreads::run_timed(const std::function<void()>& work) {
-  if (disk_in_memory_) return work();
   const Uptime began = steady_now();
   work();
-  usual_log_job_ += (steady_now() - began - usual_log_job_) / jobs_averaged;
+  const Duration took = steady_now() - began;
+  // With a disk in memory, a job that is a little slow has only been kept from its core.
+  const bool counts = !disk_in_memory_ || took > 25 * timing::slow_log_job;
+  usual_log_job_ += ((counts ? took : 0ns) - usual_log_job_) / jobs_averaged;
 }
 
 void WorkerThreads::run_inline_jobs() {
