@@ -527,13 +527,12 @@ Uptime Core::drain_late() {
   const double earned = (behind && !context_.policy.has_callers ? 0 : late_per_offered * fresh) +
                         (idle ? late_per_idle_second : late_per_second) * elapsed.count();
   late_allowance_ = std::min(late_allowance_max, late_allowance_ + earned);
+  if (context_.drained >= context_.clock || full()) sources_read_at_ = now;
   // Sources that gain quickly will soon be read, so they go on first.
-  const Duration gave_way = std::min<Duration>(now - sources_read_at_, 1h);
-  const bool gains =
-      gave_way >= late_gives_way_for && context_.drained > drained_then_ + 2 * gave_way;
-  if (context_.drained >= context_.clock || full() || gains) {
-    sources_read_at_ = now;
-    drained_then_ = context_.drained;
+  if (now >= gain_judged_at_ + late_gives_way_for / 2) {
+    const Duration since = std::min<Duration>(now - std::exchange(gain_judged_at_, now), 1h);
+    if (context_.drained > std::exchange(drained_then_, context_.drained) + 2 * since)
+      sources_read_at_ = now;
   }
   if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
     return never;

@@ -165,6 +165,7 @@ class Core final : public Machine, private Intake {
   Uptime heard_through_ = never;       // What had come by then has been offered.
   Uptime sources_read_at_ = long_ago;  // As far as there was room.
   Uptime sources_due_at_ = never;
+  Uptime gain_judged_at_ = long_ago;
   Instant drained_then_ = beginning_of_time;
   GroupId late_next_{};
   Uptime spool_at_ = long_ago;

@@ -164,6 +164,7 @@ TEST_F(Pressure, AnOnTimeRecordBehindABurstOfLateOnesIsSaved) {
 }
 
 TEST_F(Pressure, AGatewayThatWakesReadsItsSourceBeforeItLogsWhatIsLate) {
+  rig.on_demand = true;
   start({.slot = "north"});
   run(20);
   gateway->seat.paused = true;
