@@ -13,7 +13,8 @@ namespace {
 // or a peer still has them.
 constexpr std::size_t early_bytes_max = 2 * batch_size_max + (64 << 10);
 
-// What may wait for a slow disk: as much as a writer has on its way. Past it, batches count as early.
+// What may wait for a slow disk: as much as a writer has on its way. Past it, batches count as
+// early.
 constexpr std::size_t unsynced_bytes_max = 32 << 20;
 
 constexpr Duration leap_second = 1s;

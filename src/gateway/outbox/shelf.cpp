@@ -107,7 +107,8 @@ std::optional<std::size_t> Outbox::read_back(std::size_t first, std::size_t byte
     if (!fetched) continue;
     cut.is_back = true;
     set_bytes(cut, cut.spooled_bytes());
-    writer.give_back_body(number_of(nth), Spool::entry_of(cut.spooled.front().parcel)->stored.batch);
+    writer.give_back_body(number_of(nth),
+                          Spool::entry_of(cut.spooled.front().parcel)->stored.batch);
   }
   return nth;
 }
