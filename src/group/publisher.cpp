@@ -193,6 +193,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
   ask = ask || now.steady >= ask_at();
   if (ask) {
     asked_at_ = now.steady;
+    if (row.sealed >= wanted && state_.rows.in_force(row.epoch)) asked_for_read_at_ = now.steady;
     direct_until_ = now.steady + delivery_.patience();
   }
   const bool untold = row_changes_told_ != delivery_.row_changes();
@@ -202,8 +203,8 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
     row_changes_told_ = delivery_.row_changes();
     told_peers_at_ = now.steady;
   } else if (!owed_an_answer_.empty() &&
-             (untold || now.steady >= asked_at_ + delivery_.patience() / 3)) {
-    // Questions that have crossed are each other's answers.
+             (untold || now.steady >= asked_for_read_at_ + delivery_.patience() / 3)) {
+    // Readers make all replicas ask at once, and questions that cross are each other's answers.
     state_.send_to_others(owed_an_answer_, RowUpdate{row});
   }
   owed_an_answer_.clear();

@@ -79,6 +79,7 @@ class Publisher {
   Nodes owed_an_answer_;
   Uptime told_peers_at_ = long_ago;
   Uptime asked_at_ = long_ago;
+  Uptime asked_for_read_at_ = long_ago;
   Uptime direct_until_ = long_ago;  // Until then, each change goes straight to the peers.
   Uptime waiting_since_ = never;    // For a delivery, or for the epoch to come into force.
 };
