@@ -40,6 +40,17 @@ And `--groups` does not scale chains: at two groups, all 200 a second took a str
 
 So sensors in lock step pay about 15 ns for losing their frames, and gain more than that from fewer batches. Frames are in the history up to 07c88da9.
 
+With every change (90f71927), against bc05b3a2, in turn:
+
+| The gateway's whole process, ns a record | Before | After |
+|---|---|---|
+| `real-fleet` | 518, 490, 578 | 298, 375, 398 |
+| `tidewater` | 313, 328, 305 | 235, 299, 258 |
+| `uneven` | 400 | 304 |
+| `paths-and-drift` | 633 | 484 |
+| `clock-drift` | 381 | 373. That is no gain: its own part rose from 180 to 208. |
+| 30,000 unaligned sensors at 30 a second | 536 | 382, but the median lag rose from 3.6 ms to 5.5, which is not traced |
+
 ## What failed
 
 - **A period of 7 ms for everyone** (662b28cb). A replica learns of a delivery from the next batch, so with no reader its frontier is two periods old. A test saw 15 ms, where it allows 10.
