@@ -8,13 +8,12 @@ namespace {
 
 using State = Causes::Outcome::State;
 
-// One replica is asked alone for this long, in case it is paused. Questions are repeated on its
-// multiples, so that they share messages: at each while the log is searched, and at every other
-// while the writer holds the cause.
+// Questions are repeated on multiples of this, so that they share messages: at each while the log
+// is searched, and at every other while the writer holds the cause.
 constexpr Duration step = 4ms;
 
-// The first question is given these round trips more, which is what a short chain takes.
-constexpr int round_trips_awaited = 4;
+// The first question goes to every replica, so it is given as long as a short chain takes.
+constexpr Duration first_repeat_after = 12ms;
 
 // While a backlog drains, answers are slow for want of cores, and searches would take still more.
 // So an effect that has waited long gives a writer longer, which adds little to its wait.
@@ -473,10 +472,7 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   if (!inquiry.effect.first_in_line && inquiry.asks > 2) period = ask_every_max;
   Duration least = step;
   while (2 * least <= std::min(detail.age / age_per_repeat, repeat_for_age_max)) least *= 2;
-  if (inquiry.asks == 1) {
-    const Duration on_the_way = round_trips_awaited * context_.round_trip.value_or(0ns);
-    return ask_by(key, inquiry, now + least + std::min(on_the_way, doubt_after / 2));
-  }
+  if (inquiry.asks == 1) return ask_by(key, inquiry, now + std::max(least, first_repeat_after));
   ask_by(key, inquiry, next_multiple(now + least / 2, std::max(period, least)));
 }
 

@@ -107,7 +107,9 @@ Instant Pacer::regular_target(const State& state) const {
 
 Uptime Pacer::overdue_at(const State& state) const {
   const Duration shortest = context_.setup.options.batch_period;
-  const Duration wait = state.urgent ? times(shortest, urgent_wait) : period(state) + shortest;
+  // A seal that an effect holds will not come any sooner for being waited for.
+  const Duration for_the_seal = state.held && state.prompt ? 0ns : shortest;
+  const Duration wait = state.urgent ? times(shortest, urgent_wait) : period(state) + for_the_seal;
   const Duration longest = context_.grace() / batches_per_grace_min;
   if (state.stalled) return cut_at_ + longest;
   if (spares_batches(state)) return cut_at_ + context_.grace() / deaf_batches_per_grace;

@@ -21,6 +21,14 @@ constexpr std::size_t look_up_bytes_per_ms = 8 << 10;
 // Verdicts are kept for this long after a question, which is worth it only where there are chains.
 constexpr Duration chains_last = 60s;
 
+// A question takes about as long as an ack. With this many in the span, and acks in this range,
+// batches are cut unasked. Slower acks may be a sign of overload, which more batches would worsen.
+// See journal/quick-causes.md.
+constexpr Duration tally_span = 500ms;
+constexpr std::size_t questions_many = 8;
+constexpr Duration far_ack_min = 1ms;
+constexpr Duration far_ack_max = 4ms;
+
 // A spool, a look-up or a move can put a record behind a later one of another count. If that is an
 // effect which waits for it, the two would be taken for a cycle.
 void let_pass_a_later_effect(Waiting& waiting, const Waiting::Line& line, const Key& key) {
@@ -53,6 +61,7 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     if (questions_.size() >= questions_max && !questions_.contains(id)) continue;
     const auto [entry, is_new] = questions_.try_emplace(id);
     Question& question = entry->second;
+    if (is_new) ++tally_.questions;
     const bool detailed = nth < ask.details.size();
     const AskWriter::Detail detail =
         detailed ? ask.details[nth] : AskWriter::Detail{0ns, true, true, never};
@@ -72,7 +81,13 @@ void Questions::add(NodeId via, const AskWriter& ask) {
 bool Questions::remembers() const { return context_.now.steady < asked_at_ + chains_last; }
 
 void Questions::on_acked(const Batch& batch) {
-  acked_at_ = context_.now.steady;
+  const Uptime now = acked_at_ = context_.now.steady;
+  if (const std::optional<Uptime> sent_at = group_.drafts.sent_at(batch.number))
+    tally_.quickest_ack = std::min(tally_.quickest_ack, now - *sent_at);
+  const bool are_slow = tally_.questions >= questions_many && tally_.quickest_ack >= far_ack_min &&
+                        tally_.quickest_ack <= far_ack_max;
+  if (are_slow || now >= tally_.ends_at) come_slowly_ = are_slow;
+  if (now >= tally_.ends_at) tally_ = {now + tally_span};
   remembers() ? acked_.add(batch, group_.sensors) : acked_.clear();
 }
 

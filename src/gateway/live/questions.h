@@ -37,6 +37,10 @@ class Questions {
   // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.
   bool are_frequent() const { return context_.now.steady < asked_at_ + 1s; }
 
+  // Whether there are many, and each takes so long to come that a cause should not wait for its
+  // own.
+  bool come_slowly() const { return come_slowly_; }
+
   // What the stream had not acked will be judged again, perhaps otherwise.
   void on_closed();
 
@@ -57,6 +61,13 @@ class Questions {
     std::uint64_t reported_from = UINT64_MAX;  // The replicas watch this batch, and later ones.
     std::optional<Judged> judged;
     std::uint64_t within = 0;  // It may be in so many batches, too far back to find until the ack.
+  };
+
+  // Of the span that is being counted.
+  struct Tally {
+    Uptime ends_at = long_ago;
+    std::size_t questions = 0;
+    Duration quickest_ack = Duration::max();
   };
 
   bool remembers() const;
@@ -81,6 +92,8 @@ class Questions {
   std::size_t waiting_bytes_ = 0;
   Uptime looked_up_at_;           // When its lines last shrank, or waited for no look-up.
   bool awaits_look_ups_ = false;  // And so reads on for nobody.
+  Tally tally_;
+  bool come_slowly_ = false;
   Uptime acked_at_ = long_ago;
   Uptime asked_at_ = long_ago;
   Uptime rests_until_ = long_ago;

@@ -111,7 +111,7 @@ Instant Sealer::furthest_seal() {
 }
 
 Pacer::State Sealer::pace(bool prompt) {
-  prompt = prompt || group_.drafts.open().large();
+  prompt = prompt || group_.drafts.open().large() || questions_.come_slowly();
   return {seal(),
           group_.stream.writer()->awaited(),
           least_reported(),

@@ -104,6 +104,30 @@ TEST_F(QuickCauses, ADeadGatewayStallsChainsForItsGraceAndLittleMore) {
   EXPECT_LE(rig.now() - died_at, 500ms + 2ms + 30ms);
 }
 
+TEST(FrequentChains, DoNotWaitForTheirQuestionsOnceTheLinksAreSlow) {
+  Rig rig({.groups = 2});
+  rig.on_demand = true;
+  const SensorId relay = rig.add_sensor(0);
+  const SensorId breaker = rig.add_sensor(1);
+  Station& north = rig.add_gateway({relay});
+  Station& south = rig.add_gateway({breaker}, {.slot = "south"});
+  rig.hop = 1ms;
+  Duration took{};
+  for (std::uint64_t seq = 1; seq <= 200; ++seq, rig.run_for(7300us)) {
+    const Instant began = rig.now();
+    north.send({relay, seq, began});
+    south.send({breaker, seq, began, 0, {rig.token({relay, seq})}});
+    ASSERT_TRUE(rig.run_until([&] { return rig.carried<CauseNews>() >= 3 * seq; }));
+    if (seq > 150) took += rig.now() - began;
+  }
+  EXPECT_LT(took / 50, 2 * rig.hop + 200us);
+
+  rig.run_for(1s);
+  const std::uint64_t batches = north.core().status().batches;
+  rig.run_for(1s);
+  EXPECT_LT(north.core().status().batches - batches, 300U);
+}
+
 TEST(ReportsOfACause, CountOnlyFromTwoReplicasThatHoldOneBatchInOneTerm) {
   Rig rig({});
   const Token token = rig.token({rig.add_sensor(0), 1});
