@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/clock_report.h"
+#include "admin/draining.h"
 #include "admin/sensor_listing.h"
 #include "admin/timing.h"
 #include "base/fail.h"
@@ -20,12 +21,19 @@ constexpr Duration forecast_max = 24h * 365 * 10;
 constexpr Duration warn_of_full_disk = 24h * 7;
 constexpr std::size_t worst_clocks_shown = 8;
 
+// Beyond the lateness. An idle group's frontier trails by up to two of its steps.
+constexpr Duration behind_from = 250ms;
+
+// A frontier whose speed is within this of the clock's neither gains nor loses.
+constexpr double speed_margin = 0.05;
+
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   GroupDiagnosis diagnosis{.id = group.id,
                            .frontier = frontier_of(status),
                            .holdup = holdup_of(survey, group),
-                           .replacement = group.replacement};
+                           .replacement = group.replacement,
+                           .removed = group.removed};
   Nodes roster(group.roster.begin(), group.roster.end());
   if (const ReplicaStatus* best = best_informed(status)) {
     diagnosis.epoch = {best->config->term, best->view};
@@ -34,6 +42,11 @@ GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
     if (best->config->settings.kind == DatasetKind::live &&
         diagnosis.frontier > beginning_of_time) {
       diagnosis.lag = lag_of(status);
+      for (const auto& [node, replica] : status) {
+        if (is_verified(replica) && replica.frontier == diagnosis.frontier &&
+            replica.frontier_speed)
+          diagnosis.speed = replica.frontier_speed;
+      }
     }
   }
   for (const NodeId node : roster) {
@@ -122,7 +135,11 @@ std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::strin
   }
   std::vector<NodeDiagnosis> nodes;
   nodes.reserve(by_id.size());
-  for (auto& [id, diagnosis] : by_id) nodes.push_back(std::move(diagnosis));
+  for (auto& [id, diagnosis] : by_id) {
+    diagnosis.drained = survey.catalog->drained.contains(id);
+    if (diagnosis.drained && diagnosis.state == unplaced) diagnosis.state = "drained";
+    nodes.push_back(std::move(diagnosis));
+  }
   forecast_disks(nodes, growth);
   return nodes;
 }
@@ -188,7 +205,7 @@ void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
   Nodes down;
   Nodes down_and_empty;
   for (const NodeDiagnosis& node : diagnosis.nodes) {
-    if (node.state != "down") continue;
+    if (node.state != "down" || (node.drained && !holders.contains(node.id))) continue;
     (holders.contains(node.id) || !survey.has_writer ? down : down_and_empty).push_back(node.id);
   }
   if (!down.empty()) {
@@ -199,6 +216,15 @@ void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
     diagnosis.warnings.push_back(
         fmt::format("no answer from {}; no replica is there", describe_nodes(down_and_empty)));
   }
+}
+
+void warn_of_drains(const Survey& survey, Diagnosis& diagnosis) {
+  const std::size_t left = count_groups_on(*survey.catalog, survey.catalog->drained);
+  if (left == 0) return;
+  const Result<> possible = check_can_drain(survey);
+  diagnosis.warnings.push_back(possible
+                                   ? fmt::format("groups left to move off drained nodes: {}", left)
+                                   : "a drain waits: " + possible.error().message);
 }
 
 // It looks like a spare, but would never be used.
@@ -325,11 +351,33 @@ std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const Grou
     if (group.sensors > 0) lag = std::max(lag, std::optional(group.lag.value_or(24h)));
   }
   if (last.sensors > 0 || !lag || *lag + lag_allowed >= diagnosis.lateness) return std::nullopt;
+  if (last.removed) {
+    return Holdup{
+        .group = last.id,
+        .kind = Holdup::Kind::empty,
+        .why = fmt::format("{} was removed, and waits out the lateness", describe_group(last.id))};
+  }
   return Holdup{.group = last.id,
                 .kind = Holdup::Kind::empty,
                 .why = fmt::format("{} has no sensors, so it waits out the lateness. Move one "
                                    "there with `freezeframe sensors NAME --move-to {}`",
                                    describe_group(last.id), raw(last.id))};
+}
+
+std::optional<Behind> behind_of(const std::vector<GroupDiagnosis>& groups, Duration lateness) {
+  Behind behind{.caught_up_in = 0ns};
+  for (const GroupDiagnosis& group : groups) {
+    const Duration by = group.lag.value_or(0ns) - lateness;
+    if (by < behind_from) continue;
+    behind.by = std::max(behind.by, by);
+    if (group.speed) behind.speed = std::min(*group.speed, behind.speed.value_or(*group.speed));
+    const double gain = group.speed.value_or(0) - 1;
+    if (gain < speed_margin) behind.caught_up_in.reset();
+    if (!behind.caught_up_in) continue;
+    const Seconds left = std::min<Seconds>(Seconds(by) / gain, forecast_max);
+    behind.caught_up_in = std::max(*behind.caught_up_in, std::chrono::round<Duration>(left));
+  }
+  return behind.by > 0ns ? std::optional(behind) : std::nullopt;
 }
 
 void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
@@ -344,6 +392,7 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
   diagnosis.frontier = last.frontier;
   diagnosis.lag = last.lag;
   if (!dataset.archive) diagnosis.lateness = dataset.lateness;
+  diagnosis.behind = behind_of(diagnosis.groups, dataset.lateness);
   Instant held_at = Instant::max();
   for (const GroupDiagnosis& group : diagnosis.groups) {
     if (!group.holdup || group.frontier >= held_at) continue;
@@ -357,6 +406,18 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
 }
 
 }  // namespace
+
+std::string describe(const Behind& behind) {
+  const std::string start = fmt::format("It is {} behind", describe_duration(behind.by));
+  if (!behind.speed) return start + ".";
+  if (behind.caught_up_in) {
+    return fmt::format("{}, and gains {:.2f} s a second: it should catch up in {}.", start,
+                       *behind.speed - 1, describe_duration(*behind.caught_up_in));
+  }
+  if (*behind.speed < speed_margin) return start + ", and its frontier stands still.";
+  if (*behind.speed > 1 - speed_margin) return start + ", and is not gaining.";
+  return fmt::format("{}, and loses {:.2f} s a second.", start, 1 - *behind.speed);
+}
 
 Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   Diagnosis diagnosis{.dataset = dataset,
@@ -380,11 +441,13 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
         "the directory is down: running gateways and readers go on, but the catalogue cannot "
         "change");
   }
+  diagnosis.survival = survival_in(survey);
   diagnosis.crowded = crowded_groups(survey);
   std::ranges::move(warnings_of(diagnosis.crowded), std::back_inserter(diagnosis.warnings));
   warn_of_groups(survey, diagnosis);
   warn_of_missing_replicas(survey, diagnosis);
   warn_of_silent_nodes(survey, diagnosis);
+  warn_of_drains(survey, diagnosis);
   warn_of_strange_nodes(survey, diagnosis);
   warn_of_filling_disks(diagnosis);
   warn_of_processes(survey, diagnosis);

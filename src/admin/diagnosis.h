@@ -15,19 +15,23 @@ struct GroupDiagnosis {
   Nodes learners;  // The rest of the roster.
   Instant frontier = beginning_of_time;
   std::optional<Duration> lag;  // Of a live group.
+  std::optional<double> speed;  // Of its frontier, in seconds a second.
   std::optional<Holdup> holdup;
   std::optional<Group::Replacement> replacement;
+  bool removed = false;
   std::size_t sensors = 0;
 };
 
 struct NodeDiagnosis {
   NodeId id{};
   Survey::Machine machine;
-  // "member", "learner", "joining", "recovering", "failed", "full", "spare", "unknown" or "down".
+  // "member", "learner", "joining", "recovering", "failed", "full", "spare", "drained", "unknown"
+  // or "down".
   std::string_view state;
   std::uint64_t stored_bytes = 0;
   std::optional<std::uint64_t> free_bytes;
   std::optional<Duration> full_in;  // Empty if the disk is not expected to fill.
+  bool drained = false;             // Its state says so only once it is empty.
 };
 
 struct Rejections {
@@ -41,6 +45,13 @@ struct TrackedClock {
   ClockReport report;
 };
 
+// A live dataset whose frontier trails by more than its lateness explains.
+struct Behind {
+  Duration by{};
+  std::optional<double> speed;           // Of the slowest group that is behind.
+  std::optional<Duration> caught_up_in;  // If each of those is gaining.
+};
+
 struct Diagnosis {
   std::string dataset;
   Instant taken_at;
@@ -48,6 +59,7 @@ struct Diagnosis {
   std::optional<Duration> lag;
   std::optional<Duration> lateness;  // Of a live dataset.
   std::optional<Holdup> held_by;
+  std::optional<Behind> behind;
   std::vector<GroupDiagnosis> groups;
   GroupDiagnosis directory;
   std::vector<NodeDiagnosis> nodes;
@@ -58,10 +70,14 @@ struct Diagnosis {
   std::vector<TrackedClock> worst_clocks;  // A few of those, the furthest off first.
   std::vector<std::string> warnings;
   std::vector<CrowdedGroup> crowded;  // Of every dataset, and the directory.
+  Survival survival;
 };
 
 // Fails if the directory is up and has no such dataset.
 Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset);
+
+// A sentence.
+std::string describe(const Behind& behind);
 
 nlohmann::ordered_json to_json(const Diagnosis& diagnosis);
 

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/diagnosis.h"
+#include "directory/survival.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -23,6 +24,14 @@ Json instant_json(Instant instant) {
 template <class Unit>
 Json count_json(const std::optional<Duration>& duration) {
   return duration ? Json(std::chrono::duration<double, Unit>(*duration).count()) : Json();
+}
+
+Json behind_json(const std::optional<Behind>& behind) {
+  if (!behind) return {};
+  return {{"by_ms", count_json<std::milli>(behind->by)},
+          {"frontier_speed", or_null(behind->speed)},
+          {"gaining", behind->caught_up_in.has_value()},
+          {"caught_up_in_ms", count_json<std::milli>(behind->caught_up_in)}};
 }
 
 Json nodes_json(const Nodes& nodes) { return std::vector(nodes.begin(), nodes.end()); }
@@ -55,6 +64,7 @@ Json group_json(const GroupDiagnosis& group) {
           {"view", epoch.view.number},
           {"lag_ms", count_json<std::milli>(group.lag)},
           {"sensors", group.sensors},
+          {"removed", group.removed},
           {"held_by", holdup_json(group.holdup)},
           {"replacing", replacing}};
 }
@@ -74,6 +84,7 @@ Json node_json(const NodeDiagnosis& node) {
           {"address", node.machine.address},
           {"state", node.state},
           {"rack", node.machine.rack},
+          {"drained", node.drained},
           {"stored_bytes", node.stored_bytes},
           {"free_bytes", or_null(node.free_bytes)},
           {"full_in_s", count_json<std::ratio<1>>(node.full_in)},
@@ -127,6 +138,7 @@ Json to_json(const Diagnosis& diagnosis) {
           {"dataset", diagnosis.dataset},
           {"now", instant_json(diagnosis.taken_at)},
           {"lag_ms", count_json<std::milli>(diagnosis.lag)},
+          {"behind", behind_json(diagnosis.behind)},
           {"lateness_ms", count_json<std::milli>(diagnosis.lateness)},
           {"directory", group_json(diagnosis.directory)},
           {"rejections", list_json(diagnosis.rejections, rejections_json)},
@@ -134,6 +146,8 @@ Json to_json(const Diagnosis& diagnosis) {
            {{"tracked", diagnosis.clocks_tracked},
             {"worst", list_json(diagnosis.worst_clocks, clock_json)}}},
           {"datasets", diagnosis.datasets},
+          {"survives", directory::name_of(diagnosis.survival.now)},
+          {"survives_at_best", directory::name_of(diagnosis.survival.at_best)},
           {"crowded", list_json(diagnosis.crowded, crowded_json)},
           {"warnings", diagnosis.warnings},
           {"collectors", collectors_json(diagnosis.collectors)}};

@@ -54,6 +54,14 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
           seconds(replica.clock - replica.frontier));
     gauge("lateness_seconds", "How far the dataset lets its frontier trail, by design.",
           seconds(replica.config->settings.lateness));
+    gauge("behind_seconds", "How much further than that it trails.",
+          seconds(std::max(replica.clock - replica.frontier - replica.config->settings.lateness,
+                           Duration{})));
+    if (replica.frontier_speed) {
+      gauge("frontier_speed_ratio",
+            "Seconds that the frontier moves in a second. Above 1, it gains.",
+            *replica.frontier_speed);
+    }
   }
   gauge("group_members", "Members of the replica's epoch.", replica.view.members.size());
   gauge("open_streams", "Open streams, the clock stream included.", replica.streams.size());
@@ -87,11 +95,18 @@ void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
   metrics.gauge("finished_archives_bytes", "Size of their files.", archive_bytes);
 }
 
-void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded) {
+void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded,
+                        const std::optional<Survival>& survival) {
+  if (survival) {
+    metrics.gauge("survives",
+                  "What the cluster could lose: 0 nothing, 1 a node, 2 a host, 3 a rack, 4 a site.",
+                  raw(survival->now));
+    metrics.gauge("survives_at_best", "The most that its layout allows.", raw(survival->at_best));
+  }
   for (const CrowdedGroups& each : crowded) {
     for (const auto& [better, count] : {std::pair("up", each.movable), {"down", each.waiting}}) {
       metrics.gauge("crowded_groups",
-                    "The cluster's groups whose copies share a host or a rack, and need not.",
+                    "The cluster's groups whose copies share a host, rack or site, and need not.",
                     count, {{"shared", each.shared}, {"better_nodes", better}});
     }
   }
