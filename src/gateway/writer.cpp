@@ -15,19 +15,16 @@ constexpr Duration script_idle_max = 1s;
 // cache.
 constexpr Duration duplicate_slack = 12ms;
 
-// Records that wait for causes cannot leave memory. Past this, more wait in the backlog, which can.
+// Records that wait for causes cannot leave memory. Past this, all of the group's records wait in
+// the backlog, which can. That costs far more than the lines do, so it is put off while there is
+// room.
 constexpr std::size_t blocked_bytes_max = 8 << 20;
+constexpr std::size_t blocked_bytes_spared = 32 << 20;
 
-// A backlog is read no further ahead than this while its effects go through. The more records wait
-// in lines, the more causes are among them, and the waits add up. If the oldest effect is stuck,
-// the limit grows to the other in this time, so that slow inquiries are made together.
-constexpr std::size_t replay_blocked_bytes = 256 << 10;
-constexpr Duration replay_stuck_max = 1s;
-
-// Nor is it read much further than this past an effect that holds the seal, however few lines
-// wait. After a restart, each record that was saved above the seal has to be looked up. But a
-// backlog shrinks only if this is more than a chain takes on a full machine.
-constexpr Duration replay_lead = 350ms;
+// A backlog is not read much further than this past an effect that holds the seal, however few
+// lines wait. After a restart, each record that was saved above the seal has to be looked up. But
+// gateways that catch up on full cores drift this far apart, and should not wait for each other.
+constexpr Duration replay_lead = 2s;
 
 // An outbox that has waited this long counts as a backlog.
 constexpr Duration outage_after = 1500ms;
@@ -51,14 +48,12 @@ bool Writer::may_judge(std::size_t blocked_bytes) const {
 }
 
 bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
+  const bool may_stretch = context_.has_memory_to_spare && doubts_.idle();
+  if (blocked_bytes >= (may_stretch ? blocked_bytes_spared : blocked_bytes_max)) return false;
   const bool keeps_up = group_.backlog.empty() && !group_.drafts.unacked_for(outage_after);
-  if (keeps_up || context_.policy.has_callers || context_.dataset->archive)
-    return blocked_bytes < blocked_bytes_max;
-  const Duration stuck_for = std::min(questions_.stuck_for(), replay_stuck_max);
-  const std::size_t more = blocked_bytes_max - replay_blocked_bytes;
-  const Duration lead = replay_lead + group_.stream.lateness();
-  return blocked_bytes < replay_blocked_bytes + more * stuck_for / replay_stuck_max &&
-         group_.backlog.drained() - lead <= questions_.seal_held_at();
+  return keeps_up || context_.policy.has_callers || context_.dataset->archive ||
+         group_.backlog.drained() - replay_lead - group_.stream.lateness() <=
+             questions_.seal_held_at();
 }
 
 Instant Writer::reads_on_for() const {
