@@ -15,16 +15,13 @@ constexpr Duration script_idle_max = 1s;
 // cache.
 constexpr Duration duplicate_slack = 12ms;
 
-// Records that wait for causes cannot leave memory. Past this, all of the group's records wait in
-// the backlog, which can. That costs far more than the lines do, so it is put off while there is
-// room.
+// Records that wait for causes cannot leave memory. Past this, more wait in the backlog, which can.
 constexpr std::size_t blocked_bytes_max = 8 << 20;
-constexpr std::size_t blocked_bytes_spared = 32 << 20;
 
 // A backlog is not read much further than this past an effect that holds the seal, however few
 // lines wait. After a restart, each record that was saved above the seal has to be looked up. But
 // gateways that catch up on full cores drift this far apart, and should not wait for each other.
-constexpr Duration replay_lead = 2s;
+constexpr Duration replay_lead = 1s;
 
 // An outbox that has waited this long counts as a backlog.
 constexpr Duration outage_after = 1500ms;
@@ -48,8 +45,7 @@ bool Writer::may_judge(std::size_t blocked_bytes) const {
 }
 
 bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
-  const bool may_stretch = context_.has_memory_to_spare && doubts_.idle();
-  if (blocked_bytes >= (may_stretch ? blocked_bytes_spared : blocked_bytes_max)) return false;
+  if (blocked_bytes >= blocked_bytes_max) return false;
   const bool keeps_up = group_.backlog.empty() && !group_.drafts.unacked_for(outage_after);
   return keeps_up || context_.policy.has_callers || context_.dataset->archive ||
          group_.backlog.drained() - replay_lead - group_.stream.lateness() <=
