@@ -1,0 +1,65 @@
+# Quick causes
+
+**The problem.** A timed effect holds its stream's seal until its cause is safe, so every link of a chain is answer lag. With hops of 1 ms, 200 chains a second of three records each took the median from 2.2 ms to 10.6. They may add 3 ms.
+
+## Counting the hops
+
+Take a chain A, B, C through three gateways. Gateways have no links to each other, so all that one tells another passes through a replica.
+
+| Hops | 0.6.0 | Now | The least |
+|---|---|---|---|
+| Until A's batch is cut | 2: the question to its writer | 0.5 on average where questions are frequent, and otherwise 2 | 0 |
+| Each link | 4: the batch, the rows, the writer's news, its relay | 2: the batch, the reports | 2 |
+| The chain | 10 | 4.5 to 6 | 4 |
+
+The last chain before a picture began about 3 ms earlier, so the median picture waits that much less.
+
+## The design
+
+The effect's gateway names the key to all three replicas. Each reports the record's stamp, batch and term as soon as it has synced it, and two reports that agree settle it (K2). One replica also passes the question to the writer, which alone can say that a cause was rejected, is held or never came. None of the rules for absence has changed, and a lost report costs only time.
+
+**Two replicas are enough, even if the dataset waits for every member.** An effect needs its cause to survive, and does not need it to be acked. No term cuts off what a majority held in a committed one. So the gateway needs no rows or epochs, and a straggler costs a chain nothing.
+`model/group.pml` with `CAUSES=1` checks that, and fails if one report is believed, or two of different terms. A backup already counted as acked whatever a majority holds.
+
+**Links in parallel were not built.** Passing stamps ahead of the syncs still takes two hops a link, so it saves only the syncs. To save hops, an effect would have to be stamped by a guess and voided at the replicas, and every frontier would depend on another group's log.
+
+## What each step gains
+
+Median lag in ms, with 500 us added to each end of every link, on four cores of a machine whose other cores were full. Each figure is one run. A hop really took 1.1 to 1.3 ms, more in the later rows, so compare each with its own run without chains.
+
+| | Groups | With chains | Without | Added |
+|---|---|---|---|---|
+| Before | 4 | 10.6 | 2.2 | 8.4 |
+| Reports | 4 | 6.0 | 2.2 | 3.8 |
+| The same, after sources began to gather for 2 ms | 4 | 7.0, 6.7 | 2.5 | 4.3 |
+| Unasked batches every 2 ms | 3 | 5.5, 5.2 | 2.4 | 3.0 |
+| Unasked batches every 1 ms, which we chose | 3 | 5.3, 5.0 | 2.4 | 2.8 |
+
+A group cuts unasked batches only while it gets 16 questions a second and its quickest ack takes 1 to 4 ms. **That is dear:** with 100 sensors a group, the run took 3.0 cores against 1.3 without chains, and 2.5 with a period of 2 ms, which left no margin.
+`real-fleet` has four links a second for each group, so it pays none of that. By that count its chains cause at most 6 of a group's batches a second; the rest of the 700 were the pacer's.
+
+## In a backlog
+
+In simulated time, with hops of 50 ms, a backlog with chains used not to shrink. It does now (`CatchingUp.ABacklogWithChainsShrinksOnAFullMachine`).
+
+On real cores the links are no longer what shows in a profile. A group that reaches its limit past a waiting effect sends all its records through the spool, and that is what costs. These are the longest stalls, the pause of 5 s included, on ten groups and four noisy cores. Each is one run.
+
+| A backlog is read past an effect by | 6 M records a second | 4.5 M |
+|---|---|---|
+| (No chains) | 9.2 s, and 13.1 in a second run | 9.0 s |
+| 0.35 s and 256 kB, as before | Not back by the end, after 18 s | 12.9 s |
+| 1 s and 8 MB, which we chose | 14.8 s | 10.6 s |
+| 2 s and 32 MB (0772ddb6) | Not back by the end | 14.7 s |
+
+We did not find out why the longest lead is worse, and the machine's noise may be a part of it. Chains still slow a recovery.
+
+## Wrong guesses
+
+- We first timed the first repeat, and the unasked batches, by the gateway's shortest round trip. That is the least of its whole life, so links that became slow later changed nothing, and three questions in four were still repeated. The repeat now waits 12 ms, and acks are timed afresh twice a second.
+- We meant to delete the writer's memory of verdicts, since a replica now finds a key cheaply. But under a short retention a cause expires while its effect's group is out, and only the writer still knows of it. It now works by streaks, and not by records.
+- The simulator demanded that a cause be delivered before its effect, and failed 13 seeds of 382. It now also accepts a cause that a majority has reported, and fails if any later term cuts that off.
+
+## Untimed results
+
+A script that gave no times still sealed a whole `lateness` behind the clock, and so delayed every reader of the rising sensors beside it. It now seals at its clock, if another writer of the group has only rising sensors. Its first timed record there may then be `late`.
+Elsewhere readers wait out `lateness` anyway, so it keeps its own. A script that has written nothing yet is still waited for, since it may be about to give a time.
