@@ -55,5 +55,6 @@ constexpr Duration lost_span_shown_for = 1h;
 // packet carries many.
 constexpr Duration ahead_max = 100ms;
 constexpr Duration ahead_min = ahead_max / 2;
+constexpr Duration few_ahead_max = 2 * ahead_max;  // While that is only a few instants.
 
 }  // namespace freezeframe::timing

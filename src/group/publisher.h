@@ -5,6 +5,7 @@
 // rows directly when that is too slow: in a new epoch, under suspicion, or for a waiting reader.
 #pragma once
 
+#include "base/few.h"
 #include "group/delivery.h"
 
 namespace freezeframe::protocol {
@@ -18,6 +19,7 @@ class Publisher {
   void follow(Peer writer, Now now) { find_or_add(writer, now); }
   void follow(Peer writer, const Open& open, Now now);
   void follow(Peer writer, StreamId stream, bool side, Now now);
+  void follow(Peer writer, const Append& append, Now now);
   void forget(Peer writer);
   std::optional<Peer> writer_of(StreamId stream) const;
 
@@ -54,19 +56,23 @@ class Publisher {
     Followed side;
     Instant told_next = end_of_time;
     Uptime heard_at;
+    bool takes_only_own = false;
+    Epoch knows;  // It has had a whole row of this epoch as an ack, with the epoch in force.
   };
 
   Writer* find_or_add(Peer writer, Now now);
   Instant revision_awaited_of(StreamId side) const;
   void tell_writers(const Row* row, bool new_epoch, const Awaited& awaited, Now now);
+  RowUpdate update_for(Writer& writer, const Row& row, bool acks, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
   bool has_relay() const;
 
   const ReplicaState& state_;
   const Delivery& delivery_;
-  std::vector<Writer> writers_;
+  Few<Writer, 2> writers_;
   Term config_told_;
   Epoch epoch_told_;
+  Uptime relay_at_ = long_ago;  // The next ack from then on has the whole row, for the peers.
 
   std::uint64_t row_changes_told_ = 0;  // To the peers.
   std::uint64_t deliveries_seen_ = 0;

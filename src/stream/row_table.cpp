@@ -1,14 +1,11 @@
 #include "stream/row_table.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 namespace freezeframe {
 namespace {
 
-// An epoch's last rows may arrive after the next has begun. Losing them costs time, never safety.
-constexpr std::size_t pages_max = 4;
 constexpr std::size_t rows_per_page_max = 8;
 
 bool same_streams(const Row& a, const Row& b) {
@@ -49,6 +46,17 @@ bool RowTable::Page::members_cover_marks() const {
   return !epoch.view.members.empty();
 }
 
+void RowTable::Page::sum_up(std::size_t first_entry, std::size_t end) {
+  if (!in_force) return;
+  Few<const Row*, 4> members;
+  for (const NodeId member : epoch.view.members) members.push_back(find(member));
+  sealed = std::min(end_of_time, std::ranges::min(members, {}, &Row::sealed)->sealed);
+  for (std::size_t place = first_entry; place < end; ++place) {
+    const auto count = [place](const Row* row) { return row->entries[place].held; };
+    held[rows.front().entries[place].stream] = count(std::ranges::min(members, {}, count));
+  }
+}
+
 bool RowTable::all_read_sheets(const Nodes& replicas) const {
   return std::ranges::all_of(replicas, [this](NodeId node) { return contains(with_sums_, node); });
 }
@@ -65,8 +73,27 @@ void RowTable::add(const Row& row) {
   } else if (page->rows.size() < rows_per_page_max) {
     page->rows.push_back(row);
   }
+  page->any_two = page->any_two || row.any_two;
   page->in_force = page->in_force || page->members_cover_marks();
+  page->sum_up(0, row.entries.size());
   if (pages_.size() > pages_max) pages_.erase(pages_.begin());
+}
+
+void RowTable::add_counts(const Row& part) {
+  const auto page = std::ranges::find(pages_, part.epoch, &Page::epoch);
+  if (page == pages_.end()) return;
+  const auto known = std::ranges::find(page->rows, part.from, &Row::from);
+  if (known == page->rows.end()) return;
+  for (const Row::Entry& entry : part.entries) {
+    const auto own =
+        std::ranges::lower_bound(known->entries, entry.stream, {}, &Row::Entry::stream);
+    if (own == known->entries.end() || own->stream != entry.stream || own->held >= entry.held)
+      continue;
+    own->held = entry.held;
+    own->sum = entry.sum;
+    const auto place = static_cast<std::size_t>(own - known->entries.begin());
+    page->sum_up(place, place + 1);
+  }
 }
 
 // The most that two replicas have shown in a committed term that allows D8. Their views do not
@@ -78,6 +105,7 @@ Value RowTable::on_any_two(const Term& term, Value none, Measure measure) const 
   for (const Page& page : pages_) {
     if (page.epoch.term != term) continue;
     committed = committed || page.in_force || page.epoch.view.number > 0;
+    if (!page.any_two) continue;
     for (const Row& row : page.rows) {
       if (row.any_two && (best == nullptr || measure(row) > measure(*best))) best = &row;
     }
@@ -99,7 +127,7 @@ std::uint64_t RowTable::delivered(StreamId stream) const {
   std::uint64_t delivered = held_by_members(stream);
   Term counted;
   for (const Page& page : pages_) {
-    if (std::exchange(counted, page.epoch.term) == page.epoch.term) continue;
+    if (!page.any_two || std::exchange(counted, page.epoch.term) == page.epoch.term) continue;
     delivered = std::max(delivered, on_any_two(counted, std::uint64_t{0}, held));
   }
   return delivered;
@@ -108,12 +136,8 @@ std::uint64_t RowTable::delivered(StreamId stream) const {
 std::uint64_t RowTable::held_by_members(StreamId stream) const {
   std::uint64_t delivered = 0;
   for (const Page& page : pages_) {
-    if (!page.in_force) continue;
-    std::uint64_t least = std::numeric_limits<std::uint64_t>::max();
-    for (const NodeId member : page.epoch.view.members) {
-      least = std::min(least, page.find(member)->held(stream));
-    }
-    delivered = std::max(delivered, least);
+    const auto found = page.held.find(stream);
+    if (found != page.held.end()) delivered = std::max(delivered, found->second);
   }
   return delivered;
 }
@@ -121,12 +145,7 @@ std::uint64_t RowTable::held_by_members(StreamId stream) const {
 Instant RowTable::stable(const Term& term) const {
   Instant stable = on_any_two(term, beginning_of_time, [](const Row& row) { return row.sealed; });
   for (const Page& page : pages_) {
-    if (!page.in_force || page.epoch.term != term) continue;
-    Instant least = end_of_time;
-    for (const NodeId member : page.epoch.view.members) {
-      least = std::min(least, page.find(member)->sealed);
-    }
-    stable = std::max(stable, least);
+    if (page.epoch.term == term) stable = std::max(stable, page.sealed);
   }
   return stable;
 }
@@ -146,11 +165,10 @@ const Epoch* RowTable::latest_epoch() const {
 }
 
 const Row* RowTable::latest_row(NodeId node) const {
-  const Row* latest = nullptr;
-  for (const Page& page : pages_) {
-    if (const Row* row = page.find(node)) latest = row;
+  for (auto page = pages_.rbegin(); page != pages_.rend(); ++page) {
+    if (const Row* row = page->find(node)) return row;
   }
-  return latest;
+  return nullptr;
 }
 
 }  // namespace freezeframe

@@ -176,7 +176,10 @@ void StreamWriter::transmit(const Batch& batch, Now now) {
 }
 
 Append StreamWriter::wrap(Batch batch, Now now) const {
-  return {.batch = std::move(batch), .sent_at = now.wall, .deaf = is_deaf(now.steady)};
+  return {.batch = std::move(batch),
+          .sent_at = now.wall,
+          .deaf = is_deaf(now.steady),
+          .takes_only_own = true};
 }
 
 Uptime StreamWriter::next_poll(Now now) const {
@@ -255,7 +258,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   }
   if (idles()) return;  // These are the rows of its owner's other stream.
   const Row& row = update.row;
-  if (is_as_sent(row)) rows_.add(row);
+  if (is_as_sent(row)) update.only_own ? rows_.add_counts(row) : rows_.add(row);
   const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), window_.released());
   if (delivered > acked_) {
     raise_acked(delivered);
@@ -275,7 +278,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   // One that is making progress is only slow, and a second copy would slow it further.
   follower->answered = held <= follower->held;
   follower->held = held;  // It falls if the replica lost its disk.
-  follower->row_to_relay = row;
+  if (!update.only_own) follower->row_to_relay = row;
   follower->awaited = {update.awaited, update.awaited_next};
 }
 
