@@ -33,7 +33,7 @@ Median lag in ms, with 500 us added to each end of every link, on four cores of 
 | Reports | 4 | 6.0 | 2.2 | 3.8 |
 | The same, after sources began to gather for 2 ms | 4 | 7.0, 6.7 | 2.5 | 4.3 |
 | Unasked batches every 2 ms | 3 | 5.5, 5.2 | 2.4 | 3.0 |
-| Unasked batches every 1 ms, which we chose | 3 | 5.3, 5.0 | 2.4 | 2.8 |
+| Unasked batches every 1 ms, which we chose | 3 | 5.3, 5.0, 5.2, 5.3 | 2.4, 2.6, 2.5 | 2.8 |
 
 A group cuts unasked batches only while it gets 16 questions a second and its quickest ack takes 1 to 4 ms. **That is dear:** with 100 sensors a group, the run took 3.0 cores against 1.3 without chains, and 2.5 with a period of 2 ms, which left no margin.
 `real-fleet` has four links a second for each group, so it pays none of that. By that count its chains cause at most 6 of a group's batches a second; the rest of the 700 were the pacer's.
@@ -42,16 +42,16 @@ A group cuts unasked batches only while it gets 16 questions a second and its qu
 
 In simulated time, with hops of 50 ms, a backlog with chains used not to shrink. It does now (`CatchingUp.ABacklogWithChainsShrinksOnAFullMachine`).
 
-On real cores the links are no longer what shows in a profile. A group that reaches its limit past a waiting effect sends all its records through the spool, and that is what costs. These are the longest stalls, the pause of 5 s included, on ten groups and four noisy cores. Each is one run.
+On real cores the links are no longer what shows in a profile. A group that reaches its limit past a waiting effect sends all its records through the spool, and that is what costs. These are the longest stalls, the pause of 5 s included, on ten groups and four noisy cores. Each figure is one run.
 
 | A backlog is read past an effect by | 6 M records a second | 4.5 M |
 |---|---|---|
-| (No chains) | 9.2 s, and 13.1 in a second run | 9.0 s |
+| (No chains) | 9.2 s, and 13.1 in a second run | 9.0 s, and 9.3 |
 | 0.35 s and 256 kB, as before | Not back by the end, after 18 s | 12.9 s |
-| 1 s and 8 MB, which we chose | 14.8 s | 10.6 s |
+| 1 s and 8 MB, which we chose | 14.8 s | 10.6 s, and 13.8 |
 | 2 s and 32 MB (0772ddb6) | Not back by the end | 14.7 s |
 
-We did not find out why the longest lead is worse, and the machine's noise may be a part of it. Chains still slow a recovery.
+Runs of one setting differ as much as the settings do, so this shows no gain for the choice, which is only simpler. Chains still slow a recovery, and the target of 8 s is not met.
 
 ## Wrong guesses
 
