@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "wire/batch_view.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe {
@@ -106,6 +107,70 @@ TEST(RecordsEncoding, RefusesEveryTruncation) {
   Records read;
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(decode_records(ByteSpan(bytes).first(size), read)) << size;
+  }
+}
+
+Body small_body() {
+  BatchContent content;
+  const Bytes values{0xAA, 0xBB, 1};
+  const auto add = [&](std::uint32_t sensor, std::uint64_t seq, std::int64_t stamp) {
+    content.saved.push_back({{SensorId{sensor}, 1, seq},
+                             {at(stamp)},
+                             SensorTime{Duration{stamp - 1}},
+                             0,
+                             &pair_layout,
+                             values});
+  };
+  add(7, 20, 1100);
+  add(5, 9, 1000);
+  add(5, 10, 1333);
+  add(5, 11, 1667);
+  return encode_body(content);
+}
+
+TEST(Sheets, KeepTheirBytes) {
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(small_body().bytes.span(), "")),
+            "9f000080"                  // 159 bytes of sheets.
+            "020000000304"              // The layout.
+            "0400000002000000"          // Four records, in two streaks.
+            "aabb01aabb01aabb01aabb01"  // Their values.
+            "0105000000000000000002"    // Sensor.
+            "0103000000000000000001"    // End.
+            "000100000000000000"        // Session.
+            "000000000000000000"        // Logical count.
+            "000000000000000000"        // Flags.
+            "0100000000000000000600"    // The first one's stamps and times wobble.
+            "010900000000000000000b"    // Sequence number,
+            "000100000000000000"        // and its step.
+            "01e8030000000000000064"    // Stamp,
+            "004d01000000000000"        // and its step.
+            "00ffffffffffffffff"        // Sensor time less stamp,
+            "000000000000000000"        // and its step.
+            "00010000010002"            // The wobbles: none, its own, and the same.
+            "0000000000000000");
+}
+
+// A batch that is only viewed is acked, and must read soundly whenever it is needed later.
+TEST(Sheets, ThatAreAcceptedAreSoundWhateverTheirBytes) {
+  std::mt19937_64 random(1);
+  Records records;
+  for (int round = 0; round < 100'000; ++round) {
+    const Body sound = round % 4 == 0 ? encode_body({random_records(random)}) : small_body();
+    ASSERT_TRUE(BatchView::of_body(sound.bytes));
+    Bytes bytes(sound.bytes.span().begin(), sound.bytes.span().end());
+    for (auto flips = random() % 3; flips > 0 && !bytes.empty(); --flips)
+      bytes[random() % bytes.size()] = random() % 9;
+    const Result<BatchView> view = BatchView::of_body(SharedBytes(bytes));
+    if (!view) continue;
+    view->get_saved(records);
+    std::size_t row = 0;
+    view->for_each_streak({}, [&](const Streak& streak) {
+      for (std::uint32_t i = 0; i < streak.count; ++i, ++row) {
+        ASSERT_EQ(streak.count_through(records.stamp.at(row)), i + 1) << round;
+        ASSERT_TRUE(view->find(records[row].key)) << round;
+      }
+    });
+    ASSERT_EQ(row, records.size());
   }
 }
 
