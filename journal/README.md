@@ -24,6 +24,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [The names of the instant](names-of-the-instant.md) | When does a new name take effect? | After the bound of a config in which the sensor's group has heard of it. |
 | [Stray names](stray-names.md) | How do names written by mistake stop slowing pictures? | Once retired and past retention they are left out, at the nodes. |
 | [Placing sensors](placement.md) | Which group gets a sensor? | A gateway fills one group before the next, so streams stay few. |
+| [A crash is no lost disk](a-crash-is-no-lost-disk.md) | When may a crashed replica be trusted? | When its disk has all that it noted in memory that outlives the process. |
 
 ## Gateways
 
@@ -39,6 +40,9 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [An old catalogue](an-old-catalogue.md) | Where is a retry sought, if the writer has not heard of a move? | In the groups that the note of the move lists. |
 | [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
 | [A busy gateway](a-busy-gateway.md) | What if one thread is not enough? | Others take over its sockets, and the core stays as it is. |
+| [The gateway's share of a record](the-gateways-share.md) | What does a record cost a gateway? | One path for all traffic, fewer batches and fewer wake-ups took off about a third. |
+| [The outbox](the-outbox.md) | How is catching up made cheap? | Batches are cut through an outage, and are spooled as they are. |
+| [Quick causes](quick-causes.md) | How few messages can a link take? | Two, if the cause's replicas report to the effect's gateway. |
 
 ## Devices and files
 
@@ -51,6 +55,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Publishing](publishing.md) | How does a client with no memory get every frame once? | It has a subscription of its own, and the store is its buffer. |
 | [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
 | [Meaning in files](meaning-in-files.md) | Why were odd files misread, and exports false? | Parsers ignored what they did not want. Every field is now used, refused or named. |
+| [Hearing Sampled Values and GOOSE](hearing-a-substation.md) | How are Sampled Values and GOOSE recorded? | Through the same gateway as phasor units, as counts with a scale. |
 
 ## Storage
 
@@ -63,6 +68,10 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [One sensor for an hour](one-sensor-for-an-hour.md) | How is one sensor read from thousands of blocks? | The index says where its bytes lie, and the reads are announced together and shared among threads. |
 | [The past beside the present](past-beside-present.md) | Why did a past picture take 100 ms during ingest? | It waited for cores. Now it needs no worker, and its reader has priority. |
 | [Compression](compression.md) | Where, and with what? | In the background, with the better of bit-packing and zstd for each run. |
+| [Streaks](streaks.md) | What form of batch is quick for all traffic? | Each sensor's records together, with keys and times as lines. |
+| [Rewriting the log into blocks](rewriting-into-blocks.md) | Why did rewriting double a node's CPU? | It decoded, sorted and hashed everything again. Blocks are now made from streaks. |
+| [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
+| [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
 
 ## Reading
 
@@ -78,6 +87,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Finding gaps](finding-gaps.md) | How does an answer say cheaply what it lacks? | Indexes keep each sensor's longest step, and nodes answer with stretches. |
 | [Bad data and angles](bad-data-and-angles.md) | How does an index average angles, knowing no units? | It sums the unit vectors of whatever could be radians. |
 | [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
+| [Deriving channels](deriving-channels.md) | How do reads compute RMS values and phasors? | With one small language that all of them share. |
 
 ## Operations
 
@@ -88,6 +98,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [A finished archive](resting-archives.md) | What do a thousand of them cost? | Almost nothing, once their replicas get no turns until there is news. |
 | [Scans give way](scans-give-way.md) | Why did sixteen ranges slow live pictures? | Their pages were sent at real-time priority. Scans now rest when cores are short. Most of the rest was `watch`'s own thread. |
 | [A hundred scripts](a-hundred-scripts.md) | Why do idle writers not fit beside a busy reader? | Each open stream must seal each picture. That was not changed. |
+| [Sites, draining and shrinking](sites-and-draining.md) | How does a cluster span sites, and shrink? | Placement knows sites and drained nodes, and the directory works towards the best spread. |
 
 ## The machine and the network
 
@@ -98,8 +109,9 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Rare stalls](rare-stalls.md) | What took 50 ms, once a minute? | The heap's lock, a replica catching up, and freeing a map. Others remain. |
 | [A crowded machine](a-crowded-machine.md) | Why did 300 nodes take four cores more than before? | Their code was at random addresses. Fewer wake-ups then freed more, but lag follows the awaited turn. |
 | [The highest rate](highest-rate.md) | What does a record cost three replicas? | A sixth less, with whole rounds in a batch and no copy on receipt. Half of the rest is the kernel. |
-| [The record's path](the-record-path.md) | Why does a real fleet cost ten times the floor? | Every stage looks each record up again, and there are four times the batches. The roofline, and the design that follows. |
+| [The record's path](the-record-path.md) | Why does a real fleet cost ten times the floor? | Every stage looks each record up again, and each batch takes many calls. The roofline, and the design that follows. |
 | [Losing a connection](losing-a-connection.md) | How is a vanished peer told from a paused one? | By asking TCP, and dialling beside the old connection. |
+| [Calls and wake-ups](calls-and-wake-ups.md) | What does a batch, a message or a picture cost? | Mostly cold memory. A crowd of readers asks one replica each. |
 
 ## Evidence
 

@@ -72,7 +72,7 @@ Three sensors in four are in the first run of ids, and the search's loads form a
 
 ## The design
 
-`DESIGN.md`, section 3, with these decisions. None of it is built yet.
+`DESIGN.md`, section 3, with these decisions. What was built differs: see the last section.
 
 1. **A sensor is looked up once for each list, and never for each record.** A section of a batch names its sensors as runs of ids, with one layout and one period. A replica hashes that list, and keeps for it
    the verdict on claims and layouts, and each sensor's place in the tails and the picture. A change of config or catalogue empties the cache. The batch still describes itself.
@@ -94,3 +94,11 @@ Three sensors in four are in the first run of ids, and the search's loads form a
 | 5 | The gateway's grids, and the outbox | 600 |
 
 Steps 2, 3 and 5 share only the encoding, so three people can take one each once it is fixed. The last column is an estimate from the profile, and no measurement.
+
+## What was built, and what was guessed wrong
+
+Batches hold [streaks](streaks.md) and not grids. [The gateway](the-gateways-share.md), [rewriting](rewriting-into-blocks.md), [calls and wake-ups](calls-and-wake-ups.md) and [the outbox](the-outbox.md) have their own entries.
+
+- **"Up to 800 batches" was wrong.** That counted writes to files, about two for a batch, in a run of two groups that still had all 200 chains a second. A stream cut 244 to 363 batches a second, so fewer batches gained far less than planned.
+- **The roofline assumed idle cores and warm caches.** The same loop takes 1.7 times as long when all 32 cores are busy, and about twice that again among many processes, whose every turn starts with cold memory.
+- **Each of three replicas rewrites the same records.** One could rewrite, and the others fetch its block and check the digest. That has not been tried.

@@ -33,6 +33,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
 - [A copy of a backup shared its lock](a-copy-of-a-backup-shared-its-lock.md)
 - [A copy took an index for whole](a-copy-took-an-index-for-whole.md)
+- [A corrected clock beside another fault](a-corrected-clock-beside-another-fault.md)
 - [A crowd of pictures took 4 GB](a-crowd-of-pictures-took-4-gb.md)
 - [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
@@ -55,6 +56,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)
 - [A frame under a hold was `unknown`, and was lost](a-held-frame-was-unknown.md)
 - [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
+- [A frame's key depended on the frame before it](a-key-depended-on-the-frame-before.md)
 - [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
 - [A frontier waited for a worker that never ran](a-frontier-waited-for-a-starved-worker.md)
 - [A full disk was filled under a fetch](a-full-disk-was-filled-under-a-fetch.md)
@@ -83,6 +85,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later sensor](a-later-sensor.md)
 - [A leap second on any day](a-leap-second-on-any-day.md)
+- [A leaver erased the last copy of a span](a-leaver-erased-the-last-copy.md)
 - [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
@@ -101,6 +104,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A pair had less grace than a lone gateway](each-of-a-pair-has-a-grace.md)
 - [A pair kept the later of two late records with one key (open)](a-pair-kept-the-later-of-two-records.md)
 - [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
+- [A pair logged one frame as `future` and as `late`](a-pair-logged-a-frame-as-future-and-late.md)
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
 - [A past window gave no notice of a new late record](console-late-notice.md)
@@ -156,6 +160,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A seal overtook the frames that had waited for their sensors](a-seal-overtook-waiting-frames.md)
 - [A second `close` said that all was saved](a-second-close-said-all-was-saved.md)
 - [A second PMU took the first one's sensor away](a-second-pmu-renamed-the-first.md)
+- [A second slot kept what only it had heard](a-second-slot-kept-what-only-it-heard.md)
 - [A second slot took a sensor's tag, and the first then split it](a-second-slot-took-a-sensors-tag.md)
 - [A sensor forgot its count after another kind of key](order-across-sessions.md)
 - [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
@@ -225,6 +230,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
 - [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
 - [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
+- [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
 - [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
@@ -265,6 +271,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
 - [No backup beside a stalled group (open if it has no majority)](no-backup-beside-a-stalled-group.md)
 - [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
+- [One early device kept a fast gateway's clock](one-early-device-outvoted-the-nodes.md)
 - [One full node took the directory down](a-full-node-in-the-directory.md)
 - [One full replica made term after term fail](a-full-replica-failed-every-term.md)
 - [One full replica never applied a retention](full-replica-never-rejoined.md)
@@ -300,6 +307,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The span of a kill began too late](the-lost-span-began-too-late.md)
 - [The time that a group had kept was not used](the-time-that-a-group-kept-was-not-used.md)
 - [The two of a pair told their callers different things about one key](two-entries-for-one-key.md)
+- [The wait for a CFG-3 made a new device's frames late](the-wait-for-a-cfg3-made-frames-late.md)
 - [The wait for writers kept a group out for good](a-wait-for-writers-kept-a-group-out.md)
 - [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
 - [Three commands tripped over a change beside them](commands-that-tripped.md)
