@@ -96,7 +96,8 @@ def test_a_leaked_key_is_refused_and_its_successor_works(cluster: Cluster, tmp_p
     eventually(lambda: cluster.run("sensors", env=new, expect=None).returncode == DENIED)
 
 
-def test_renewed_credentials_are_taken_up_without_a_restart(cluster: Cluster) -> None:
+def test_renewed_credentials_are_taken_up_without_a_restart(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
     writer = cluster.spawn("write")
     assert writer.stdin and writer.stdout
     print(TRIP, end="", file=writer.stdin, flush=True)
@@ -108,11 +109,14 @@ def test_renewed_credentials_are_taken_up_without_a_restart(cluster: Cluster) ->
 
     names = ["writer", *(f"node-{node}" for node in cluster.nodes)]
     old = [serial_of(cluster, name) for name in names]
+    former = {"FREEZEFRAME_CERT": shutil.copy(cluster.dir / "certs/writer.pem", tmp_path)}
     for name in names:
         cluster.run("cert", name, "--days", 10)
     for serial in old:
         cluster.run("cert", "--revoke", serial)
-    eventually(lambda: "is revoked" in cluster.log(0))
+    # The others may all have taken up their new credentials before node 0 could refuse one.
+    eventually(lambda: cluster.run("sensors", env=former, expect=None).returncode == DENIED
+               and "is revoked" in cluster.log(0))
     print(TRIP, end="", file=writer.stdin, flush=True)
     assert json.loads(writer.stdout.readline())["status"] == "saved"
     eventually(lambda: "expires within 30 days" in cluster.run("status").stdout)
