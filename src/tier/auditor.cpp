@@ -3,8 +3,30 @@
 #include "history/tree.h"
 
 namespace freezeframe::tier {
+namespace {
 
-Result<> Auditor::run(Round& round, const std::shared_ptr<TierFiles>& files) {
+// A restore needs the object even while the nodes have the file, and they may never evict it.
+// Returns whether it was damaged or missing.
+Result<bool> mend_object(Round& round, Uploader& uploader, const FileRef& file) {
+  GroupObjects& objects = round.objects;
+  const bool was_stored =
+      uploader.has_stored(file) || (!file.is_late() && file.to <= round.out.status.stored_through);
+  if (!was_stored || round.is_absent(file) || objects.manifest().awaits_reading(file.name) ||
+      !objects.manifest().kept.covers_span_of(file)) {
+    return false;
+  }
+  const std::optional<std::string> key = TRY(objects.find(file, Witness::another_node));
+  if (key && TRY(check_object(round, *key, file))) return false;
+  // O1. An index may still be waiting for its turn, or for the indexes beneath it.
+  if (!key && file.level > 0 && !uploader.has_stored(file)) return false;
+  TRY(uploader.upload(round, file));
+  TRY(uploader.commit(round));
+  return true;
+}
+
+}  // namespace
+
+Result<> Auditor::run(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files) {
   const std::vector<FileRef>& suspects = round.in.suspects;
   std::erase_if(findings_, [&](const auto& each) {
     return std::ranges::count(suspects, each.first, &FileRef::name) == 0;
@@ -13,7 +35,11 @@ Result<> Auditor::run(Round& round, const std::shared_ptr<TierFiles>& files) {
   if (is_due) {
     due_ = round.in.now + round.in.timing.audit_every();
     ++turn_;
-    for (const FileRef& file : next_files(round, files)) TRY(check(round, file));
+    for (const FileRef& file : next_files(round, files)) {
+      TRY(check(round, file));
+      // Objects are seldom lost alone, so the next round looks at the next.
+      if (TRY(mend_object(round, uploader, file))) due_ = round.in.now;
+    }
   }
   for (std::size_t nth = 0; nth < suspects.size(); ++nth) {
     const FileRef& file = suspects[nth];
@@ -37,7 +63,7 @@ std::vector<FileRef> Auditor::next_files(const Round& round,
   bool has_block = false;
   storage::Tree tree(folder, round.in.base);
   std::ignore = tree.list([&](const FileRef& file) {
-    if (has_block || file.to <= after || file.from >= round.in.evict_through) return false;
+    if (has_block || file.to <= after) return false;
     has_block = file.level == 0;
     checked_through_ = file.to;
     if (has_block || file.from >= after) found.push_back(file);

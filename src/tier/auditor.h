@@ -1,15 +1,16 @@
-// Looks for damage among the objects whose files a replica has evicted.
+// Looks for damage among the objects of a replica's files.
 #pragma once
 
 #include "tier/round.h"
 #include "tier/tier_files.h"
+#include "tier/uploader.h"
 
 namespace freezeframe::tier {
 
 class Auditor {
  public:
-  // Blocks. It checks a suspect, and now and then the next evicted file.
-  Result<> run(Round& round, const std::shared_ptr<TierFiles>& files);
+  // Blocks. It checks a suspect, and now and then the next file.
+  Result<> run(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files);
 
  private:
   std::vector<FileRef> next_files(const Round& round, const std::shared_ptr<TierFiles>& files);

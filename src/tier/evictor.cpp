@@ -80,15 +80,9 @@ class Evictor::Walk {
     }
     budget_.spend_a_request();
     if (const std::optional<std::string> key = TRY(objects.find(file, Witness::another_host))) {
-      // The receipt may be days old.
-      budget_.spend(file.size);
-      const Result<Bytes> read = objects.read(*key, file);
       // Another replica may have mended the object meanwhile, and then it needs a new receipt.
-      if (read) return TRY(objects.find(file, Witness::another_host)) == key && remove(file);
-      if (read.error().code != ErrorCode::damaged) return fail(read.error());
-      round_.note_trouble(read.error().message + ", and is being uploaded again");
-      // A missing object is made afresh, and its old receipt must not vouch for that.
-      TRY(objects.store->remove(receipt_of(objects.home.key_of(file), Witness::another_host)));
+      if (TRY(check_object(round_, *key, file)))
+        return TRY(objects.find(file, Witness::another_host)) == key && remove(file);
     }
     TRY(uploader_.upload(round_, file));
     return false;

@@ -12,6 +12,17 @@ constexpr std::size_t uploads_max = 256;
 
 }  // namespace
 
+Result<bool> check_object(Round& round, const std::string& key, const FileRef& file) {
+  GroupObjects& objects = round.objects;
+  const Result<Bytes> read = objects.read(key, file);
+  if (read) return true;
+  if (read.error().code != ErrorCode::damaged) return fail(read.error());
+  round.note_trouble(read.error().message + ", and is being uploaded again");
+  // A missing object is made afresh, and its old receipt must not vouch for that.
+  TRY(objects.store->remove(receipt_of(objects.home.key_of(file), Witness::another_host)));
+  return false;
+}
+
 // Oldest first, and children before their index. So an index's receipt vouches for every file
 // beneath it that its uploader keeps, and a replica that starts need look only at its roots.
 class Uploader::Walk {

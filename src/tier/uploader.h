@@ -10,6 +10,10 @@
 
 namespace freezeframe::tier {
 
+// Blocks. Reads an object again, since its receipt may be days old, and returns whether it is
+// sound. If not, the caller uploads the file again.
+Result<bool> check_object(Round& round, const std::string& key, const FileRef& file);
+
 // Every call blocks.
 class Uploader {
  public:

@@ -41,7 +41,7 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
       [&] { return claim(round); },
       [&] { return uploader_.run(round); },
       [&] { return snapshots_.run(round, uploader_); },
-      [&] { return auditor_.run(round, files_); },
+      [&] { return auditor_.run(round, uploader_, files_); },
       [&] { return evictor_.run(round, uploader_); },
       [&]() -> Result<> {
         if (inputs.replicas.empty() || inputs.replicas.front() != inputs.node) return {};

@@ -123,6 +123,21 @@ def test_an_object_damaged_after_its_receipt_is_mended_before_eviction(site: Sit
     assert answers(cluster, written) == before
 
 
+def test_a_tier_that_is_only_a_backup_is_mended_too(site: Site) -> None:
+    store = site.folder()
+    cluster = site.tiered(store, local="forever")
+    fill(cluster)
+    eventually(lambda: sum(map(has_receipt, store.files()[:2])) == 2)
+    sound = {path: path.read_bytes() for path in store.files()[:2]}
+    first, second = sound
+    flip_a_byte(first)
+    second.unlink()
+    second.with_suffix(".read").unlink()
+    eventually(lambda: all(has_receipt(path) and path.read_bytes() == content
+                           for path, content in sound.items()))
+    eventually(lambda: not troubles(cluster))
+
+
 def test_damage_to_the_only_copy_is_named_and_nothing_is_written_off(site: Site) -> None:
     store = site.folder()
     cluster = site.tiered(store, local="forever")
