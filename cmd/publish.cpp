@@ -111,6 +111,10 @@ Action define(CLI::App& app) {
   // The frames have a format of their own, and a stall is waited out.
   app.remove_option(app.get_option("--format"));
   app.remove_option(app.get_option("--wait"));
+  // A frame is laid out by the catalogue's channels, in their units. These would change the records
+  // beneath it.
+  app.remove_option(app.get_option("--counts"));
+  app.remove_option(app.get_option("--derive"));
   app.get_option("--json")->description("Print the report as JSON");
   devices::Publication& publication = publish->publication;
   app.add_option("--c37118", publish->address, "Where to serve, over TCP")

@@ -124,6 +124,17 @@ def replayed(cluster: Cluster, *args: object, name: str = "bay") -> tuple[Descri
         return client.pmus[0], [parts[0] for parts in client.parts()]
 
 
+def test_a_scaled_channel_is_sent_in_its_unit_and_in_no_other_way(trio: Cluster) -> None:
+    trio("sensors", "feeder", "--add", "ia:int32*0.001,oil:int16*0.1-40,tap:int16")
+    line = json.dumps({"sensor": "feeder", "values": {"ia": 350.5, "oil": 21.5, "tap": -3}})
+    stamp = trio.json("write", input=line)["stamp"]
+    with publishing(trio, "--rate", RATE, "--from", stamp) as address:
+        with contextlib.closing(Estimator(address)) as client:
+            assert next(client.parts())[0].analogs == [350.5, 21.5, -3]
+    assert "--counts" in refusal(trio, "--counts")
+    assert "--derive" in refusal(trio, "--derive", "ka = ia / 1000")
+
+
 def test_an_idcode_never_passes_to_another_station(trio: Cluster) -> None:
     trio("sensors", "untagged", "--add", "n")
     for name, code in ("alder", 1), ("birch", 1), ("cedar", 2):
