@@ -22,6 +22,7 @@ unsigned status_of(ErrorCode code) {
       return 404;
     case ErrorCode::unstable:
     case ErrorCode::mismatch:
+    case ErrorCode::unsafe:
       return 409;
     case ErrorCode::expired:
     case ErrorCode::lost:

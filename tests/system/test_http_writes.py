@@ -8,7 +8,7 @@ from typing import Any
 
 from harness import PATIENCE_S, Cluster
 from served import PORT, Site
-from usage import MakeCluster, picture, record
+from usage import MakeCluster, import_text, picture, record
 
 LINE = json.dumps(record("a")) + "\n"
 
@@ -52,6 +52,12 @@ def test_what_a_page_could_send_and_other_mistakes_write_nothing(trio: Cluster) 
     assert post(connect(site), LINE, headers={"Content-Length": str(1 << 30)})[0] == 400
     assert site.request("/v1/write")[0] == 405
     assert picture(trio, "now") == []
+
+
+def test_a_write_to_a_finished_archive_is_no_fault_of_the_server(trio: Cluster) -> None:
+    import_text(trio, "a.csv", "time,v\n2024-01-01T00:00:00Z,1\n", "--dataset", "old")
+    status, answers = post(connect(Site(trio)), LINE, "/v1/write?dataset=old")
+    assert (status, answers[0]["error"]) == (409, "unsafe")
 
 
 def test_client_and_server_both_need_a_writers_credential(make_cluster: MakeCluster) -> None:
