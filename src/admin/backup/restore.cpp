@@ -191,7 +191,10 @@ class Restore {
   // Spares stay spare while other nodes are as far apart, and live groups choose first.
   Result<> choose_rosters(const Catalog& present) {
     const std::set<NodeId> running = admin_.running(directory::nodes_of(present));
-    for (const NodeId node : running) TRY(calls_.status(node, directory_group));  // Its release.
+    GroupStatus releases;
+    for (const NodeId node : running) releases[node] = TRY(calls_.status(node, directory_group));
+    // An earlier release cannot start from a log that has sheets.
+    TRY(check_upgraded_to({0, 7}, {{directory_group, releases}}));
     if (running.size() < directory::roster_size) {
       return fail(ErrorCode::unavailable, "a restore needs three running nodes");
     }
