@@ -54,6 +54,7 @@ Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes) {
       const Group::Replacement move = TRY(directory::plan_drain(catalog, group, status, facts));
       std::ranges::replace(group.roster, move.leaving, move.joining);
       status[move.joining] = ReplicaStatus(*best_informed(status));
+      status[move.joining].tier.reset();
     }
   }
   return {};

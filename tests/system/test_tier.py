@@ -6,7 +6,7 @@ from pathlib import Path
 import disks
 import pytest
 from harness import Cluster, eventually
-from nodes import dead, settle, start_nodes
+from nodes import dead, kill_nodes, settle, start_nodes
 from object_stores import KEY, SECRET, Folder, MakeStore, Minio, Seaweed
 from tiers import Site, answers, await_eviction, fill, local_blocks, metric, site, troubles
 from usage import EXPIRED, digest, digests, now, picture, save
@@ -217,6 +217,22 @@ def test_a_newcomer_copies_nothing_that_is_in_the_tier_even_while_that_is_down(s
         path.name[-16:] for path in store.files()[:2]}
     for replica in range(3):
         assert eventually(lambda: answers(cluster, written, "--replica", replica)) == before
+
+
+def test_a_drain_waits_for_a_newcomer_that_cannot_reach_the_tier(site: Site) -> None:
+    store = site.own(Minio(site.path / "store"))
+    cluster = site.tiered(store, spares=2)
+    written = fill(cluster)
+    before = answers(cluster, written)
+    await_eviction(cluster, 0, 1, 2)
+    kill_nodes(cluster, 3, 4)
+    start_nodes(cluster, 3, 4, env={"AWS_SECRET_ACCESS_KEY": "a-wrong-secret"})
+    eventually(lambda: cluster("drain", 0))
+    eventually(lambda: "has not reached the tier" in cluster("drain", 1, expect=UNSAFE).stderr)
+    kill_nodes(cluster, 3, 4)
+    start_nodes(cluster, 3, 4)
+    eventually(lambda: cluster("drain", 1))
+    assert answers(cluster, written) == before
 
 
 def test_a_backup_has_what_is_only_in_the_tier(site: Site) -> None:
