@@ -77,6 +77,11 @@ bool is_in_span(SensorTime time) {
   return time.time_since_epoch() < time_max && time.time_since_epoch() > -time_max;
 }
 
+bool tells_the_time(const Offer& offer) {
+  return (offer.flags &
+          (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) == 0;
+}
+
 }  // namespace
 
 Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
@@ -233,7 +238,8 @@ void Core::offer(std::span<const Offer> offers) {
     take(some);
     rest = rest.subspan(some.size());
   }
-  hear(offers.back());
+  const auto witness = std::find_if(offers.rbegin(), offers.rend(), tells_the_time);
+  if (witness != offers.rend()) hear(*witness);
 }
 
 // Even a few hundred sensors miss the cache, since the thread has slept or changed cores.
@@ -275,7 +281,7 @@ const Core::Place* Core::place_of(SensorId sensor) const {
   return known ? &places_[raw(sensor)] : nullptr;
 }
 
-// The last record of each span bears witness to the time. A script's are mostly timed by its own
+// The last timed record of a span bears witness to the time. A script's are mostly timed by its own
 // wall clock, so they neither confirm that nor bring it back once the nodes have outvoted it.
 void Core::hear(const Offer& offer) {
   if (context_.policy.times_by_own_clock &&
@@ -284,9 +290,7 @@ void Core::hear(const Offer& offer) {
     return;
   const Place* place = place_of(offer.key.sensor);
   if (place != nullptr && place->writer->sensors().hot(place->index).trusted &&
-      is_in_span(offer.time) &&
-      (offer.flags & (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) ==
-          0) {
+      is_in_span(offer.time) && tells_the_time(offer)) {
     clock_.hear_sensor(offer.key.sensor, Instant{offer.time.time_since_epoch()} + offer.waited,
                        context_.now.steady);
   }

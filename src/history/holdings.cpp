@@ -251,7 +251,7 @@ std::size_t Holdings::scale() const {
 
 // A step of the edge or the sensor tails touches every sensor's row, so it waits for some batches.
 std::size_t Holdings::stride(bool awaited) const {
-  return settled == end_of_time ? 0 : shape.checkpoint_bytes / 8 * (awaited ? 3 : 2) * scale();
+  return settled == end_of_time ? 0 : shape.checkpoint_bytes / 4 * (awaited ? 3 : 2) * scale();
 }
 
 bool Holdings::edge_is_due(bool awaited) const {
