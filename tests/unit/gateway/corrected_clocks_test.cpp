@@ -45,6 +45,27 @@ TEST_F(CorrectedClocks, NudgesAreFollowedWhileTheNodesArePaused) {
   expect_all_saved();
 }
 
+TEST(MixedBursts, ANudgeIsFollowedThoughEachEndsInAnUntimedRecord) {
+  Rig rig{{.lateness = 800ms}};
+  const SensorId timed = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  const SensorId untimed = rig.add_sensor(0, {});
+  Station& gateway = rig.add_gateway({timed, untimed});
+  std::uint64_t sent = 0;
+  const auto report = [&](std::uint64_t) {
+    const SensorTime time{(rig.now() + gateway.seat.clock_error).time_since_epoch()};
+    const std::array<std::uint8_t, sizeof(double)> values{};
+    ++sent;
+    const std::array burst{Offer{{timed, 1, sent}, time, 0, values, {}, 2 * sent},
+                           Offer{{untimed, 1, sent}, {}, flag::untimed, values, {}, 2 * sent + 1}};
+    gateway.core().offer(burst, gateway.seat.now());
+  };
+  rig.run_rounds(2500, report);
+  rig.pause_group(0, true);
+  gateway.seat.clock_error = 30ms;
+  rig.run_rounds(600, report);
+  EXPECT_EQ(gateway.core().wall_clock_error(), 0ms);
+}
+
 TEST_F(CorrectedClocks, NudgesTooSmallToFollowAddUp) {
   report(600);
   rig.pause_group(0, true);
