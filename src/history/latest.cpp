@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/columns.h"
+#include "base/flattened.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -44,7 +45,7 @@ constexpr std::size_t prefetch_ahead = 16;
 // `for_each(consider)` calls `consider(sensor, stamp, get)` for each candidate. `get()` gives the
 // record, if any, which is stamped no later than `stamp`, and is called only if that might win.
 template <class ForEach>
-[[gnu::flatten]] void Latest::offer_each(const Selection& selection, ForEach for_each) {
+FLATTENED void Latest::offer_each(const Selection& selection, ForEach for_each) {
   Records unplaced;
   const Layout* last_layout = nullptr;
   std::uint32_t layout = 0;
@@ -99,7 +100,7 @@ void Latest::offer(const BatchView& batch, Instant through, const Selection& sel
 }
 
 // New sensors, or new layouts, move the other rows, so the table is built again.
-void Latest::admit(const Records& records) {
+[[gnu::noinline]] void Latest::admit(const Records& records) {
   rows_.append(records, 0, records.size());
   std::vector<std::uint32_t> order(rows_.size());
   std::iota(order.begin(), order.end(), 0);

@@ -1,5 +1,6 @@
 #include "history/sensor_tails.h"
 
+#include "base/flattened.h"
 #include "history/latest.h"
 #include "wire/amendment_keys.h"
 #include "wire/key_runs.h"
@@ -110,8 +111,7 @@ void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Streak& strea
                              &SensorTails::Keys::sensor);
 }
 
-[[gnu::flatten]] void add_sheet(SensorTails& tails, const Sheet& sheet, bool live,
-                                Instant horizon) {
+FLATTENED void add_sheet(SensorTails& tails, const Sheet& sheet, bool live, Instant horizon) {
   std::vector<SensorTails::Keys>& all = tails.keys;
   for (std::size_t i = 0, place = SIZE_MAX; i < sheet.size(); ++i) {
     // A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
