@@ -102,3 +102,30 @@ Batches hold [streaks](streaks.md) and not grids. [The gateway](the-gateways-sha
 - **"Up to 800 batches" was wrong.** That counted writes to files, about two for a batch, in a run of two groups that still had all 200 chains a second. A stream cut 244 to 363 batches a second, so fewer batches gained far less than planned.
 - **The roofline assumed idle cores and warm caches.** The same loop takes 1.7 times as long when all 32 cores are busy, and about twice that again among many processes, whose every turn starts with cold memory.
 - **Each of three replicas rewrites the same records.** One could rewrite, and the others fetch its block and check the digest. That has not been tried.
+
+## Where it stands
+
+On a quiet machine, in turn, three runs each. The first run of the old build was disturbed by its host, failed both loads, and is left out.
+
+| | Before (bc05b3a2) | After (84e70aaf) |
+|---|---|---|
+| `real-fleet`, 20 groups: ns a record | 2,522, 2,465 | 1,346, 1,345, 1,308 |
+| Its p99, ms | 5.4, 5.4 | 4.5, 4.7, 4.5 |
+| `tidewater`, 300 nodes, no rewriting: ns a record | 667, 636 | 720, 695, 697 |
+| Its median and p99, ms | 5.1, 4.8; 9.6, 7.9 | 8.7, 7.8, 8.2; 60, 17, 20 |
+
+**Lock step lost.** Its shortcuts skipped whole batches, and the one path does a step for each streak. At 88% of the cores, that little more shows in the tail.
+One short run each of `tidewater` with 65 groups on 22 cores, beside other work, to find the cause:
+
+| | ns a record | Median | p99 |
+|---|---|---|---|
+| Before, twice | 511, 505 | 3.2, 3.0 | 6.1, 6.6 |
+| After | 550 | 4.6 | 9.0 |
+| Checkpoints and last keys move half as often, as they used to | 539 | 4.1 | 7.2 |
+| No longer period between pictures | 537 | 4.6 | 7.9 |
+| Both | 526 | 4.1 | 6.3 |
+| Sources do not gather | 555 | 4.4 | 7.7 |
+
+The first was taken, and has not been measured at 300 nodes. The second wants a measurement on `real-fleet` first. Even with both, the gateway's seal comes 0.6 ms later than before, which is not traced.
+
+Of `real-fleet`'s 1,210 ns at 60 groups, gateways take 335 and readers 42. Nodes take 833, of which a profile gives about a third to rewriting. The kernel is a third of the whole.
