@@ -18,6 +18,8 @@ constexpr int rounds_max = 300;
 // A group that has just restarted looks stuck for a moment, and must not be forced.
 constexpr Duration settle_time = 1s;
 
+constexpr Duration roster_patience = 20s;
+
 constexpr const char* risk =
     "Going on without the missing replicas trusts the disks that are here to be up to date.\n"
     "If one of them was restored from a backup, is empty, or had fallen behind when the others\n"
@@ -39,6 +41,7 @@ struct Waits {
   std::map<GroupId, Nodes> helped;  // With the replicas that answer, and any stand-ins.
   std::map<GroupId, StandIns> stand_ins;
   std::vector<Holdup> all;
+  std::vector<GroupId> groups;  // All that wait.
 };
 
 Result<Waits> find_waits(Admin& admin) {
@@ -47,6 +50,7 @@ Result<Waits> find_waits(Admin& admin) {
   for (const auto& [id, group] : survey.catalog->groups) {
     const GroupStatus& status = survey.status.at(id);
     if (!lacks_majority(group, status) && !waits_on_a_split(group, status)) continue;
+    waits.groups.push_back(id);
     if (std::optional<Holdup> holdup = holdup_of(survey, group)) waits.all.push_back(*holdup);
     if (!trusting_disks_would_help(group, status) && !waits.stand_ins.contains(id)) continue;
     for (const auto& [node, replica] : status) waits.helped[id].push_back(node);
@@ -111,6 +115,19 @@ Result<> trust_and_note(Admin& admin, const Waits& waits) {
   return trusted;
 }
 
+// A group with stand-ins still seems to wait until the catalogue has its new roster.
+Result<Waits> find_waits_after(Admin& admin, const Waits& recovered) {
+  const auto deadline = std::chrono::steady_clock::now() + roster_patience;
+  const auto was_recovered = [&](GroupId id) { return recovered.stand_ins.contains(id); };
+  for (;; std::this_thread::sleep_for(ask_every)) {
+    std::ignore = admin.catalog(Admin::default_patience);
+    Waits waits = TRY(find_waits(admin));
+    if (std::ranges::none_of(waits.groups, was_recovered) ||
+        std::chrono::steady_clock::now() > deadline)
+      return waits;
+  }
+}
+
 Result<std::string> keep_lost_ids(Admin& admin) {
   const std::map<std::string, std::size_t> counts = TRY(keep_ids_of_lost_sensors(admin));
   std::string text;
@@ -142,8 +159,7 @@ Result<> run(const Options& options) {
       recovered.push_back(id == directory_group ? Json("directory") : Json(id));
       text += fmt::format("Recovered {} on {}.\n", describe_group(id), describe_nodes(nodes));
     }
-    std::ignore = admin->catalog(Admin::default_patience);
-    waits = TRY(find_waits(*admin));
+    waits = TRY(find_waits_after(*admin, waits));
   }
   if (options.trust_disks && !admin->stale()) text += TRY(keep_lost_ids(*admin));
   if (text.empty() && waits.all.empty()) text = "No group is waiting, so nothing was done.\n";

@@ -18,6 +18,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A backup took the files of another life for its own](backup-of-another-life.md)
 - [A bundle's count could be any number](a-bundles-count-could-be-any-number.md)
 - [A burst of late records held the seal](a-burst-of-late-records-held-the-seal.md)
+- [A burst that ended in an untimed record told no time](a-burst-that-ended-untimed-told-no-time.md)
 - [A busy gateway gave up its priority, and starved](a-busy-gateway-starves.md)
 - [A busy writer got no acks while it could not hear one member](a-busy-writer-never-heard-a-member.md)
 - [A capture amended a twin](a-capture-amended-a-twin.md)
@@ -43,6 +44,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
 - [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
 - [A directory that had lost changes undid a hold, or never found a group again](a-lost-change-was-overwritten.md)
+- [A drain left no replica that could read the tier](a-drain-left-no-replica-that-could-read-the-tier.md)
 - [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
 - [A false gap after a move](a-false-gap-after-a-move.md)
 - [A false time near the limit still took the true frame's key](a-near-false-time-took-a-true-key.md)
@@ -190,6 +192,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A step of the machine's clock made every record late](a-step-of-the-machines-clock-made-every-record-late.md)
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
 - [A stranded spool could not be read](a-stranded-spool-could-not-be-read.md)
+- [A tier that was only a backup was never checked](a-tier-that-was-only-a-backup-was-never-checked.md)
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
 - [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
 - [A tracked device's clock stepped back, and nothing noticed](a-devices-clock-stepped-back.md)
@@ -281,6 +284,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [One slow clock blamed a sound writer](one-slow-clock-blamed-a-writer.md)
 - [One URL and `serve`](one-url-and-serve.md)
 - [One wrong clock postponed a rename](wrong-clock-postponed-a-rename.md)
+- [`publish` read counts as floats](publish-read-counts-as-floats.md)
 - [Python and new sensors](python-and-new-sensors.md)
 - [Python could not append many records of one wide sensor](a-wide-sensor-in-python.md)
 - [Python hung after a fork](python-after-a-fork.md)
