@@ -71,7 +71,11 @@ Holdup without_majority(const Group& group, const GroupStatus& status) {
                                can_trust ? ", or run `freezeframe recover --trust-disks`" : "",
                                can_trust ? why_untrusted(group, status) : "")};
   }
-  const Nodes spoiled = replicas_where(group, status, std::not_fn(is_intact));
+  // One that has been replaced has lost nothing. It shows that this roster is out of date.
+  const Nodes spoiled = replicas_where(group, status, [](const ReplicaStatus* replica) {
+    return !is_intact(replica) &&
+           (replica == nullptr || replica->role != ReplicaStatus::Role::retired);
+  });
   if (group.state == Group::State::forming || spoiled.size() < majority) {
     const Nodes late = replicas_where(group, status, is_unverified);
     return {.group = group.id,

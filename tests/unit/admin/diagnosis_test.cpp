@@ -77,6 +77,15 @@ TEST_F(Diagnose, AGroupIsJudgedByItsOwnRosterWhileTheDirectoryIsDown) {
   EXPECT_FALSE(held_by());
 }
 
+TEST_F(Diagnose, ReplicasThatWereReplacedHaveLostNoDisk) {
+  survey.has_writer = false;
+  replica(0) = replica(1) = {.role = ReplicaStatus::Role::retired};
+  replica(2) = {.role = ReplicaStatus::Role::recovering};
+  const std::optional<Holdup> held_by = holdup_of(survey, *survey.catalog->find(group));
+  ASSERT_TRUE(held_by);
+  EXPECT_EQ(held_by->kind, Holdup::Kind::replica);
+}
+
 TEST_F(Diagnose, NamesASensorWhoseGatewayIsAwayUntilItIsBack) {
   const auto set_absence = [&](Instant to) {
     for (auto& [node, each] : survey.status[group]) {
