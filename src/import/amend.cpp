@@ -35,6 +35,9 @@ constexpr std::size_t row_overhead = 16;
 // With room for a clock to drift during an outage.
 constexpr Duration far_correction = same_report_corrected_within * 9 / 10;
 
+// A slower sensor counts as this slow, so that no sum of times overflows.
+constexpr Duration period_max = std::chrono::hours(24 * 365);
+
 std::size_t bytes_of(const std::vector<Recording>& recordings) {
   std::size_t bytes = 0;
   for (const Recording& each : recordings) bytes += each.values.size() + each.size() * row_overhead;
@@ -248,22 +251,50 @@ class Amendment {
     return {};
   }
 
+  FileClock clock_of(const Recording& recording, const Sensor& sensor) const {
+    if (!options_.true_times) return {};
+    const Dataset then = dataset().as_of(recording.stamp_of(recording.size() - 1));
+    const double rate = then.find(sensor.id)->timing.rate;
+    const std::chrono::duration<double> period(rate > 0 ? 1 / rate : 0);
+    return {true, std::chrono::round<Duration>(std::min<decltype(period)>(period, period_max))};
+  }
+
+  // Whether a record's own time is nearer to the true time of another report than to its own.
+  Result<bool> is_off_by_a_report(const Recording& recording, const Sensor& sensor) {
+    const Instant last = recording.stamp_of(recording.size() - 1);
+    return TRY(finder_->correction_by(sensor.id, last)) > clock_of(recording, sensor).period / 2;
+  }
+
+  Result<> check_true_times(const Recording& recording, const Sensor& sensor, Instant last) {
+    const RowsByTime by_time(recording);
+    const StoredRows rows =
+        TRY(finder_->find(recording, by_time, sensor.id, clock_of(recording, sensor)));
+    if (rows.found + rows.unseen == recording.size()) return {};
+    if (rows.in_doubt) {
+      return fail(ErrorCode::invalid,
+                  "{}: sensor '{}' has corrected records among its rows, and nothing shows which "
+                  "rows those are, since the sensor has no rate or they were lifted. An amendment "
+                  "cannot be undone: cut the file down to the inside of the gap",
+                  recording.origin, sensor.name);
+    }
+    const Duration correction = TRY(finder_->correction_by(sensor.id, last));
+    if (correction < far_correction && !TRY(is_off_by_a_report(recording, sensor))) return {};
+    if (!TRY(finder_->find(recording, by_time, sensor.id, {})).follow_records) return {};
+    return fail(ErrorCode::invalid,
+                "{}: its rows have the times and values of records of sensor '{}', so it has that "
+                "sensor's clock, which is off by {}, and not true times. Await the gateway's "
+                "backlog, or load an archive",
+                recording.origin, sensor.name, describe_duration(correction));
+  }
+
   // Rows are stamped at their own times. If those are by a clock that is far off, they would lie
   // among other instants' records for ever, and too far from a backlog's to give way to them.
   Result<> check_clock(const Recording& recording, const Sensor& sensor, Instant last) {
+    if (options_.true_times) return check_true_times(recording, sensor, last);
     const Duration correction = TRY(finder_->correction_by(sensor.id, last));
     if (correction < far_correction) return {};
-    const StoredRows rows = TRY(finder_->find(recording, RowsByTime(recording), sensor.id));
+    const StoredRows rows = TRY(finder_->find(recording, RowsByTime(recording), sensor.id, {}));
     if (rows.found + rows.unseen == recording.size()) return {};
-    if (rows.follow_records) {
-      return fail(
-          ErrorCode::invalid,
-          "{}: its rows have the times and values of records of sensor '{}', so it has that "
-          "sensor's clock, which is off by {}, and not true times. Await the gateway's "
-          "backlog, or load an archive",
-          recording.origin, sensor.name, describe_duration(correction));
-    }
-    if (options_.true_times) return {};
     return fail(ErrorCode::invalid,
                 "{}: the clock of sensor '{}' is off by {}, and rows are not corrected. An "
                 "amendment cannot be undone: give --true-times if the file has a right clock's "
@@ -329,9 +360,13 @@ class Amendment {
 
   Result<> mark_stored(Cursor& cursor) {
     const Recording& recording = *cursor.recording;
-    Result<StoredRows> rows = finder_->find(recording, cursor.by_time, cursor.sensor->id);
+    Result<StoredRows> rows = finder_->find(recording, cursor.by_time, cursor.sensor->id,
+                                            clock_of(recording, *cursor.sensor));
     if (!rows) return fail(rows.error().code, "{}: {}", recording.origin, rows.error().message);
     cursor.stored = std::move(rows->left_out);
+    // A wide key would let a row give way to the record that has its time, which is another report.
+    if (options_.true_times && TRY(is_off_by_a_report(recording, *cursor.sensor)))
+      cursor.known.wide = false;
     report_.already_saved += rows->found;
     report_.unseen += rows->unseen;
     if (rows->differing > 0) {

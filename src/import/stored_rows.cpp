@@ -25,6 +25,23 @@ Instant earliest_stamp(const Recording& recording) {
   return earliest;
 }
 
+Duration shift_of(const Records& records, std::size_t row) {
+  return records.stamp[row] - as_instant(records.time[row]);
+}
+
+std::size_t first_row_from(const Recording& recording, Instant from) {
+  std::size_t first = 0;
+  for (std::size_t end = recording.size(); first < end;) {
+    const std::size_t middle = first + (end - first) / 2;
+    if (recording.stamp_of(middle) < from) {
+      first = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return first;
+}
+
 template <class T>
 bool is_expired(const Result<T>& read) {
   return !read && read.error().code == ErrorCode::expired;
@@ -32,23 +49,23 @@ bool is_expired(const Result<T>& read) {
 
 }  // namespace
 
-void StampShifts::add(const Records& records, std::size_t row) {
-  const Duration by = records.stamp[row] - as_instant(records.time[row]);
-  least = std::min(least, by);
-  greatest = std::max(greatest, by);
+void StampShifts::add(Duration shift) {
+  least = std::min(least, shift);
+  greatest = std::max(greatest, shift);
 }
 
 // One pass over a sensor's records, in order of their stamps.
 class StoredRowFinder::Search {
  public:
   Search(StoredRowFinder& finder, const Recording& recording, const RowsByTime& by_time,
-         SensorId sensor)
+         SensorId sensor, FileClock clock)
       : finder_(finder),
         recording_(recording),
         by_time_(by_time),
+        clock_(clock),
         options_(finder.options_),
         corrections_(finder.corrections_[sensor]),
-        shifts_(corrections_),
+        shifts_(clock.is_right ? StampShifts() : corrections_),
         rows_{std::vector<bool>(recording.size())} {
     options_.sensors = {sensor};
     options_.with_late = true;
@@ -57,7 +74,8 @@ class StoredRowFinder::Search {
   // Empty if the records showed a greater correction than the pass had allowed for.
   Result<std::optional<StoredRows>> run() {
     const Duration margin = finder_.dataset_.max_skew;
-    const StampShifts allowed{corrections_.least - margin, corrections_.greatest + margin};
+    const StampShifts allowed{corrections_.least - margin - longest_step(),
+                              corrections_.greatest + margin + longest_step()};
     const Instant last = recording_.stamp_of(recording_.size() - 1);
     Instant to = std::min(last + allowed.greatest, std::max(finder_.stable_, last + margin));
     due_ = to + finder_.longest_delay_;
@@ -78,6 +96,9 @@ class StoredRowFinder::Search {
   }
 
  private:
+  // Between two records with no report missed.
+  Duration longest_step() const { return clock_.period * 3 / 2; }
+
   // Reads whatever is kept of (from, to], and notes the rest.
   Result<> read(Instant from, Instant to) {
     for (const Span& kept : finder_.kept_) {
@@ -117,15 +138,50 @@ class StoredRowFinder::Search {
     finder_.note_corrections(records);
     for (std::size_t row = 0; row < records.size(); ++row) {
       const std::uint32_t flags = records.flags[row];
-      if ((flags & (flag::corrected | flag::lifted)) != 0) shifts_.add(records, row);
       has_passed_ |= records.stamp[row] > due_ && (flags & (flag::lifted | flag::late)) == 0;
-      for (const std::size_t own : by_time_.near(records.time[row], same_report_within)) {
-        if (rows_.left_out[own]) continue;
-        rows_.left_out[own] = true;
-        ++rows_.found;
-        compare(own, records.values_of(row));
-        break;
+      if (clock_.is_right && (flags & flag::corrected) != 0) {
+        match_by_stamp(records, row);
+      } else {
+        match_by_time(records, row);
       }
+    }
+  }
+
+  void match_by_time(const Records& records, std::size_t row) {
+    if ((records.flags[row] & (flag::corrected | flag::lifted)) != 0)
+      shifts_.add(shift_of(records, row));
+    for (const std::size_t own : by_time_.near(records.time[row], same_report_within)) {
+      if (rows_.left_out[own]) continue;
+      rows_.left_out[own] = true;
+      ++rows_.found;
+      compare(own, records.values_of(row));
+      break;
+    }
+  }
+
+  // A record covers half a period to either side, and back to the one before it if no report was
+  // missed between them. So the rows that are left are those in the sensor's gaps.
+  void match_by_stamp(const Records& records, std::size_t row) {
+    // A lift hides a record's correction, which is then much as the one before.
+    if ((records.flags[row] & flag::lifted) == 0) last_correction_ = shift_of(records, row);
+    const Instant stamp = records.stamp[row];
+    const Instant at = std::min(
+        stamp, as_instant(records.time[row]) + last_correction_.value_or(corrections_.least));
+    if (!last_correction_ || clock_.period == Duration()) {
+      const Duration margin = finder_.dataset_.max_skew + clock_.period;
+      rows_.in_doubt |= stamp + margin >= recording_.stamp_of(0) &&
+                        at - margin <= recording_.stamp_of(recording_.size() - 1);
+      return;
+    }
+    const Duration half = clock_.period / 2;
+    shifts_.add(-half);
+    shifts_.add(stamp - at + half);
+    const Instant before = std::exchange(last_covered_, at);
+    const Instant from = before >= at - longest_step() ? std::min(before, at - half) : at - half;
+    for (std::size_t own = first_row_from(recording_, from);
+         own < recording_.size() && recording_.stamp_of(own) < at + half; ++own) {
+      if (!rows_.left_out[own]) ++rows_.found;
+      rows_.left_out[own] = true;
     }
   }
 
@@ -152,6 +208,7 @@ class StoredRowFinder::Search {
   StoredRowFinder& finder_;
   const Recording& recording_;
   const RowsByTime& by_time_;
+  const FileClock clock_;
   ReadOptions options_;
   const StampShifts& corrections_;
   StampShifts shifts_;  // By corrections and by lifts.
@@ -160,6 +217,8 @@ class StoredRowFinder::Search {
       0;  // Rows that have their record's values, and not the last row's.
   Instant reached_ = beginning_of_time;
   std::vector<Span> hidden_;  // Where the sensor may have had records that no read shows.
+  std::optional<Duration> last_correction_;
+  Instant last_covered_ = beginning_of_time;  // The true time of the last corrected record.
   Instant due_;
   bool has_passed_ = false;
 };
@@ -214,7 +273,7 @@ Result<> StoredRowFinder::check_is_kept(Instant first, Instant last) {
 void StoredRowFinder::note_corrections(const Records& records) {
   for (std::size_t row = 0; row < records.size(); ++row) {
     if ((records.flags[row] & flag::corrected) != 0)
-      corrections_[records.sensor[row]].add(records, row);
+      corrections_[records.sensor[row]].add(shift_of(records, row));
   }
 }
 
@@ -234,9 +293,9 @@ Result<Duration> StoredRowFinder::correction_by(SensorId sensor, Instant at) {
 }
 
 Result<StoredRows> StoredRowFinder::find(const Recording& recording, const RowsByTime& by_time,
-                                         SensorId sensor) {
+                                         SensorId sensor, FileClock clock) {
   for (int expiries = 0;;) {
-    auto rows = Search(*this, recording, by_time, sensor).run();
+    auto rows = Search(*this, recording, by_time, sensor, clock).run();
     if (is_expired(rows) && ++expiries <= expiries_max) {
       TRY(find_kept_spans());
       TRY(check_is_kept(recording.stamp_of(0), recording.stamp_of(recording.size() - 1)));

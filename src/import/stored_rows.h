@@ -16,6 +16,15 @@ struct StoredRows {
   std::uint64_t unseen = 0;     // The rest, which may have a record that has expired.
   // The rows change just where the records of their times do, so one clock timed both.
   bool follow_records = false;
+  // With a right clock: a corrected record lies among the rows, and nothing shows which it covers.
+  bool in_doubt = false;
+};
+
+// Whose clock gave a file its times. The sensor's own gives a row the time of its record. A right
+// one shares no time with a corrected record, so each of those covers the rows around its stamp.
+struct FileClock {
+  bool is_right = false;
+  Duration period{};  // Of the sensor's reports. Zero if it has no rate.
 };
 
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.
@@ -23,7 +32,7 @@ struct StampShifts {
   Duration least{};
   Duration greatest{};
 
-  void add(const Records& records, std::size_t row);
+  void add(Duration shift);
 };
 
 // Its calls block, and fail as a read does.
@@ -44,7 +53,7 @@ class StoredRowFinder {
 
   // The recording is sorted, and has the sensor's channels.
   Result<StoredRows> find(const formats::Recording& recording, const RowsByTime& by_time,
-                          SensorId sensor);
+                          SensorId sensor, FileClock clock);
 
  private:
   class Search;

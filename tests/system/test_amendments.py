@@ -116,14 +116,44 @@ def test_true_times_is_refused_for_a_file_that_shows_the_sensors_own_clock(trio:
         gateway.stop()
     last = final_records(trio)[-1]
 
-    def table(first: int) -> str:
+    def table(clock: str, first: int) -> str:
         return "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(
-            f"{nanos(last['time']) + n * SECOND // RATE},{first + n},0,50,0\n"
+            f"{nanos(last[clock]) + n * SECOND // RATE},{first + n},0,50,0\n"
             for n in range(-4, 6))
 
-    own_clock = table(magnitude(last))
+    own_clock = table("time", magnitude(last))
     assert "not true times" in amend_north(trio, own_clock, "--true-times", expect=1)
-    assert "Added 5 rows" in amend_north(trio, table(magnitude(last) + 1000), "--true-times")
+    right_clock = table("stamp", magnitude(last) + 1000)
+    assert "Added 5 rows" in amend_north(trio, right_clock, "--true-times")
+
+
+@pytest.mark.parametrize("behind", [-RATE // 4, RATE // 4, 2 * RATE])
+def test_rows_with_true_times_fill_just_the_gaps(trio: Cluster, behind: int) -> None:
+    period = SECOND // RATE
+
+    def report(number: int, _: int) -> bytes:
+        return data(number - behind, (0, 2)) if number % 40 < 30 else b""
+
+    with Scripted(report) as device:
+        gateway = Gateway(trio, f'correction_max = "5s"\n'
+                                f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
+        eventually(lambda: records_stored(trio) > 2 * RATE)
+        gateway.stop()
+    trio("at", now(), "--wait", "60s")
+    records = final_records(trio, "--with-late")
+    stamps = sorted(nanos(row["stamp"]) for row in records if "corrected" in row["flags"])
+    uncorrected = {nanos(row["time"]) for row in records if "corrected" not in row["flags"]}
+    times = range(stamps[0] // period * period + period, stamps[-1], period)
+    missed = [t for before, after in zip(stamps, stamps[1:]) if after - before > period * 3 // 2
+              for t in times
+              if before + period // 2 <= t < after - period // 2 and t not in uncorrected]
+    assert missed
+
+    table = "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(f"{t},1,0,50,0\n" for t in times)
+    assert f"Added {len(missed)} rows" in amend_north(trio, table, "--true-times")
+    shown = final_records(trio, "--with-late")
+    assert [nanos(row["stamp"]) for row in shown if magnitude(row) == 1] == missed
+    assert "Added 0 rows" in amend_north(trio, table, "--true-times")
 
 
 def test_a_clock_that_is_far_behind_does_not_make_an_amendment_wait(trio: Cluster) -> None:
