@@ -12,14 +12,19 @@ struct Options {
   std::string dataset;
   std::string listen = "127.0.0.1";
   std::uint16_t port = default_port;
+  bool allow_writes = false;
 };
 
 Result<> run(const Options& options) {
   const Result<Address> address = parse_address(options.listen, options.port);
   if (!address) return fail(ErrorCode::usage, "--listen: {}", address.error().message);
   std::unique_ptr<Admin> admin = TRY(Admin::connect(options.cluster, Role::reader));
+  if (options.allow_writes && admin->cluster().uses_tls())
+    return fail(ErrorCode::usage,
+                "with TLS, credentials say who may write: leave out --allow-writes");
   web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
   web::Site site(std::move(admin), options.dataset);
+  site.allows_writes = options.allow_writes;
   if (const Result<std::string> url = server.url()) {
     fmt::print(stderr, "The console is at {}\n", *url);
   } else {
@@ -38,6 +43,8 @@ Action define(CLI::App& app) {
   app.add_option("--port", options->port, "The port, if --listen names none")
       ->type_name("PORT")
       ->capture_default_str();
+  app.add_flag("--allow-writes", options->allow_writes,
+               "Without TLS, let any program that reaches this server write");
   return [options] { return run(*options); };
 }
 

@@ -276,9 +276,11 @@ void Connection::on_request(beast::error_code error) {
   set_idle(false);
   if (tls_) client_ = SSL_get0_peer_certificate(tls_->native_handle());
   Result<Request> request = malformed ? fail_to_parse(error) : request_in(parser_->get());
-  if (request && tls_)
+  if (request && tls_) {
+    request->has_credential = true;
     request->may_write =
         request->posts && identity_in(*client_).value_or(Identity()).role >= Role::writer;
+  }
   try {
     std::thread(answer, shared_from_this(), std::move(request)).detach();
   } catch (const std::system_error&) {

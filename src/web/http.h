@@ -17,7 +17,8 @@ struct Request {
   std::multimap<std::string, std::string> query;  // Decoded.
   bool posts = false;
   bool may_be_from_a_page = false;  // A browser may have sent it, at any site's bidding.
-  bool may_write = true;            // By its credential.
+  bool has_credential = false;
+  bool may_write = false;  // By that.
 };
 
 // The one page that takes a POST.

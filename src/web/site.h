@@ -29,6 +29,11 @@ class Site {
   // Any read may hold a picture of its sensors, and a subscription at this rate holds several.
   Result<Allowance::Share> room_for(Reader& reader, const ReadOptions& options, double rate = 0);
 
+  // Lets a client with no credential write, as a cluster without TLS needs for `POST /v1/write`.
+  // Off, since such a server may have been opened to others, or put behind a proxy, for reading.
+  // Turn it on where all who reach it may write. See journal/bugs/serve-took-writes-from-anyone.md.
+  bool allows_writes = false;
+
   struct Counts {
     std::atomic<std::uint64_t> requests = 0;
     std::atomic<std::uint64_t> failures = 0;

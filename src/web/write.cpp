@@ -52,7 +52,10 @@ Result<> serve_write(const Request& request, Call& call) {
         ErrorCode::denied,
         "no web page may write: send it from a program, with no Origin, as application/x-ndjson");
   }
-  if (!request.may_write) return fail(ErrorCode::denied, "this needs a writer's credential");
+  if (request.has_credential ? !request.may_write : !call.site.allows_writes) {
+    return fail(ErrorCode::denied, "this needs a writer's credential{}",
+                request.has_credential ? "" : ", or without TLS, `serve --allow-writes`");
+  }
   const GatewayOptions options = TRY(take_options(call));
   std::atomic<std::size_t>& in_progress = call.site.counts.writes_in_progress;
   const absl::Cleanup leave = [&] { --in_progress; };

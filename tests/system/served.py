@@ -13,10 +13,11 @@ MARKUP = "<img src=x onerror=alert(1)>"
 
 
 class Site:
-    def __init__(self, cluster: Cluster, **options: Any) -> None:
+    def __init__(self, cluster: Cluster, *args: str, **options: Any) -> None:
         self.cluster = cluster
         self.url = f"http://{cluster.host}:{PORT}/"
-        self.process = cluster.spawn("serve", "--listen", f"{cluster.host}:{PORT}", **options)
+        self.process = cluster.spawn("serve", "--listen", f"{cluster.host}:{PORT}", *args,
+                                     **options)
         assert self.process.stderr
         self.greeting = self.process.stderr.readline()
         assert f"{cluster.host}:{PORT}" in self.greeting, self.greeting

@@ -25,7 +25,7 @@ def connect(site: Site) -> http.client.HTTPConnection:
 
 
 def test_each_line_gets_its_verdict(trio: Cluster) -> None:
-    site = Site(trio)
+    site = Site(trio, "--allow-writes")
     connection = connect(site)
     lines = [LINE, "nonsense\n", json.dumps(record("a", time="2020-01-01T00:00:00Z"))]
     for body in ("".join(lines), map(str.encode, lines)):  # The second goes in chunks.
@@ -40,8 +40,14 @@ def test_each_line_gets_its_verdict(trio: Cluster) -> None:
     assert [each["values"]["v"] for each in picture(trio, "now")] == [1, 39_999]
 
 
+def test_without_tls_it_only_reads_unless_told_otherwise(trio: Cluster) -> None:
+    status, [answer] = post(connect(Site(trio)), LINE)
+    assert status == 403 and "--allow-writes" in answer["message"]
+    assert picture(trio, "now") == []
+
+
 def test_what_a_page_could_send_and_other_mistakes_write_nothing(trio: Cluster) -> None:
-    site = Site(trio)
+    site = Site(trio, "--allow-writes")
     for headers in ({"Origin": "http://elsewhere.example"}, {"Origin": "null"},
                     {"Sec-Fetch-Site": "same-origin"}, {"Content-Type": "Text/plain"},
                     {"Content-Type": "multipart/form-data"}, {"Host": "rebound.example"}):
@@ -56,7 +62,7 @@ def test_what_a_page_could_send_and_other_mistakes_write_nothing(trio: Cluster) 
 
 def test_a_write_to_a_finished_archive_is_no_fault_of_the_server(trio: Cluster) -> None:
     import_text(trio, "a.csv", "time,v\n2024-01-01T00:00:00Z,1\n", "--dataset", "old")
-    status, answers = post(connect(Site(trio)), LINE, "/v1/write?dataset=old")
+    status, answers = post(connect(Site(trio, "--allow-writes")), LINE, "/v1/write?dataset=old")
     assert (status, answers[0]["error"]) == (409, "unsafe")
 
 
