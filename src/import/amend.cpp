@@ -269,8 +269,7 @@ class Amendment {
     const RowsByTime by_time(recording);
     const StoredRows rows =
         TRY(finder_->find(recording, by_time, sensor.id, clock_of(recording, sensor)));
-    if (rows.found + rows.unseen == recording.size()) return {};
-    if (rows.in_doubt) {
+    if (rows.in_doubt && rows.found + rows.unseen < recording.size()) {
       return fail(ErrorCode::invalid,
                   "{}: sensor '{}' has corrected records among its rows, and nothing shows which "
                   "rows those are, since the sensor has no rate or they were lifted. An amendment "

@@ -112,9 +112,10 @@ def test_true_times_is_refused_for_a_file_that_shows_the_sensors_own_clock(trio:
         device.ahead = -2 * RATE
         gateway = Gateway(trio, f'correction_max = "5s"\n'
                                 f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
-        eventually(lambda: records_stored(trio) > RATE)
+        eventually(lambda: records_stored(trio) > 3 * RATE)
         gateway.stop()
-    last = final_records(trio)[-1]
+    last = final_records(trio, "--with-late")[-1]
+    trio("at", now(0.2), "--wait", "60s")
 
     def table(clock: str, first: int) -> str:
         return "time,VA.mag,VA.angle,frequency,rocof\n" + "".join(
