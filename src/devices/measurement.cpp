@@ -2,27 +2,12 @@
 
 #include <algorithm>
 
-#include "formats/c37/config.h"
-
 namespace freezeframe::devices {
 namespace {
 
 constexpr std::size_t delays_max = 100'000;
-constexpr std::int64_t nanos_per_second = 1'000'000'000;
 
 }  // namespace
-
-std::uint64_t report_number(SensorTime time, std::int16_t data_rate) {
-  const std::int64_t nanos = time.time_since_epoch().count();
-  if (data_rate < 0) return (nanos / nanos_per_second - data_rate / 2) / -data_rate;
-  return nanos / nanos_per_second * data_rate +
-         (nanos % nanos_per_second * data_rate + nanos_per_second / 2) / nanos_per_second;
-}
-
-bool is_regular(SensorTime time, std::int16_t data_rate) {
-  const Duration leeway = formats::c37::StreamConfig{.data_rate = data_rate}.period() * 3 / 10;
-  return report_number(time - leeway, data_rate) == report_number(time + leeway, data_rate);
-}
 
 void Measurement::add(SensorTime time, Instant arrival, bool unlocked) {
   if (frames_++ == 0) first_arrival_ = arrival;

@@ -5,14 +5,9 @@
 
 #include "base/host.h"
 #include "gateway/clock/clock_tracker.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::devices {
-
-// The number of the report that is due nearest to `time`, counting from 1970.
-std::uint64_t report_number(SensorTime time, std::int16_t data_rate);
-
-// Whether the time is nowhere near the point at which it would count as another report.
-bool is_regular(SensorTime time, std::int16_t data_rate);
 
 class Measurement {
  public:

@@ -15,6 +15,7 @@
 #include "gateway/spool/entry.h"
 #include "runtime/clock.h"
 #include "runtime/data_folder.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe {
 namespace {
@@ -117,30 +118,6 @@ std::string name_in(const Dataset& target, const Sensor& former) {
   return formats::c37::numbered_name(former.name, number);
 }
 
-struct Heard {
-  Key key;
-  Instant entry_began;
-};
-
-// A spool may have a record more than once. And a device may give one time, and so one key, to
-// several frames: the first of those stands, so it is put last, where a picture shows it.
-Recording in_order_without_repeats(const Recording& all, const std::vector<Heard>& heard) {
-  const auto place = [&](std::uint32_t row) { return std::pair(all.times[row], heard[row].key); };
-  const auto turn = [&](std::uint32_t row) { return std::pair(heard[row].entry_began, row); };
-  const auto content = [&](std::uint32_t row) {
-    return std::pair(place(row), formats::as_text(all.values_of(row)));
-  };
-  std::vector<std::uint32_t> rows(all.size());
-  std::iota(rows.begin(), rows.end(), 0);
-  std::ranges::sort(rows, {},
-                    [&](std::uint32_t row) { return std::pair(content(row), turn(row)); });
-  rows.erase(std::ranges::unique(rows, {}, content).begin(), rows.end());
-  std::ranges::sort(rows, [&](std::uint32_t one, std::uint32_t other) {
-    return std::pair(place(one), turn(other)) < std::pair(place(other), turn(one));
-  });
-  return all.select(rows);
-}
-
 // The files of one life of one dataset.
 class StrandedFiles {
  public:
@@ -179,7 +156,7 @@ class StrandedFiles {
  private:
   struct OfSensor {
     Recording recording;
-    std::vector<Heard> heard;
+    std::vector<SpooledRow> heard;
   };
 
   struct Rows {
@@ -249,6 +226,36 @@ class StrandedFiles {
 };
 
 }  // namespace
+
+Recording in_order_without_repeats(const Recording& all, const std::vector<SpooledRow>& heard) {
+  const auto place = [&](std::uint32_t row) { return std::pair(all.times[row], heard[row].key); };
+  const auto turn = [&](std::uint32_t row) { return std::pair(heard[row].entry_began, row); };
+  const auto content = [&](std::uint32_t row) {
+    const std::uint32_t flags = all.flags[row];
+    return std::tuple(all.times[row], status_of(flags), flags & flag::leap_second,
+                      formats::as_text(all.values_of(row)));
+  };
+  const auto gave_way = [&](std::uint32_t row) {
+    const Key& key = heard[row].key;
+    return is_content_key(key) ||
+           std::ranges::count(spare_keys(key.sensor, all.times[row]), key) > 0;
+  };
+  std::vector<std::uint32_t> by_content(all.size());
+  std::iota(by_content.begin(), by_content.end(), 0);
+  std::ranges::sort(by_content, {}, [&](std::uint32_t row) {
+    return std::tuple(content(row), gave_way(row), heard[row].key, turn(row));
+  });
+  std::vector<std::uint32_t> rows;
+  for (const std::uint32_t row : by_content) {
+    const bool repeats = !rows.empty() && content(rows.back()) == content(row) &&
+                         (gave_way(row) || heard[rows.back()].key == heard[row].key);
+    if (!repeats) rows.push_back(row);
+  }
+  std::ranges::sort(rows, [&](std::uint32_t one, std::uint32_t other) {
+    return std::pair(place(one), turn(other)) < std::pair(place(other), turn(one));
+  });
+  return all.select(rows);
+}
 
 bool is_spool(const fs::path& path) {
   std::error_code error;

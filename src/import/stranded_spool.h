@@ -8,6 +8,17 @@
 
 namespace freezeframe {
 
+struct SpooledRow {
+  Key key;
+  Instant entry_began;
+};
+
+// A spool may have a record more than once, and a frame that gave way has another key the second
+// time. A device may give one time, and so one key, to several frames: the first of those stands,
+// so it is put last, where a picture shows it.
+formats::Recording in_order_without_repeats(const formats::Recording& all,
+                                            const std::vector<SpooledRow>& heard);
+
 // A folder, or a file of records.
 bool is_spool(const std::filesystem::path& path);
 

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "gateway/spool/spool.h"
 #include "stream/opening.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -394,7 +395,12 @@ void LateLane::start_lookup() {
   if (origin == Origin::overheard && !runs.empty()) {
     scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
   }
-  if (!runs.empty() && group_.stream.writer()->config()->has_side_streams() &&
+  // Only the record under a spare key shows whether a content key's frame is there.
+  const auto may_be_under_a_spare = [&](const KeyRun& run) {
+    return context_.setup.options.session_of && is_content_key(run.first);
+  };
+  if (!runs.empty() && std::ranges::none_of(runs, may_be_under_a_spare) &&
+      group_.stream.writer()->config()->has_side_streams() &&
       (origin == Origin::overheard || !any_moved)) {
     lookup_.ask(std::move(runs), scope);
   } else {

@@ -14,17 +14,12 @@ constexpr Duration ask_again_after = 4ms;
 constexpr Duration ask_paced_again_after = 50ms;
 constexpr Duration ask_again_after_max = 400ms;
 
-// Release 0.6.0 had no content keys, and stored such a frame under one of these.
-std::array<Key, 2> former_keys_of(const Offer& frame) {
-  const auto time = static_cast<std::uint64_t>(frame.time.time_since_epoch().count());
-  return {Key{frame.key.sensor, 0, time}, Key{frame.key.sensor, 0, time + 1}};
-}
-
 }  // namespace
 
 void add_keys_of(const Offer& offer, std::vector<Key>& keys) {
   keys.push_back(offer.key);
-  if (is_content_key(offer.key)) std::ranges::copy(former_keys_of(offer), std::back_inserter(keys));
+  if (is_content_key(offer.key))
+    std::ranges::copy(spare_keys(offer.key.sensor, offer.time), std::back_inserter(keys));
 }
 
 template <class Ask>
@@ -234,7 +229,7 @@ std::optional<Judged> Lookup::first_of(const Key& key) const {
 std::optional<Judged> Lookup::entry_of(const Offer& offer) const {
   const std::optional<Judged> first = first_of(offer.key);
   if (first || !context_.setup.options.session_of || !is_content_key(offer.key)) return first;
-  for (const Key& key : former_keys_of(offer)) {
+  for (const Key& key : spare_keys(offer.key.sensor, offer.time)) {
     const std::optional<Judged> former = first_of(key);
     if (former && is_retry_of(offer, former->record) &&
         status_of(offer.flags) == status_of(former->record.flags) &&

@@ -1,7 +1,10 @@
 #include "gateway/spool/spool.h"
 
+#include <cmath>
+
 #include "base/check.h"
 #include "gateway/spool/entry.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
 
@@ -56,6 +59,31 @@ Result<> read_entries(File& file, std::uint64_t offset, std::uint64_t end, Spool
 
 Result<> remove_if_there(Disk& disk, const std::string& path) {
   return disk.open(path) ? disk.remove(path) : Result<>();
+}
+
+// The first spare key is also the usual one of a frame that falls between two reports, and of an
+// early frame of a sensor that counts none.
+bool has_spare_key(const Context& context, const Record& frame) {
+  const auto [first, second] = spare_keys(frame.key.sensor, frame.time);
+  const Sensor* sensor = frame.key == first ? context.dataset->find(frame.key.sensor) : nullptr;
+  if (sensor == nullptr) return frame.key == second;
+  const Offer offer{frame.key, frame.time, frame.flags, frame.values};
+  if (context.setup.options.session_of(offer, sensor->timing) != 0)
+    return (frame.flags & came_early) == 0;
+  const double rate = sensor->timing.rate;
+  if (rate > INT16_MAX || rate * INT16_MAX < 1) return false;
+  return is_regular(frame.time, static_cast<std::int16_t>(std::round(rate < 1 ? -1 / rate : rate)));
+}
+
+// A frame that has a spare key may also be under its usual one, in this spool or with the other of
+// a pair. That copy gives way to its content key, so the two are one record only if this has it
+// too.
+void replace_spare_keys(const Context& context, Records& frames) {
+  for (std::size_t row = 0; row < frames.size(); ++row) {
+    const Record frame = frames[row];
+    if (!has_spare_key(context, frame)) continue;
+    frames.seq[row] = content_key(frame.key.sensor, frame.time, frame.flags, frame.values).seq;
+  }
 }
 
 }  // namespace
@@ -400,6 +428,8 @@ bool Spool::read(Parcel& parcel) {
                           context_.dataset->max_skew,
                           boots_});
     }
+    if (body.is_of_old_release && context_.setup.options.session_of)
+      replace_spare_keys(context_, body.records);
     body.add_to(*parcel.records, context_.layouts, of_this_run, parcel.has);
     lost -= std::min(lost, body.records.size());
   }

@@ -3,6 +3,7 @@
 
 #include "gateway/spool/entry.h"
 #include "unit/gateway/rig.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -229,6 +230,53 @@ TEST_F(SpoolOfAnUnconfirmedRun, OfAnOldReleaseKeepsItsMarksIfItsClockWasRight) {
   expect_only_those_future(lead);
 }
 
+// A false frame has a key in the group, and release 0.6.0 has spooled the true one of its time.
+class FrameInAnOldSpool : public SpoolOfAnUnconfirmedRun,
+                          public testing::WithParamInterface<std::tuple<std::string, bool, bool>> {
+};
+
+TEST_P(FrameInAnOldSpool, HasOneVerdictWhateverItsKeys) {
+  const auto& [keys, is_stored, is_late] = GetParam();
+  const Instant time = rig.now() + 500ms;
+  const SensorTime shown{time.time_since_epoch()};
+  const std::array<Key, 2> spare = spare_keys(sensor, shown);
+  const auto under = [&](char key) -> Reading {
+    if (key == 'u') return {sensor, 7, time, 2};
+    return {sensor, spare.at(key - '0').seq, time, 2, {}, 0, 0};
+  };
+  rig.pause_group(0, false);
+  Station& first = start(0s);
+  ASSERT_EQ(first.write({sensor, 7, time, 1}).verdict, Verdict::future);
+  rig.run_until([&] { return rig.now() >= time; });
+  if (is_stored) first.write(under('0'));
+  first.kill();
+  rig.pause_group(0, true);
+  Station& old = start(0s);
+  old.seat.cut_off_from = GroupId{0};
+  for (const char key : keys) old.send(under(key));
+  rig.run_for(400ms);
+  old.stop();
+  make_spool_old();
+  rig.pause_group(0, false);
+  if (is_late) rig.run_until([&] { return rig.frontier() > time + 1s; }, 20s);
+
+  Station& next =
+      rig.add_gateway({sensor}, {.slot = "north", .session_of = [](auto&&...) { return 1U; }});
+  ASSERT_TRUE(rig.run_until([&] { return next.core().status().pending == 0; }));
+  rig.run_for(100ms);
+  const auto values = std::bit_cast<std::array<std::uint8_t, 8>>(2.0);
+  std::vector<Verdict> verdicts;
+  for (const Key& key : {spare[0], spare[1], content_key(sensor, shown, 0, values)}) {
+    if (const auto verdict = rig.verdict_in_group(key)) verdicts.push_back(*verdict);
+  }
+  EXPECT_EQ(verdicts, std::vector{is_late && !is_stored ? Verdict::late : Verdict::saved});
+}
+
+// Its usual key, and the first or second spare one.
+INSTANTIATE_TEST_SUITE_P(Keys, FrameInAnOldSpool,
+                         testing::Combine(testing::Values("u0", "0u", "u01", "0"), testing::Bool(),
+                                          testing::Bool()));
+
 // Release 0.6.0 saved the true frame under its time, and its spool has it under the usual key.
 TEST(FrameThatAnOldReleaseGaveAnotherKey, IsNotStoredAgain) {
   for (const Duration after : {Duration{0s}, Duration{2s}}) {
@@ -248,6 +296,26 @@ TEST(FrameThatAnOldReleaseGaveAnotherKey, IsNotStoredAgain) {
     EXPECT_EQ(name_of(answer.verdict), "saved");
     EXPECT_TRUE(answer.repeat);
   }
+}
+
+TEST(FrameThatAnOldReleaseGaveAnotherKey, IsNotLoggedByAnUpgradedStandby) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  GatewayOptions options{.slot = "north", .standby = true};
+  Station& old = rig.add_gateway({sensor}, options);
+  options.session_of = [](auto&&...) { return 1U; };
+  Station& standby = rig.add_gateway({sensor}, options);
+  const Instant time = rig.now() + 500ms;
+  const SensorTime shown{time.time_since_epoch()};
+  ASSERT_EQ(old.write({sensor, 7, time, 1}).verdict, Verdict::future);
+  rig.run_until([&] { return rig.now() >= time; });
+  standby.send({sensor, 7, time, 2});
+  const Key spare = spare_keys(sensor, shown)[0];
+  ASSERT_EQ(old.write({sensor, spare.seq, time, 2, {}, 0, 0}).verdict, Verdict::saved);
+  ASSERT_TRUE(rig.run_until([&] { return standby.core().status().pending == 0; }));
+  rig.run_for(1s);
+  const auto values = std::bit_cast<std::array<std::uint8_t, 8>>(2.0);
+  EXPECT_EQ(rig.verdict_in_group(content_key(sensor, shown, 0, values)), std::nullopt);
 }
 
 TEST(AutomaticKey, IsNotSharedByBurstsThatCountTheSameNanoseconds) {
