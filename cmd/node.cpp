@@ -1,4 +1,6 @@
 #include "command.h"
+#include "frontend/triggers/watchers.h"
+#include "runtime/certificates.h"
 #include "runtime/run_server.h"
 
 namespace freezeframe {
@@ -21,7 +23,13 @@ Action define(CLI::App& app) {
       ->required();
   return [options]() -> Result<> {
     if (options->folder.empty()) return fail(ErrorCode::usage, "--dir is empty");
-    return run_node(TRY(read_cluster_file(options->cluster)), NodeId{options->id}, options->folder);
+    const ClusterFile cluster = TRY(read_cluster_file(options->cluster));
+    const NodeId id{options->id};
+    // The clients that watch triggers have the node's own credential.
+    if (cluster.uses_tls())
+      ::setenv("FREEZEFRAME_CERT", choose_credential_file(cluster, Identity::of(id)).c_str(), 1);
+    triggers::Watchers watchers(options->cluster, options->folder);
+    return run_node(cluster, id, options->folder, watchers.hooks());
   };
 }
 

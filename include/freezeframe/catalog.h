@@ -184,6 +184,29 @@ struct EventHold {
   Instant from;
   Instant to;
   std::string why;
+  std::uint32_t trigger = 0;  // The id of the one that made it, if any,
+  std::uint32_t firings = 0;  // and how many of its firings are logged for it.
+};
+
+// A rule by which the cluster holds the span around each time that a condition begins.
+struct Trigger {
+  std::string name;
+  std::string condition;            // As for `Reader::events`.
+  std::vector<std::string> derive;  // As in `ReadOptions`.
+  SensorFilter filter;
+  Duration before{};
+  Duration after{};
+  Instant noted_through;  // It fires after this. Earlier firings have been dealt with.
+  std::uint32_t id = 0;   // No other of its dataset has had it.
+};
+
+struct Firing {
+  SensorId sensor{};
+  std::string channel;  // This and the next two are as in an `Event`.
+  Instant stamp;
+  double value = 0;
+  std::uint32_t trigger = 0;
+  std::uint32_t hold = 0;
 };
 
 // Rows of one sensor that an import has begun to save. It is noted before the first is sent.
@@ -231,6 +254,8 @@ struct DatasetHead {
   bool majority_frontier = false;
   // The `settings_version` at which a sensor's `pictured_until` last changed.
   std::uint64_t omissions_version = 0;
+  std::vector<Trigger> triggers;
+  std::uint32_t triggers_made = 0;
 
   std::uint64_t labels_version(GroupId group) const;
 };
@@ -259,6 +284,7 @@ struct Dataset : DatasetHead {
   NameIndex names;
   std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
   std::map<SensorId, std::vector<ImportedRows>> imports;  // Oldest first, until it is finished.
+  SharedVector<Firing> firings;                           // In the order in which they were logged.
   SharedVector<LabelChange> label_changes;                // Oldest first.
   std::vector<std::size_t> unfixed_changes;    // The places of those that have no instant yet.
   Instant labels_changed = beginning_of_time;  // The latest instant of the others.

@@ -145,6 +145,13 @@ groups:
         annotations:
           summary: The spool of {{ $labels.instance }} is over half full.
 
+      - alert: FreezeframeTriggerFailing
+        expr: freezeframe_triggers_failing > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A trigger is full, or {{ $labels.instance }} cannot check it.
+
       - alert: FreezeframeRecordsRejected
         expr: rate(freezeframe_gateway_rejected_total[5m]) > 0
         for: 10m

@@ -1,17 +1,26 @@
 #include "client/read_options.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/fail.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 
 namespace freezeframe::reads {
+namespace {
+
+std::atomic<bool> shows_no_clock = false;
+
+}  // namespace
+
+void show_no_clock() { shows_no_clock = true; }
 
 ReadTerms terms_of(Duration wait, std::optional<unsigned> replica) {
   return {.deadline = steady_now() + std::clamp(wait, Duration{}, for_ever),
           .replica = replica,
-          .wait = std::max(wait, Duration{})};
+          .wait = std::max(wait, Duration{}),
+          .relayed = shows_no_clock};
 }
 
 ReadTerms terms_of(const ReadOptions& options) { return terms_of(options.wait, options.replica); }

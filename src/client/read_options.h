@@ -9,6 +9,10 @@ namespace freezeframe::reads {
 
 constexpr Duration for_ever = 24h * 365 * 100;
 
+// C2. A client's clock is a witness for the nodes' own, so the readers of a node's process show
+// none.
+void show_no_clock();
+
 ReadTerms terms_of(Duration wait, std::optional<unsigned> replica);
 ReadTerms terms_of(const ReadOptions& options);
 

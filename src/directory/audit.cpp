@@ -108,12 +108,23 @@ class Auditor {
     add("max_skew", show_.duration(old->max_skew), show_.duration(head.max_skew));
     const auto frontier = [](bool majority) { return majority ? "majority" : "all"; };
     add("frontier", frontier(old->majority_frontier), frontier(head.majority_frontier));
+    for (const Trigger& trigger : old->triggers) {
+      if (std::ranges::count(head.triggers, trigger.id, &Trigger::id) == 0) note(trigger, false);
+    }
+    for (const Trigger& trigger : head.triggers) {
+      if (trigger.id > old->triggers_made) note(trigger, true);
+    }
     for (const EventHold& hold : old->holds) {
       if (std::ranges::count(head.holds, hold.id, &EventHold::id) == 0) note(hold, false);
     }
     for (const EventHold& hold : head.holds) {
       if (hold.id > old->holds_made) note(hold, true);
     }
+  }
+
+  void note(const Trigger& trigger, bool added) {
+    made_.subject = trigger.name;
+    add("trigger", added ? "" : trigger.condition, added ? trigger.condition : "");
   }
 
   void note(const EventHold& hold, bool added) {

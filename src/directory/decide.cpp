@@ -9,6 +9,7 @@
 #include "directory/names.h"
 #include "directory/placement.h"
 #include "directory/registration.h"
+#include "directory/triggers.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -296,6 +297,14 @@ Result<Edits> edits_for(const Catalog& catalog, const AddHold& change) {
   }
   head.holds.push_back({++head.holds_made, change.from, change.to, change.why});
   return with_new_settings(std::move(head));
+}
+
+template <class OfTrigger>
+requires requires(const Dataset& dataset, const OfTrigger& change) {
+  trigger_edits(dataset, change);
+}
+Result<Edits> edits_for(const Catalog& catalog, const OfTrigger& change) {
+  return trigger_edits(*TRY(live_dataset(catalog, change.dataset)), change);
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const DropHold& change) {

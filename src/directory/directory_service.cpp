@@ -59,6 +59,8 @@ class DirectoryService::Impl {
     return std::min({next, editor_->on_turn(now), send_heartbeat(*config, now)});
   }
 
+  std::span<const SharedBytes> entries() const { return log_.entries(); }
+
  private:
   // Its own replica may be unable to store the log, while its heartbeats keep the others out.
   bool is_stuck(const directory::Editor& editor, Now now) {
@@ -172,6 +174,8 @@ void DirectoryService::on_group_message(NodeId from, GroupId group, const GroupM
 }
 
 void DirectoryService::on_disconnect(Peer peer, Now now) { impl_->on_disconnect(peer, now); }
+
+std::span<const SharedBytes> DirectoryService::entries() const { return impl_->entries(); }
 
 Uptime DirectoryService::on_turn(Now now) { return impl_->on_turn(now); }
 

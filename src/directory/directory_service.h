@@ -27,6 +27,8 @@ class DirectoryService {
   void on_disconnect(Peer peer, Now now);
   Uptime on_turn(Now now);
 
+  std::span<const SharedBytes> entries() const;
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;

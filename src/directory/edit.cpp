@@ -68,6 +68,7 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
   if (dataset.retention)
     dataset.least_retention = std::min(dataset.least_retention, *dataset.retention);
   if (dataset.state == Dataset::State::finished) dataset.imports.clear();
+  for (const Firing& firing : edit.new_firings) dataset.firings.push_back(firing);
   if (edit.labels_known) note_fixed(dataset, *edit.labels_known);
   return {};
 }

@@ -17,6 +17,7 @@ struct LabelsKnown {
 struct PutDataset {
   DatasetHead head;
   std::optional<LabelsKnown> labels_known;
+  std::vector<Firing> new_firings;
 };
 
 struct PutGroup {

@@ -274,6 +274,11 @@ void HostedGroup::greet_peers() const {
   if (parts_ && parts_->replica.state().in_roster()) parts_->replica.greet_peers(false);
 }
 
+std::span<const SharedBytes> HostedGroup::directory_entries() const {
+  return parts_ && parts_->directory ? parts_->directory->entries()
+                                     : std::span<const SharedBytes>();
+}
+
 void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {
   if (parts_ && parts_->directory) parts_->directory->on_group_message(from, group, message, now);
 }

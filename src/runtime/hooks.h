@@ -2,6 +2,7 @@
 // to what the library reports.
 #pragma once
 
+#include "base/bytes.h"
 #include "base/host.h"
 
 namespace freezeframe {
@@ -21,9 +22,9 @@ struct Hooks {
   std::function<std::unique_ptr<Interposer>()> network;              // Called once for each loop.
   std::function<Instant(Instant)> wall_clock;  // From true time. Any thread may call it.
   std::function<int()> cpu;  // Where the loop's thread stays while it has real-time priority.
-  std::function<void(Metrics&)> metrics;             // Gateways only.
+  std::function<void(Metrics&)> metrics;             // Gateways and nodes.
   std::function<std::vector<std::string>()> alarms;  // Likewise. Any thread may call it.
-  // Likewise. The longest that a sensor's records have lately taken to reach the gateway.
+  // Gateways only. The longest that a sensor's records have lately taken to reach the gateway.
   std::function<std::optional<Duration>(SensorId)> path_delay;
   // Likewise. The source's earlier runs may have lost what they heard from this on.
   std::optional<Instant> lost_from;
@@ -32,6 +33,8 @@ struct Hooks {
   std::function<void(Uptime, bool)> on_spool_safe;
   std::optional<std::string> host;  // Nodes only: the machine that it stands for.
   bool rewrites_all = false;        // Likewise. As in `HistoryShape`.
+  // Nodes only. Called twice a second with the directory's log, which is empty unless it is here.
+  std::function<void(std::span<const SharedBytes>)> on_directory_entries;
 };
 
 }  // namespace freezeframe

@@ -22,6 +22,7 @@ Role role_for(GroupId group, const GroupMessage& message) {
 
 // An import creates and finishes its own archive, so a writer may do both.
 Role role_for(const Change& change) {
+  if (is_one_of<NoteFirings>(change)) return Role::node;
   const auto* create = std::get_if<CreateDataset>(&change);
   if (create != nullptr && create->archive) return Role::writer;
   return is_one_of<RegisterSensors, RaiseLateness, FinishDataset, NoteImports>(change)

@@ -71,12 +71,18 @@ void keep_looking_at_disk(EventLoop& loop, Node& node, Disk& disk) {
       });
 }
 
-void keep_logging_changes(EventLoop& loop, Node& node, const NodeStatus& before) {
-  loop.at(steady_now() + timing::log_changes_every, [&loop, &node, before] {
+void keep_logging_changes(EventLoop& loop, Node& node, const Hooks& hooks,
+                          const NodeStatus& before) {
+  loop.at(steady_now() + timing::log_changes_every, [&loop, &node, &hooks, before] {
     const NodeStatus after = node.notable_status(loop.now());
     log_changes(before, after);
-    node.set_warnings(loop.warnings());
-    keep_logging_changes(loop, node, after);
+    std::vector<std::string> warnings = loop.warnings();
+    if (hooks.alarms) std::ranges::move(hooks.alarms(), std::back_inserter(warnings));
+    node.set_warnings(std::move(warnings));
+    if (const HostedGroup* directory = node.find(directory_group); hooks.on_directory_entries)
+      hooks.on_directory_entries(directory != nullptr ? directory->directory_entries()
+                                                      : std::span<const SharedBytes>());
+    keep_logging_changes(loop, node, hooks, after);
   });
 }
 
@@ -89,11 +95,12 @@ void keep_tending_ballast(EventLoop& loop, const std::filesystem::path& folder) 
       });
 }
 
-void monitor(EventLoop& loop, Node& node) {
+void monitor(EventLoop& loop, Node& node, const Hooks& hooks) {
   loop.monitor({.metrics =
                     [&](Metrics& metrics) {
                       add_node_metrics(metrics, node.status(loop.now()));
                       add_spread_metrics(metrics, node.crowded_groups());
+                      if (hooks.metrics) hooks.metrics(metrics);
                     },
                 .health = [&]() -> Result<> {
                   TRY(node_health(node.notable_status(loop.now())));
@@ -101,7 +108,7 @@ void monitor(EventLoop& loop, Node& node) {
                   return fail(ErrorCode::unavailable,
                               "it started empty, and has yet to hear which replicas it lacks");
                 }});
-  keep_logging_changes(loop, node, {});
+  keep_logging_changes(loop, node, hooks, {});
 }
 
 void add_collector_metrics(Metrics& metrics, const Collector::Counts& counts) {
@@ -174,7 +181,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   // Only now, so that peers are refused at once while the log is being checked.
   Result<> listening = loop->listen(self->address);
   if (listening) {
-    monitor(*loop, *node);
+    monitor(*loop, *node, hooks);
     keep_tending_ballast(*loop, folder);
     keep_looking_at_disk(*loop, *node, *disk);
     log_event(Level::info, "node_started",

@@ -155,10 +155,36 @@ struct RestoreEntry {
   bool is_history = false;                 // It keeps the time and the author that it had.
 };
 
+struct AddTrigger {
+  std::string dataset;
+  Trigger trigger;  // The directory gives it its id.
+};
+
+struct DropTrigger {
+  std::string dataset;
+  std::string name;
+};
+
+// From a node that watches a trigger: the next firings that it has found.
+// Several nodes find the same, and only what is past the trigger's `noted_through` counts.
+struct NoteFirings {
+  // Firings whose spans overlap. Only the first so many are listed.
+  struct Burst {
+    std::vector<Firing> firings;
+    Instant last;
+  };
+
+  std::string dataset;
+  Life life{};
+  std::uint32_t trigger = 0;
+  Burst burst;
+};
+
 using Change =
     std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
                  RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
-                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry>;
+                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry,
+                 AddTrigger, DropTrigger, NoteFirings>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

@@ -1,0 +1,166 @@
+#include "directory/triggers.h"
+#include "operator.h"
+#include "text/table.h"
+#include "text/time_text.h"
+#include "web/read_arguments.h"
+
+namespace freezeframe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Options {
+  OperatorOptions common;
+  std::string dataset;
+  std::string name;
+  std::string condition;
+  std::string before;
+  std::string after;
+  ReadArguments read{.wait = "10s"};
+};
+
+Json json_of(const Trigger& trigger, const Dataset& dataset) {
+  Json tags = Json::object();
+  for (const auto& [key, value] : trigger.filter.tags) tags[key] = value;
+  Json holds = Json::array();
+  for (const EventHold& hold : dataset.holds) {
+    if (hold.trigger != trigger.id) continue;
+    holds.push_back(
+        {{"id", hold.id}, {"from", format_instant(hold.from)}, {"to", format_instant(hold.to)}});
+  }
+  Json firings = Json::array();
+  for (const Firing& firing : dataset.firings) {
+    const Sensor* sensor = dataset.find(firing.sensor);
+    if (firing.trigger != trigger.id || sensor == nullptr) continue;
+    firings.push_back({{"stamp", format_instant(firing.stamp)},
+                       {"sensor", sensor->name},
+                       {"channel", firing.channel},
+                       {"value", firing.value},
+                       {"hold", firing.hold}});
+  }
+  return {{"name", trigger.name},
+          {"where", trigger.condition},
+          {"before", format_duration(trigger.before)},
+          {"after", format_duration(trigger.after)},
+          {"sensors", trigger.filter.globs},
+          {"tags", tags},
+          {"derive", trigger.derive},
+          {"full", directory::is_full(trigger, dataset)},
+          {"holds", holds},
+          {"firings", firings}};
+}
+
+// A list is shown by its length.
+std::string table_of(const Json& rows, std::vector<std::string> headings,
+                     const std::vector<std::string>& keys) {
+  Table table(std::move(headings));
+  for (const Json& row : rows) {
+    std::vector<std::string> cells;
+    for (const std::string& key : keys) {
+      const Json& cell = row[key];
+      cells.push_back(cell.is_string()  ? printable(cell.get<std::string>())
+                      : cell.is_array() ? std::to_string(cell.size())
+                                        : cell.dump());
+    }
+    table.add(std::move(cells));
+  }
+  return table.take();
+}
+
+std::string table_of(const Json& triggers) {
+  return table_of(triggers, {"TRIGGER", "WHERE", "BEFORE", "AFTER", "FIRINGS", "HOLDS", "FULL"},
+                  {"name", "where", "before", "after", "firings", "holds", "full"});
+}
+
+Result<> add(const Options& options) {
+  const ReadOptions read = TRY(options.read.parse());
+  Trigger trigger{options.name, options.condition, read.derive, read.filter};
+  trigger.before = TRY(parse_limit("--before", options.before)).value_or(0s);
+  trigger.after = TRY(parse_limit("--after", options.after)).value_or(0s);
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  const std::unique_ptr<Reader> reader =
+      TRY(Reader::connect(options.common.cluster, options.dataset));
+  if (!reader->dataset()->archive) {
+    const Instant start = trigger.noted_through = TRY(reader->stable({.wait = read.wait}));
+    const Result<> tried =
+        reader->events(start, start, {trigger.condition}, read, [](auto) { return Result<>(); });
+    if (!tried && tried.error().code != ErrorCode::not_found) return fail(tried.error());
+    if (!tried)
+      fmt::print(stderr, "It cannot fire until a sensor fits it: {}\n", tried.error().message);
+  }
+  TRY(admin->change(AddTrigger{options.dataset, trigger}));
+  const Json added = json_of(trigger, Dataset());
+  options.common.print(added, table_of(Json::array({added})));
+  return {};
+}
+
+Result<> list(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const CatalogPtr catalog = TRY(fetch_catalog(*admin));
+  const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
+  Json listed = Json::array();
+  for (const Trigger& trigger : dataset.triggers) {
+    if (options.name.empty() || options.name == trigger.name)
+      listed.push_back(json_of(trigger, dataset));
+  }
+  std::string text = table_of(listed);
+  if (!options.name.empty()) {
+    if (listed.empty())
+      return fail(ErrorCode::not_found, "'{}' has no trigger '{}'", dataset.name, options.name);
+    text += "\n" + table_of(listed[0]["firings"], {"FIRED", "SENSOR", "CHANNEL", "VALUE", "HOLD"},
+                            {"stamp", "sensor", "channel", "value", "hold"});
+  }
+  options.common.print({{"triggers", listed}}, text);
+  return {};
+}
+
+Result<> drop(const Options& options) {
+  TRY(TRY(options.common.connect(Role::admin))->change(DropTrigger{options.dataset, options.name}));
+  options.common.print({{"dropped", options.name}},
+                       fmt::format("Dropped trigger '{}'. Its holds stay until `hold drop`.\n",
+                                   printable(options.name)));
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  Verbs verbs(app, options->common);
+  CLI::App& adding = verbs.add(
+      "add", "Hold the span around each time that a condition begins",
+      "freezeframe trigger add overcurrent --where 'rms(Ia) > 2000' --before 1s --after 2s",
+      [options] { return add(*options); });
+  adding.add_option("NAME", options->name, "What to call it")->required();
+  adding.add_option("--where", options->condition, "The condition, as for `events`")
+      ->type_name("EXPR")
+      ->required();
+  adding.add_option("--before", options->before, "How much to hold before each firing")
+      ->type_name("DURATION")
+      ->required();
+  adding.add_option("--after", options->after, "And after it")->type_name("DURATION")->required();
+  const auto add_list = [&](const char* flag, std::vector<std::string>& values, const char* type,
+                            const std::string& help) {
+    adding.add_option(flag, values, help + "; may be repeated")
+        ->type_name(type)
+        ->allow_extra_args(false);
+  };
+  add_list("--sensors", options->read.globs, "GLOB", "Watch only sensors whose name matches");
+  add_list("--tag", options->read.tags, "KEY=VALUE", "Watch only sensors that have this tag");
+  add_list("--derive", options->read.derive, "'NAME = EXPR'", "A channel for the condition to use");
+  CLI::App& listing =
+      verbs.add("list", "List the triggers, or one's firings",
+                "freezeframe trigger list overcurrent", [options] { return list(*options); });
+  listing.add_option("NAME", options->name, "Only this one, with its firings");
+  CLI::App& dropping =
+      verbs.add("drop", "End a trigger, and leave its holds",
+                "freezeframe trigger drop overcurrent", [options] { return drop(*options); });
+  dropping.add_option("NAME", options->name, "As `trigger list` shows it")->required();
+  for (CLI::App* verb : {&adding, &listing, &dropping}) add_dataset_option(*verb, options->dataset);
+  return verbs;
+}
+
+const Command command(
+    Section::operate, "trigger", "Keep each fault past retention, by a rule",
+    "freezeframe trigger add overcurrent --where 'rms(Ia) > 2000' --before 1s --after 2s", define);
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,21 @@
+// What the directory makes of triggers and their firings.
+#pragma once
+
+#include "directory/edit.h"
+
+namespace freezeframe::directory {
+
+// A rule that chatters must not fill the disks or the catalogue. These bound the holds that one
+// trigger has at a time, and the firings that are logged for each.
+constexpr std::size_t trigger_holds_max = 100;
+constexpr Duration trigger_held_max = std::chrono::hours(1);
+constexpr std::uint32_t hold_firings_max = 1000;
+
+// Whether it can begin no further hold.
+bool is_full(const Trigger& trigger, const DatasetHead& dataset);
+
+Result<Edits> trigger_edits(const Dataset& dataset, const AddTrigger& change);
+Result<Edits> trigger_edits(const Dataset& dataset, const DropTrigger& change);
+Result<Edits> trigger_edits(const Dataset& dataset, const NoteFirings& change);
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,54 @@
+// Each node that has a replica of the directory watches every trigger, as a client of the cluster.
+// So there is no leader to choose or to wait for, and the directory drops what it hears twice. A
+// cluster with no trigger gets no such client.
+#pragma once
+
+#include <condition_variable>
+
+#include "frontend/triggers/watcher.h"
+#include "runtime/hooks.h"
+
+namespace freezeframe::triggers {
+
+class Watchers {
+ public:
+  // `folder` is the node's.
+  Watchers(std::string cluster_file, std::filesystem::path folder);
+  ~Watchers();
+
+  // For the node, which must stop before this is destroyed.
+  Hooks hooks();
+
+ private:
+  struct Known {
+    Life life{};
+    DatasetHead head;
+    std::weak_ptr<Connection> connection;
+  };
+  struct State {
+    std::string dataset;
+    std::string trigger;
+    bool is_full = false;
+    std::shared_ptr<Watcher> watcher;
+  };
+
+  void take_entries(std::span<const SharedBytes> entries);
+  void run(const std::stop_token& stop);
+  void apply(const SharedBytes& bytes);
+  void match_watchers();
+  std::vector<std::string> alarms();
+
+  const std::string cluster_file_;
+  const std::filesystem::path folder_;
+  std::map<std::string, Known> datasets_;  // The thread's.
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::size_t taken_ = 0;
+  std::vector<SharedBytes> unread_;
+  bool starts_again_ = false;  // The replica has lost entries, or has gone.
+  std::map<std::pair<Life, std::uint32_t>, State> states_;  // Only the thread changes them.
+  std::jthread thread_;
+};
+
+}  // namespace freezeframe::triggers

@@ -1,0 +1,104 @@
+"""The cluster holds the span around each firing of a trigger, by itself."""
+
+import json
+from typing import Any
+
+from harness import Cluster, eventually
+from usage import (EXPIRED, MS, MakeCluster, Script, digest, nanos, place, record, rows, save,
+                   shifted, write)
+
+
+def add(cluster: Cluster, where: str = "v > 5", before: str = "0s", after: str = "0s",
+        expect: int = 0) -> str:
+    return str(cluster("trigger", "add", "high", "--where", where, "--before", before, "--after",
+                       after, expect=expect).stderr)
+
+
+def listed(cluster: Cluster) -> Any:
+    return cluster.json("trigger", "list", "--json")["triggers"][0]
+
+
+def await_firings(cluster: Cluster, stamps: list[str]) -> None:
+    eventually(lambda: stamps[-1] in [each["stamp"] for each in listed(cluster)["firings"]])
+    assert [each["stamp"] for each in listed(cluster)["firings"]] == stamps
+
+
+def pulse(cluster: Cluster) -> str:
+    return str(write(cluster, record("a", 9), record("a", 0))[0]["stamp"])
+
+
+def test_a_span_outlives_the_retention_with_no_clients_credential(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, tls=True)
+    cluster("dataset", "set", "live", "--retention", "4s", "--yes")
+    assert "cannot fire until" in add(cluster, "abs(v) > 5", "300ms", "200ms")
+    for name in ("reader", "admin"):
+        (cluster.dir / f"certs/{name}.pem").unlink()
+    cluster.env["FREEZEFRAME_CERT"] = str((cluster.dir / "certs/writer.pem").rename(cluster.dir / "own.pem"))
+    stamp = save(cluster, "a", -7)
+    await_firings(cluster, [stamp])
+    [hold], [firing] = listed(cluster)["holds"], listed(cluster)["firings"]
+    assert (nanos(stamp) - nanos(hold["from"]), nanos(hold["to"]) - nanos(stamp)) == (300 * MS,
+                                                                                      200 * MS)
+    assert (firing["sensor"], firing["value"], firing["hold"]) == ("a", 7, hold["id"])
+    eventually(lambda: digest(cluster, shifted(stamp, 300 * MS)) == EXPIRED)
+    assert [each["values"]
+            for each in rows(cluster, "range", hold["from"], hold["to"])] == [{"v": -7}]
+
+
+def test_none_is_missed_or_doubled_through_an_outage_and_restarts(cluster: Cluster) -> None:
+    """The first three nodes have the directory, and so all the watchers."""
+    place(cluster, "a", 1)
+    add(cluster, after="10m")
+    stamps = [pulse(cluster)]
+    await_firings(cluster, stamps)
+    script = Script(cluster)
+    script.save("a", 0)
+    for node in range(3):
+        cluster.kill(node)
+    stamps.append(script.save("a", 9))
+    script.save("a", 0)
+    script.close()
+    cluster.up()
+    stamps.append(pulse(cluster))
+    cluster.down()
+    cluster.up()
+    stamps.append(pulse(cluster))
+    cluster.kill(0)
+    stamps.append(pulse(cluster))
+    await_firings(cluster, stamps)
+    [hold] = listed(cluster)["holds"]
+    assert (hold["from"], nanos(hold["to"])) == (stamps[0], nanos(stamps[-1]) + 600_000 * MS)
+
+
+def test_a_rule_that_chatters_stops_at_its_bound_and_says_so(trio: Cluster) -> None:
+    def warns() -> bool:
+        return "holds all that it may" in trio("status", expect=None).stdout
+
+    save(trio, "a", 0)
+    add(trio)
+    script = Script(trio)
+    stamps = [script.save("a", value) for value in [9, 0] * 110][::2]
+    eventually(warns)
+    await_firings(trio, stamps[:100])
+    assert listed(trio)["full"] and len(listed(trio)["holds"]) == 100
+    for hold in range(1, 13):
+        trio("hold", "drop", hold)
+    last = script.save("a", 9)
+    eventually(lambda: listed(trio)["firings"][-1]["stamp"] == last and not warns())
+
+
+def test_mistakes_are_refused_and_a_drop_leaves_the_holds(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "60s", "--yes")
+    save(trio, "a", 0)
+    assert "^" in add(trio, "abs(v > 5", expect=2)
+    assert "retention" in add(trio, before="60s", expect=2)
+    add(trio)
+    assert "already" in add(trio, expect=1)
+    await_firings(trio, [pulse(trio)])
+    assert "FIRED" in trio("trigger", "list", "high").stdout
+    trio("trigger", "drop", "high")
+    trio("trigger", "drop", "high", expect=1)
+    eventually(lambda: not list(trio.dir.rglob("trigger-*")))
+    assert [each["why"]
+            for each in trio.json("hold", "list", "--json")["holds"]] == ["trigger high"]
+    assert json.dumps(trio.json("audit", "--json")).count("v > 5") == 2
