@@ -49,6 +49,9 @@ class EventFinder {
   static Result<EventFinder> of(const Choice& choice, std::vector<Condition> conditions,
                                 const std::vector<std::string>& channels, bool counts = false);
 
+  // Call it before `start`. So many of that sensor's last channels are derived.
+  void set_derived(SensorId sensor, std::size_t count);
+
   // Those that have anything to watch.
   const std::vector<SensorId>& sensors() const { return sensors_; }
 

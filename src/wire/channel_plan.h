@@ -27,6 +27,8 @@ struct Threshold {
   Comparison comparison = Comparison::above;
   double limit = 0;
   double limit_rest = 0;  // For an int64: what `limit` lost in being rounded.
+  bool is_derived =
+      false;  // Such a channel is NaN wherever it is bad, whatever the record's flags.
   bool operator==(const Threshold&) const = default;
 
   bool is_met_by(double value) const { return holds(value, limit); }
@@ -95,12 +97,12 @@ class ThresholdStates {
   // the first to tell.
   template <class Changed>
   void take(const Records& records, std::size_t row, Changed changed) {
-    if ((records.flags[row] & flag::bad_data) != 0) return;
+    const bool is_bad = (records.flags[row] & flag::bad_data) != 0;
     const ByteSpan values = records.values_of(row);
     for (std::size_t index = 0; index < met_.size(); ++index) {
       const Threshold& threshold = thresholds_[index];
       const double value = value_in(values, threshold);
-      if (std::isnan(value)) continue;
+      if (std::isnan(value) || (is_bad && !threshold.is_derived)) continue;
       const bool met =
           threshold.needs_integer(value)
               ? threshold.is_met_by_integer(load<std::int64_t>(values.data() + threshold.offset))

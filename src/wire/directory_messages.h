@@ -15,7 +15,8 @@ struct PutNodes {
   struct Node {
     NodeId id{};
     std::string rack;
-    std::string host;  // If empty, it stays as it is.
+    std::string host;             // If empty, it stays as it is.
+    std::optional<bool> drained;  // Likewise.
   };
 
   std::vector<Node> nodes;
@@ -180,11 +181,28 @@ struct NoteFirings {
   Burst burst;
 };
 
+// No sensor is placed in it any more. The caller moves its sensors out.
+struct RemoveGroup {
+  GroupId group{};
+};
+
+// For the audit. It changes nobody's rights.
+struct NoteCredentials {
+  struct Credential {
+    std::string serial;
+    std::string name;
+    std::string role;
+    bool revoked = false;
+  };
+
+  std::vector<Credential> credentials;
+};
+
 using Change =
     std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
                  RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
                  DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry,
-                 AddTrigger, DropTrigger, NoteFirings>;
+                 RemoveGroup, NoteCredentials, AddTrigger, DropTrigger, NoteFirings>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

@@ -102,3 +102,20 @@ def test_mistakes_are_refused_and_a_drop_leaves_the_holds(trio: Cluster) -> None
     assert [each["why"]
             for each in trio.json("hold", "list", "--json")["holds"]] == ["trigger high"]
     assert json.dumps(trio.json("audit", "--json")).count("v > 5") == 2
+
+
+def test_a_node_that_was_down_past_the_retention_watches_again(trio: Cluster) -> None:
+    def checked_through() -> int:
+        return max((nanos(path.read_text()) for path in trio.data_dir(0).glob("trigger-*-1")),
+                   default=0)
+
+    trio("dataset", "set", "live", "--retention", "2s", "--yes")
+    save(trio, "a", 0)
+    add(trio)
+    trio.kill(0)
+    stamp = save(trio, "a", 0)
+    eventually(lambda: digest(trio, stamp) == EXPIRED)
+    trio.up()
+    stamp = save(trio, "a", 0)
+    eventually(lambda: checked_through() > nanos(stamp))
+    assert "trigger_skipped" in trio.log(0)

@@ -66,12 +66,15 @@ Result<> Watcher::check_more() {
     return {};
   });
   has_read_ = has_read_ || read;
+  if (read) lead_ = 0s;
   if (!read && read.error().code == ErrorCode::not_found)
     start_at(to);  // Its sensors may yet come.
   if (read || read.error().code != ErrorCode::expired) return read;
 
   const Duration retention = reader.fetch_dataset()->retention.value_or(stable - from);
-  start_at(std::min(stable, std::max(from + timing::check_every, stable - retention)));
+  // The retention moves on too, so each further try leaves it a greater lead.
+  lead_ = std::min(2 * lead_ + timing::check_every, retention);
+  start_at(std::min(stable, std::max(from, stable - retention) + lead_));
   const std::string span =
       fmt::format("{} to {}", format_instant(from), format_instant(stream_->position()));
   log_event(Level::warning, "trigger_skipped", {{"trigger", trigger_.name}, {"span", span}});

@@ -55,6 +55,7 @@ class Watcher {
   std::unique_ptr<EventStream> stream_;
   bool has_read_ = false;
   bool is_behind_ = false;
+  Duration lead_{};
   std::vector<NoteFirings::Burst> bursts_;  // That the directory has yet to hear of.
   Uptime tell_at_ = long_ago;
   Uptime save_at_ = long_ago;
