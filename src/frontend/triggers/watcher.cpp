@@ -1,5 +1,6 @@
 #include "frontend/triggers/watcher.h"
 
+#include "base/fail.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
 #include "frontend/triggers/timing.h"
