@@ -27,13 +27,14 @@ def pulse(cluster: Cluster) -> str:
     return str(write(cluster, record("a", 9), record("a", 0))[0]["stamp"])
 
 
-def test_a_span_outlives_the_retention_with_no_clients_credential(make_cluster: MakeCluster) -> None:
+def test_a_span_outlives_the_retention_with_no_admin_at_hand(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, tls=True)
     cluster("dataset", "set", "live", "--retention", "4s", "--yes")
     assert "cannot fire until" in add(cluster, "abs(v) > 5", "300ms", "200ms")
     for name in ("reader", "admin"):
         (cluster.dir / f"certs/{name}.pem").unlink()
-    cluster.env["FREEZEFRAME_CERT"] = str((cluster.dir / "certs/writer.pem").rename(cluster.dir / "own.pem"))
+    own = (cluster.dir / "certs/writer.pem").rename(cluster.dir / "own.pem")
+    cluster.env["FREEZEFRAME_CERT"] = str(own)
     stamp = save(cluster, "a", -7)
     await_firings(cluster, [stamp])
     [hold], [firing] = listed(cluster)["holds"], listed(cluster)["firings"]
