@@ -66,7 +66,6 @@ class DirectoryService::Impl {
   }
 
   const std::vector<SharedBytes>& entries() const { return log_.entries(); }
-  std::span<const SharedBytes> entries() const { return log_.entries(); }
 
  private:
   // Its own replica may be unable to store the log, while its heartbeats keep the others out.
@@ -179,7 +178,6 @@ void DirectoryService::on_disconnect(Peer peer, Now now) { impl_->on_disconnect(
 const std::vector<SharedBytes>& DirectoryService::entries() const { return impl_->entries(); }
 
 bool DirectoryService::is_writer(Now now) const { return impl_->is_writer(now); }
-std::span<const SharedBytes> DirectoryService::entries() const { return impl_->entries(); }
 
 Uptime DirectoryService::on_turn(Now now) { return impl_->on_turn(now); }
 

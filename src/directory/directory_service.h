@@ -30,7 +30,6 @@ class DirectoryService {
   // Those that this replica knows to be delivered. They only ever grow.
   const std::vector<SharedBytes>& entries() const;
   bool is_writer(Now now) const;
-  std::span<const SharedBytes> entries() const;
 
  private:
   class Impl;
