@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/few.h"
 #include "group/distance.h"
 #include "group/farewells.h"
 #include "group/group_clock.h"
@@ -107,7 +108,7 @@ class PeerTable {
   const ReplicaState& state_;
   const Silence& silence_;
   const GroupClock& clock_;
-  std::map<NodeId, Entry> entries_;
+  FewByKey<NodeId, Entry, 2> entries_;
   Distance distance_{state_};
   Nodes rumoured_;
   CrashNote crash_note_;

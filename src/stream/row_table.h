@@ -2,8 +2,7 @@
 // a writer waiting for an ack, or a reader waiting for an instant.
 #pragma once
 
-#include <vector>
-
+#include "base/few.h"
 #include "wire/epoch.h"
 
 namespace freezeframe {
@@ -13,6 +12,9 @@ namespace freezeframe {
 class RowTable {
  public:
   void add(const Row& row);
+
+  // Takes a row that has only some of its entries, if it has a whole one of that sender and epoch.
+  void add_counts(const Row& part);
 
   // How many batches of the stream are delivered, as far as these rows show.
   std::uint64_t delivered(StreamId stream) const;
@@ -35,19 +37,27 @@ class RowTable {
   bool all_read_sheets(const Nodes& replicas) const;
 
  private:
+  // An epoch's last rows may arrive after the next has begun. Losing them costs time, never safety.
+  static constexpr std::size_t pages_max = 4;
+
   struct Page {
     Epoch epoch;
-    std::vector<Row> rows;
     bool in_force = false;
+    bool any_two = false;  // As in some row.
+    // The least that a member has shown, once the epoch is in force.
+    Instant sealed = beginning_of_time;
+    FewByKey<StreamId, std::uint64_t, 2> held;
+    Few<Row, 3> rows;
 
     const Row* find(NodeId node) const;
     bool members_cover_marks() const;
+    void sum_up(std::size_t first_entry, std::size_t end);
   };
 
   template <class Value, class Measure>
   Value on_any_two(const Term& term, Value none, Measure measure) const;
 
-  std::vector<Page> pages_;  // By epoch.
+  Few<Page, pages_max + 1> pages_;  // By epoch.
   Nodes with_sums_;
 };
 
