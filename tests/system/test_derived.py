@@ -115,6 +115,8 @@ def test_conditions_are_expressions(bay: Cluster) -> None:
                                                          (both, first, True)]
     assert events(both, start=at(first)) == []
     assert events("value1") == [("value1", 0, True)]
+    begun, _ = rows(bay, "events", *SPAN, "--where", "bad_data and abs(Ia) < 1e9")
+    assert nanos(begun["stamp"]) == START + BAD * STEP
 
 
 def test_a_cycle_need_not_be_a_whole_number_of_samples(trio: Cluster) -> None:
