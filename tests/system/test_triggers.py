@@ -29,10 +29,9 @@ def pulse(cluster: Cluster) -> str:
 
 def test_a_span_outlives_the_retention_with_no_admin_at_hand(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, tls=True)
-    cluster("dataset", "set", "live", "--retention", "4s", "--yes")
     assert "cannot fire until" in add(cluster, "abs(v) > 5", "300ms", "200ms")
-    for name in ("reader", "admin"):
-        (cluster.dir / f"certs/{name}.pem").unlink()
+    (cluster.dir / "certs/reader.pem").unlink()
+    admin = (cluster.dir / "certs/admin.pem").rename(cluster.dir / "locked-away.pem")
     own = (cluster.dir / "certs/writer.pem").rename(cluster.dir / "own.pem")
     cluster.env["FREEZEFRAME_CERT"] = str(own)
     stamp = save(cluster, "a", -7)
@@ -41,6 +40,8 @@ def test_a_span_outlives_the_retention_with_no_admin_at_hand(make_cluster: MakeC
     assert (nanos(stamp) - nanos(hold["from"]), nanos(hold["to"]) - nanos(stamp)) == (300 * MS,
                                                                                       200 * MS)
     assert (firing["sensor"], firing["value"], firing["hold"]) == ("a", 7, hold["id"])
+    cluster("dataset", "set", "live", "--retention", "2s", "--yes",
+            env={**cluster.env, "FREEZEFRAME_CERT": str(admin)})
     eventually(lambda: digest(cluster, shifted(stamp, 300 * MS)) == EXPIRED)
     assert [each["values"]
             for each in rows(cluster, "range", hold["from"], hold["to"])] == [{"v": -7}]
