@@ -84,7 +84,7 @@ Result<> Auditor::check(Round& round, const FileRef& file) {
   const Result<Bytes> read = objects.read(key.value_or(objects.home.key_of(file)), file);
   if (read) return {};
   if (read.error().code != ErrorCode::damaged) return fail(read.error());
-  (key ? round.out.damaged_in_tier : round.out.damaged).push_back(file);
+  key ? round.out.damaged_in_tier.push_back(file) : round.note_missing(file);
   // It may just have expired, or have been merged away, before it was uploaded.
   if (std::ranges::count(round.in.suspects, file.name, &FileRef::name) > 0)
     findings_[file.name] = read.error().message + ", and this node has no copy";

@@ -14,6 +14,7 @@ void TieredDatasets::take(const SharedBytes& encoded) {
   const Entry entry = deserialize<Entry>(encoded.span()).value_or(Entry());
   std::set<std::string> names;
   std::vector<std::string> dropped;
+  const bool is_of_a_restore = restoring_;
   for (const Edit& edit : entry.edits) {
     names.insert(dataset_in(edit));
     if (const auto* mark = std::get_if<directory::SetRestoring>(&edit))
@@ -33,6 +34,7 @@ void TieredDatasets::take(const SharedBytes& encoded) {
     if (tiered == tiered_.end()) continue;
     for (const SharedBytes& each : std::exchange(present->second.unsorted, {}))
       add(tiered->second, name, each);
+    if (is_of_a_restore) tiered->second.when_tiered = tiered->second.head;
   }
   for (const std::string& name : dropped) present_.erase(name);
 }
@@ -47,7 +49,8 @@ void TieredDatasets::add(DatasetEntries& dataset, const std::string& name,
   for (const Edit& edit : entry.edits) {
     const auto* put = std::get_if<PutDataset>(&edit);
     if (put == nullptr) continue;
-    if (put->head.tier != dataset.head.tier) dataset.when_tiered = put->head;
+    if (put->head.tier != dataset.head.tier || dataset.head.restoring != 0)
+      dataset.when_tiered = put->head;
     dataset.head = put->head;
   }
 }

@@ -9,7 +9,9 @@ struct DatasetEntries {
   std::vector<SharedBytes> entries;  // Those that touch the dataset, with its edits alone.
   Catalog catalog;                   // What they come to.
   DatasetHead head;                  // The last, even if it was dropped.
-  DatasetHead when_tiered;           // As it was given this tier.
+  // As it was given this tier, or as a restore left it. Earlier settings never governed its
+  // objects.
+  DatasetHead when_tiered;
 };
 
 class TieredDatasets {

@@ -117,7 +117,7 @@ class Evictor::Walk {
     const bool was_known = own_.local_.erase(file.name) > 0;
 
     if (is_absent(round_.in.files, file.name) && (is_old || !uses_tier_ || !TRY(recall(file)))) {
-      if (is_uploaded(file)) round_.out.evicted.push_back(file);
+      if (is_uploaded(file) || round_.was_evicted(file)) round_.out.evicted.push_back(file);
       return Found{.any_absent = true};
     }
     budget_.spend(bytes_per_look);

@@ -31,6 +31,22 @@ bool Round::is_absent(const FileRef& file) const {
   return !opened && opened.error().code == ErrorCode::not_found;
 }
 
+// A snapshot is whole only once every file beneath its base has a receipt.
+bool Round::was_evicted(const FileRef& file) const {
+  Instant made = file.is_late() ? end_of_time : file.to;
+  for (const storage::LateRef& late : in.base->late.files) {
+    if (late.file.name == file.name) made = late.logged.greatest;
+  }
+  const auto had_it = [=](const Manifest::Snapshot& each) {
+    return each.awaited.empty() && made <= each.base;
+  };
+  return made <= in.evict_through && std::ranges::any_of(objects.manifest().snapshots, had_it);
+}
+
+void Round::note_missing(const FileRef& file) {
+  (was_evicted(file) ? out.damaged_in_tier : out.damaged).push_back(file);
+}
+
 // A file that the base has dropped since a capture is still open there.
 Result<std::shared_ptr<File>> Round::open(const FileRef& file) const {
   for (const auto& capture : in.captures) {

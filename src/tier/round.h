@@ -80,6 +80,11 @@ class Round {
   void note_trouble(std::string trouble);
 
   bool is_absent(const FileRef& file) const;
+  // Whether a file that is absent, and has no receipt, is taken to have had one. Then it is the
+  // tier that has lost it, and no copy of this replica should wait for it.
+  bool was_evicted(const FileRef& file) const;
+  // Has such a file repaired.
+  void note_missing(const FileRef& file);
   // These give nothing, and have the file repaired, unless it is sound.
   std::optional<Bytes> read_local(const FileRef& file);
   std::optional<std::vector<FileRef>> children_of(const FileRef& file);

@@ -58,7 +58,7 @@ class Uploader::Walk {
       note_stored(file);
       return true;
     }
-    if (absent) round_.out.damaged.push_back(file);
+    if (absent) round_.note_missing(file);
     const auto children = absent ? std::nullopt : round_.children_of(file);
     if (!children) return false;
     bool whole = true;

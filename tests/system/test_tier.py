@@ -8,7 +8,8 @@ import pytest
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, settle, start_nodes
 from object_stores import KEY, SECRET, Folder, MakeStore, Minio, Seaweed
-from tiers import Site, answers, await_eviction, fill, local_blocks, metric, site, troubles
+from tiers import (Site, answers, await_cut, await_eviction, fill, local_blocks, metric, site,
+                   troubles)
 from usage import EXPIRED, digest, digests, now, picture, save
 
 __all__ = ["site"]
@@ -257,3 +258,26 @@ def test_wrong_settings_are_refused(trio: Cluster, tmp_path: Path) -> None:
     done = trio("dataset", "create", "old", "--archive", "--tier", f"file://{tmp_path}", expect=2)
     assert "only a live dataset" in done.stderr
     assert trio.json("dataset", "list", "--json")["datasets"][0]["tier"] is None
+
+
+def test_an_object_that_is_lost_with_its_receipt_is_named_and_stops_no_newcomer(site: Site) -> None:
+    store = site.folder()
+    cluster = site.tiered(store, spares=1)
+    written = fill(cluster)
+    before = answers(cluster, written)
+    await_eviction(cluster, 0, 1, 2)
+    await_cut(cluster, store, now())
+    lost = store.files()[0]
+    content = lost.read_bytes()
+    with dead(cluster):
+        lost.unlink()
+        lost.with_suffix(".read").unlink()
+    settle(cluster)
+    eventually(lambda: lost.name in cluster("backup", "--to", site.path / "vault",
+                                            expect=UNAVAILABLE).stderr)
+    cluster.kill(0)
+    cluster("replace", 0)
+    cluster("verify", now(), "--wait", "60s")
+    lost.write_bytes(content)
+    for replica in range(3):
+        assert eventually(lambda: answers(cluster, written, "--replica", replica)) == before

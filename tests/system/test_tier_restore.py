@@ -159,3 +159,14 @@ def test_one_dataset_of_a_backup_is_restored_into_a_cluster_that_is_in_use(
     assert picture(busy, stamp, "--dataset", "faults") == picture(old, stamp, "--dataset", "faults")
     assert [each["sensor"] for each in picture(busy, own)] == ["breaker"]
     assert verdict(busy, record("relay", 3), "--dataset", "west") == "saved"
+
+
+def test_a_restore_does_not_count_as_a_shortening_of_the_retention(site: Site) -> None:
+    store = site.folder()
+    cluster = site.tiered(store)
+    cluster("dataset", "set", "live", "--retention", "1h", "--yes")
+    await_cut(cluster, store, save(cluster, "relay"))
+    earlier = eventually(lambda: listing(cluster, store)["earlier"])
+    restore(cluster, store, "--dataset", "live", "--as", "copy")
+    await_cut(cluster, store, now(), 2)
+    assert len(listing(cluster, store)["earlier"]) == len(earlier)

@@ -5,6 +5,7 @@
 #include "admin/timing.h"
 #include "directory/health.h"
 #include "runtime/clock.h"
+#include "tier/keys.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -14,8 +15,7 @@ constexpr std::size_t log_piece_bytes = 2 << 20;
 
 // The replica has rewritten or expired what was wanted, so its present base is needed.
 tl::unexpected<Error> moved_on(NodeId node) {
-  return fail(ErrorCode::expired, "{} moves on faster than it can be copied, or lacks a file",
-              name_of(node));
+  return fail(ErrorCode::expired, "{} moves on faster than it can be copied", name_of(node));
 }
 
 tl::unexpected<Error> lacks_records(GroupId group) {
@@ -98,6 +98,8 @@ Result<> GroupCopier::catch_up_with_acks() {
 Result<> GroupCopier::catch_up(bool new_base) {
   const auto position = std::ranges::find(roster_, copy_.source) - roster_.begin();
   Uptime deadline = steady_now() + timing::replica_patience;
+  std::string reason;
+  std::size_t reason_stands_until = 0;
   for (std::size_t failures = 0;; ++failures) {
     // Each replica gets two tries in a row, since its base may just have moved.
     const NodeId node = roster_[(position + failures / 2) % roster_.size()];
@@ -112,9 +114,13 @@ Result<> GroupCopier::catch_up(bool new_base) {
       deadline = steady_now() + timing::replica_patience;
     if (code == ErrorCode::unsafe) return done;
     const bool may_pass = code == ErrorCode::unavailable || code == ErrorCode::expired;
+    // A replica that is down says less than one that could not give a file.
+    if (code != ErrorCode::unavailable || failures >= reason_stands_until)
+      reason = done.error().message;
+    if (code == ErrorCode::expired) reason_stands_until = failures + 2 * roster_.size();
     if (!may_pass || (steady_now() > deadline && failures >= 2 * roster_.size())) {
       return fail(may_pass ? ErrorCode::unavailable : code, "{} cannot be copied: {}",
-                  describe_group(copy_.id), done.error().message);
+                  describe_group(copy_.id), reason);
     }
     std::this_thread::sleep_for(timing::retry_copy_after);
   }
@@ -155,6 +161,23 @@ Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
   return copy_log(node, status);
 }
 
+// It may only have expired since the base was copied, so this too calls for the present base.
+tl::unexpected<Error> GroupCopier::lacks(NodeId node, const storage::FileRef& file) {
+  const std::optional<TierStatus> tier = status_of(node).value_or(ReplicaStatus()).tier;
+  const std::string name = storage::file_name(file.name);
+  if (!tier)
+    return fail(ErrorCode::expired, "{} has no sound copy of the file {}", name_of(node), name);
+  if (tier->failing) {
+    return fail(ErrorCode::expired, "{} cannot fetch the file {} from {}", name_of(node), name,
+                tier->trouble);
+  }
+  const std::string key = tier::Home().key_of(file);
+  return fail(ErrorCode::expired,
+              "the object {} is damaged or missing in the tier {}, and {} has no sound copy. Put "
+              "the object back, as from the bucket's own versions",
+              key.substr(key.rfind('/') + 1), tier->url, name_of(node));
+}
+
 Result<Bytes> GroupCopier::download(NodeId node, const storage::FileRef& ref) {
   FileName file = ref.name;
   Bytes bytes;
@@ -166,7 +189,7 @@ Result<Bytes> GroupCopier::download(NodeId node, const storage::FileRef& ref) {
     const FileChunk chunk = TRY(calls_.call<CopyMessage, FileChunk>(
         node, {copy_.id, ask}, timing::chunk_patience,
         [&](const FileChunk& each) { return each.serial == ask.serial; }));
-    if (chunk.bytes.empty()) return moved_on(node);
+    if (chunk.bytes.empty()) return ref.name == current_base ? moved_on(node) : lacks(node, ref);
     bytes.insert(bytes.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
     if (bytes.size() >= chunk.file_size) return bytes;
     file = chunk.file;
@@ -185,7 +208,7 @@ Result<> GroupCopier::copy_base(NodeId node) {
     seen.insert(file.name);
     if (folder_.has(copy_.id, {file.name, file.size})) return {};
     const Bytes bytes = TRY(download(node, file));
-    if (!storage::TreeFile::check(file, bytes)) return moved_on(node);
+    if (!storage::TreeFile::check(file, bytes)) return lacks(node, file);
     return folder_.write(copy_.id, file.name, bytes);
   };
   TRY(folder_.walk(copy_.id, base, copy_file, complete_));

@@ -56,6 +56,7 @@ class GroupCopier {
   Result<ReplicaStatus> status_of(NodeId node);
   Result<std::optional<DigestSum>> digest_at(Instant at);
   Result<> copy_base(NodeId node);
+  tl::unexpected<Error> lacks(NodeId node, const storage::FileRef& file);
   Result<Bytes> download(NodeId node, const storage::FileRef& ref);
   Result<> copy_log(NodeId node, const ReplicaStatus& status);
   Result<> fetch(NodeId node, StreamId stream, std::uint64_t goal);
