@@ -159,9 +159,10 @@ struct Context {
 
   Spool* spool = nullptr;
 
-  // Records that seem `future`, until the next turn. The process may have been paused between
-  // reading its clock and taking them.
+  // Records that seem `future`, and their sensors' later ones, until the next turn. The process may
+  // have been paused between reading its clock and taking them.
   std::vector<Held> early;
+  bool any_doubted = false;  // Some such are still to be judged, so `drained` stays before them.
 
   // Takes a record that was kept for one group, whose sensor has since gone to another.
   std::function<void(Held)> reroute;

@@ -451,7 +451,7 @@ void Core::judge_early() {
     Offer offer = early.offer();
     set_came(offer, context_.came(offer));
     early.waited = offer.waited;
-    early.flags |= unjudged;
+    if (!is_untimed(early.flags)) early.flags |= unjudged;
     doubted_.push_back(std::move(early));
   }
   if (doubted_.empty() || ((clock_.may_follow_step() || clock_.awaits_sensors()) &&
@@ -463,6 +463,8 @@ void Core::judge_early() {
     const Place* place = place_of(early.key.sensor);
     place->live().take_early(place->index, early);
   }
+  context_.any_doubted = false;
+  context_.drained = std::min(polled_through_, context_.clock);
 }
 
 Uptime Core::poll_sources() {
@@ -506,7 +508,9 @@ Uptime Core::poll_sources() {
     if (polled.caller && !context_.input_ended)
       drained = std::min(drained, polled.caller->drained());
   }
-  context_.drained = drained;
+  polled_through_ = drained;
+  // No seal passes a record that is in doubt, and no gap or effect gives it up for lost.
+  context_.drained = context_.any_doubted ? std::min(context_.drained, drained) : drained;
   heard_through_ = now - (context_.clock - std::max(drained, context_.clock - unread_awaited_max));
   context_.sources_go_first = pressed && !full() && now < replayed_at_ + replay_gives_way_for;
   if (!context_.sources_go_first) replayed_at_ = now;

@@ -162,8 +162,9 @@ class Core final : public Machine, private Intake {
   std::uint64_t late_paid_for_ = 0;  // Records offered.
   Uptime offered_at_ = long_ago;
   Uptime replayed_at_ = long_ago;
-  Uptime heard_through_ = never;       // What had come by then has been offered.
-  Uptime sources_read_at_ = long_ago;  // As far as there was room.
+  Uptime heard_through_ = never;                // What had come by then has been offered.
+  Instant polled_through_ = beginning_of_time;  // The same, by the clock.
+  Uptime sources_read_at_ = long_ago;           // As far as there was room.
   Uptime sources_due_at_ = never;
   Uptime gain_judged_at_ = long_ago;
   Instant drained_then_ = beginning_of_time;

@@ -61,7 +61,11 @@ void GroupWriter::take_with_care(std::uint32_t index, Offer offer, std::uint32_t
     offer.flags |= flag::leap_second;
     base = *context_.leap_midnight;
   }
-  if ((flags & (flag::untimed | came_in_another_boot)) == 0 && context_.came_ahead(offer, base)) {
+  if ((flags & came_in_another_boot) == 0 &&
+      ((context_.any_doubted && group_.sensors[index].doubted) ||
+       (!is_untimed(flags) && context_.came_ahead(offer, base)))) {
+    context_.any_doubted = group_.sensors[index].doubted = true;
+    group_.sensors.close_window(index);
     context_.early.emplace_back(offer, base, context_.arrival());
   } else {
     take_judging(index, offer, base, context_.arrival());
@@ -69,6 +73,7 @@ void GroupWriter::take_with_care(std::uint32_t index, Offer offer, std::uint32_t
 }
 
 void GroupWriter::take_early(std::uint32_t index, const Held& early) {
+  group_.sensors[index].doubted = false;
   Arrival arrival = early.arrival;
   arrival.latest = context_.now.steady;
   take_judging(index, early.offer(), early.base, arrival);

@@ -53,6 +53,7 @@ struct SensorState {
   // A look-up that was asked for by then may have missed a verdict that this gateway gave.
   Uptime unsure_until = long_ago;
 
+  bool doubted = false;             // A record of it is in doubt, and its later ones wait behind.
   bool released = false;            // No more records are expected, so it holds no seal.
   bool rising = false;              // Its reports may advance the seal.
   Uptime distrusted_at = long_ago;  // When its times last failed to rise.

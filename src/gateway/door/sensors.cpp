@@ -125,7 +125,7 @@ void Sensors::open_window(std::uint32_t index, Instant seal) {
   const SensorState& state = states_[index];
   // A window knows nothing of where the sensor came from, of a clock that may yet jump, or of a gap
   // that keeps the sensor from reporting.
-  if (!is_ready(index) || state.arrived_after > seal || !clocks_[index].steady() ||
+  if (!is_ready(index) || state.doubted || state.arrived_after > seal || !clocks_[index].steady() ||
       (state.rising && stamper(index).has_gaps())) {
     return;
   }
