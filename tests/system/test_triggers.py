@@ -120,4 +120,4 @@ def test_a_node_that_was_down_past_the_retention_watches_again(trio: Cluster) ->
     trio.up()
     stamp = save(trio, "a", 0)
     eventually(lambda: checked_through() > nanos(stamp))
-    assert "trigger_skipped" in trio.log(0)
+    eventually(lambda: "trigger_skipped" in trio.log(0))
