@@ -3,6 +3,7 @@
 #include <map>
 
 #include "history/prefetch.h"
+#include "wire/float_rows.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -42,19 +43,29 @@ void add_keys(SensorTotals& totals, const RunColumns& run) {
 
 // Rows [first, last) have no bad data.
 void add_values(SensorTotals& totals, const RunColumns& run, std::size_t first, std::size_t last) {
-  const std::uint8_t* column = run.values.data();
-  for (std::size_t i = 0; i < totals.layout.size(); ++i) {
-    const auto [type, size] = totals.layout[i];
-    const std::uint8_t* values = std::exchange(column, column + run.count * size) + first * size;
+  const Layout& layout = totals.layout;
+  const std::size_t record_size = size_of(layout);
+  for (std::size_t i = 0; i < layout.size(); ++i) {
+    const bool is_real =
+        layout[i].type == ChannelType::float32 || layout[i].type == ChannelType::float64;
+    if (is_real && totals.channels[i].count == 0) totals.channels[i].direction.emplace();
+  }
+  for (std::size_t i = 0, added = 0, at = 0; i < layout.size(); at += layout[i++].size) {
+    const auto [type, size] = layout[i];
+    const auto [start, stride, same_size] = run.channel(at, size, record_size);
+    const std::uint8_t* values = start + first * stride;
     Aggregate& channel = totals.channels[i];
-    if (channel.count == 0 && (type == ChannelType::float32 || type == ChannelType::float64)) {
-      channel.direction.emplace();
+    if (i == added) {
+      while (run.rows != nullptr && added < layout.size() &&
+             layout[added].type == ChannelType::float32) {
+        ++added;
+      }
+      add_float_rows({&channel, added - i}, values, stride, last - first);
+      if (added == i) totals.channels[added++].add(type, values, stride, last - first);
     }
-    channel.add(type, values, size, last - first);
     if (channel.min < -radians_max || channel.max > radians_max) channel.direction.reset();
-    if (channel.direction) {
-      channel.direction->add(AngleUnit::radians, type, values, size, last - first);
-    }
+    if (channel.direction)
+      channel.direction->add(AngleUnit::radians, type, values, stride, last - first);
   }
 }
 

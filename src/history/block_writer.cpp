@@ -125,19 +125,20 @@ void BlockWriter::add_slice(const Slicer::Cut& cut) {
   sensors_.resize(cut.ends.size());
   const Layout* layout = nullptr;
   std::uint32_t layout_index = 0;
+  std::size_t last_size = 0;
   checkpoint_.digest += slicer_.take(cut, [&](const RunColumns& run, std::size_t number) {
     if (std::exchange(layout, run.layout) != run.layout) layout_index = index_of(*layout);
     SensorState& state = sensors_[number];
     const std::size_t start = slice.runs.size();
     // Both have left the cache, and can come while the run is packed.
     state.tally.prefetch();
-    prefetch_bytes(slice.runs.data() + start,
-                   std::min(run.values.size(), slice.runs.capacity() - start));
+    prefetch_bytes(slice.runs.data() + start, std::min(last_size, slice.runs.capacity() - start));
     codec_.put(slice.runs, run, layout_index, state.trial);
     slice.ends.emplace_back(run.sensor, slice.runs.size());
     state.sensor = run.sensor;
-    state.size += slice.runs.size() - start;
-    state.tally.add(run, slices_.size(), slice.runs.size() - start, shape_.slice_records);
+    last_size = slice.runs.size() - start;
+    state.size += last_size;
+    state.tally.add(run, slices_.size(), last_size, shape_.slice_records);
   });
   bytes_ += slice.runs.size();
   slices_.push_back(std::move(slice));

@@ -1,6 +1,7 @@
 #include "history/run.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "history/column.h"
 #include "history/planes.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr std::size_t planes_records_min = 128;
 
 constexpr std::size_t planes_tried_every = 16;
+
+using Packed = boost::container::static_vector<Strided, ColumnPacker::columns_max>;
 
 // Copies `count` values of one field, which lie so many bytes apart on either side.
 void copy_field(const Field& field, std::size_t count, const std::uint8_t* from,
@@ -110,25 +113,61 @@ void PlanesTrial::note(std::size_t count, std::size_t packed_size, std::size_t p
   runs_to_skip_ = planes_size > packed_size ? planes_tried_every - 1 : 0;
 }
 
+std::uint8_t* RunCodec::put_plain_columns(std::uint8_t* to, const RunColumns& run) {
+  Packed packed;
+  for (const auto each : RunColumns::plain_columns) {
+    const auto* entries = reinterpret_cast<const std::uint8_t*>((run.*each).entries.data());
+    if (!(run.*each).is_line()) packed.push_back({entries, 8, 8});
+  }
+  if (!packed.empty()) packer_.pack({packed.data(), packed.size()}, run.count);
+  std::size_t next = 0;
+  for (const auto each : RunColumns::plain_columns) {
+    const Column& column = run.*each;
+    to = column.is_line() ? put_line(to, column.first, run.count > 1 ? column.step : 0)
+                          : packer_.put(to, next++);
+  }
+  return to;
+}
+
+std::uint8_t* RunCodec::put_channels(std::uint8_t* to, const RunColumns& run,
+                                     std::size_t record_size) {
+  Packed packed;
+  const auto put_packed = [&] {
+    if (!packed.empty()) packer_.pack({packed.data(), packed.size()}, run.count);
+    for (std::size_t i = 0; i < packed.size(); ++i) to = packer_.put(to, i);
+    packed.clear();
+  };
+  std::size_t at = 0;
+  for (const Field& field : *run.layout) {
+    const Strided values = run.channel(std::exchange(at, at + field.size), field.size, record_size);
+    if (is_bytes(field.type)) {
+      put_packed();
+      copy_field(field, run.count, values.first, values.stride, to, field.size);
+      to += run.count * field.size;
+      continue;
+    }
+    if (packed.size() == Packed::capacity()) put_packed();
+    packed.push_back(values);
+  }
+  put_packed();
+  return to;
+}
+
 void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial) {
   const std::size_t count = run.count;
+  const std::size_t record_size = size_of(*run.layout);
   const std::size_t room =
-      run.values.size() +
+      count * record_size +
       (RunColumns::plain_columns.size() + run.layout->size()) * packing_room(count);
   if (columns_.size() < room) columns_.resize(room);
-  std::uint8_t* end = columns_.data();
-  for (const auto column : RunColumns::plain_columns) end = packer_.put(end, run.*column, count);
-
-  std::uint8_t* const values_start = end;
-  const std::uint8_t* values = run.values.data();
-  for (const Field& field : *run.layout) {
-    end = is_bytes(field.type) ? std::copy_n(values, count * field.size, end)
-                               : packer_.put(end, field, values, count);
-    values += count * field.size;
-  }
+  std::uint8_t* const values_start = put_plain_columns(columns_.data(), run);
+  std::uint8_t* end = put_channels(values_start, run, record_size);
   bool in_planes = false;
   if (const std::size_t packed_size = end - values_start; trial.is_due(count, packed_size)) {
-    const Bytes planes = compress_values(run.values, *run.layout, count);
+    run_.layout = run.layout;
+    run_.count = count;
+    run_.set_values(run.rows);
+    const Bytes planes = compress_values(run_.values, *run.layout, count);
     trial.note(count, packed_size, planes.size());
     // They are slower to read, so they must win by more than a little.
     in_planes = planes.size() * 20 < packed_size * 19;

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "history/column.h"
+#include "history/column_packer.h"
 
 namespace freezeframe::storage {
 
@@ -32,7 +32,10 @@ struct RunColumns {
   Column sessions;
   Column seqs;
   Column flags;
-  Bytes values;  // All those of the first channel, then those of the second, and so on.
+  // Before it is packed: its records' values, end to end, with `row_slack` bytes after them.
+  const std::uint8_t* rows = nullptr;
+  // Once it is unpacked: all the values of the first channel, then those of the second, and so on.
+  Bytes values;
 
   // In their stored order.
   static constexpr std::array plain_columns{&RunColumns::stamps,   &RunColumns::leads,
@@ -44,6 +47,12 @@ struct RunColumns {
     return Instant{Duration{static_cast<std::int64_t>(stamps[row])}};
   }
   std::size_t count_through(Instant instant) const;
+
+  // In either form, the values of the channel that starts `at` bytes into a record.
+  Strided channel(std::size_t at, std::size_t size, std::size_t record_size) const {
+    if (rows != nullptr) return {rows + at, record_size, size};
+    return {values.data() + at * count, size, size};
+  }
 
   // From the values of `count` records, end to end.
   void set_values(const std::uint8_t* records);
@@ -79,6 +88,8 @@ class RunCodec {
   Result<> get_columns(const SensorRun& run, std::span<const Layout> layouts, RunColumns& into);
 
  private:
+  std::uint8_t* put_plain_columns(std::uint8_t* to, const RunColumns& run);
+  std::uint8_t* put_channels(std::uint8_t* to, const RunColumns& run, std::size_t record_size);
   template <class Take>
   Result<> get_fields(const SensorRun& run, const Layout& layout, codec::Reader& in,
                       std::size_t first, std::size_t last, Take take);

@@ -32,7 +32,7 @@ void SensorQueue::add_wobbly(const Streak& streak, std::uint32_t layout) {
 
 void SensorQueue::make_room(std::size_t size) {
   constexpr std::size_t small = 1024;
-  values_.resize(size * (size < small ? 4 : 2));
+  values_.resize(size * (size < small ? 4 : 2) + row_slack);
 }
 
 void SensorQueue::add(const Record& record, std::uint32_t layout) {
@@ -159,7 +159,7 @@ void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<cons
   run.count = end - first;
   run.carried = first < taken_.records;
   const std::uint64_t skipped = first - head->start.records;
-  run.set_values(values_at(head->before(skipped)));
+  run.rows = values_at(head->before(skipped));
 
   const auto fill = [&](Column& column, auto ramp_of) {
     const Ramp ramp = ramp_of(*head);

@@ -145,7 +145,7 @@ class SensorQueue {
 [[gnu::always_inline]] inline void SensorQueue::add_values(const std::uint8_t* values,
                                                            std::size_t size) {
   const std::size_t used = added_.bytes - values_start_;
-  if (used + size > values_.size()) make_room(used + size);
+  if (used + size + row_slack > values_.size()) make_room(used + size);
   copy_values(values_.data() + used, values, size);
 }
 

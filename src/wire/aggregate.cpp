@@ -4,9 +4,12 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "base/bytes.h"
+#include "base/lanes.h"
 #include "base/vectorised.h"
+#include "wire/float_rows.h"
 
 namespace freezeframe {
 namespace {
@@ -141,27 +144,70 @@ void add_reals(Aggregate& into, const std::uint8_t* first, std::size_t stride, s
   }
 }
 
+// Of floats, from their bits: in one word, or in a lane for each channel.
+template <class Signed, class Unsigned>
+struct FloatSpread {
+  Signed least = Signed{} + INT32_MAX;
+  Signed greatest = Signed{} + INT32_MIN;
+  Unsigned below_smallest = Unsigned{} + UINT32_MAX;  // Zero wraps round, and so does not count.
+
+  static Signed ordered(const Signed& bits) { return bits ^ (bits >> 31 & INT32_MAX); }
+
+  void cover(const Signed& bits) {
+    const Signed rank = ordered(bits);
+    const Unsigned below = Unsigned(bits & INT32_MAX) - 1;
+    const auto [low, high, small] = *this;
+    least = rank < low ? rank : low;
+    greatest = rank > high ? rank : high;
+    below_smallest = below < small ? below : small;
+  }
+};
+using OneSpread = FloatSpread<std::int32_t, std::uint32_t>;
+
 // A double has 29 bits more than a float. So a few floats that are alike in size sum exactly in
 // one, in any order. Returns false, having done nothing, for others.
 constexpr int floats_bits = 9;
-VECTORISED bool add_alike_floats(Aggregate& into, const std::uint8_t* floats, std::size_t count) {
+constexpr std::size_t floats_at_once = 1 << floats_bits;
+constexpr std::size_t floats_min = 8;
+bool add_if_alike(Aggregate& into, const OneSpread& spread, double sum) {
   constexpr int fraction_bits = 23;
   constexpr int spread_max = 28 - floats_bits;
-  const auto ordered = [](std::int32_t word) { return word ^ (word >> 31 & INT32_MAX); };
-  std::int32_t least = INT32_MAX;
-  std::int32_t greatest = INT32_MIN;
-  std::uint32_t below_smallest = UINT32_MAX;  // Zero wraps round, and so does not count.
-  for (std::size_t i = 0; i < count; ++i) {
-    const auto bits = load<std::int32_t>(floats + i * sizeof(float));
-    least = std::min(least, ordered(bits));
-    greatest = std::max(greatest, ordered(bits));
-    below_smallest = std::min(below_smallest, static_cast<std::uint32_t>(bits & INT32_MAX) - 1);
-  }
+  const auto [least, greatest, below_smallest] = spread;
   const std::int32_t largest = std::max(greatest, ~least);
   if (largest >= std::bit_cast<std::int32_t>(std::numeric_limits<float>::infinity()) ||
       (largest >> fraction_bits) - static_cast<int>(below_smallest >> fraction_bits) > spread_max) {
     return false;
   }
+  add_exactly(into.sum, sum);
+  into.min = std::min<double>(into.min, std::bit_cast<float>(OneSpread::ordered(least))) + 0.0;
+  into.max = std::max<double>(into.max, std::bit_cast<float>(OneSpread::ordered(greatest))) + 0.0;
+  return true;
+}
+
+// For up to eight channels.
+VECTORISED void add_float_lanes(std::span<Aggregate> channels, const std::uint8_t* first,
+                                std::size_t stride, std::size_t count,
+                                std::array<bool, lanes>& added) {
+  FloatSpread<SignedNarrowLanes, NarrowLanes> spread;
+  DoubleLanes one{};
+  DoubleLanes other{};
+#pragma GCC unroll 2
+  for (std::size_t i = 0; i < count; ++i) {
+    SignedNarrowLanes bits;
+    std::memcpy(&bits, first + i * stride, sizeof bits);
+    spread.cover(bits);
+    one = std::exchange(other, one + __builtin_convertvector(FloatLanes(bits), DoubleLanes));
+  }
+  const DoubleLanes sum = one + other;
+  const auto [least, greatest, below_smallest] = spread;
+  for (std::size_t i = 0; i < channels.size(); ++i)
+    added[i] = add_if_alike(channels[i], {least[i], greatest[i], below_smallest[i]}, sum[i]);
+}
+
+VECTORISED bool add_alike_floats(Aggregate& into, const std::uint8_t* floats, std::size_t count) {
+  OneSpread spread;
+  for (std::size_t i = 0; i < count; ++i)
+    spread.cover(load<std::int32_t>(floats + i * sizeof(float)));
   const auto value = [=](std::size_t i) -> double {
     return load<float>(floats + i * sizeof(float));
   };
@@ -173,20 +219,16 @@ VECTORISED bool add_alike_floats(Aggregate& into, const std::uint8_t* floats, st
   }
   double rest = 0;
   for (; done < count; ++done) rest += value(done);
-  add_exactly(into.sum, std::reduce(sums.begin(), sums.end(), rest));
-  into.min = std::min<double>(into.min, std::bit_cast<float>(ordered(least))) + 0.0;
-  into.max = std::max<double>(into.max, std::bit_cast<float>(ordered(greatest))) + 0.0;
-  return true;
+  return add_if_alike(into, spread, std::reduce(sums.begin(), sums.end(), rest));
 }
 
 void add_floats(Aggregate& into, const std::uint8_t* first, std::size_t stride,
                 std::size_t values) {
-  if (values < 8) return add_numbers<float>(into, first, stride, values);
-  constexpr std::size_t at_once = 1 << floats_bits;
-  std::array<std::uint8_t, at_once * sizeof(float)> gathered;  // NOLINT(*-member-init)
-  for (std::size_t done = 0; done < values; done += at_once) {
+  if (values < floats_min) return add_numbers<float>(into, first, stride, values);
+  std::array<std::uint8_t, floats_at_once * sizeof(float)> gathered;  // NOLINT(*-member-init)
+  for (std::size_t done = 0; done < values; done += floats_at_once) {
     const std::uint8_t* from = first + done * stride;
-    const std::size_t count = std::min(at_once, values - done);
+    const std::size_t count = std::min(floats_at_once, values - done);
     if (stride != sizeof(float)) {
       for (std::size_t i = 0; i < count; ++i) {
         store(&gathered[i * sizeof(float)], load<std::uint32_t>(from + i * stride));
@@ -219,6 +261,23 @@ void add_integers(Aggregate& into, const std::uint8_t* first, std::size_t stride
 }
 
 }  // namespace
+
+void add_float_rows(std::span<Aggregate> channels, const std::uint8_t* first, std::size_t stride,
+                    std::size_t records) {
+  for (std::size_t next = 0; next < channels.size(); next += lanes) {
+    const auto some = channels.subspan(next, std::min(lanes, channels.size() - next));
+    for (std::size_t done = 0; done < records; done += floats_at_once) {
+      const std::uint8_t* from = first + done * stride + next * sizeof(float);
+      const std::size_t count = std::min(floats_at_once, records - done);
+      std::array<bool, lanes> added{};
+      if (records >= floats_min) add_float_lanes(some, from, stride, count, added);
+      for (std::size_t i = 0; i < some.size(); ++i) {
+        some[i].count += count;
+        if (!added[i]) add_reals<float>(some[i], from + i * sizeof(float), stride, count);
+      }
+    }
+  }
+}
 
 void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t stride,
                     std::size_t values) {

@@ -15,25 +15,59 @@ namespace {
 
 using Values = std::vector<std::uint64_t>;
 
-Bytes packed(const Values& values) {
-  Bytes bytes(packing_room(values.size()));
-  bytes.resize(ColumnPacker().put(bytes.data(), {.entries = values}, values.size()) - bytes.data());
+Bytes packed(const ColumnPacker& packer, std::size_t column, std::size_t count) {
+  Bytes bytes(packing_room(count));
+  bytes.resize(packer.put(bytes.data(), column) - bytes.data());
   return bytes;
+}
+
+Strided column_of(const Values& values) {
+  return {reinterpret_cast<const std::uint8_t*>(values.data()), 8, 8};
+}
+
+Bytes packed(Strided column, std::size_t count) {
+  ColumnPacker packer;
+  packer.pack({&column, 1}, count);
+  return packed(packer, 0, count);
+}
+
+Bytes packed(const Values& values) { return packed(column_of(values), values.size()); }
+
+// Noise, a wandering value, a curve or a line.
+Values drawn_column(std::mt19937_64& random, std::size_t count, std::uint64_t kind) {
+  Values values(count);
+  const auto noise = [&, bits = random() % 64] { return random() >> bits; };
+  const std::uint64_t shift = random() % 40;
+  std::uint64_t level = random();
+  std::uint64_t slope = random() % 2 * noise();
+  for (std::uint64_t& value : values) {
+    if (kind == 1) level += noise();
+    if (kind == 2) slope += noise();
+    value = ((level += slope) + (kind == 0 ? noise() : 0)) << shift;
+  }
+  return values;
+}
+
+TEST(Column, HasTheSameBytesBesideAnyOthers) {
+  std::mt19937_64 random(1);
+  ColumnPacker packer;
+  for (int round = 0; round < 5000; ++round) {
+    const std::size_t count = 1 + random() % 70;
+    std::vector<Values> all(1 + random() % ColumnPacker::columns_max);
+    std::vector<Strided> columns;
+    columns.reserve(all.size());
+    for (Values& values : all)
+      columns.push_back(column_of(values = drawn_column(random, count, random() % 4)));
+    packer.pack(columns, count);
+    for (std::size_t i = 0; i < all.size(); ++i)
+      ASSERT_EQ(packed(packer, i, count), packed(all[i]));
+  }
 }
 
 TEST(Column, GivesBackAnyPrefixOfAnyValues) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 20000; ++round) {
-    Values values(1 + random() % 70);
-    const auto noise = [&, bits = random() % 64] { return random() >> bits; };
-    const std::uint64_t shift = random() % 40;
-    std::uint64_t level = random();
-    std::uint64_t slope = random() % 2 * noise();
-    for (std::uint64_t& value : values) {
-      if (round % 4 == 1) level += noise();
-      if (round % 4 == 2) slope += noise();
-      value = ((level += slope) + (round % 4 == 0 ? noise() : 0)) << shift;
-    }
+    Values values = drawn_column(random, 1 + random() % 70, round % 4);
     const Bytes bytes = packed(values);
     codec::Reader in(bytes);
     Values prefix(random() % (values.size() + 1));
@@ -51,14 +85,12 @@ TEST(Column, HasTheSameBytesInAFieldOfAnySize) {
     const std::uint64_t level = random();
     const std::uint64_t noise = UINT64_MAX >> (63 - random() % (std::size_t{8} * field.size));
     Values values(1 + random() % 70);
-    Bytes stored(values.size() * field.size);
+    Bytes stored(values.size() * field.size + row_slack);
     for (std::size_t i = 0; i < values.size(); ++i) {
       values[i] = (level + (random() & noise)) & UINT64_MAX >> (64 - 8 * field.size);
       std::memcpy(&stored[i * field.size], &values[i], field.size);
     }
-    Bytes bytes(packing_room(values.size()));
-    bytes.resize(ColumnPacker().put(bytes.data(), field, stored.data(), values.size()) -
-                 bytes.data());
+    const Bytes bytes = packed({stored.data(), field.size, field.size}, values.size());
     ASSERT_EQ(bytes, packed(values));
     codec::Reader in(bytes);
     std::vector<std::uint32_t> back(random() % (values.size() + 1));
