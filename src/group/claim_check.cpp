@@ -2,7 +2,6 @@
 
 #include "base/fail.h"
 #include "base/sensor_search.h"
-#include "wire/batch_view.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -107,9 +106,9 @@ Result<> check_view(const BatchView& batch, const Scope& scope) {
 
 }  // namespace
 
-Result<> check_claims(const Batch& batch, const Scope& scope) {
-  if (batch.body.empty()) return {};
-  const Result<> checked = check_view(*TRY(BatchView::of(batch)), scope);
+Result<> check_claims(const BatchView& view, const Scope& scope) {
+  const Batch& batch = view.batch();
+  const Result<> checked = check_view(view, scope);
   if (checked) return {};
   return fail(checked.error().code, "batch {} of stream {}: {}", batch.number, raw(batch.stream),
               checked.error().message);

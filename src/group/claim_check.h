@@ -1,7 +1,7 @@
 // D1. A replica stores from a writer only what it could serve, and only of that writer's sensors.
 #pragma once
 
-#include "wire/batch.h"
+#include "wire/batch_view.h"
 #include "wire/listed.h"
 
 namespace freezeframe::protocol {
@@ -20,6 +20,6 @@ struct Scope {
 // no sensor can have, a layout that no record uses or that is not its sensor's, a rejection with no
 // reason, or a move that goes nowhere. `unavailable` if it names a sensor or a group that the
 // replica has not heard of.
-Result<> check_claims(const Batch& batch, const Scope& scope);
+Result<> check_claims(const BatchView& view, const Scope& scope);
 
 }  // namespace freezeframe::protocol

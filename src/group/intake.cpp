@@ -136,7 +136,8 @@ Result<> Intake::append(const Batch& batch) {
                 raw(batch.stream));
   }
   TRY(check_place(batch));
-  TRY(check_content(batch));
+  std::shared_ptr<const BatchView> view = TRY(BatchView::of(batch));
+  TRY(check_content(*view));
   // Or else the next term would be cut at batches that no majority can ever hold.
   if (state_.peers_lack_room && !batch.body.empty()) {
     RARE_PATH("intake: the peers' disks are full");
@@ -144,19 +145,20 @@ Result<> Intake::append(const Batch& batch) {
         ErrorCode::no_space,
         "the disk of another replica is full. Make room, set a retention, or drop a dataset");
   }
-  return state_.store.append(batch);
+  return state_.store.append(batch, std::move(view));
 }
 
 // Claims only grow while a stream is open, and a first member has accepted each before the writer
 // hears of it. Another replica may refuse a sound batch, and then fetches it (D2).
-Result<> Intake::check_content(const Batch& batch) const {
+Result<> Intake::check_content(const BatchView& view) const {
+  const Batch& batch = view.batch();
   const Stream* stream = state_.committed->find(batch.stream);
   const Stream* next = state_.latest()->find(batch.stream);
   if (next != nullptr && next->claims.size() > stream->claims.size()) stream = next;
   Scope scope{stream->claims, state_.group, state_.sensors_limit()};
   if (const Listed* listed = state_.listing.current(state_.running)) scope.groups = listed->groups;
   scope.layouts = &state_.listing.last();
-  return check_claims(batch, scope);
+  return check_claims(view, scope);
 }
 
 Result<> Intake::check_place(const Batch& batch) const {

@@ -43,7 +43,7 @@ class Intake {
   bool is_past_end(const Batch& batch) const;
   Result<> append(const Batch& batch);
   Result<> check_place(const Batch& batch) const;
-  Result<> check_content(const Batch& batch) const;
+  Result<> check_content(const BatchView& view) const;
   void keep(Batch batch, WriterId writer);
 
   const ReplicaState& state_;

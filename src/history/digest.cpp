@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/lanes.h"
 #include "base/vectorised.h"
 
 // Every replica hashes every record, so the hash is one that runs down columns, eight records to
@@ -18,11 +19,6 @@ constexpr std::size_t chunk_rows = 64;
 // Longer values are replaced by their XXH3.
 constexpr std::size_t value_words = 4;
 using ValueWords = std::array<std::uint64_t, value_words>;
-
-// The compiler would not turn the hash's loops into vectors by itself.
-constexpr std::size_t lanes = 8;
-using Lanes = std::uint64_t __attribute__((vector_size(lanes * sizeof(std::uint64_t))));
-using SignedLanes = std::int64_t __attribute__((vector_size(sizeof(Lanes))));
 
 // The finaliser of SplitMix64: one-to-one, and each bit in changes half the bits out.
 template <class Word>
@@ -278,8 +274,9 @@ VECTORISED SplitDigest digest_batch(const BatchView& batch, Instant after, Insta
   for (const Sheet& sheet : batch.sheets()) {
     if (sheet.greatest() <= after || sheet.least() > through) continue;
     const bool whole = sheet.least() > after && sheet.greatest() <= through;
-    for (std::size_t i = 0; i < sheet.size(); ++i)
-      digester.add(whole ? sheet[i] : sheet[i].within(after, through));
+    sheet.for_each([&](const Streak& streak, std::size_t) {
+      digester.add(whole ? streak : streak.within(after, through));
+    });
   }
   return digester.finish();
 }

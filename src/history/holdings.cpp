@@ -82,8 +82,8 @@ Instant Holdings::whole_through(const Config* committed) const {
   return std::max(known, whole);
 }
 
-Result<> Holdings::append(const Batch& batch) {
-  const auto view = TRY(BatchView::of(batch));
+Result<> Holdings::append(const Batch& batch, std::shared_ptr<const BatchView> view) {
+  if (!view) view = TRY(BatchView::of(batch));
   const BatchEntry entry = entry_for(*view);
   index.add(entry, log.append(entry), view, digest_around_seal(*view));
   note_moves(entry);

@@ -70,7 +70,7 @@ class Holdings {
   Instant whole_through(const Config* committed) const;
 
   // The batch is the next of its stream. Fails, and stores nothing, if it does not decode.
-  Result<> append(const Batch& batch);
+  Result<> append(const Batch& batch, std::shared_ptr<const BatchView> view = nullptr);
   void discard(const EndEntry& entry);
   void forget(StreamId stream);
 

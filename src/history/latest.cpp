@@ -91,10 +91,11 @@ void Latest::offer(const BatchView& batch, Instant through, const Selection& sel
     }
     const bool cached = rows_.size() <= cached_rows_max;
     for (const Sheet& sheet : batch.sheets()) {
-      for (std::size_t i = 0; i < sheet.size() && sheet.least() <= through; ++i) {
+      if (sheet.least() > through) continue;
+      sheet.for_each([&](const Streak& streak, std::size_t i) {
         if (!cached) prefetch(rows_, sheet.sensor(std::min(i + prefetch_ahead, sheet.size() - 1)));
-        consider(sheet.sensor(i), sheet.greatest(), [&] { return latest_of(sheet[i]); });
-      }
+        consider(streak.sensor, streak.stamp(streak.count - 1), [&] { return latest_of(streak); });
+      });
     }
   });
 }

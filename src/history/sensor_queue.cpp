@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "history/prefetch.h"
-
 namespace freezeframe::storage {
 
 SensorQueue::Piece SensorQueue::Piece::part(std::uint64_t first, std::uint64_t last) const {

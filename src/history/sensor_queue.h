@@ -2,6 +2,7 @@
 // straight pieces. A steady sensor has one piece, however many batches its records came in.
 #pragma once
 
+#include "history/prefetch.h"
 #include "history/run.h"
 #include "wire/streak.h"
 
@@ -52,6 +53,13 @@ class SensorQueue {
 
   // Starts to bring the first records that wait into the cache.
   void prefetch() const;
+  // The same for what the next `add` will change.
+  [[gnu::always_inline]] void prefetch_end() const {
+    if (!pieces_.empty()) prefetch_bytes(&pieces_.back(), sizeof(Piece));
+    const std::size_t used = added_.bytes - values_start_;
+    if (used + usual_streak_bytes < values_.size())
+      prefetch_bytes(&values_[used], usual_streak_bytes);
+  }
 
   // Each starts at record `first`, and may stop short of `end`. `layouts` are by those numbers.
   Streak streak_at(std::uint64_t first, std::uint64_t end, std::span<const Layout> layouts) const;
@@ -59,6 +67,8 @@ class SensorQueue {
                RunColumns& run) const;
 
  private:
+  static constexpr std::size_t usual_streak_bytes = 192;
+
   struct Ramp {
     std::uint64_t first = 0;
     std::uint64_t step = 0;

@@ -9,6 +9,7 @@ namespace freezeframe::storage {
 namespace {
 
 constexpr std::size_t prefetch_ahead = 16;
+constexpr std::size_t cached_sensors_max = 2048;
 
 template <class Item>
 const Item* find(const std::vector<Item>& items, SensorId sensor) {
@@ -87,6 +88,13 @@ void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Streak& strea
                 Instant horizon) {
   const Record last = streak[streak.count - 1];
   add_key(keys, last.key);
+  // Most carry on their sensor's count, and then the loop below would do just this.
+  if (streak.stamp(0) > keys.stamp && keys.stamp != beginning_of_time &&
+      streak.session == keys.session && streak.seqs[0] > keys.seq &&
+      may_share_a_streak(streak.seqs[0], keys.seq) && streak.stamp(0) >= keys.count_began)
+      [[likely]] {
+    return set_latest(keys, last);
+  }
   // Once one is the latest, each after it only takes its place.
   for (std::uint32_t i = live ? 0 : streak.count - 1; i < streak.count; ++i) {
     const Key key{streak.sensor, streak.session, streak.seqs[i]};
@@ -113,9 +121,11 @@ void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Streak& strea
 
 FLATTENED void add_sheet(SensorTails& tails, const Sheet& sheet, bool live, Instant horizon) {
   std::vector<SensorTails::Keys>& all = tails.keys;
-  for (std::size_t i = 0, place = SIZE_MAX; i < sheet.size(); ++i) {
+  const bool is_sparse = all.size() > cached_sensors_max;
+  std::size_t place = SIZE_MAX;
+  sheet.for_each([&](const Streak& streak, std::size_t i) {
     // A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
-    if (i > 0 && i + prefetch_ahead < sheet.size()) {
+    if (is_sparse && i > 0 && i + prefetch_ahead < sheet.size()) {
       const std::size_t likely =
           place + (raw(sheet.sensor(i + prefetch_ahead)) - raw(sheet.sensor(i - 1)));
       if (likely < all.size()) {
@@ -123,11 +133,11 @@ FLATTENED void add_sheet(SensorTails& tails, const Sheet& sheet, bool live, Inst
         __builtin_prefetch(&all[likely].count_began, 1);
       }
     }
-    place = place_of(all, sheet.sensor(i), place + 1, &SensorTails::Keys::sensor);
+    place = place_of(all, streak.sensor, place + 1, &SensorTails::Keys::sensor);
     // It is the least of the new ones, so it comes to lie just there.
-    if (place == all.size() || all[place].sensor != sheet.sensor(i)) add_new_sensors(all, sheet);
-    add_streak(tails, all[place], sheet[i], live, horizon);
-  }
+    if (place == all.size() || all[place].sensor != streak.sensor) add_new_sensors(all, sheet);
+    add_streak(tails, all[place], streak, live, horizon);
+  });
 }
 
 void add_rejected(std::vector<SensorTails::Keys>& all, const Records& records) {

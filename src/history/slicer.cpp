@@ -4,15 +4,33 @@
 #include <queue>
 
 #include "base/check.h"
+#include "base/flattened.h"
 
 namespace freezeframe::storage {
 namespace {
 
 constexpr std::size_t streaks_at_once = 128;
+constexpr std::size_t queues_ahead = 6;
+
+// After these, every other step of a search halves its span, whatever the records are like.
+constexpr int guesses_in_a_row = 4;
 
 DigestSum difference(DigestSum whole, const DigestSum& part) {
   whole += {-part.records, ~part.low, ~part.high};
   return whole += {0, 1, 0};
+}
+
+// Where the limit would be reached, were the records between those amounts evenly spread.
+Instant guess_in(TimeSpan span, Amount low, Amount high, Amount limit) {
+  const auto share = [&](std::uint64_t Amount::*of) {
+    return high.*of <= limit.*of
+               ? 1.0
+               : static_cast<double>(limit.*of - low.*of) / static_cast<double>(high.*of - low.*of);
+  };
+  const double short_by = 1 - std::min(share(&Amount::records), share(&Amount::bytes));
+  const Duration length = span.greatest - span.least;
+  return span.greatest -
+         std::clamp(std::chrono::duration_cast<Duration>(length * short_by), 1ns, length);
 }
 
 }  // namespace
@@ -33,7 +51,7 @@ Slicer::Slicer(const Records& picture) {
   return queues_[last_number_];
 }
 
-std::uint32_t Slicer::number_of(SensorId sensor) {
+[[gnu::noinline]] std::uint32_t Slicer::number_of(SensorId sensor) {
   const auto [number, is_new] = numbers_.try_emplace(sensor, queues_.size());
   if (is_new) queues_.emplace_back(sensor);
   return number->second;
@@ -50,18 +68,23 @@ void Slicer::add(const Records& records) {
   digest_.reset();
 }
 
+FLATTENED void Slicer::add(const Sheet& sheet, Instant after, Instant through) {
+  const bool is_whole = sheet.least() > after && sheet.greatest() <= through;
+  const std::uint32_t layout = number_of(sheet.layout());
+  std::uint64_t records = 0;
+  sheet.for_each([&](const Streak& whole, std::size_t) {
+    const Streak streak = is_whole ? whole : whole.within(after, through);
+    if (streak.count > 0) queue_of(streak.sensor).add(streak, layout);
+    if (last_number_ + queues_ahead < queues_.size())
+      queues_[last_number_ + queues_ahead].prefetch_end();
+    records += streak.count;
+  });
+  waiting_ = waiting_ + Amount{records, records * size_of(sheet.layout())};
+}
+
 Result<> Slicer::add(const BatchRef& batch, BatchReader& reader, Instant after, Instant through) {
   const auto view = TRY(reader.view(batch));
-  const bool is_whole = batch.stamps.least > after && batch.stamps.greatest <= through;
-  for (const Sheet& sheet : view->sheets()) {
-    const std::uint32_t layout = number_of(sheet.layout());
-    for (std::size_t i = 0; i < sheet.size(); ++i) {
-      const Streak streak = is_whole ? sheet[i] : sheet[i].within(after, through);
-      if (streak.count == 0) continue;
-      queue_of(streak.sensor).add(streak, layout);
-      waiting_ = waiting_ + Amount{streak.count, streak.count * streak.values_size};
-    }
-  }
+  for (const Sheet& sheet : view->sheets()) add(sheet, after, through);
   if (digest_) *digest_ += storage::digest_of(batch, *view, after, through);
   return {};
 }
@@ -91,7 +114,7 @@ Slicer::Cut Slicer::cut(Amount limit, Instant through) {
   return cut;
 }
 
-// It halves the span of the records that are still in doubt, until they all have one stamp.
+// It narrows the span of the records that are still in doubt, until they all have one stamp.
 void Slicer::shorten(Cut& cut, Amount limit) {
   struct Doubt {
     std::uint32_t number = 0;
@@ -105,14 +128,17 @@ void Slicer::shorten(Cut& cut, Amount limit) {
     doubts.push_back(
         {number, std::exchange(cut.ends[number], queue.mark_at(queue.taken().records))});
   }
-  for (cut.amount = {};;) {
+  Amount high = std::exchange(cut.amount, {});
+  for (int step = 0;; ++step) {
     std::erase_if(doubts, [&](const Doubt& doubt) {
       return doubt.high.before.records == cut.ends[doubt.number].before.records;
     });
     TimeSpan span;
     for (const Doubt& doubt : doubts) span.cover({cut.ends[doubt.number].next, doubt.high.last});
     if (span.least >= span.greatest) break;
-    const Instant middle = span.least + (span.greatest - span.least) / 2;
+    const Instant middle = step < guesses_in_a_row || step % 2 == 1
+                               ? guess_in(span, cut.amount, high, limit)
+                               : span.least + (span.greatest - span.least) / 2;
     Amount amount = cut.amount;
     for (Doubt& doubt : doubts) {
       doubt.middle = queues_[doubt.number].mark_after(middle);
@@ -120,7 +146,7 @@ void Slicer::shorten(Cut& cut, Amount limit) {
     }
     const bool is_enough = amount.reaches(limit);
     for (Doubt& doubt : doubts) (is_enough ? doubt.high : cut.ends[doubt.number]) = doubt.middle;
-    if (!is_enough) cut.amount = amount;
+    (is_enough ? high : cut.amount) = amount;
   }
   std::vector<std::uint32_t> tied;
   tied.reserve(doubts.size());

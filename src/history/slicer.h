@@ -47,6 +47,7 @@ class Slicer {
   std::uint32_t number_of(const Layout& layout) { return layouts_.intern(layout); }
   std::uint32_t number_of(SensorId sensor);
   SensorQueue& queue_of(SensorId sensor);
+  void add(const Sheet& sheet, Instant after, Instant through);
   void put_in_order();
   void shorten(Cut& cut, Amount limit);
   void add_ties(Cut& cut, Amount limit, const std::vector<std::uint32_t>& numbers) const;

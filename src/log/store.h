@@ -8,6 +8,8 @@
 
 namespace freezeframe {
 
+class BatchView;
+
 // One thread makes all calls, and none blocks. Changes reach the disk in the order of the calls,
 // starting at the next `on_turn`. After `open`, everything that the store reports is synced (S1).
 class Store {
@@ -54,8 +56,9 @@ class Store {
   virtual std::size_t unsynced_bytes() const = 0;
 
   // The batch is the next after `appended`, and its checksum and seal have been checked. Fails,
-  // and stores nothing, if the body does not decode.
-  virtual Result<> append(const Batch& batch) = 0;
+  // and stores nothing, if the body does not decode. A caller that has its view passes that too.
+  Result<> append(const Batch& batch) { return append(batch, nullptr); }
+  virtual Result<> append(const Batch& batch, std::shared_ptr<const BatchView> view) = 0;
 
   // The same for one that a peer holds. Disks fill at different batches, and an epoch whose members
   // cannot catch up with each other delivers nothing, not even the seals that retention needs. So

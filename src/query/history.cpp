@@ -87,9 +87,10 @@ class StoredHistory final : public History {
   bool synced() const override { return holdings_.log.synced(); }
   std::size_t unsynced_bytes() const override { return holdings_.log.unsynced_bytes(); }
 
-  Result<> append(const Batch& batch) override {
+  using Store::append;
+  Result<> append(const Batch& batch, std::shared_ptr<const BatchView> view) override {
     if (!batch.body.empty() && is_full()) return fail({ErrorCode::no_space, full_message()});
-    return holdings_.append(batch);
+    return holdings_.append(batch, std::move(view));
   }
 
   Result<> append_fetched(const Batch& batch, bool for_a_term) override {

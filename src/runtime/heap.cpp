@@ -19,8 +19,9 @@ namespace {
 constexpr int megabyte = 1 << 20;
 constexpr int top_pad = 64 * megabyte;
 
-// Less than this, or than a quarter of what is in use, will soon be wanted again.
-constexpr std::size_t idle_bytes_min = 8 << 20;
+// Less than this, or than a quarter of what is in use, will soon be wanted again. Rewriting a
+// block takes about 12 MB, too briefly for any look to see.
+constexpr std::size_t idle_bytes_min = 16 << 20;
 constexpr int idle_looks = 3;
 
 // Without what files back.

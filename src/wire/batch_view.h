@@ -29,14 +29,15 @@ class BatchView {
   BatchContent rest() && { return std::move(rest_); }
 
   template <class Visit>
-  [[gnu::always_inline]] void for_each_streak(const Sensors& sensors, Visit visit) const {
+  void for_each_streak(const Sensors& sensors, Visit visit) const {
     for (const Sheet& sheet : sheets_) {
-      std::span<const SensorId> left;
-      if (sensors) left = *sensors;
-      for (std::size_t i = 0; i < sheet.size(); ++i) {
-        if (sensors && (i = next_selected(sheet, i, left)) == sheet.size()) break;
-        visit(sheet[i]);
+      if (!sensors) {
+        sheet.for_each([&](const Streak& streak, std::size_t) { visit(streak); });
+        continue;
       }
+      std::span<const SensorId> left = *sensors;
+      for (std::size_t i = 0; (i = next_selected(sheet, i, left)) < sheet.size(); ++i)
+        visit(sheet[i]);
     }
   }
 

@@ -1,5 +1,6 @@
 #include "wire/sheet.h"
 
+#include "base/vectorised.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe {
@@ -10,7 +11,31 @@ bool rises(const Line& line) {
          line.step <= Line::step_max;
 }
 
+VECTORISED void widen_heads(std::span<const NarrowColumn, head::columns> columns, std::size_t first,
+                            std::size_t count, Sheet::Heads& heads) {
+  for (std::size_t number = 0; number < head::columns; ++number) {
+    const NarrowColumn column = columns[number];
+    // One that takes no bytes has the same entries each time.
+    if (column.width == 0 && first == 0) heads[number].fill(column.base);
+    with_width(column.width, [&]<class Packed>(Packed) {
+      std::uint64_t* __restrict to = heads[number].data();
+      const std::uint8_t* __restrict from = column.distances + first * sizeof(Packed);
+      const auto set = [&](std::size_t end) {
+        for (std::size_t i = 0; i < end; ++i)
+          to[i] = column.base + load<Packed>(from + i * sizeof(Packed));
+      };
+      count == Sheet::heads_at_once ? set(Sheet::heads_at_once) : set(count);
+    });
+  }
+}
+
 }  // namespace
+
+std::size_t Sheet::widen(std::size_t first, Heads& heads) const {
+  const std::size_t count = std::min(heads_at_once, streaks_ - first);
+  widen_heads(columns_, first, count, heads);
+  return count;
+}
 
 bool Sheet::get(codec::Reader& in) {
   const std::size_t left = in.left();
@@ -47,10 +72,13 @@ bool Sheet::check_streaks() {
   Instant greatest = Instant::min();
   std::uint64_t start = 0;
   SensorId previous{};
-  for (std::size_t i = 0; i < streaks_; ++i) {
-    const std::uint64_t end = columns_[head::end][i];
+  Heads heads;  // NOLINT(*-member-init)
+  for (std::size_t number = 0; number < streaks_; ++number) {
+    const std::size_t i = number % heads_at_once;
+    if (i == 0) widen(number, heads);
+    const std::uint64_t end = heads[head::end][i];
     if (end > records_ || end - start - 1 >= streak_records_max) return false;
-    const Streak streak = (*this)[i];
+    const Streak streak = streak_from(start, [&](head::Column column) { return heads[column][i]; });
     const std::size_t last = streak.count - 1;
     if (streak.sensor < previous) return false;
     if (last > 0 &&

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "wire/narrow_column.h"
 #include "wire/streak.h"
@@ -62,30 +63,54 @@ class Sheet {
 
   // Inlined, so that a caller pays only for the fields that it uses.
   [[gnu::always_inline]] Streak operator[](std::size_t i) const {
+    return streak_from(i == 0 ? 0 : columns_[head::end][i - 1],
+                       [&](head::Column column) { return columns_[column][i]; });
+  }
+
+  // Calls `visit(streak, i)` for each in turn, at a fraction of the cost of the above.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    Heads heads;  // NOLINT(*-member-init)
+    for (std::size_t first = 0, start = 0; first < streaks_; first += heads_at_once) {
+      for (std::size_t i = 0, count = widen(first, heads); i < count; ++i) {
+        visit(streak_from(std::exchange(start, heads[head::end][i]),
+                          [&](head::Column column) { return heads[column][i]; }),
+              first + i);
+      }
+    }
+  }
+
+  static constexpr std::size_t heads_at_once = 64;
+  struct alignas(64) Heads : std::array<std::array<std::uint64_t, heads_at_once>, head::columns> {};
+
+ private:
+  // Sets the heads from `first` on, and returns how many. It must have set those before them.
+  std::size_t widen(std::size_t first, Heads& heads) const;
+
+  // Its records come after `start` others.
+  template <class Entry>
+  [[gnu::always_inline]] Streak streak_from(std::size_t start, Entry entry) const {
     const auto narrow = [&](head::Column column) {
-      return static_cast<std::uint32_t>(columns_[column][i]);
+      return static_cast<std::uint32_t>(entry(column));
     };
-    const std::size_t start = i == 0 ? 0 : columns_[head::end][i - 1];
     const auto wobble = [&](std::size_t line) -> const std::int8_t* {
-      const bool has = wobbles_[line] != nullptr && (narrow(head::wobbles) >> line & 1) != 0;
+      const bool has = (narrow(head::wobbles) >> line & 1) != 0 && wobbles_[line] != nullptr;
       return has ? wobbles_[line] + start : nullptr;
     };
-    const Line stamps{columns_[head::stamp][i], columns_[head::stamp_step][i], wobble(1)};
-    return {sensor(i),
+    const Line stamps{entry(head::stamp), entry(head::stamp_step), wobble(1)};
+    return {static_cast<SensorId>(entry(head::sensor)),
             narrow(head::session),
             narrow(head::logical),
             narrow(head::flags),
             static_cast<std::uint32_t>(narrow(head::end) - start),
-            {columns_[head::seq][i], columns_[head::seq_step][i], wobble(0)},
+            {entry(head::seq), entry(head::seq_step), wobble(0)},
             stamps,
-            {stamps.first + columns_[head::lead][i], stamps.step + columns_[head::lead_step][i],
-             wobble(2)},
+            {stamps.first + entry(head::lead), stamps.step + entry(head::lead_step), wobble(2)},
             &layout_,
             values_size_,
             values_ + start * values_size_};
   }
 
- private:
   bool get_wobbles(codec::Reader& in);
 
   Layout layout_;

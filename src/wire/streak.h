@@ -77,6 +77,7 @@ struct Streak {
   std::uint32_t count_through(Instant instant) const {
     if (count == 0 || stamp(count - 1) <= instant) return count;
     if (stamp(0) > instant) return 0;
+    if (stamps.wobble == nullptr) return (instant - stamp(0)).count() / stamps.step + 1;
     std::uint32_t last = 0;
     for (std::uint32_t left = count - 1; left > 1; left -= left / 2) {
       last += stamp(last + left / 2) <= instant ? left / 2 : 0;

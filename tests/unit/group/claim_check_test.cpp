@@ -22,7 +22,8 @@ Records records_of(const Sensors& sensors) {
 
 std::string refusal_of(const BatchContent& content, const Sensors& claims, Scope scope = {}) {
   scope.claims = claims;
-  const Result<> checked = check_claims(encode_batch(StreamId{1}, 1, {}, content), scope);
+  const auto view = BatchView::of(encode_batch(StreamId{1}, 1, {}, content));
+  const Result<> checked = view ? check_claims(**view, scope) : fail(view.error());
   return checked ? "" : checked.error().message;
 }
 
