@@ -255,14 +255,18 @@ std::size_t Holdings::stride(bool awaited) const {
 }
 
 bool Holdings::edge_is_due(bool awaited) const {
-  return edge->at < settled && index.weight_between(edge->at, settled) >= stride(awaited);
+  return edge->at < settled && index.added_weight() >= weight_in_edge_ + stride(awaited) &&
+         index.weight_between(edge->at, settled) >= stride(awaited);
 }
 
 bool Holdings::advance(bool awaited) {
   follow_delivery();
+  // They read the same batches, so they go together while those are in the cache.
+  const bool moves_edge = edge_is_due(awaited);
   const bool more_for_tails =
-      index.delivered_weight() >= weight_in_tails_ + stride(awaited) && advance_tails();
-  const bool more_for_edge = edge_is_due(awaited) && advance_edge();
+      (moves_edge || index.delivered_weight() >= weight_in_tails_ + stride(true) * 4 / 3) &&
+      advance_tails();
+  const bool more_for_edge = moves_edge && advance_edge();
   if (more_for_tails || more_for_edge) return true;
   index.evict(edge->at, shape.recent_bytes * scale(), shape.pending_bytes * scale());
   return false;
@@ -317,6 +321,8 @@ bool Holdings::advance_edge() {
   }
   reader.stay_in_memory(SIZE_MAX);
   CHECK(unshared(edge).advance(to, batches, reader), "a batch that was checked does not decode");
+  weight_in_edge_ =
+      index.added_weight() - std::min(index.added_weight(), index.weight_between(to, end_of_time));
   return to < settled;
 }
 
@@ -344,10 +350,12 @@ void Holdings::advance_edge_in_job() {
 }
 
 void Holdings::save_checkpoint() {
-  const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
   const std::size_t gap =
       std::max(shape.checkpoint_bytes, shape.checkpoint_spacing * checkpoint_size_);
+  if (index.added_weight() < weight_in_checkpoint_ + gap) return;
+  const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
   if (edge->at <= last || index.weight_between(last, edge->at) < gap) return;
+  weight_in_checkpoint_ = weight_in_edge_;
   checkpoints_.push_back({edge->at, nullptr, log.append(edge->entry())});
   checkpoint_size_ = checkpoints_.back().place.size;
 }

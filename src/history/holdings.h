@@ -156,6 +156,10 @@ class Holdings {
   Sections sections_;
   const std::shared_ptr<Caches> caches_;
   std::uint64_t weight_in_tails_ = 0;  // What had been delivered when they last caught up.
+  // Of the index's added weight, at least this much is beneath the edge, and the last checkpoint.
+  // So most turns see that neither is due, with no search through memory that has gone cold.
+  std::uint64_t weight_in_edge_ = 0;
+  std::uint64_t weight_in_checkpoint_ = 0;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::size_t checkpoint_size_ = 0;

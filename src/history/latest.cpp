@@ -40,6 +40,19 @@ constexpr std::size_t prefetch_ahead = 16;
   copy_values(rows.values.data() + rows.offset[place], record.values.data(), record.values.size());
 }
 
+// The first streak from `i` on whose sensor has no row that is later than the whole sheet.
+[[gnu::noinline]] std::size_t next_contender(const Sheet& sheet, std::size_t i,
+                                             const Records& rows) {
+  for (std::size_t place = SIZE_MAX; i < sheet.size(); ++i) {
+    const SensorId sensor = sheet.sensor(i);
+    place = place_of(rows.sensor, sensor, place + 1);
+    if (place == rows.size() || rows.sensor[place] != sensor ||
+        rows.stamp[place] <= sheet.greatest())
+      break;
+  }
+  return i;
+}
+
 }  // namespace
 
 // `for_each(consider)` calls `consider(sensor, stamp, get)` for each candidate. `get()` gives the
@@ -92,6 +105,13 @@ void Latest::offer(const BatchView& batch, Instant through, const Selection& sel
     const bool cached = rows_.size() <= cached_rows_max;
     for (const Sheet& sheet : batch.sheets()) {
       if (sheet.least() > through) continue;
+      // If its first sensor has a later record, most have, and need nothing else of their streaks.
+      const std::size_t first = place_of(rows_.sensor, sheet.sensor(0), 0);
+      if (cached && first < rows_.size() && rows_.stamp[first] > sheet.greatest()) {
+        for (std::size_t i = 0; (i = next_contender(sheet, i, rows_)) < sheet.size(); ++i)
+          consider(sheet.sensor(i), sheet.greatest(), [&] { return latest_of(sheet[i]); });
+        continue;
+      }
       sheet.for_each([&](const Streak& streak, std::size_t i) {
         if (!cached) prefetch(rows_, sheet.sensor(std::min(i + prefetch_ahead, sheet.size() - 1)));
         consider(streak.sensor, streak.stamp(streak.count - 1), [&] { return latest_of(streak); });

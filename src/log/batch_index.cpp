@@ -99,6 +99,7 @@ BatchRef& BatchIndex::push(const BatchEntry& entry, const EntryPlace& place) {
   state.appended = batch.prefix();
   state.side = batch.side;
   weight_ += state.batches.back().weight();
+  added_weight_ += state.batches.back().weight();
   return state.batches.back();
 }
 

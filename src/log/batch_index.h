@@ -88,6 +88,9 @@ class BatchIndex {
   void deliver_through(Instant instant, Instant logged);
   Instant delivered_seal(StreamId stream) const;
 
+  // Of all the batches that it has had in this run.
+  std::uint64_t added_weight() const { return added_weight_; }
+
   // Of all the batches that were delivered in this run.
   std::uint64_t delivered_weight() const { return delivered_weight_; }
 
@@ -137,6 +140,7 @@ class BatchIndex {
 
   std::map<StreamId, StreamState> streams_;
   std::size_t weight_ = 0;
+  std::uint64_t added_weight_ = 0;
   std::uint64_t delivered_weight_ = 0;
   std::deque<Unsynced> unsynced_;
   std::deque<Recent> recent_;

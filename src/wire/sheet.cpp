@@ -6,17 +6,27 @@
 namespace freezeframe {
 namespace {
 
+constexpr std::size_t line_words = 8;  // In a line of the cache.
+
 bool rises(const Line& line) {
   return line.step >= (line.wobble != nullptr ? Line::wobbly_step_min : 1) &&
          line.step <= Line::step_max;
 }
 
-VECTORISED void widen_heads(std::span<const NarrowColumn, head::columns> columns, std::size_t first,
-                            std::size_t count, Sheet::Heads& heads) {
+VECTORISED void widen_heads(std::span<const NarrowColumn, head::columns> columns, std::size_t size,
+                            std::size_t first, std::size_t count, Sheet::Heads& heads) {
+  // The columns are too short for the processor to foresee, and have often left the cache.
+  for (const NarrowColumn& column : columns) {
+    const std::size_t end = std::min(size, first + 3 * Sheet::heads_at_once) * column.width;
+    for (std::size_t at = first == 0 ? 0 : (first + 2 * Sheet::heads_at_once) * column.width;
+         at < end; at += 8 * line_words)
+      __builtin_prefetch(column.distances + at);
+  }
   for (std::size_t number = 0; number < head::columns; ++number) {
     const NarrowColumn column = columns[number];
     // One that takes no bytes has the same entries each time.
-    if (column.width == 0 && first == 0) heads[number].fill(column.base);
+    for (std::size_t i = 0; column.width == 0 && first == 0 && i < count; i += line_words)
+      std::fill_n(&heads[number][i], line_words, column.base);
     with_width(column.width, [&]<class Packed>(Packed) {
       std::uint64_t* __restrict to = heads[number].data();
       const std::uint8_t* __restrict from = column.distances + first * sizeof(Packed);
@@ -33,7 +43,7 @@ VECTORISED void widen_heads(std::span<const NarrowColumn, head::columns> columns
 
 std::size_t Sheet::widen(std::size_t first, Heads& heads) const {
   const std::size_t count = std::min(heads_at_once, streaks_ - first);
-  widen_heads(columns_, first, count, heads);
+  widen_heads(columns_, streaks_, first, count, heads);
   return count;
 }
 
