@@ -3,12 +3,14 @@
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import json
 import os
 import random
 import select
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import time
@@ -42,10 +44,52 @@ def eventually(check: Callable[[], Any], timeout: float = 60.0) -> Any:
         time.sleep(0.02)
 
 
+def _claim_a_number(claim: socket.socket) -> int:
+    for number in random.SystemRandom().sample(range(1, 255), 254):
+        with contextlib.suppress(OSError):
+            claim.bind(f"\0freezeframe-tests-{number}")
+            return number
+    raise RuntimeError("at most 254 processes may run tests at once")
+
+
+# No other process that runs tests has this number, for as long as the socket is open.
+OWN_NUMBER = _claim_a_number(_claim := socket.socket(socket.AF_UNIX))
+_subnets = itertools.cycle(range(256))
+
+
 def private_host() -> str:
-    """A random loopback address. Its ports are free however many tests run at once."""
-    draw = random.SystemRandom().randint
-    return f"127.{draw(1, 254)}.{draw(0, 255)}.{draw(1, 254)}"
+    """A loopback address, in a /24 that no test which runs at the same time is given."""
+    return f"127.{OWN_NUMBER}.{next(_subnets)}.{random.SystemRandom().randint(1, 254)}"
+
+
+def _has_a_running_thread(pid: int) -> bool:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if (thread / "stat").read_text().rpartition(")")[2].split()[0] not in "TtZX":
+                    return True
+    return False
+
+
+def pause_process(pid: int) -> None:
+    """Returns once it has stopped. SIGCONT makes it go on.
+
+    Linux gives SIGSTOP to one thread, and the others run on until that one has had a core.
+    """
+    os.kill(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + PATIENCE_S
+    while _has_a_running_thread(pid):
+        assert time.monotonic() < deadline, f"process {pid} does not stop"
+        time.sleep(0.0002)
+
+
+def end_process(pid: int, how: signal.Signals = signal.SIGKILL) -> None:
+    """Returns once it is gone, with its locks and ports."""
+    handle = ctypes.CDLL(None).syscall(SYS_PIDFD_OPEN, pid, 0)
+    os.kill(pid, how)
+    ended, _, _ = select.select([handle], [], [], PATIENCE_S)
+    os.close(handle)
+    assert ended, f"process {pid} outlived {how.name}"
 
 
 class Program:
@@ -144,7 +188,7 @@ class Cluster(Program):
         return int(pid)
 
     def pause(self, node: int) -> None:
-        os.kill(self.pid(node), signal.SIGSTOP)
+        pause_process(self.pid(node))
 
     def resume(self, node: int) -> None:
         os.kill(self.pid(node), signal.SIGCONT)
@@ -159,12 +203,7 @@ class Cluster(Program):
 
     def kill(self, node: int, how: signal.Signals = signal.SIGKILL) -> None:
         """Returns once the process is gone. `up` starts it again."""
-        pid = self.pid(node)
-        handle = ctypes.CDLL(None).syscall(SYS_PIDFD_OPEN, pid, 0)
-        os.kill(pid, how)
-        ended, _, _ = select.select([handle], [], [], PATIENCE_S)
-        os.close(handle)
-        assert ended, f"node {node} outlived {how.name}"
+        end_process(self.pid(node), how)
 
     def reset(self, node: int) -> None:
         """As a reset of its machine would, kills it and takes what it kept in memory."""

@@ -1,15 +1,17 @@
 """Places for a tier: a folder, and real S3 servers on loopback."""
 
 import contextlib
+import ctypes
 import os
 import shutil
 import signal
 import subprocess
+import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from harness import ROOT, eventually, private_host
+from harness import ROOT, eventually, pause_process, private_host
 
 # Where `scripts/install-packages test` puts them.
 SERVERS = Path(os.environ.get("FREEZEFRAME_S3_SERVERS", ROOT / "build" / "s3-servers")) / "bin"
@@ -26,6 +28,13 @@ def program(name: str) -> str:
     return str(found)
 
 
+def exchange(one: Path, other: Path) -> None:
+    """In one step, since the nodes make any folder that they find missing."""
+    at_working_folder, rename_exchange = -100, 2
+    assert ctypes.CDLL(None).renameat2(at_working_folder, bytes(one), at_working_folder,
+                                       bytes(other), rename_exchange) == 0
+
+
 class Folder:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -38,11 +47,10 @@ class Folder:
     @contextlib.contextmanager
     def down(self) -> Iterator[None]:
         """As when it is not mounted."""
-        away = self.path.rename(self.path.with_suffix(".away"))
-        self.path.mkdir(exist_ok=True)
+        empty = Path(tempfile.mkdtemp(dir=self.path.parent))
+        exchange(self.path, empty)
         yield
-        shutil.rmtree(self.path)
-        away.rename(self.path)
+        exchange(self.path, empty)
 
     def files(self, kind: str = "history") -> list[Path]:
         """Blocks and indexes, or files of the `late` log. The oldest comes first."""
@@ -94,7 +102,7 @@ class S3Server:
     @contextlib.contextmanager
     def down(self) -> Iterator[None]:
         """It takes connections, and answers nothing."""
-        self.process.send_signal(signal.SIGSTOP)
+        pause_process(self.process.pid)
         yield
         self.process.send_signal(signal.SIGCONT)
 

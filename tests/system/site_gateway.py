@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from gateways import settings
-from harness import PATIENCE_S, Cluster
+from harness import PATIENCE_S, Cluster, pause_process
 from usage import nanos, rows
 
 
@@ -45,7 +45,7 @@ class Gateway:
 
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:
-        self.process.send_signal(signal.SIGSTOP)
+        pause_process(self.process.pid)
         try:
             yield
         finally:

@@ -167,6 +167,14 @@ def test_only_a_script_that_met_wrong_clocks_excuses_its_retry(abandoned: float)
     assert any(breach.promise == "D3" for breach in check(record)) == (abandoned < 20)
 
 
+@pytest.mark.parametrize("shared_revision", [29, 30])
+def test_a_restored_cluster_binds_its_original_only_up_to_the_backup(shared_revision: int) -> None:
+    change(record := Example(), shared_revision=shared_revision)
+    record.reads.append(Read("range", 9, revision=30, restored=True, late=[record.late_row]))
+    change(record.older_view, revision=31)
+    assert any(breach.promise == "late view" for breach in check(record)) == (shared_revision == 30)
+
+
 PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("lacks 1", lambda r: r.again.rows.pop()),
     ("lacks 1", lambda r: (r.all.rows.pop(), r.again.rows.pop())),

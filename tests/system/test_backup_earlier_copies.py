@@ -93,7 +93,7 @@ def test_history_outlives_a_shortened_retention_and_only_what_is_there_is_counte
         trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
     load(trio, 400, 1000, seconds=3).wait()
     held = [save(trio, "bus", number) for number in range(5)]
-    assert list((trio.data_dir(0) / "group-0/history").glob("*"))
+    eventually(lambda: list((trio.data_dir(0) / "group-0/history").glob("*")))
     first = back_up(trio, vault)
     digest = trio("digest", first["at"]).stdout
     trio("hold", "add", shifted(held[1], 1), held[3], "--why", "a fault")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy
 from clocks import own_clock
-from harness import Cluster, eventually
+from harness import Cluster, eventually, pause_process
 from python_package import freezeframe as ff
 from usage import MakeCluster, Script, loaded, now, picture, place, records_stored, rows, save
 
@@ -84,7 +84,7 @@ def test_a_copy_by_hard_links_has_a_lock_of_its_own(trio: Cluster, tmp_path: Pat
     def is_stopped_with_the_lock() -> bool:
         backup.send_signal(signal.SIGCONT)
         time.sleep(0.2)
-        backup.send_signal(signal.SIGSTOP)
+        pause_process(backup.pid)
         return "is in use" in trio("backup", "--check", vault, expect=None).stderr
 
     try:

@@ -10,7 +10,7 @@ from typing import Any
 from xml.etree import ElementTree
 
 import pytest
-from harness import PATIENCE_S, ROOT, Cluster, Program, eventually
+from harness import OWN_NUMBER, PATIENCE_S, ROOT, Cluster, Program, eventually
 
 SMALL = """
 warmup = "500ms"
@@ -267,7 +267,7 @@ def start_hosts(program: Program, folder: Path, address: str) -> list[Any]:
 
 def private_address() -> str:
     """Hosts on loopback all come from 127.0.0.1, so runs keep apart by their ports."""
-    return f"127.0.0.1:{9000 + os.getpid() % 300 * 20}"
+    return f"127.0.0.1:{9000 + OWN_NUMBER * 20}"
 
 
 def test_each_host_runs_its_share_and_the_faults_that_fall_on_it(freezeframe: Program,

@@ -2,12 +2,11 @@
 
 import hashlib
 import json
-import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster, eventually
+from harness import Cluster, eventually, pause_process
 from usage import import_text, write
 
 
@@ -133,7 +132,7 @@ def test_the_silences_of_a_sensor_with_no_rate_are_compared_both_ways(
     write_manifest(quiet)
     assert "what the store lacks" in trio("verify", "--bundle", quiet, expect=7).stderr
 
-    writer.send_signal(signal.SIGSTOP)
+    pause_process(writer.pid)
     eventually(lambda: trio("gaps", second, "now", "--json", "--wait", "60s").stdout)
     trio("export", first, "now", "--bundle", silent := tmp_path / "silent", "--wait", "60s")
     trio("export", first, "now", "--bundle", named := tmp_path / "named", "--wait", "60s",

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Program, eventually
+from harness import Cluster, Program, end_process, eventually, pause_process
 from steady_load import SteadyLoad
 
 COLLECTORS = range(3)
@@ -22,8 +22,8 @@ def with_collectors(cluster: Cluster) -> Cluster:
     return cluster
 
 
-def signal_collector(cluster: Cluster, number: int, how: signal.Signals) -> None:
-    os.kill(cluster.pid_in(cluster.dir / f"collector-{number}"), how)
+def pid_of(cluster: Cluster, number: int) -> int:
+    return cluster.pid_in(cluster.dir / f"collector-{number}")
 
 
 def gathered(cluster: Cluster, number: int) -> float:
@@ -58,18 +58,18 @@ def test_collectors_give_the_bytes_that_a_replica_gives(
     assert cluster.run("at", at, "--replica", 1, "--wait", "30s", "--format", "json").stdout == live
 
 
-@pytest.mark.parametrize("how", [signal.SIGSTOP, signal.SIGKILL])
+@pytest.mark.parametrize("fail", [pause_process, end_process])
 def test_every_answer_is_right_while_one_collector_and_then_all_fail(
-        make_cluster: Callable[..., Cluster], how: signal.Signals) -> None:
+        make_cluster: Callable[..., Cluster], fail: Callable[[int], None]) -> None:
     cluster = with_collectors(make_cluster(groups=3))
     with SteadyLoad(cluster):
         expect_use_of_every_collector(cluster)
         for number in COLLECTORS:
-            signal_collector(cluster, number, how)
+            fail(pid_of(cluster, number))
             cluster.run("at", "now+200ms", "--wait", "30s")
         for number in COLLECTORS:
             with contextlib.suppress(AssertionError):
-                signal_collector(cluster, number, signal.SIGCONT)
+                os.kill(pid_of(cluster, number), signal.SIGCONT)
         with_collectors(cluster)
         expect_use_of_every_collector(cluster)
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pytest
 from browser import Console, chromium
-from harness import Cluster, eventually
+from harness import Cluster, eventually, pause_process
 from python_package import freezeframe as ff
 from served import MARKUP, PORT, Site, write_some
 from usage import SECOND, shifted
@@ -77,7 +77,7 @@ def test_it_never_shows_old_state_as_current(site: Site, console: Console) -> No
     source = cluster.spawn("simulate", "--seconds", 600, "--json")
     console.open(site.url, tab="cluster")
     is_live()
-    site.process.send_signal(signal.SIGSTOP)
+    pause_process(site.process.pid)
     is_unknown("the server does not answer")
     site.process.send_signal(signal.SIGCONT)
     is_live()

@@ -1,7 +1,5 @@
 """What the console says beside its plots, in a real browser."""
 
-import os
-import signal
 import time
 
 import numpy as np
@@ -51,12 +49,8 @@ def test_the_header_names_a_paused_node(site: Site, console: Console) -> None:
     write_some(site.cluster)
     console.open(site.url)
     eventually(console.plots)
-    pid = site.cluster.pid(4)
-    os.kill(pid, signal.SIGSTOP)
-    try:
+    with site.cluster.paused(4):
         eventually(lambda: "node 4 does not answer" in console.text("#verdict"), 30)
-    finally:
-        os.kill(pid, signal.SIGCONT)
     eventually(lambda: "node 4" not in console.text("#verdict"))
 
 

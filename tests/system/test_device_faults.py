@@ -1,7 +1,6 @@
 """One bad device stops only itself, and whatever `gateway` hears is kept or counted."""
 
 import json
-import os
 import signal
 import socket
 import time
@@ -11,7 +10,7 @@ from pathlib import Path
 import pytest
 from gateways import (MakeDevice, assert_all_kept, checking, kept, listing, metric, number_of,
                       sensors, settings, start, stop, stored, wait_for_frames, with_metrics)
-from harness import Cluster, eventually, private_host
+from harness import Cluster, eventually, pause_process, private_host
 from pmu import RATE, Layout
 
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
@@ -208,8 +207,7 @@ def test_missing_reports_and_the_kernels_drops_are_counted(patient: Cluster,
     assert abs(metric(patient, "last_frame_timestamp_seconds", here) - time.time()) < 60
     assert metric(patient, "clock_locked", here) == 1
 
-    gateway.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
+    pause_process(gateway.pid)
     with socket.socket(type=socket.SOCK_DGRAM) as flood:
         for _ in range(1000):
             flood.sendto(bytes(60_000), (here, 4713))

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from gateways import (MakeDevice, assert_none_missing, checking, listing, number_of, start, stop,
                       stored, wait_for_frames)
-from harness import Cluster, Program, eventually, private_host
+from harness import Cluster, Program, eventually, pause_process, private_host
 from pmu import CHANGING, RATE, SYNC_LOST, Layout
 
 
@@ -86,7 +86,7 @@ def test_a_standby_takes_over_and_nothing_is_doubled(patient: Cluster,
     text = f'slot = "pair"\nstandby = true\ndevices = ["{device.address}"]'
     first, second = start(patient, text), start(patient, text)
     with checking(patient, device):
-        first.send_signal(signal.SIGSTOP)
+        pause_process(first.pid)
         wait_for_frames(device)
         first.send_signal(signal.SIGCONT)
         wait_for_frames(device)
@@ -104,7 +104,7 @@ def test_a_pair_loses_nothing_when_paused_during_moves(patient: Cluster,
         for turn in range(6):
             patient("sensors", "North", "--move-to", (turn + 1) % 2)
             wait_for_frames(devices[0], 1 + turn * RATE // 6)  # They hear of it within a second.
-            pair[turn % 2].send_signal(signal.SIGSTOP)
+            pause_process(pair[turn % 2].pid)
             with patient.paused(turn):
                 wait_for_frames(devices[0], RATE // 2)
             pair[turn % 2].send_signal(signal.SIGCONT)

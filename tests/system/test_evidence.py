@@ -4,7 +4,6 @@ import hashlib
 import json
 import os
 import shutil
-import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -12,7 +11,7 @@ from urllib.request import urlopen
 
 import pytest
 from comtrade import Record
-from harness import Cluster, Program, eventually
+from harness import Cluster, Program, eventually, pause_process
 from served import Site
 from usage import EXPIRED, digests, now, record, save, shifted, sleep_until, verdict
 
@@ -74,7 +73,7 @@ def test_a_sensor_with_no_rate_has_a_gap_while_its_gateway_is_away(cluster: Clus
     def gaps() -> list[Any]:
         return lines(cluster("gaps", first, "now", "--json", "--wait", "60s").stdout)
 
-    writer.send_signal(signal.SIGSTOP)
+    pause_process(writer.pid)
     assert eventually(gaps)[0]["sensor"] == "breaker"
     assert "breaker" in cluster("at", "now", "--wait", "60s").stderr
     writer.kill()

@@ -1,6 +1,7 @@
 """Disk, memory and a group's config grow only with what is stored."""
 
 import time
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, eventually
@@ -24,7 +25,9 @@ def test_closed_streams_are_forgotten_in_a_group_that_only_scripts_write(trio: C
 def test_many_slow_sensors_do_not_swell_the_index(trio: Cluster) -> None:
     def sizes() -> list[int]:
         files = (trio.data_dir(0) / "group-0" / "history").glob("?" * 16)
-        return [file.stat().st_size for file in files]
+        with contextlib.suppress(FileNotFoundError):  # A larger index has taken its place.
+            return [file.stat().st_size for file in files]
+        return sizes()
 
     writer = load(trio, 50_000, 4)
     eventually(lambda: len(sizes()) >= 5, 600)  # Four such blocks have an index.

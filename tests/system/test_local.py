@@ -1,8 +1,6 @@
 """`local`, `node` and `init`: starting and stopping real processes."""
 
-import os
 import re
-import signal
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -15,7 +13,7 @@ TRIP = '{"sensor": "relay-7", "values": {"tripped": 1}}\n'
 
 def test_up_again_starts_only_the_nodes_that_are_not_running(cluster: Cluster) -> None:
     before = [cluster.pid(node) for node in cluster.nodes]
-    os.kill(before[4], signal.SIGKILL)
+    cluster.kill(4)
     with cluster.paused(1):
         assert cluster.json("local", "up", "--dir", cluster.dir, "--json")["started"] == [4]
     assert [node for node in cluster.nodes if cluster.pid(node) != before[node]] == [4]

@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from harness import PROGRAM, Cluster
+from harness import PROGRAM, Cluster, pause_process
 from namespaces import dropping
 from nodes import settle
 from usage import (MS, SECOND, Script, import_text, nanos, now, picture, place, record, rows,
@@ -86,7 +86,7 @@ def test_a_gap_of_a_moved_sensor_ends_when_it_reports_again(cluster: Cluster) ->
     cluster("sensors", "relay", "--move-to", 1)
     script.keep_saving(3, "other", "relay")
     start = now()
-    script.process.send_signal(signal.SIGSTOP)  # For longer than its grace.
+    pause_process(script.process.pid)  # For longer than its grace.
     time.sleep(1)
     script.process.send_signal(signal.SIGCONT)
     script.keep_saving(2, "other", "relay")

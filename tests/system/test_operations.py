@@ -5,7 +5,7 @@ import signal
 from collections.abc import Callable
 from typing import Any
 
-from harness import Cluster, eventually
+from harness import Cluster, eventually, pause_process
 from steady_load import SteadyLoad
 
 LONG = ("--wait", "60s")
@@ -91,7 +91,7 @@ def test_status_names_a_silent_gateway(cluster: Cluster) -> None:
 
     def pause_and_ask() -> Any:
         cluster.run("at", "now", *LONG)
-        gateway.send_signal(signal.SIGSTOP)
+        pause_process(gateway.pid)
         try:
             cluster.run("at", "now", "--wait", "50ms", expect=3)
             holder = status(cluster)["held_by"]

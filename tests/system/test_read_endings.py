@@ -106,10 +106,6 @@ def test_a_picture_of_saved_records_can_be_read_however_large(trio: Cluster) -> 
     assert len(picture(trio, instant, "--with-late", "--sensors", "*[0-8]")) == 234
 
 
-def has_stopped(pid: int) -> bool:
-    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
-
-
 @pytest.mark.parametrize("silent", [3, 6], ids=["one-group", "both-groups"])
 def test_a_read_does_not_wait_long_for_a_directory_that_is_silent_too(cluster: Cluster,
                                                                       silent: int) -> None:
@@ -131,7 +127,6 @@ def test_a_read_does_not_wait_long_for_a_directory_that_is_silent_too(cluster: C
         pytest.fail("it was answered")
 
     with paused(cluster, *range(silent)):
-        eventually(lambda: all(has_stopped(cluster.pid(node)) for node in range(silent)))
         # Waiting for the directory makes it at least 0.31 s. One is enough on a busy machine.
         assert within(30, lambda: seconds_taken() < 0.3)
 

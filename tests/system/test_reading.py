@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
-from harness import Cluster, eventually
+from harness import Cluster, eventually, pause_process
 
 LONG = ("--wait", "60s")  # For reads that must succeed, however busy the machine is.
 SENSORS = [f"{side}/relay-{n}" for side in ("north", "south") for n in range(3)]
@@ -239,7 +239,7 @@ def test_a_glob_is_refused_if_the_catalogue_is_known_to_be_old(cluster: Cluster)
     cluster.run("write", *west, input='{"sensor": "north/old", "values": {"amps": 1}}')
     watch = cluster.spawn("watch", *west, "--sensors", "north/*", "--every", "1s", "--json", *LONG)
     assert watch.stdout is not None and watch.stdout.readline()
-    watch.send_signal(signal.SIGSTOP)
+    pause_process(watch.pid)
     new = cluster.json("write", *west, input='{"sensor": "north/new", "values": {"amps": 2}}')
     for node in range(3):
         cluster.kill(node)

@@ -2,11 +2,13 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from gateways import listing
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, paused
+from python_package import freezeframe as ff
 from scripted_pmu import Counting
 from site_gateway import Gateway
 from usage import Script, now, place, record, save, verdict
@@ -42,20 +44,43 @@ def test_a_line_that_comes_while_an_earlier_one_waits_is_saved(trio: Cluster) ->
 
 
 @pytest.mark.parametrize("declared", [True, False])
-def test_a_first_line_is_saved_through_an_outage_of_the_directory_only_if_its_sensor_is_declared(
+def test_a_first_line_in_an_outage_of_every_node_is_late_only_if_its_sensor_is_new(
         trio: Cluster, declared: bool) -> None:
+    """A new sensor's is saved too if its writer takes it on before the frontier has passed it."""
     trio("dataset", "set", "live", "--lateness", "500ms")
     if declared:
         trio("sensors", "breaker", "--add", "v")
-    script = Script(trio)
-    script.save("relay")
+    script, store = Script(trio), ff.connect(trio.file)
+    store.at(script.save("relay"), wait="60s")
     script.save("relay", time=now())
-    with paused(trio):
-        script.send(record("breaker", time=now()))
+    with ThreadPoolExecutor() as pool, paused(trio):
+        script.send(record("breaker", time=(taken := now())))
+        first_picture = pool.submit(store.at, taken, wait="60s")
         time.sleep(1.5)
+    saved = "breaker" in list(first_picture.result()["sensor"])
+    assert script.answer()["status"] == ("saved" if saved else "late")
+    if not saved:
+        assert not declared
+        eventually(lambda: "breaker" in trio("late", "--all").stdout)
+
+
+@pytest.mark.parametrize("declared", [True, False])
+def test_a_first_line_is_saved_through_an_outage_of_the_directory_only_if_its_sensor_is_declared(
+        cluster: Cluster, declared: bool) -> None:
+    for name in "first", "west":  # The second gets nodes 3 to 5, apart from the directory.
+        cluster("dataset", "create", name, "--lateness", "500ms")
+    west = "--dataset", "west"
+    if declared:
+        cluster("sensors", "breaker", "--add", "v", *west)
+    script, store = Script(cluster, *west), ff.connect(cluster.file)
+    store.at(script.save("relay"), sensors="relay", dataset="west", wait="60s")
+    script.save("relay", time=now())
+    with paused(cluster, 0, 1, 2):
+        script.send(record("breaker", time=now()))
+        store.at(now(1), sensors="relay", dataset="west", wait="60s")
     assert script.answer()["status"] == ("saved" if declared else "late")
     if not declared:
-        eventually(lambda: "breaker" in trio("late", "--all").stdout)
+        eventually(lambda: "breaker" in cluster("late", "--all", *west).stdout)
 
 
 def test_a_script_that_is_run_again_in_an_outage_does_not_blame_its_dead_forerunner(

@@ -43,6 +43,8 @@ def test_a_move_for_spread_keeps_it(make_machines: MakeMachines) -> None:
     cluster.add([(4, "c")])
     cluster("replace", "--after", "1s")
     eventually(lambda: cluster.apart("rack"))
+    group = status(cluster)["groups"][0]
+    assert sorted(group["members"] + group["learners"]) == [0, 1, 3], "the keeper was to leave"
     assert answer in digests(cluster, instant)
 
 

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from disks import MB, fill
-from harness import Cluster, eventually
+from harness import Cluster, eventually, pause_process
 from nodes import start_nodes, status
 from python_package import freezeframe as ff
 from usage import MakeCluster, save
@@ -48,7 +48,7 @@ def test_idle_readers_find_nodes_that_were_added_since(trio: Cluster, old_nodes:
     store.at(stamp, wait="60s")
     watch = trio.spawn("watch", "--every", "1s", "--json")
     assert watch.stdout and watch.stdout.readline()
-    watch.send_signal(signal.SIGSTOP)
+    pause_process(watch.pid)
     began = time.monotonic()
 
     trio.spares = 3

@@ -122,7 +122,7 @@ def test_a_state_reaches_pictures_however_old_its_change(isolated: Cluster, bus:
     long_ago = (time.time_ns() // SECOND - 10**7) * SECOND
     bus.send(goose(long_ago, 1, breaker(False)))
     eventually(lambda: shown() == [(False, ["device=0x8000"])])
-    assert long_ago in [nanos(each["time"]) for each in late_log(isolated)]
+    eventually(lambda: long_ago in [nanos(each["time"]) for each in late_log(isolated)])
     bus.send(goose(time.time_ns() + 3600 * SECOND, 2, breaker(True), 300))
     eventually(lambda: shown() == [(True, ["bad_data", "device=0xc000"])])
     bus.send(goose(time.time_ns(), 3, breaker(False)))

@@ -7,7 +7,7 @@ import subprocess
 import time
 from typing import Any
 
-from harness import Cluster, eventually
+from harness import Cluster, eventually, pause_process
 
 Json = dict[str, Any]
 
@@ -120,7 +120,7 @@ def test_a_token_of_another_dataset_is_no_cause(cluster: Cluster) -> None:
 def test_a_stopped_script_does_not_hold_the_frontier(cluster: Cluster) -> None:
     script = cluster.spawn("write")
     ask(script, record("a", 1))
-    script.send_signal(signal.SIGSTOP)
+    pause_process(script.pid)
     assert picture(cluster, "now")["a"]["values"] == {"x": 1}
     script.send_signal(signal.SIGCONT)
     assert ask(script, record("a", 2))["status"] == "saved"

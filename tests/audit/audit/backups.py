@@ -110,6 +110,7 @@ def _read_again(restored: Client, record: Record, cut: int, revision: int,
                 draw: random.Random) -> None:
     if cut < record.backups[-1].cut:
         record.breaches.append(Breach("D27", f"{record.backups[-1]} was restored up to {cut}"))
+    record.shared_revision = revision
     final = [read for read in record.reads if read.fingerprint and read.code == 0
              and read.end <= cut and read.kind != "late" and (read.revision or 0) <= revision]
     start = min(record.horizon(time.time_ns()), cut - 10**9)

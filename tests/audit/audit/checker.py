@@ -180,6 +180,14 @@ def check_late_view(record: Record, history: History) -> Breaches:
                 yield Breach("late view", f"{read} has {row}, which is no late record")
         if len({row.number for row in read.late}) < len(read.late):
             yield Breach("late view", f"{read} has a late record twice")
+    # Past a backup's instant, the original and the restored cluster each have their own revisions.
+    for restored in {False, *(read.restored for read in reads)}:
+        yield from check_revisions(record, [
+            read for read in reads
+            if read.restored == restored or (read.revision or 0) <= record.shared_revision])
+
+
+def check_revisions(record: Record, reads: list[Read]) -> Breaches:
     # A read that names no revision takes one with every late record so far that it could show,
     # unless it may ask only one replica.
     logged_by: dict[tuple[str, LateRow], int] = {}

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import socket
 import threading
 import time
@@ -9,9 +10,9 @@ import time
 from .array_writer import write_arrays
 from .concentrator import SPOOLED_PROMISED_S, SPOOLED_WITHIN_S, Concentrator
 from .frame_readers import read_frames, read_frames_back
-from .frames import (ARRAYS, PMU_LATENESS, PMUS, WIDTH, FrameRecord, Rename, may_be_renamed,
-                     name_of)
-from .jobs import Worker, start, wait_for
+from .frames import (ARRAYS, PMU_LATENESS, PMUS, WIDTH, Frame, FrameRecord, Rename,
+                     may_be_renamed, name_of)
+from .jobs import Flag, Worker, start, wait_for
 from .pair import DEVICE_PORT, Pair
 from .record import Record
 from .site import GATEWAYS, Client, is_release_one
@@ -23,6 +24,12 @@ GROUPS = 3  # A picture of fewer would not go through the collectors.
 def rate_for(period_s: float) -> int:
     """Frames a second. Their times are whole microseconds."""
     return min((50, 100, 250, 500, 1000), key=lambda rate: abs(rate - 2.5 / period_s))
+
+
+def run_device(concentrator: Concentrator, stopping: Flag) -> list[Frame]:
+    """In the session of the audit's busy readers, it could wait so long that gateways hung up."""
+    os.setsid()
+    return concentrator.run(stopping)
 
 
 class Fleet:
@@ -42,7 +49,7 @@ class Fleet:
                        for n in range(len(GATEWAYS))]
             concentrator = Concentrator(servers, rate, self.pair.switch,
                                         SPOOLED_PROMISED_S if record.timed else SPOOLED_WITHIN_S)
-            self.writers = {PMUS: Worker(record, client.folder, concentrator.run),
+            self.writers = {PMUS: Worker(record, client.folder, run_device, concentrator),
                             ARRAYS: Worker(record, client.folder, write_arrays, client, rate)}
         self._threads = [start(record, self.pair.keep_running, host) for host in GATEWAYS]
         wait_for(record, "the first frames", lambda: self.pair.is_ready() and all(

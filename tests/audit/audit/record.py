@@ -165,6 +165,7 @@ class Record:
     reprieves: list[tuple[int, int]] = field(default_factory=list)  # A longer one was confirmed.
     holds: list[Hold] = field(default_factory=list)
     backups: list[Backup] = field(default_factory=list)
+    shared_revision: int = NEVER  # The last that a restored cluster has in common with this one.
     wrong_clocks: list[Ill] = field(default_factory=list)
     corrections: list[Correction] = field(default_factory=list)
     deaths: list[Ill] = field(default_factory=list)  # Of nodes.

@@ -1,0 +1,28 @@
+# Tests that fail by chance
+
+**The problem.** Most whole runs of CI failed, each on one test of 1,300, and never on the same one. So the causes were many and rare,
+and running CI again would not find them. We read every system test for races, and ran the suite again and again on crowded cores.
+
+## Wrong guesses
+
+**That a busy machine is the trouble.** A whole pass at a load average of 115, on 32 cores, failed one test, and not for want of time.
+So we kept the number of workers, and the builds beside them.
+
+**That a pause came too late.** A test paused all nodes, sent a new sensor's first record, and wanted `late`, but once got `saved`.
+SIGSTOP does return early: on busy cores a node's last thread stopped 1 ms later at the median, and 47 ms at worst.
+But on such cores 47 of 300 tries gave `saved` with the old pause, and 43 of 300 with one that waits.
+The test was wrong. After the outage the writer may take the sensor on before the frontier has passed the record, and then saving it is right.
+
+## The causes
+
+| Kind | Where | Now |
+|---|---|---|
+| The test demanded one of two right outcomes | That test | The verdict must agree with the first picture of its instant. A second test makes the instant stable first, and demands `late`. |
+| The checker demanded what is not promised | The audit held the original cluster to a restored one's revisions past the backup's instant. It failed if a read fell in the 30 ms after that instant. | Past that instant, each is held only to its own. |
+| A signal was taken to act at once | Every pause, and two kills | The harness waits until each thread has stopped, or the process is gone. |
+| A random address was taken to be free | Tests of several machines each drew one of 65,000 subnets, and about twenty run at once. Ports went by the process id, modulo 300. | Each process claims a number, and gives out its own subnets in turn. |
+| A fault took several steps | A tier's folder was removed and put back while the nodes were making folders in it. | The two folders are exchanged in one system call. |
+| Something that follows an event was checked at once | A first block, an entry of the late log, and the size of a file that may just have been merged | The tests wait, or list the files again. |
+| The test's own device was starved | The audit's concentrator shared one session, and so one share of the cores, with all its readers. | It has a session of its own. |
+
+Only the first two and the last were seen to fail. The others were found by reading.
