@@ -34,9 +34,10 @@ void add_keys(SensorTotals& totals, const RunColumns& run) {
     totals.greatest_key = std::max(totals.greatest_key, key_of(run, row));
   };
   const std::size_t last = run.count - 1;
-  const bool keys_rise = run.sessions.is_constant() && run.seqs.is_line() &&
-                         run.seqs.step <= UINT64_MAX / run_records_max &&
-                         run.seqs[last] >= run.seqs[0];
+  const bool keys_rise = run.sessions.is_constant() &&
+                         (run.seqs.is_line() ? run.seqs.step <= UINT64_MAX / run_records_max &&
+                                                   run.seqs[last] >= run.seqs[0]
+                                             : std::ranges::is_sorted(run.seqs.entries));
   add(run.first_own());
   for (std::size_t row = keys_rise ? last : run.first_own(); row <= last; ++row) add(row);
 }

@@ -4,6 +4,15 @@
 
 namespace freezeframe::storage {
 
+namespace {
+
+// A record that has been overtaken by more than this many waits for a sort.
+constexpr std::uint64_t overtaken_max = 32;
+
+std::uint64_t ticks_of(Instant instant) { return instant.time_since_epoch().count(); }
+
+}  // namespace
+
 SensorQueue::Piece SensorQueue::Piece::part(std::uint64_t first, std::uint64_t last) const {
   return {{stamps[first], stamps.step},
           {leads[first], leads.step},
@@ -14,18 +23,51 @@ SensorQueue::Piece SensorQueue::Piece::part(std::uint64_t first, std::uint64_t l
           before(first)};
 }
 
-void SensorQueue::add_wobbly(const Streak& streak, std::uint32_t layout) {
-  add_values(streak.values, streak.count * streak.values_size);
-  const Constants constants{streak.session, streak.logical, streak.flags, layout};
-  for (std::uint32_t row = 0; row < streak.count; ++row) {
-    const std::uint64_t stamp = streak.stamps[row];
-    add_piece({{stamp},
-               {streak.times[row] - stamp},
-               {streak.seqs[row]},
-               constants,
-               1,
-               streak.values_size});
+void SensorQueue::add_listed(const Streak& streak, std::uint32_t layout) {
+  if (listed_.empty()) {
+    for (const Piece& piece : pieces_) {
+      for (std::uint64_t row = 0; row < piece.count; ++row) listed_.push_back(piece.times(row));
+    }
   }
+  const Constants constants{streak.session, streak.logical, streak.flags, layout};
+  if (pieces_.empty() || pieces_.back().constants != constants)
+    pieces_.push_back({.constants = constants, .values_size = streak.values_size, .start = added_});
+  Piece& piece = pieces_.back();
+  // Its stamps rise, so once one is past all the others, so are the rest.
+  for (std::uint32_t row = 0; row < streak.count;) {
+    const bool is_behind = !listed_.empty() && streak.stamp(row) <= listed_.back().stamp;
+    const std::uint32_t end = is_behind ? row + 1 : streak.count;
+    add_values(streak.values + row * streak.values_size, (end - row) * streak.values_size);
+    added_ = piece.before(piece.count += end - row);
+    for (; row < end; ++row)
+      listed_.push_back(
+          {streak.stamp(row), streak.times[row] - streak.stamps[row], streak.seqs[row]});
+    if (is_behind) move_last_into_place();
+  }
+}
+
+void SensorQueue::move_last_into_place() {
+  const Piece& piece = pieces_.back();
+  const Times times = listed_.back();
+  const std::uint64_t passed_max =
+      std::min({piece.count - 1, added_.records - 1 - taken_.records, overtaken_max});
+  std::uint64_t passed = 0;
+  auto place = listed_.end() - 1;
+  for (; passed < passed_max && place[-1].stamp > times.stamp; ++passed, --place)
+    *place = place[-1];
+  *place = times;
+  if (passed > 0) {
+    // They go by way of the room at the end.
+    const std::size_t size = piece.values_size;
+    const std::size_t used = added_.bytes - values_start_;
+    if (used + size > values_.size()) make_room(used + size);
+    std::uint8_t* const end = values_.data() + used;
+    std::copy_backward(end - (passed + 1) * size, end, end + size);
+    copy_values(end - (passed + 1) * size, end, size);
+  }
+  if (place == listed_.begin()) return;
+  const Piece& before = passed + 1 < piece.count ? piece : pieces_[pieces_.size() - 2];
+  sorted_ &= place[-1].rank(before.constants) <= times.rank(piece.constants);
 }
 
 void SensorQueue::make_room(std::size_t size) {
@@ -34,30 +76,35 @@ void SensorQueue::make_room(std::size_t size) {
 }
 
 void SensorQueue::add(const Record& record, std::uint32_t layout) {
-  add_values(record.values.data(), record.values.size());
-  const std::uint64_t stamp = record.stamp.instant.time_since_epoch().count();
-  add_piece({{stamp},
-             {record.time.time_since_epoch().count() - stamp},
-             {record.key.seq},
-             {record.key.session, record.stamp.logical, record.flags, layout},
-             1,
-             record.values.size()});
+  add(Streak::of(record), layout);
 }
 
 void SensorQueue::sort() {
   if (sorted_) return;
-  std::vector<Piece> singles;
+  struct Single {
+    Times times;
+    Constants constants;
+    std::uint64_t values_at = 0;
+    std::uint64_t values_size = 0;
+  };
+  std::vector<Single> singles;
   for (const Piece& piece : pieces_) {
     for (std::uint64_t row = 0; row < piece.count; ++row) {
-      if (piece.start.records + row >= taken_.records) singles.push_back(piece.part(row, row + 1));
+      if (piece.start.records + row < taken_.records) continue;
+      singles.push_back({times_in(piece, row), piece.constants, (piece.before(row) - taken_).bytes,
+                         piece.values_size});
     }
   }
-  std::ranges::stable_sort(singles, {}, [](const Piece& single) { return single.rank(0); });
+  std::ranges::stable_sort(singles, {},
+                           [](const Single& each) { return each.times.rank(each.constants); });
   const Bytes values(values_at(taken_), values_at(added_));
   drop_from({taken_});
-  for (const Piece& single : singles) {
-    add_values(values.data() + (single.start - taken_).bytes, single.values_size);
-    add_piece(single);
+  for (const auto& [times, constants, values_at, values_size] : singles) {
+    const Streak streak{
+        sensor_, constants.session, constants.logical,        constants.flags,
+        1,       {times.seq},       {ticks_of(times.stamp)},  {ticks_of(times.stamp) + times.lead},
+        nullptr, values_size,       values.data() + values_at};
+    add(streak, constants.layout);
   }
   sorted_ = true;
 }
@@ -71,11 +118,11 @@ const SensorQueue::Piece* SensorQueue::piece_of(std::uint64_t record) const {
 // The row may be the piece's count only if it is the last.
 inline SensorQueue::Mark SensorQueue::mark_in(const Piece* piece, std::uint64_t row) const {
   Mark mark{piece->before(row)};
-  if (row < piece->count) mark.next = piece->stamp(row);
+  if (row < piece->count) mark.next = times_in(*piece, row).stamp;
   if (row > 0) {
-    mark.last = piece->stamp(row - 1);
+    mark.last = times_in(*piece, row - 1).stamp;
   } else if (piece != pieces_.data()) {
-    mark.last = piece[-1].stamp(piece[-1].count - 1);
+    mark.last = times_in(piece[-1], piece[-1].count - 1).stamp;
   }
   return mark;
 }
@@ -88,6 +135,16 @@ SensorQueue::Mark SensorQueue::mark_at(std::uint64_t record) const {
 
 SensorQueue::Mark SensorQueue::mark_after(Instant instant) const {
   if (pieces_.empty()) return {};
+  if (!listed_.empty()) {
+    // It is mostly among the last few, and the others have left the cache.
+    const Times* const end = listed_at(added_.records);
+    const std::uint64_t waiting = added_.records - taken_.records;
+    std::uint64_t few = 1;
+    while (few < waiting && (end - few)->stamp > instant) few *= 2;
+    const Times* const past = std::ranges::upper_bound(end - std::min(few, waiting), end - few / 2,
+                                                       instant, {}, &Times::stamp);
+    return mark_at(added_.records - (end - past));
+  }
   const auto is_passed = [&](const Piece& piece) {
     return piece.stamp(piece.count - 1) <= instant;
   };
@@ -108,6 +165,8 @@ void SensorQueue::take_to(const Mark& mark) {
   // Moving the rest down must cost no more than what has been taken did.
   const std::uint64_t kept = taken_.records - 1;
   if (kept - pieces_.front().start.records < added_.records - kept) return;
+  if (!listed_.empty())
+    listed_.erase(listed_.begin(), listed_.begin() + (listed_at(kept) - listed_.data()));
   pieces_.erase(pieces_.begin(), pieces_.begin() + (piece_of(kept) - pieces_.data()));
   Piece& first = pieces_.front();
   first = first.part(kept - first.start.records, first.count);
@@ -117,6 +176,7 @@ void SensorQueue::take_to(const Mark& mark) {
 }
 
 void SensorQueue::drop_from(const Mark& mark) {
+  if (!listed_.empty()) listed_.resize(listed_at(mark.before.records) - listed_.data());
   added_ = mark.before;
   while (!pieces_.empty() && pieces_.back().start.records >= added_.records) pieces_.pop_back();
   if (!pieces_.empty()) pieces_.back().count = added_.records - pieces_.back().start.records;
@@ -124,25 +184,37 @@ void SensorQueue::drop_from(const Mark& mark) {
 
 void SensorQueue::prefetch() const {
   __builtin_prefetch(pieces_.data());
+  prefetch_bytes(listed_.data(), std::span(listed_).size_bytes());
   prefetch_bytes(values_at(taken_), (added_ - taken_).bytes);
 }
 
 Streak SensorQueue::streak_at(std::uint64_t first, std::uint64_t end,
                               std::span<const Layout> layouts) const {
-  const Piece& piece = *piece_of(first);
-  const std::uint64_t row = first - piece.start.records;
-  const std::uint64_t count = std::min({end, piece.end(), first + streak_records_max}) - first;
+  const Piece& whole = *piece_of(first);
+  Piece piece =
+      whole.part(first - whole.start.records,
+                 std::min({end, whole.end(), first + streak_records_max}) - whole.start.records);
+  if (!listed_.empty()) {
+    const auto single = [&](std::uint64_t row) {
+      const auto [stamp, lead, seq] = *listed_at(first + row);
+      return Piece{{ticks_of(stamp)}, {lead},     {seq}, piece.constants, 1,
+                   piece.values_size, piece.start};
+    };
+    const std::uint64_t count_max = std::exchange(piece, single(0)).count;
+    for (bool goes_on = true; goes_on && piece.count < count_max;)
+      goes_on = piece.extend(single(piece.count));
+  }
   return {.sensor = sensor_,
           .session = piece.constants.session,
           .logical = piece.constants.logical,
           .flags = piece.constants.flags,
-          .count = static_cast<std::uint32_t>(count),
-          .seqs = {piece.seqs[row], piece.seqs.step},
-          .stamps = {piece.stamps[row], piece.stamps.step},
-          .times = {piece.stamps[row] + piece.leads[row], piece.stamps.step + piece.leads.step},
+          .count = static_cast<std::uint32_t>(piece.count),
+          .seqs = {piece.seqs.first, piece.seqs.step},
+          .stamps = {piece.stamps.first, piece.stamps.step},
+          .times = {piece.stamps.first + piece.leads.first, piece.stamps.step + piece.leads.step},
           .layout = &layouts[piece.constants.layout],
           .values_size = piece.values_size,
-          .values = values_at(piece.before(row))};
+          .values = values_at(piece.start)};
 }
 
 void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<const Layout> layouts,
@@ -178,12 +250,29 @@ void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<cons
       for (std::uint64_t row = piece == head ? skipped : 0; row < last; ++row) *to++ = own[row];
     }
   };
-  fill(run.stamps, [](const Piece& piece) { return piece.stamps; });
-  fill(run.leads, [](const Piece& piece) { return piece.leads; });
   fill(run.logicals, [](const Piece& piece) { return Ramp{piece.constants.logical}; });
   fill(run.sessions, [](const Piece& piece) { return Ramp{piece.constants.session}; });
-  fill(run.seqs, [](const Piece& piece) { return piece.seqs; });
   fill(run.flags, [](const Piece& piece) { return Ramp{piece.constants.flags}; });
+  if (listed_.empty()) {
+    fill(run.stamps, [](const Piece& piece) { return piece.stamps; });
+    fill(run.leads, [](const Piece& piece) { return piece.leads; });
+    return fill(run.seqs, [](const Piece& piece) { return piece.seqs; });
+  }
+  const std::span listed(listed_at(first), run.count);
+  const auto list = [&](Column& column, auto entry_of) {
+    column.first = entry_of(listed[0]);
+    column.step = entry_of(listed[run.count > 1 ? 1 : 0]) - column.first;
+    column.entries.clear();
+    const auto bends = [&, step = column.step](const Times& one, const Times& next) {
+      return entry_of(next) - entry_of(one) != step;
+    };
+    if (std::ranges::adjacent_find(listed, bends) == listed.end()) return;
+    column.entries.resize(run.count);
+    std::ranges::transform(listed, column.entries.begin(), entry_of);
+  };
+  list(run.stamps, [](const Times& times) { return ticks_of(times.stamp); });
+  list(run.leads, [](const Times& times) { return times.lead; });
+  list(run.seqs, [](const Times& times) { return times.seq; });
 }
 
 }  // namespace freezeframe::storage

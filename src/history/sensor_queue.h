@@ -1,5 +1,6 @@
 // One sensor's records on their way into a block: their values end to end, and all else as a few
-// straight pieces. A steady sensor has one piece, however many batches its records came in.
+// straight pieces. A steady sensor has one piece, however many batches its records came in. Once
+// stamps wobble or come out of order, there would be a piece for each record, so they are listed.
 #pragma once
 
 #include "history/prefetch.h"
@@ -56,6 +57,10 @@ class SensorQueue {
   // The same for what the next `add` will change.
   [[gnu::always_inline]] void prefetch_end() const {
     if (!pieces_.empty()) prefetch_bytes(&pieces_.back(), sizeof(Piece));
+    if (!listed_.empty())
+      prefetch_bytes(
+          &listed_.back(),
+          std::min(usual_streak_bytes, (listed_.capacity() + 1 - listed_.size()) * sizeof(Times)));
     const std::size_t used = added_.bytes - values_start_;
     if (used + usual_streak_bytes < values_.size())
       prefetch_bytes(&values_[used], usual_streak_bytes);
@@ -82,8 +87,17 @@ class SensorQueue {
     std::uint32_t layout = 0;
     bool operator==(const Constants&) const = default;
   };
+  struct Times {
+    Instant stamp;
+    std::uint64_t lead = 0;
+    std::uint64_t seq = 0;
+
+    auto rank(const Constants& constants) const {
+      return std::tuple(stamp, constants.logical, constants.session, seq);
+    }
+  };
   struct Piece {
-    Ramp stamps;
+    Ramp stamps;  // These three mean nothing in a queue that lists its times.
     Ramp leads;
     Ramp seqs;
     Constants constants;
@@ -94,18 +108,23 @@ class SensorQueue {
     Instant stamp(std::uint64_t row) const {
       return Instant{Duration{static_cast<std::int64_t>(stamps[row])}};
     }
-    auto rank(std::uint64_t row) const {
-      return std::tuple(stamp(row), constants.logical, constants.session, seqs[row]);
-    }
+    Times times(std::uint64_t row) const { return {stamp(row), leads[row], seqs[row]}; }
+    auto rank(std::uint64_t row) const { return times(row).rank(constants); }
     Amount before(std::uint64_t row) const { return start + Amount{row, row * values_size}; }
     std::uint64_t end() const { return start.records + count; }
     Piece part(std::uint64_t first, std::uint64_t last) const;
     bool extend(const Piece& next);
   };
 
-  void add_wobbly(const Streak& streak, std::uint32_t layout);
+  void add_listed(const Streak& streak, std::uint32_t layout);
+  void move_last_into_place();
+  const Times* listed_at(std::uint64_t record) const {
+    return listed_.data() + (record - pieces_.front().start.records);
+  }
+  Times times_in(const Piece& piece, std::uint64_t row) const {
+    return listed_.empty() ? piece.times(row) : *listed_at(piece.start.records + row);
+  }
   void make_room(std::size_t size);
-  void add_piece(const Piece& piece);
   void add_values(const std::uint8_t* values, std::size_t size);
   const Piece* piece_of(std::uint64_t record) const;
   Mark mark_in(const Piece* piece, std::uint64_t row) const;
@@ -114,7 +133,8 @@ class SensorQueue {
   }
 
   std::vector<Piece> pieces_;
-  Bytes values_;  // With room to spare at the end.
+  std::vector<Times> listed_;  // Of all the pieces' records, or of none.
+  Bytes values_;               // With room to spare at the end.
   std::uint64_t values_start_ = 0;
   Amount added_;
   Amount taken_;
@@ -136,21 +156,6 @@ class SensorQueue {
   return true;
 }
 
-[[gnu::always_inline]] inline void SensorQueue::add_piece(const Piece& piece) {
-  const Amount start = added_;
-  added_ = added_ + Amount{piece.count, piece.count * piece.values_size};
-  if (!pieces_.empty()) {
-    Piece& last = pieces_.back();
-    if (piece.stamp(0) <= last.stamp(last.count - 1) && piece.rank(0) < last.rank(last.count - 1)) {
-      sorted_ = false;
-    } else if (last.extend(piece)) {
-      return;
-    }
-  }
-  pieces_.push_back({piece.stamps, piece.leads, piece.seqs, piece.constants, piece.count,
-                     piece.values_size, start});
-}
-
 // They are those of the pieces that are added next.
 [[gnu::always_inline]] inline void SensorQueue::add_values(const std::uint8_t* values,
                                                            std::size_t size) {
@@ -163,16 +168,24 @@ class SensorQueue {
   const auto& [stamp, stamp_step, stamp_wobble] = streak.stamps;
   const auto& [time, time_step, time_wobble] = streak.times;
   const auto& [seq, seq_step, seq_wobble] = streak.seqs;
-  // The copy lets a straight one stay in registers.
-  if (stamp_wobble != nullptr || time_wobble != nullptr || seq_wobble != nullptr)
-    return add_wobbly(Streak(streak), layout);
+  const Piece piece{{stamp, stamp_step},
+                    {time - stamp, time_step - stamp_step},
+                    {seq, seq_step},
+                    {streak.session, streak.logical, streak.flags, layout},
+                    streak.count,
+                    streak.values_size,
+                    added_};
+  Piece* const last = pieces_.empty() ? nullptr : &pieces_.back();
+  // The copies let the usual streak stay in registers.
+  if (stamp_wobble != nullptr || time_wobble != nullptr || seq_wobble != nullptr ||
+      !listed_.empty() ||
+      (last != nullptr && piece.stamp(0) <= last->stamp(last->count - 1) &&
+       piece.rank(0) < last->rank(last->count - 1))) {
+    return add_listed(Streak(streak), layout);
+  }
   add_values(streak.values, streak.count * streak.values_size);
-  add_piece({{stamp, stamp_step},
-             {time - stamp, time_step - stamp_step},
-             {seq, seq_step},
-             {streak.session, streak.logical, streak.flags, layout},
-             streak.count,
-             streak.values_size});
+  added_ = piece.before(piece.count);
+  if (last == nullptr || !last->extend(piece)) pieces_.push_back(Piece(piece));
 }
 
 }  // namespace freezeframe::storage

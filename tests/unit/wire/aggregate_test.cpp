@@ -7,6 +7,9 @@
 #include <complex>
 #include <random>
 
+#include "base/codec.h"
+#include "wire/float_rows.h"
+
 namespace freezeframe {
 namespace {
 
@@ -20,6 +23,25 @@ Aggregate aggregate_of(ChannelType type, const std::vector<T>& values) {
 
 Aggregate of_doubles(const std::vector<double>& values) {
   return aggregate_of(ChannelType::float64, values);
+}
+
+TEST(Aggregate, ChannelsSideBySideComeToTheSameAsEachAlone) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 300; ++round) {
+    std::vector<Aggregate> together(1 + random() % 20);
+    const std::size_t records = random() % (round % 2 == 0 ? 20 : 1200);
+    std::vector<std::uint32_t> bits(records * together.size() + 8);
+    // Every third channel has any bits at all, and so NaNs and numbers of every size.
+    for (std::size_t i = 0; i < bits.size(); ++i)
+      bits[i] = i % together.size() % 3 == 2 ? random() : 0x42000000 ^ (random() & 0x81FFFFFF);
+    const auto* first = reinterpret_cast<const std::uint8_t*>(bits.data());
+    add_float_rows(together, first, 4 * together.size(), records);
+    for (std::size_t i = 0; i < together.size(); ++i) {
+      Aggregate alone;
+      alone.add(ChannelType::float32, first + 4 * i, 4 * together.size(), records);
+      ASSERT_EQ(serialize(together[i]), serialize(alone));
+    }
+  }
 }
 
 TEST(Aggregate, SumsExactly) {
