@@ -41,8 +41,11 @@ TEST(Folding, KeepsEveryVerdictInFarFewerBytes) {
           tick == 20 && sensor % 10 == 0 ? Verdict::late : Verdict::saved,
           tick == 30 && sensor == 7 ? Lift(1ms, 1) : Lift{});
     }
-    for (const SensorIndex sensor : {200, 201, 202})
-      add(sensor, tick - tick / 100, Verdict::saved);  // A few come twice.
+    for (const SensorIndex sensor : {200, 201, 202}) {  // Each of these comes twice.
+      records.push_back({{ids[sensor], 1, tick / 2}, {Instant{}, 0}, {}, 0, &no_channels});
+      verdicts.push_back(Verdict::saved);
+    }
+    runs.add(200, tick / 2, outcome_of(Verdict::saved), 3);
     folder.add({records, verdicts}, IdTable(ids), folded);
   }
   folder.flush(folded);

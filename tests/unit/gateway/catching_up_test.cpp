@@ -286,21 +286,28 @@ TEST(CatchingUpInFullBatches, TheFrontierKeepsUpWithWhatIsSaved) {
   EXPECT_LT(unsealed_most, 300ms);
 }
 
-// One group, whose disks stall for three seconds before its gateway can judge any record.
-// Its sensors are not rising, so the seal goes only by how far the backlog has been read.
-class CatchingUpFromASpool : public testing::Test {
+// One group, whose disks stall for three seconds. The parameter is whether its gateway can judge
+// records meanwhile. Its sensors are not rising, so the seal goes only by how far it has got.
+class CatchingUpFromASpool : public testing::TestWithParam<bool> {
  protected:
   static constexpr std::size_t sensors_count = 300;
 
   CatchingUpFromASpool() {
     rig.spool = &spool;
     for (std::size_t each = 0; each < sensors_count; ++each) sensors.push_back(rig.add_sensor(0));
-    rig.loses = [](const KeyMessage& each) { return std::holds_alternative<Tails>(each); };
-    gateway = &rig.add_gateway(sensors, {.slot = "north"}, false);
-    rig.run_for(20ms);
+    if (judged()) {
+      gateway = &rig.add_gateway(sensors);
+    } else {
+      rig.loses = [](const KeyMessage& each) { return std::holds_alternative<Tails>(each); };
+      gateway = &rig.add_gateway(sensors, {.slot = "north"}, false);
+      rig.run_for(20ms);
+    }
     stall(true);
     send_for(3000);
   }
+
+  // Then the records wait as batches, with no work left that would have to be spread out.
+  static bool judged() { return GetParam(); }
 
   void stall(bool stalled) {
     for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).stalled = stalled;
@@ -319,6 +326,7 @@ class CatchingUpFromASpool : public testing::Test {
     gateway->per_poll = 0;
     send_for(rounds);
     stall(false);
+    if (judged()) rig.run_for(1ms);
     gateway->per_poll = per_poll;
   }
 
@@ -329,14 +337,17 @@ class CatchingUpFromASpool : public testing::Test {
   std::size_t sent = 0;
 };
 
-TEST_F(CatchingUpFromASpool, TheFrontierFollowsWhatASuccessorSaves) {
+INSTANTIATE_TEST_SUITE_P(, CatchingUpFromASpool, testing::Bool(),
+                         [](const auto& each) { return each.param ? "judged" : "unjudged"; });
+
+TEST_P(CatchingUpFromASpool, TheFrontierFollowsWhatASuccessorSaves) {
   const Instant end = rig.now();
   gateway->stop();
   stall(false);
   rig.hop = 5ms;
   const Station& successor = rig.add_gateway(sensors, {.slot = "north"}, false);
   ASSERT_TRUE(rig.run_until([&] { return rig.frontier() > end - 1s; }));
-  EXPECT_LT(rig.frontier(), end - 400ms);
+  EXPECT_TRUE(judged() || rig.frontier() < end - 400ms);
 
   rig.hop = {};
   ASSERT_TRUE(rig.run_until([&] { return successor.recovered.size() == sent; }));
@@ -345,7 +356,7 @@ TEST_F(CatchingUpFromASpool, TheFrontierFollowsWhatASuccessorSaves) {
 }
 
 // A turn that lasts for a grace has the stream closed.
-TEST_F(CatchingUpFromASpool, AHeapOfRecordsIsSpooledOverSeveralTurns) {
+TEST_P(CatchingUpFromASpool, AHeapOfRecordsIsSpooledOverSeveralTurns) {
   gateway->per_poll = 0;
   send_for(2000);
   gateway->per_poll = SIZE_MAX;
@@ -356,8 +367,9 @@ TEST_F(CatchingUpFromASpool, AHeapOfRecordsIsSpooledOverSeveralTurns) {
   const std::uint64_t at_first = spooled() - before;
   gateway->seat.stalled = false;
   rig.run_for(1ms);
-  EXPECT_LT(2 * at_first, spooled() - before);
+  EXPECT_TRUE(judged() || 2 * at_first < spooled() - before);
 
+  if (judged()) rig.run_for(200ms);  // A batch is spooled once its ack is overdue.
   gateway->kill();
   stall(false);
   const Station& successor = rig.add_gateway(sensors);
@@ -365,15 +377,15 @@ TEST_F(CatchingUpFromASpool, AHeapOfRecordsIsSpooledOverSeveralTurns) {
 }
 
 // What is unread is in no spool, so a kill would lose it, and a socket may drop it.
-TEST_F(CatchingUpFromASpool, ASourceThatIsBehindIsReadFirst) {
+TEST_P(CatchingUpFromASpool, ASourceThatIsBehindIsReadFirst) {
   resume_behind_its_source(500, 100);
   ASSERT_TRUE(rig.run_until([&] { return gateway->core().status().offered == sent; }));
-  EXPECT_LT(gateway->answers.size(), sent * 2 / 3);
+  EXPECT_TRUE(judged() || gateway->answers.size() < sent * 2 / 3);
   ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
   EXPECT_EQ(gateway->count(Verdict::saved), sent);
 }
 
-TEST_F(CatchingUpFromASpool, ASourceThatIsAlwaysBehindDoesNotStopTheBacklog) {
+TEST_P(CatchingUpFromASpool, ASourceThatIsAlwaysBehindDoesNotStopTheBacklog) {
   const std::size_t backlog = sent;
   resume_behind_its_source(500, 1);
   ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() >= backlog; }));

@@ -331,16 +331,17 @@ TEST_F(Damage, NoBaseIsOfferedInTheRestBetweenTwoPins) {
 struct Spread {
   std::size_t apart = 0;  // The damaged bytes of a file.
   bool in_tables = false;
+  int milliseconds = 100;  // Enough that three files matter.
 };
 class SpreadDamage : public Damage, public testing::WithParamInterface<Spread> {};
 constexpr std::size_t one_byte_only = 1 << 30;
 INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage,
                          testing::Values(Spread{500, true}, Spread{one_byte_only, true},
-                                         Spread{500}));
+                                         Spread{500}, Spread{one_byte_only, false, 110}));
 
 TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
   traffic.in_tables = GetParam().in_tables;
-  fill(100);
+  fill(GetParam().milliseconds);
   rig->save_vote({1});
   rig.run();
   // Damage to the last write would look like a torn one, so that write is kept in a file apart.
