@@ -39,6 +39,18 @@ idle() {
   return $status
 }
 
+# Once no test needs the other cores, the idle commands that still run may have them too.
+widen_idle_commands() {
+  local cores each process
+  cores=$(taskset -cp $$ | sed 's/.* //')
+  for each in "$logs"/*.session; do
+    [[ -e $each ]] || continue
+    for process in $(pgrep -s "$(basename "$each" .session)"); do
+      taskset -acp "$cores" "$process" >/dev/null 2>&1 || true # It may have ended.
+    done
+  done
+}
+
 # An interrupt reaches neither another session nor a stage in the background.
 end_idle_commands() {
   local each
