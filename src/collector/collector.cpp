@@ -86,6 +86,13 @@ void Collector::on_request(Peer from, AskShare&& ask, Now now) {
   }
   share->second.requests.push_back(request);
   ++counts_.waiting;
+  // Unless it hears from this collector, the reader asks every replica too. That cannot end a stall
+  // of their groups, and fills its link. After long, this one may itself be cut off from them.
+  const Duration silent_for = now_ - std::max(gathered_at_, now_ - reads::timing::silence_patience);
+  if (!request.spare && silent_for > reads::timing::collectors_overdue / 2 &&
+      silent_for < reads::timing::silence_patience && questions_ > share->second.missing) {
+    network_.send(from, {GroupId{}, ReadMessage(ShareReply{request.id})});
+  }
 }
 
 void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
@@ -134,6 +141,7 @@ void Collector::conclude(Shares::iterator share) {
     ++counts_.failed;
     return forget(share);
   }
+  gathered_at_ = now_;
   // So that no reader is always served last.
   const auto first = static_cast<std::ptrdiff_t>(++counts_.gathered % requests.size());
   std::rotate(requests.begin(), requests.begin() + first, requests.end());

@@ -77,6 +77,7 @@ class Collector final : public Machine {
   std::size_t kept_bytes_ = 0;
   Counts counts_;
   Uptime now_;
+  Uptime gathered_at_ = long_ago;
 };
 
 }  // namespace freezeframe

@@ -3,6 +3,7 @@
 #include "client/catalog_copy.h"
 #include "devices/timing.h"
 #include "runtime/log.h"
+#include "runtime/scheduling.h"
 #include "runtime/whole_file.h"
 #include "text/time_text.h"
 
@@ -56,6 +57,7 @@ std::optional<Duration> correction_max_of(const GatewaySettings& settings, const
 
 Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cluster_file,
                                                            GatewaySettings settings) {
+  const runtime::StartingPriority priority;
   auto self = std::make_unique<DeviceGateway>();
   self->cluster_file_ = cluster_file;
   self->settings_ = std::move(settings);
@@ -111,6 +113,7 @@ Result<CatalogPtr> DeviceGateway::find_catalog() {
 }
 
 Result<> DeviceGateway::connect() {
+  const runtime::StartingPriority priority;
   const CatalogPtr known = TRY(find_catalog());
   TRY(known->check_not_restoring());
   if (!by_old_catalog_) TRY(known->dataset(settings_.dataset));

@@ -20,6 +20,14 @@ constexpr unsigned refreshes_before_lost = 5;
 // So few groups are quicker to ask than their collectors.
 constexpr std::size_t direct_groups_max = 2;
 
+// A few may only have been asked for too soon.
+constexpr unsigned refusals_of_a_stall = 8;
+
+bool is_wide_picture(const Query& query, const ReadTerms& terms) {
+  return terms.wide && std::holds_alternative<PictureQuery>(query) && !terms.replica &&
+         !terms.frontier_only;
+}
+
 class PlainReceiver final : public Receiver {
  public:
   explicit PlainReceiver(std::function<void(Result<Parts>)> done) : done_(std::move(done)) {}
@@ -65,6 +73,8 @@ void Gatherer::attempt(Request request) {
     return refresh_and_retry(std::move(request), {ErrorCode::unavailable, why});
   }
   request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
+  if (const Part* part = laggard_among(*parts, request))
+    return ask_first(*part, std::move(request));
   request.receiver->begin(*parts);
   if (parts->empty()) return request.receiver->finish(std::move(parts));
 
@@ -78,6 +88,32 @@ void Gatherer::attempt(Request request) {
                      }});
   }
   dispatcher_.dispatch(std::move(tasks));
+}
+
+const Part* Gatherer::laggard_among(const Parts& parts, const Request& request) const {
+  if (refused_in_a_row_ < refusals_of_a_stall || request.asked_laggard ||
+      !is_wide_picture(request.query, request.terms)) {
+    return nullptr;
+  }
+  const auto found = std::ranges::find(parts, laggard_.load(),
+                                       [](const Part& part) { return part.question.group; });
+  return found != parts.end() ? &*found : nullptr;
+}
+
+// While one group refuses every picture, what the others build and send for them is wasted, and
+// takes the cores and links that it needs to catch up.
+void Gatherer::ask_first(const Part& part, Request request) {
+  request.asked_laggard = true;
+  ReadTerms terms = request.terms;
+  terms.wide = false;
+  terms.collected = true;
+  auto go_on = [this, request = std::move(request)](const Result<Answer>& answer) {
+    if (!answer && answer.error().code == ErrorCode::unstable)
+      return request.receiver->finish(fail(answer.error()));
+    refused_in_a_row_ = 0;
+    attempt(request);
+  };
+  dispatcher_.dispatch({{part.question, terms, std::move(go_on)}});
 }
 
 // A large part of a picture comes in pages, which are joined here.
@@ -115,8 +151,13 @@ void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answ
     attempt.parts[part].answer = std::move(*answer);
   } else if (taken.error().code != ErrorCode::unavailable &&
              taken.error().code != ErrorCode::lost) {
-    if (!attempt.failed.exchange(true)) receiver.finish(fail(std::move(taken.error())));
-    return;
+    if (attempt.failed.exchange(true)) return;
+    if (is_wide_picture(attempt.request.query, attempt.request.terms) &&
+        taken.error().code == ErrorCode::unstable) {
+      laggard_ = attempt.parts[part].question.group;
+      ++refused_in_a_row_;
+    }
+    return receiver.finish(fail(std::move(taken.error())));
   } else if (!attempt.unanswered.exchange(true)) {
     attempt.why_unanswered = std::move(taken.error());
   }
@@ -129,6 +170,7 @@ void Gatherer::conclude(Attempt& last) {
     // Perhaps the whole roster has been replaced since the reader last heard from it.
     refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
   } else if (update([&](Placement& known) { return known.confirm(last.parts); })) {
+    if (is_wide_picture(last.request.query, last.request.terms)) refused_in_a_row_ = 0;
     finish_or_seek_rivals(std::move(last.request), std::move(last.parts));
   } else {
     RARE_PATH("read: repeated with a newer placement");

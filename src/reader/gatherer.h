@@ -1,6 +1,7 @@
 // Puts a query to every group that matters, and gathers the answers: all of them, or none.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "reader/asker.h"
@@ -74,10 +75,13 @@ class Gatherer {
     unsigned refreshes = 0;
     std::uint64_t version = 0;  // Of the placement, at the latest attempt.
     bool sought_rivals = false;
+    bool asked_laggard = false;
   };
   struct Attempt;
 
   void attempt(Request request);
+  const Part* laggard_among(const Parts& parts, const Request& request) const;
+  void ask_first(const Part& part, Request request);
   void on_page(const std::shared_ptr<Attempt>& attempt, std::size_t part, Result<Answer> answer,
                std::shared_ptr<Records> earlier);
   void on_answer(Attempt& attempt, std::size_t part, Result<Answer> answer);
@@ -88,6 +92,8 @@ class Gatherer {
   Dispatcher& dispatcher_;
   std::mutex mutex_;
   Placement placement_;
+  std::atomic<unsigned> refused_in_a_row_ = 0;  // Wide pictures, for a group that was behind.
+  std::atomic<GroupId> laggard_{};              // The last such group.
   const std::shared_ptr<const void> scan_ticket_ = std::make_shared<char>();
 };
 

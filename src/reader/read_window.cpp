@@ -22,6 +22,11 @@ constexpr std::size_t past_max = 32;
 // Past it the group may be overloaded, and in order every read would be late.
 constexpr Duration short_stall = 1s;
 
+// Where every answer is slow, the window covers twice the usual lag. Or else most reads would be
+// overtaken, and each would have its picture built again from further back, two at a time.
+constexpr Duration lag_step = 1ms;
+constexpr Duration usual_lag_max = 100ms;
+
 }  // namespace
 
 bool ReadWindow::admit_live(Entry read, Now now) {
@@ -72,7 +77,7 @@ void ReadWindow::remove(Entry read) {
 bool ReadWindow::try_to_await(Entry read, Now now) {
   if (awaited_.empty()) {
     moved_at_ = now.steady;
-  } else if (read.at > awaited_.front().at + timing::window_span) {
+  } else if (read.at > awaited_.front().at + std::max(timing::window_span, 2 * usual_lag_)) {
     const bool is_well_ahead = read.at > now.wall + timing::window_span &&
                                read.at <= awaited_.front().at + timing::ahead_span;
     if (!is_well_ahead || awaited_.size() >= ahead_max) return false;
@@ -84,7 +89,10 @@ bool ReadWindow::try_to_await(Entry read, Now now) {
 
 void ReadWindow::move_past(Instant at, Now now) {
   const auto rest = std::ranges::upper_bound(awaited_, at, {}, &Entry::at);
-  if (rest != awaited_.begin()) moved_at_ = now.steady;
+  if (rest == awaited_.begin()) return;
+  moved_at_ = now.steady;
+  usual_lag_ += at < now.wall - usual_lag_ ? lag_step : -lag_step;
+  usual_lag_ = std::clamp<Duration>(usual_lag_, 0ns, usual_lag_max);
   awaited_.erase(awaited_.begin(), rest);
 }
 

@@ -47,6 +47,7 @@ class ReadWindow {
   std::vector<Entry> awaited_;    // Sent in their turn, and later than any that was answered.
   std::vector<Entry> overtaken_;  // Sent out of turn, and not yet over.
   Uptime moved_at_ = long_ago;
+  Duration usual_lag_{};                // About the median.
   std::size_t fewest_held_ = SIZE_MAX;  // In the present backlog.
   Uptime shrinks_until_ = long_ago;
   std::set<Entry> held_past_;

@@ -231,6 +231,7 @@ void Router::ask_replicas(const ShareReadPtr& read) {
   read->replicas_asked_at = now_;
   for (std::size_t i = 0; i < read->tasks.size(); ++i) {
     read->tasks[i].terms.collected = read->share->answered_at != long_ago;
+    read->tasks[i].terms.live = true;  // So that it waits its turn, and a stall asks for little.
     asker_.ask({read->tasks[i].question, read->tasks[i].terms, [this, read, i](auto answer) {
                   finish(read->tasks[i], std::move(answer));
                   const auto is_over = [](const Asker::Task& task) { return !task.done; };

@@ -8,15 +8,23 @@
 
 namespace freezeframe::runtime {
 
+namespace {
+
+// So many links are dialled at the full pace. More share as many attempts.
+constexpr int redialled_together = 4;
+
+}  // namespace
+
 void Dialler::start() {
   if (std::exchange(under_way_, true)) return;
+  ++endpoint_.dialling;
   deadline_ = endpoint_.now + timing::dial_patience;
   tried_ = refused_ = 0;
   attempt_at(last_attempt_ + redial_every);
 }
 
 void Dialler::cancel() {
-  under_way_ = false;
+  if (std::exchange(under_way_, false)) --endpoint_.dialling;
   ++round_;
   for (Descriptor* socket : {&first_, &latest_}) {
     endpoint_.poller.unwatch(socket->get());
@@ -36,6 +44,8 @@ void Dialler::attempt() {
     return finish(fail(ErrorCode::failed, "it does not answer"));
   }
   attempt_at(endpoint_.now + redial_every);
+  const Duration pause = redial_every * endpoint_.dialling / redialled_together;
+  if (!std::exchange(hurried_, false) && first_ && endpoint_.now < last_attempt_ + pause) return;
   // A node that cannot be reached may have moved.
   if (last_attempt_ != long_ago) endpoint_.refresh_cluster();
   last_attempt_ = endpoint_.now;

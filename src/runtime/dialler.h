@@ -13,6 +13,10 @@ constexpr Duration redial_every = 40ms;
 // The kernel repeats a lost SYN only after a second, yet a short timeout would never reach a
 // distant node. So the first attempt is kept, and a fresh one runs beside it every `redial_every`.
 // Each attempt takes the next of the host's addresses, beginning with the last that worked.
+//
+// A network that is only full looks like one that is cut, and a fresh attempt on each of a
+// process's hundreds of links would keep it full. So those that no stream waits for share a few
+// attempts.
 class Dialler {
  public:
   using Done = std::function<void(Result<Descriptor>)>;
@@ -24,6 +28,9 @@ class Dialler {
   // Calls `done` once, in a later turn, unless cancelled. Does nothing if already under way.
   void start();
   void cancel();
+
+  // A stream or a group is waiting for this node, so the next attempt is not put off.
+  void hurry() { hurried_ = true; }
 
   // What answered was not the node, so begin with its next address.
   void distrust_address() { ++preferred_; }
@@ -41,6 +48,7 @@ class Dialler {
   NodeId node_;
   Done done_;
   bool under_way_ = false;
+  bool hurried_ = false;
   std::uint64_t round_ = 0;  // Timers of earlier rounds do nothing.
   Uptime deadline_;
   Uptime last_attempt_ = long_ago;

@@ -66,6 +66,7 @@ class Endpoint {
   const Deliver deliver;
   std::vector<Peer> lost;            // Since the machine was last told.
   bool has_new_revocations = false;  // Since the open connections were last checked.
+  int dialling = 0;                  // How many nodes.
   Refusals refusals;
   TrafficCounts counts;
   bool has_live_priority = false;

@@ -41,7 +41,8 @@ class EventLoop::State final : public Network {
                   [this](std::string_view request) {
                     return answer_monitoring_request(request, monitoring, endpoint);
                   }),
-        interposer(hooks.network ? hooks.network() : nullptr) {
+        interposer(hooks.network ? hooks.network() : nullptr),
+        is_node_(options.node.has_value()) {
     if (interposer) interposer->network = this;
   }
 
@@ -66,12 +67,11 @@ class EventLoop::State final : public Network {
       due = take_turns();
       transport.flush();
       if (ring) ring->add({.time = now().wall, .step = EventRing::Step::flushed});
-      priority.set_needed(machine.on_live_path());
+      priority.set_needed(is_node_ || machine.on_live_path());
+      priority.set_catching_up(is_node_ && !machine.on_live_path());
       priority.review(now_.steady);
       endpoint.has_live_priority = priority.held();
       if (!must_be_heard) due = std::min(due, workers.lend_priority(now_.steady, priority.held()));
-      if (priority.held() && !must_be_heard)
-        std::this_thread::sleep_for(workers.rest_due(now_.steady));
     }
     lock_watch_.reset();
     workers.stop();
@@ -151,6 +151,7 @@ class EventLoop::State final : public Network {
     }
   }
 
+  bool is_node_;
   std::optional<LockWatch> lock_watch_;
   Machine* machine_ = nullptr;
   Now now_ = now();

@@ -13,6 +13,7 @@ Link::Link(Endpoint& endpoint, NodeId node)
       }) {}
 
 bool Link::queue(const Message& message) {
+  if (std::holds_alternative<GroupMessage>(message.body)) dialler_.hurry();
   Outbox& outbox = greeted_ ? connection_->outbox() : waiting_;
   ++(outbox.add(message) ? endpoint_.counts.messages_sent : endpoint_.counts.messages_dropped);
   return !std::exchange(flush_due_, true);

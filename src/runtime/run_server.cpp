@@ -158,6 +158,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   }
   const Descriptor stop_signals = TRY(catch_stop_signals());
   start_logging();
+  std::optional<runtime::StartingPriority> starting(std::in_place);
   const Descriptor lock = TRY(lock_data_folder(folder, cluster.id, id));
   std::unique_ptr<Disk> disk = TRY(open_disk(folder));
   if (hooks.disk) disk = hooks.disk(std::move(disk));
@@ -196,6 +197,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   } else {
     loop->stop();  // It runs all the same, to end any jobs before the node is destroyed.
   }
+  starting.reset();
   loop->run(*node);
   if (listening) log_event(Level::info, "node_stopped");
   return listening;

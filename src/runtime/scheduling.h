@@ -4,20 +4,12 @@
 #include <sched.h>
 
 #include <atomic>
-#include <map>
 #include <optional>
-#include <span>
 
 #include "base/host.h"
 #include "runtime/timing.h"
 
 namespace freezeframe::runtime {
-
-// Of a thread, since its start.
-struct CoreTime {
-  Duration ran{};
-  Duration waited{};  // For a core.
-};
 
 // Gives the calling thread the lowest real-time priority while this object lasts, so that other
 // work never delays a batch. All live threads share that one priority, so none preempts another.
@@ -36,11 +28,15 @@ class LivePriority {
   // starve, so one that must be heard keeps it, and gives way to its equals after each piece.
   void review(Uptime now) {
     if (now >= next_review_) review_now(now);
-    if (shares_) sched_yield();
+    if (shares_ || (held_ && catching_up_)) sched_yield();
   }
 
   // A thread that is off the live path for now gives the priority up, so as not to delay the rest.
   void set_needed(bool needed);
+
+  // One that works off a backlog keeps it, and gives way to its equals after each piece. Without
+  // it, it would never catch up on a full machine, however much its group came to need it.
+  void set_catching_up(bool catching_up) { catching_up_ = catching_up; }
 
   bool held() const { return held_; }
 
@@ -55,9 +51,25 @@ class LivePriority {
   bool shares_ = false;
   bool held_ = false;
   bool needed_ = true;
+  bool catching_up_ = false;
   Uptime reviewed_;
   Uptime next_review_ = never;
   Duration cpu_time_{};
+};
+
+// The same for a process that is starting. Its group, or its grace, may be waiting for it, and on a
+// full machine an ordinary thread takes seconds to read a log. End it before the thread runs a
+// loop.
+class StartingPriority {
+ public:
+  StartingPriority();
+  StartingPriority(const StartingPriority&) = delete;
+  StartingPriority& operator=(const StartingPriority&) = delete;
+  ~StartingPriority();
+
+ private:
+  LivePriority priority_;
+  std::atomic<bool> held_ = priority_.held();
 };
 
 // Lowers the calling thread's claim on cores and disks, and that of the threads that it starts.
@@ -76,33 +88,15 @@ class Contention {
   Duration waited_;
 };
 
-// Live threads can take every core between them. Then retention stops, no picture is kept up to
-// date, and the log and its index grow for as long as the load lasts. So a node whose workers
-// starve rests between turns, and takes batches only as fast as it can digest them. It keeps its
-// priority, since beside others that have it, it would wait for a core at every message.
-class Starvation {
- public:
-  // Call these on the live thread. The second takes the ids of the workers that must keep up.
-  bool is_due(Uptime now) const { return now >= reviewed_ + timing::review_workers_every; }
-  void review(Uptime now, std::span<const pid_t> workers);
-
-  // For the work done since the last call. It grows while they starve, and shrinks once they do
-  // not.
-  Duration rest_due();
-
- private:
-  std::map<pid_t, CoreTime> workers_;
-  Duration own_{};
-  Duration rested_for_{};  // Of the live thread's time on a core.
-  int rest_per_run_ = 0;
-  Uptime reviewed_ = long_ago;
-};
-
-// A frontier may be waiting for a worker, and live threads that wait keep each other busy with
-// asking. On a full machine the worker would then never run. So while it has work and gets too
-// little of a core, a live thread lends it its own priority.
+// Live threads can take every core between them. Then a frontier may wait for a worker that never
+// runs, or retention stops and the log grows for as long as the load lasts. So a worker that has
+// work is owed a share of a core, and a live thread lends it its own priority until it has had
+// that.
 class PriorityLoan {
  public:
+  // It may first go without a core for this long.
+  explicit PriorityLoan(Duration patience) : patience_(patience) {}
+
   // On the worker's thread, at its start.
   void begin();
 
@@ -116,12 +110,15 @@ class PriorityLoan {
  private:
   void lend(bool wanted);
 
+  Duration patience_;
   std::atomic<pid_t> worker_ = 0;  // Once it is set, so are the next two.
   clockid_t clock_{};
   int own_policy_ = 0;
   std::atomic<bool> lent_ = false;
-  Uptime watched_from_ = never;
+  bool had_work_ = false;
+  Uptime counted_to_ = long_ago;
   Duration ran_{};  // By then.
+  Duration owed_{};
 };
 
 // Lends the live priority to an ordinary thread of this process, and returns once it is taken back.

@@ -68,11 +68,8 @@ constexpr Duration tend_ballast_every = 1s;
 
 constexpr Duration review_load_every = 100ms;
 
-// A starved thread's waits are counted only when it runs, which the kernel allows once a second.
-constexpr Duration review_workers_every = 1s;
-
-// Its peers must go on hearing a node that rests.
-constexpr Duration starved_rest_max = 50ms;
+// The log grows for this long before its upkeep takes cores from live reads.
+constexpr Duration upkeep_starves_for = 500ms;
 
 // A worker's job seldom takes this long unless it waits for a core, and a grace is far longer.
 constexpr Duration review_loan_every = 10ms;

@@ -46,8 +46,8 @@ struct SharedWork {
 class WorkerThreads::Thread {
  public:
   Thread(Lane lane, Mailbox& mailbox, bool must_be_heard = false)
-      : thread_([this, lane, &mailbox, must_be_heard] {
-          id_ = gettid();
+      : loan_(lane == Lane::query ? timing::review_loan_every / 2 : timing::upkeep_starves_for),
+        thread_([this, lane, &mailbox, must_be_heard] {
           lane_of_this_thread = lane;
           schedule_as_lane(lane, must_be_heard);
           loan_.begin();
@@ -62,8 +62,6 @@ class WorkerThreads::Thread {
     changed_.notify_one();
     thread_.join();
   }
-
-  pid_t id() const { return id_; }  // Zero until it has begun.
 
   Uptime review_loan(Uptime now, bool may_lend) {
     return loan_.review(now, may_lend && unfinished_ > 0);
@@ -104,7 +102,6 @@ class WorkerThreads::Thread {
   std::condition_variable changed_;
   std::deque<Job> jobs_;
   bool stopping_ = false;
-  std::atomic<pid_t> id_ = 0;
   std::atomic<std::size_t> unfinished_ = 0;
   PriorityLoan loan_;
   std::thread thread_;
@@ -192,21 +189,13 @@ void WorkerThreads::finish_inline_jobs() {
   finishing_.clear();
 }
 
-Duration WorkerThreads::rest_due(Uptime now) {
-  if (starvation_.is_due(now)) {
-    std::vector<pid_t> ids;
-    for (const Lane lane : {Lane::archive, Lane::query, Lane::upkeep}) {
-      const std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
-      if (thread && thread->id() != 0) ids.push_back(thread->id());
-    }
-    starvation_.review(now, ids);
-  }
-  return starvation_.rest_due();
-}
-
 Uptime WorkerThreads::lend_priority(Uptime now, bool held) {
-  const std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(Lane::query));
-  return thread ? thread->review_loan(now, held) : never;
+  Uptime next = never;
+  for (const Lane lane : {Lane::archive, Lane::query, Lane::upkeep}) {
+    const std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
+    if (thread) next = std::min(next, thread->review_loan(now, held));
+  }
+  return next;
 }
 
 void WorkerThreads::stop() {

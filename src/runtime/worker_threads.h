@@ -29,12 +29,8 @@ class WorkerThreads final : public Workers {
   void run_inline_jobs();
   void finish_inline_jobs();
 
-  // How long the loop should rest after a turn, if those that keep up with the log have lately had
-  // too little of the cores.
-  Duration rest_due(Uptime now);
-
-  // Lends the loop's priority, if that is `held`, to a starved worker for which a frontier may be
-  // waiting. Gives the time by which to call it again.
+  // Lends the loop's priority, if that is `held`, to a starved worker that must keep up
+  // with the log. Gives the time by which to call it again.
   Uptime lend_priority(Uptime now, bool held);
 
   // Waits for the jobs that are running, and drops the rest.
@@ -63,7 +59,6 @@ class WorkerThreads final : public Workers {
   Duration usual_log_job_{};  // Written by the log lane, and read only while that is idle.
   std::atomic<std::uint64_t> log_jobs_ = 0;
   Uptime scans_rest_until_ = long_ago;  // Only their lane touches it.
-  Starvation starvation_;
   std::array<std::unique_ptr<Thread>, all_lanes.size()> threads_;
   std::vector<std::unique_ptr<Thread>> helpers_;  // Of the scan lane, whose thread starts them.
   std::vector<std::unique_ptr<Thread>> tier_helpers_;  // Likewise of the tier's.

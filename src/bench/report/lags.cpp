@@ -90,14 +90,14 @@ std::vector<LiveAnswer> Lags::take_samples() {
 LagFigures Lags::finish(Elapsed now) {
   const std::lock_guard lock(mutex_);
   if (stalled_since_) raise_to(figures_.longest_stall, now - *stalled_since_);
-  const std::vector<Occurrence> faults = scenario_.occurrences();
+  if (now < scenario_.end()) return figures_;  // Readers wait for this lock.
+  std::vector<Occurrence> faults = scenario_.occurrences();
+  std::ranges::sort(faults, {}, &Occurrence::from);
   for (const Occurrence& fault : faults) {
-    Elapsed next = forever;
-    for (const Occurrence& other : faults) {
-      if (other.from >= fault.until) next = std::min(next, other.from);
-    }
-    if (fault.until < scenario_.end())
-      raise_to(figures_.recovery, recovery_.after(fault.until, next));
+    if (fault.until >= scenario_.end()) continue;
+    const auto next = std::ranges::lower_bound(faults, fault.until, {}, &Occurrence::from);
+    raise_to(figures_.recovery,
+             recovery_.after(fault.until, next != faults.end() ? next->from : forever));
   }
   return figures_;
 }

@@ -4,6 +4,7 @@
 #include "bench/run/coordinator_link.h"
 #include "bench/run/forced_stop.h"
 #include "bench/run/placement.h"
+#include "runtime/scheduling.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -27,6 +28,8 @@ class Host {
     TRY(admin->catalog(CoordinatorLink::patience));
     const FaultInjector injector({fleet_, schedule, local_, *admin});
     const Elapsed end = fleet_.scenario().end();
+    // Or on a full machine a pause of 100 ms would last seconds.
+    const runtime::LivePriority priority;
     while (!link_->dismissed()) {
       report(schedule.now() >= end);
       TRY(schedule.run_until(schedule.now() + stats_period));

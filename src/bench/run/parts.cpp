@@ -11,6 +11,7 @@
 #include "bench/run/kept_hops.h"
 #include "runtime/local_cluster.h"
 #include "runtime/run_server.h"
+#include "runtime/scheduling.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -169,6 +170,7 @@ Result<> run_bench_collector(const std::string& cluster_file, std::uint32_t numb
 }
 
 Result<> run_bench_gateway(const GatewayPart& part) {
+  std::optional<runtime::StartingPriority> starting(std::in_place);  // As `gateway` has.
   const std::unique_ptr<CoordinatorLink> link = TRY(CoordinatorLink::dial(part.coordinator));
   Welcome welcome = TRY(join(*link, part));
   std::optional<FaultSwitches> board;
@@ -203,6 +205,7 @@ Result<> run_bench_gateway(const GatewayPart& part) {
   const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
   const Instant origin = TRY(TRY(link->report_ready()).get());
   TRY(gateway->start(origin, fleet.scenario().end() + run_on));
+  starting.reset();
   return serve({*link, clock, origin, switches, unreported_before}, *gateway);
 }
 

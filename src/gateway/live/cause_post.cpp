@@ -13,11 +13,18 @@ constexpr int round_trips_apart = 4;
 constexpr Duration per_repeat = 400us;
 constexpr int repeats_at_once = 64;
 
+// If more letters wait, no one fault is the reason, and it may be that the cores or links are full.
+constexpr std::size_t letters_many = 24;
+constexpr Duration per_repeat_of_many = 2500us;
+
+constexpr Duration round_trip_step = 100us;
+
 }  // namespace
 
 void CausePost::add(GroupId group, NodeId node, const Key& key, Question question, bool is_repeat) {
   Letter& letter = letters_[{group, node}];
   letter.questions.insert_or_assign(key, question);
+  letter.may_wait = letter.may_wait && !question.has_no_writer;
   letter.only_repeats = letter.only_repeats && is_repeat;
 }
 
@@ -28,6 +35,11 @@ void CausePost::on_answer(GroupId group, NodeId node) {
   // A first question is answered only at the cause's ack, so that time says nothing of the way.
   const Duration round_trip = replica.repeated ? context_.now.steady - replica.asked_at : 0ns;
   replica.free_at = replica.asked_at + std::min(round_trips_apart * round_trip, wait_max_);
+  if (!replica.repeated) return;
+  // It settles at the median, on which a replica that was paused has no bearing.
+  const Duration step = round_trip_ / 8 + round_trip_step;
+  round_trip_ += context_.now.steady > replica.unanswered_from + round_trip_ ? step : -step;
+  round_trip_ = std::clamp<Duration>(round_trip_, 0ns, wait_max_);
 }
 
 void CausePost::on_outage_ended() {
@@ -39,7 +51,7 @@ void CausePost::on_outage_ended() {
 }
 
 // The replicas take turns, from the one that was last kept waiting.
-Uptime CausePost::send(const std::function<bool(const Key&)>& still_wanted) {
+Uptime CausePost::send(const std::function<bool(GroupId, const Key&)>& goes) {
   const Uptime now = context_.now.steady;
   paid_until_ = std::max(paid_until_, now - repeats_at_once * per_repeat);
   Uptime next = never;
@@ -56,7 +68,8 @@ Uptime CausePost::send(const std::function<bool(const Key&)>& still_wanted) {
       ++entry;
       continue;
     }
-    std::erase_if(letter.questions, [&](const auto& each) { return !still_wanted(each.first); });
+    std::erase_if(letter.questions,
+                  [&, group = place.first](const auto& each) { return !goes(group, each.first); });
     if (!letter.questions.empty()) {
       send(place, letter);
       note_sent(letter, replica);
@@ -66,8 +79,14 @@ Uptime CausePost::send(const std::function<bool(const Key&)>& still_wanted) {
   return next;
 }
 
+Duration CausePost::price_of(const Letter& letter) const {
+  if (!letter.only_repeats) return 0ns;
+  return letter.may_wait && letters_.size() > letters_many ? per_repeat_of_many : per_repeat;
+}
+
 void CausePost::note_sent(const Letter& letter, Replica& replica) {
-  if (letter.only_repeats) paid_until_ += per_repeat;
+  paid_until_ += price_of(letter);
+  if (replica.wait == 0ns || !replica.repeated) replica.unanswered_from = context_.now.steady;
   const Duration longer = letter.only_repeats ? 2 * replica.wait : replica.wait;
   replica.wait = std::clamp(longer, wait_min_, wait_max_);
   replica.asked_at = context_.now.steady;

@@ -15,6 +15,7 @@ class CausePost {
   struct Question {
     AskWriter::Detail of_writer;
     std::optional<Instant> of_log;  // If it is sought there too: not before this.
+    bool has_no_writer = false;     // Then only repeats can settle it.
   };
 
   // An unanswered replica is asked again after a wait that doubles between these.
@@ -28,14 +29,18 @@ class CausePost {
   // This gateway could reach nobody, so what went unanswered says nothing of the replicas.
   void on_outage_ended();
 
-  // Gives when more is due.
-  Uptime send(const std::function<bool(const Key&)>& still_wanted);
+  // How long an answer to a repeat usually takes.
+  Duration round_trip() const { return round_trip_; }
+
+  // Gives when more is due. `goes` is called as a question leaves, and says if it is still wanted.
+  Uptime send(const std::function<bool(GroupId, const Key&)>& goes);
 
  private:
   using Place = std::pair<GroupId, NodeId>;
 
   struct Replica {
     Uptime asked_at = long_ago;
+    Uptime unanswered_from = long_ago;
     Uptime free_at = long_ago;
     Duration wait{};        // Zero once it has answered.
     bool repeated = false;  // It was last asked something that is answered at once.
@@ -44,10 +49,12 @@ class CausePost {
   struct Letter {
     std::map<Key, Question> questions;
     bool only_repeats = true;
+    bool may_wait = true;  // Writers will answer all its questions unasked.
   };
 
   void send(const Place& to, const Letter& letter);
   void note_sent(const Letter& letter, Replica& replica);
+  Duration price_of(const Letter& letter) const;
 
   Context& context_;
   Duration wait_min_;
@@ -57,6 +64,7 @@ class CausePost {
   std::map<Place, Letter> letters_;
   Place first_;
   Uptime paid_until_ = long_ago;
+  Duration round_trip_{};
 };
 
 }  // namespace freezeframe::gateway

@@ -15,10 +15,13 @@ constexpr Duration step = 4ms;
 // The first question goes to every replica, so it is given as long as a short chain takes.
 constexpr Duration first_repeat_after = 12ms;
 
+// An answer is overdue after this many usual round trips. Only then are all three replicas asked.
+constexpr int round_trips_allowed = 2;
+
 // While a backlog drains, answers are slow for want of cores, and searches would take still more.
 // So an effect that has waited long gives a writer longer, which adds little to its wait.
 constexpr int age_per_doubt = 4;
-constexpr Duration doubt_after_max = 250ms;
+constexpr Duration doubt_after_max = 2s;
 
 // For the same reason, its questions are this share of its wait apart.
 constexpr int age_per_repeat = 64;
@@ -158,6 +161,9 @@ void Causes::insist(std::span<const Token> causes, Instant oldest) {
     Inquiry& inquiry = found->second;
     if (std::exchange(first, false)) unpark(found->first, inquiry);
     if (now < inquiry.urgent_until && oldest > inquiry.urgent_for) continue;
+    const bool is_news = now >= inquiry.urgent_until + ask_every_max;
+    if (is_news && now > inquiry.effect.arrived + ask_every_max)
+      ask_by(found->first, inquiry, long_ago);
     inquiry.urgent_until = now + ask_every_max;
     inquiry.urgent_for = oldest;
   }
@@ -446,14 +452,14 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
                            now < inquiry.urgent_until,   inquiry.effect.arrived,
                            inquiry.effect.holds_seal,    !inquiry.effect.first_in_line,
                            inquiry.urgent_for,           true};
-  const Duration patience = std::clamp(detail.age / age_per_doubt, doubt_after, doubt_after_max);
+  const Duration usual = round_trips_allowed * post_.round_trip();
+  const Duration patience =
+      std::clamp(std::max(detail.age / age_per_doubt, 2 * usual), doubt_after, doubt_after_max);
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
     if (evidence.ruled_out) continue;
-    const bool answered = std::exchange(evidence.answered, false);
+    const bool answered = evidence.answered || now < evidence.answer_due;
     all_answered = all_answered && answered;
-    // A writer that has not been asked for a while has not been silent.
-    if (answered) evidence.heard_at = std::max(evidence.heard_at, now - 2 * step);
     evidence.in_log = evidence.in_log || (!answered && now >= evidence.heard_at + patience);
     const Nodes replicas = context_.roster_of(group);
     if (replicas.empty()) {
@@ -465,15 +471,27 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
       if (!detail.is_passed_on && detail.repeated) continue;
       const auto of_log =
           evidence.in_log && detail.is_passed_on ? std::optional(inquiry.not_before) : std::nullopt;
-      post_.add(group, node, key, {detail, of_log}, is_repeat);
+      post_.add(group, node, key, {detail, of_log, evidence.disowned}, is_repeat);
     }
   }
   Duration period = all_answered ? 2 * step : step;
   if (!inquiry.effect.first_in_line && inquiry.asks > 2) period = ask_every_max;
   Duration least = step;
   while (2 * least <= std::min(detail.age / age_per_repeat, repeat_for_age_max)) least *= 2;
-  if (inquiry.asks == 1) return ask_by(key, inquiry, now + std::max(least, first_repeat_after));
+  if (inquiry.asks == 1)
+    return ask_by(key, inquiry, now + std::max({least, first_repeat_after, 2 * usual}));
   ask_by(key, inquiry, next_multiple(now + least / 2, std::max(period, least)));
+}
+
+// A writer is silent only from when a question really leaves, which may be long after it was due.
+bool Causes::on_asked(GroupId group, const Key& key) {
+  const Uptime now = context_.now.steady;
+  with_evidence(key, group, [&](const Inquiry&, Evidence& evidence) {
+    if (!std::exchange(evidence.answered, false)) return;
+    evidence.heard_at = std::max(evidence.heard_at, now - 2 * step);
+    evidence.answer_due = now + round_trips_allowed * post_.round_trip();
+  });
+  return waiting_.contains(key);
 }
 
 Uptime Causes::on_turn() {
@@ -484,7 +502,7 @@ Uptime Causes::on_turn() {
     const bool is_repeat = std::exchange(inquiry.ask_at, never) != long_ago;
     if (!settle_if_ruled_out(key, inquiry)) ask(key, inquiry, is_repeat);
   }
-  const Uptime next = post_.send([this](const Key& key) { return waiting_.contains(key); });
+  const Uptime next = post_.send(std::bind_front(&Causes::on_asked, this));
   if (news_) return context_.now.steady + 1ns;
   return std::min(next, to_ask_.empty() ? never : to_ask_.begin()->first);
 }

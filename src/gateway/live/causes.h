@@ -37,8 +37,10 @@ class Causes {
     Duration lateness{};  // As its group has it, which the catalogue may not show yet.
   };
 
-  // An asker repeats a question within this, and a writer keeps one for twice as long.
+  // An asker repeats a question within this, unless it has very many. A writer keeps one for
+  // longer.
   static constexpr Duration ask_every_max = 64ms;
+  static constexpr Duration question_lasts = 1s;
 
   // A writer that has no ack for this long, or gives no answer, may have lost its stream.
   static constexpr Duration doubt_after = 20ms;
@@ -86,6 +88,7 @@ class Causes {
     bool answered = false;  // By a writer that gets its acks, since it was last asked.
     bool disowned = false;  // It was last said that no writer holds it.
     Uptime heard_at;
+    Uptime answer_due = long_ago;
     // The writer does not hold it. If it ever did, it is within so many batches of this stream.
     std::optional<std::pair<StreamId, std::uint64_t>> released;
     bool elsewhere = false;  // It said so only because the sensor was not with it just then.
@@ -147,6 +150,7 @@ class Causes {
   void include(Inquiry& inquiry, GroupId group) const;
   void ask_by(const Key& key, Inquiry& inquiry, Uptime at);
   void ask(const Key& key, Inquiry& inquiry, bool is_repeat);
+  bool on_asked(GroupId group, const Key& key);
   NodeId relay_in(GroupId group, const Nodes& roster) const;
   template <class Use>
   void with_evidence(const Key& key, GroupId group, Use use);

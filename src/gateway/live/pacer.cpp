@@ -29,10 +29,16 @@ constexpr double slow_period = 8;
 constexpr std::size_t deaf_batches_many = 256;
 constexpr int deaf_batches_per_grace = 4;
 
-// Were a backlog sent in batches as small as the present's, a full machine would never catch up.
-// So each waits for the last one's ack, for up to this share of the backlog's length.
-constexpr int behind_per_rest = 32;
-constexpr Duration rest_max = 32ms;
+// Most of a record's cost is its batch's, so a full machine catches up only if a stream that is
+// behind cuts fewer batches than one that is not. It rests after each for this share of how far
+// behind it is, which adds little to the wait of a reader. See journal/catching-up.md.
+constexpr int behind_per_rest = 8;
+constexpr Duration rest_max =
+    64ms;  // An open draft that waited much longer would be spooled twice.
+
+// Links of chains go in turn, so a batch that has one waits less, and only for the last one's ack.
+constexpr int behind_per_brief_rest = 32;
+constexpr Duration brief_rest_max = 32ms;
 
 // As often as an effect asks about its cause.
 constexpr Duration held_period = 4ms;
@@ -139,9 +145,16 @@ Uptime Pacer::free_at(const State& state) const {
 }
 
 Uptime Pacer::rested_at(const State& state) const {
-  if (state.unacked_batches == 0) return cut_at_;
-  return cut_at_ + std::min({state.behind / behind_per_rest, rest_max,
-                             context_.grace() / deaf_batches_per_grace});
+  const Duration longest = context_.grace() / deaf_batches_per_grace;
+  const Duration brief = state.unacked_batches > 0
+                             ? std::min(state.behind / behind_per_brief_rest, brief_rest_max)
+                             : 0ns;
+  const Duration earned = std::min(state.stuck_behind / behind_per_rest, rest_max);
+  // One that gains quickly fills a batch with as long a span of records much sooner.
+  const bool presses = state.wanted || context_.policy.has_callers || !context_.has_memory_to_spare ||
+                       context_.clock - state.stuck_behind >= state.seal + state.lateness + earned;
+  const Duration whole = presses ? 0ns : earned;
+  return cut_at_ + std::min(std::max(brief, whole), longest);
 }
 
 // As far as the clock goes. A record that waits may hold the seal for longer.
@@ -164,6 +177,7 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) {
 
 // A script's caller, a move or an effect may be waiting for any record.
 Uptime Pacer::records_awaited_at(const State& state) const {
+  if (state.stuck_behind > behind_per_rest * held_period) return never;
   if (state.prompt || state.held) return context_.now.steady;
   if (state.awaited > context_.clock + 1s) return never;
   const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns);

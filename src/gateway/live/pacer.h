@@ -26,6 +26,9 @@ class Pacer {
     bool held = false;     // By an effect, whose cause is ruled out only as batches are delivered.
     Duration behind{};     // How long ago the records came that are being judged.
     int writers = 1;       // That hold the group's frontier.
+    // How far the frontier would trail even after a batch now. Zero while a look-up or a move
+    // waits.
+    Duration stuck_behind{};
   };
 
   explicit Pacer(Context& context) : context_(context) {}

@@ -66,7 +66,7 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     const AskWriter::Detail detail =
         detailed ? ask.details[nth] : AskWriter::Detail{0ns, true, true, never};
     if (is_new || detailed) question.age = std::clamp<Duration>(detail.age, 0ns, 24h);
-    question.expires_at = now + 2 * Causes::ask_every_max;
+    question.expires_at = now + Causes::question_lasts;
     question.arrived = detail.arrived;
     question.repeated = detail.repeated;
     question.reported_from =

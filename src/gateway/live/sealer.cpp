@@ -111,6 +111,10 @@ Instant Sealer::furthest_seal() {
 }
 
 Pacer::State Sealer::pace(bool prompt) {
+  const Instant held_at = std::min(questions_.seal_held_at(), context_.clock) + lateness();
+  const Instant stuck_at = std::max(std::min(group_.backlog.drained(), held_at), seal());
+  const Duration stuck_behind =
+      prompt || guard_ ? 0ns : std::max(context_.clock - stuck_at, group_.drafts.waited());
   prompt = prompt || group_.drafts.open().large() || questions_.come_slowly();
   return {
       seal(),
@@ -125,7 +129,8 @@ Pacer::State Sealer::pace(bool prompt) {
       group_.stream.writer()->is_deaf(context_.now.steady),
       group_.waiting.seal_limit() <= seal(),
       std::max(context_.clock - std::max(group_.backlog.drained(), seal()), group_.drafts.waited()),
-      writers_};
+      writers_,
+      stuck_behind};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {

@@ -222,8 +222,9 @@ TEST_F(CatchingUp, ARestartedGatewaysEffectGivesItsCauseNoLongerThanItHad) {
   EXPECT_EQ(successor.recovered.at(key), Verdict::cause_rejected);
 }
 
-TEST_F(CatchingUp, ABacklogWithChainsShrinksThoughMessagesAreSlow) {
-  EXPECT_GT(gain_after_an_outage(20ms, true), 1s);
+TEST_F(CatchingUp, ABacklogWithChainsIsClearedThoughMessagesAreSlow) {
+  gain_after_an_outage(20ms, true);
+  EXPECT_LT(lag(), 500ms);
 }
 
 TEST_F(CatchingUp, ABacklogWithNoChainsIsClearedOnAFullMachine) {
@@ -234,6 +235,29 @@ TEST_F(CatchingUp, ABacklogWithNoChainsIsClearedOnAFullMachine) {
 // A sensor's effects wait in turn, so a link must take few messages.
 TEST_F(CatchingUp, ABacklogWithChainsShrinksOnAFullMachine) {
   EXPECT_GT(gain_after_an_outage(hop_on_a_full_machine, true), 1s);
+}
+
+// Or else one group's stall would make every other dearer, and take the cores that could end it.
+TEST_F(CatchingUp, AStreamThatWaitsForAStalledGroupCutsFewBatches) {
+  run(60);
+  rig.pause_group(1, true);
+  run(600, true);
+  const std::uint64_t before = gateways[0]->core().status().batches;
+  run(1000, true);
+  EXPECT_LT(gateways[0]->core().status().batches - before, 25U);
+  rig.pause_group(1, false);
+  run(200, true);
+  EXPECT_LT(lag(), 20ms);
+  EXPECT_EQ(gateways[0]->count(Verdict::cause_rejected), 0U);
+}
+
+TEST_F(CatchingUp, SlowAnswersDoNotSendEveryCauseToBeSoughtInTheLog) {
+  rig.hop = 8ms;
+  run(2000, true);
+  const std::size_t before = rig.carried<AwaitCauses>();
+  run(1000, true);
+  EXPECT_EQ(rig.carried<AwaitCauses>(), before);
+  EXPECT_LT(lag(), 200ms);
 }
 
 TEST_F(CatchingUp, AGatewayThatIsFarBehindItsSourcesCutsFewBatches) {

@@ -20,7 +20,7 @@ class CausePostTest : public testing::Test, private Network {
       }
       if (tick % 4 == 0) post_.add({}, {}, {}, {.of_writer = {.repeated = true}}, true);
       const int before = letters_;
-      post_.send([](const Key&) { return true; });
+      post_.send([](GroupId, const Key&) { return true; });
       if (letters_ > before) answer_at = std::min(answer_at, context_.now.steady + round_trip);
     }
     return std::exchange(letters_, 0);
@@ -52,16 +52,16 @@ TEST_F(CausePostTest, ManyQuickReplicasShareOneBudget) {
       post_.on_answer({}, NodeId{node});
       post_.add({}, NodeId{node}, {}, {}, true);
     }
-    post_.send([](const Key&) { return true; });
+    post_.send([](GroupId, const Key&) { return true; });
   }
-  EXPECT_LT(letters_, 3000);
+  EXPECT_LT(letters_, 500);
   EXPECT_EQ(addressees_.size(), 300);
 }
 
 TEST_F(CausePostTest, ASilentReplicaIsStillAskedAndANewQuestionDoesNotWait) {
   EXPECT_NEAR(letters_if_answers_take(1h), 1s / 64ms, 5);
   post_.add({}, {}, {}, {}, false);
-  post_.send([](const Key&) { return true; });
+  post_.send([](GroupId, const Key&) { return true; });
   EXPECT_EQ(letters_, 1);
 }
 

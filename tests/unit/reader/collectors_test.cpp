@@ -110,6 +110,45 @@ TEST_F(Collectors, AreWaitedForOnceAndUsedAgainWhenTheyReturn) {
   EXPECT_EQ(cluster.requests_by_reader, direct);
 }
 
+TEST_F(Collectors, AreNotPassedByWhileAGroupIsStalled) {
+  expect_right_picture(report());
+  std::size_t answered = 0;
+  for (int picture = 0; picture < 50; ++picture, cluster.run(10ms)) {
+    cluster.reader().pictures().read({cluster.now().wall}, cluster.within(1s),
+                                     [&](auto picture) { answered += picture ? 1 : 0; });
+  }
+  report();
+  cluster.run(20ms);
+  EXPECT_EQ(answered, 50);
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+}
+
+TEST_F(Collectors, OnlyTheGroupThatKeepsRefusingIsAskedUntilItAnswers) {
+  const Instant stuck = report();
+  const auto report_but_for_one_group = [&] {
+    const Instant at = report();
+    for (std::uint32_t id = 3; id < 6; ++id) cluster.node(id).held = stuck;
+    return at;
+  };
+  const auto built = [&] {
+    return cluster.node(0).answers + cluster.node(1).answers + cluster.node(2).answers;
+  };
+  const auto expect_refusals = [&] {
+    for (int read = 0; read < 10; ++read) {
+      const Instant at = report_but_for_one_group();
+      const auto picture = cluster.picture({at}, cluster.within(50ms));
+      ASSERT_FALSE(picture);
+      EXPECT_EQ(picture.error().code, ErrorCode::unstable);
+    }
+  };
+  expect_refusals();
+  const auto before = built();
+  expect_refusals();
+  EXPECT_EQ(built(), before);
+  expect_right_picture(report());
+  EXPECT_LE(expect_right_picture(report()), 1ms);
+}
+
 // The link passes a quarter more than the pictures need, and starts with a queue of 200 ms.
 TEST_F(Collectors, AReaderWhoseLinkHasFilledCatchesUp) {
   cluster.share_takes = 8ms / 3;

@@ -29,20 +29,22 @@ class Glutton final : public Machine {
   }
 
   static constexpr Duration turn = 1ms;
-  std::atomic<int> turns = 0;
+  std::atomic<bool> upkeep_borrowed = false;
   std::atomic<int> ordinary_turns = 0;
 
  private:
   void keep_up() {
     sched_setaffinity(0, sizeof core_, &core_);
-    while (!ending_) continue;
+    while (!ending_) {
+      if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_RR) upkeep_borrowed = true;
+      PriorityLoan::give_way();
+    }
   }
 
   void on_message(Peer /*from*/, Message&& /*message*/, Now /*now*/) override {}
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
   Uptime on_turn(Now now) override {
     while (steady_now() < now.steady + turn) continue;
-    ++turns;
     if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_RR) ++ordinary_turns;
     std::this_thread::sleep_for(turn / 3);
     return now.steady;
@@ -60,11 +62,7 @@ TEST(FullCore, LiveThreadsLeaveTimeForTheirWorkersAndKeepTheirPriority) {
   const int cpu = sched_getcpu();
   const Glutton first(cluster.file, cpu);
   const Glutton second(cluster.file, cpu);
-  EXPECT_TRUE(eventually([&] {
-    const int before = first.turns + second.turns;
-    std::this_thread::sleep_for(1s);
-    return (first.turns + second.turns - before) * Glutton::turn < 750ms;
-  }));
+  EXPECT_TRUE(eventually([&] { return first.upkeep_borrowed && second.upkeep_borrowed; }));
   EXPECT_EQ(first.ordinary_turns + second.ordinary_turns, 0);
 }
 
