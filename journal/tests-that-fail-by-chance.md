@@ -26,3 +26,5 @@ The test was wrong. After the outage the writer may take the sensor on before th
 | The test's own device was starved | The audit's concentrator shared one session, and so one share of the cores, with all its readers. | It has a session of its own. |
 
 Only the first two and the last were seen to fail. The others were found by reading.
+
+One failure was the product's: [an empty mount point became the tier](bugs/an-empty-mount-point-became-the-tier.md).

@@ -223,6 +223,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An amendment took what had expired for absent](an-amendment-took-expired-for-absent.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
+- [An empty mount point became the tier](an-empty-mount-point-became-the-tier.md)
 - [An expired key was logged as `late`, since its count seemed to have begun later](a-counts-first-record-was-skipped.md)
 - [An expired key was saved again](an-expired-key-saved-again.md)
 - [An idle client lost a cluster that had moved](an-idle-client-lost-a-cluster-that-moved.md)

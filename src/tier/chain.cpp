@@ -12,7 +12,7 @@ constexpr std::uint64_t versions_kept = 16;
 }  // namespace
 
 Result<> check_conditional_writes(ObjectStore& store) {
-  const std::string key = "freezeframe-tier";
+  const std::string key(tier_marker);
   const Bytes bytes = storage::wrap({});
   if (!TRY(store.create(key, bytes)) || !TRY(store.create(key, bytes))) return {};
   return fail(ErrorCode::unsafe,

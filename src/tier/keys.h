@@ -20,6 +20,9 @@ struct Home {
   std::string key_of(const FileRef& file) const;
 };
 
+// It is written before anything else, and never removed.
+constexpr std::string_view tier_marker = "freezeframe-tier";
+
 std::string folder_of(Life life);
 std::string cuts_of(Life life);
 std::string catalogue_of(Life life);

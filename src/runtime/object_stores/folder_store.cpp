@@ -4,10 +4,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "runtime/clock.h"
 #include "runtime/descriptor.h"
 #include "runtime/whole_file.h"
+#include "tier/keys.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -86,19 +88,34 @@ class FolderStore final : public ObjectStore {
 
   Result<std::vector<std::string>> list(const std::string& folder, const std::string& after,
                                         std::size_t count) override {
+    if (!was_marked_) std::ignore = check_mounted();  // A write may go by what is listed.
     std::vector<std::string> keys;
     TRY(list_into(folder, after, count, keys));
     return keys;
   }
 
  private:
+  Result<> check_mounted() const {
+    const bool was_marked = was_marked_;
+    if (::access((top_ / tier::tier_marker).c_str(), F_OK) == 0) {
+      was_marked_ = true;
+    } else if (was_marked) {
+      return fail(ErrorCode::unavailable, "{} is gone from it. Is it mounted, and the right one?",
+                  tier::tier_marker);
+    }
+    return {};
+  }
+
   // A link fails if its name exists, on NFS too, which has no other such call for a whole file.
   Result<bool> put(const std::string& key, ByteSpan bytes, bool may_replace) const {
+    TRY(check_mounted());
     const fs::path path = top_ / key;
     const std::string draft = fmt::format("{}.draft-{:016x}", path.native(), random_seed());
     Result<> done = write_draft(draft, bytes);
     // Another node may have removed the folder, which was empty, just after it was made.
     if (!done && done.error().code == ErrorCode::not_found) done = write_draft(draft, bytes);
+    // If the folder goes after this, the draft goes with it, and cannot be given its name.
+    if (done) done = check_mounted();
     bool is_new = true;
     if (done && (may_replace ? ::rename : ::link)(draft.c_str(), path.c_str()) != 0) {
       is_new = false;
@@ -143,6 +160,7 @@ class FolderStore final : public ObjectStore {
   }
 
   const fs::path top_;
+  mutable std::atomic<bool> was_marked_ = false;
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "runtime/object_stores/s3_answers.h"
 #include "runtime/object_stores/s3_signing.h"
 #include "runtime/whole_file.h"
+#include "tier/chain.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -38,6 +39,24 @@ TEST_F(ObjectStoreTest, AFolderKeepsTheFirstWriteAndListsInOrder) {
   EXPECT_THAT(store->list("a/", "", 3).value(), ElementsAre("a/b.x", "a/b/1", "a/b/2"));
   EXPECT_TRUE(store->remove("a/b/2") && store->remove("a/b/2"));
   EXPECT_THAT(store->list("", "a/b/0", 9).value(), ElementsAre("a/b/1", "a/c", "b"));
+}
+
+// One manifest in the empty mount point would make the nodes take that for their tier.
+TEST_F(ObjectStoreTest, NothingIsWrittenWhereAFolderIsNoLongerMounted) {
+  const auto store = open_object_store("file://" + folder.native() + "/tier");
+  ASSERT_TRUE(tier::check_conditional_writes(*store));
+  tier::Versions versions(store, "manifests/");
+  ASSERT_TRUE(versions.append(Bytes{1}).value());
+
+  std::filesystem::rename(folder / "tier", folder / "away");
+  std::filesystem::create_directory(folder / "tier");
+  const Result<bool> refused = versions.append(Bytes{2});
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::unavailable);
+  ASSERT_TRUE(std::filesystem::is_empty(folder / "tier"));
+
+  std::filesystem::rename(folder / "away", folder / "tier");
+  EXPECT_TRUE(versions.append(Bytes{2}).value());
 }
 
 // The example of a GET in Amazon's description of Signature Version 4.
