@@ -299,7 +299,9 @@ bool AnswerChecker::check(const Answer& answer, bool like_last_picture) {
   return right;
 }
 
-inline void AnswerChecker::prefetch(const Records& records, std::span<const Share::Row> next) {
+// The compiler would drop a call that only prefetches.
+[[gnu::always_inline]] inline void AnswerChecker::prefetch(const Records& records,
+                                                           std::span<const Share::Row> next) {
   const auto ahead = [&](std::size_t by) { return next[std::min(by, next.size() - 1)]; };
   if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr) entry->facts.prefetch();
   if (const auto [row, entry] = ahead(sensors_ahead); entry != nullptr) {
