@@ -1,7 +1,5 @@
 #include "history/checkpoint.h"
 
-#include <boost/range/adaptor/reversed.hpp>
-
 #include "base/check.h"
 #include "wire/records_encoding.h"
 
@@ -19,16 +17,17 @@ CheckpointEntry Checkpoint::entry() const {
   return entry;
 }
 
-Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
-                             BatchReader& reader) {
+Result<std::vector<DigestSum>> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
+                                                   BatchReader& reader) {
   CHECK(to >= at, "a checkpoint cannot go back");
-  for (const BatchRef& batch : boost::adaptors::reverse(batches)) {
-    const auto view = TRY(reader.view(batch));
-    digest += digest_of(batch, *view, at, to);
+  std::vector<DigestSum> digests(batches.size());
+  for (std::size_t i = batches.size(); i-- > 0;) {
+    const auto view = TRY(reader.view(batches[i]));
+    digest += digests[i] = digest_of(batches[i], *view, at, to);
     latest.offer(*view, to);
   }
   at = to;
-  return {};
+  return digests;
 }
 
 Result<std::shared_ptr<const Checkpoint>> CheckpointRef::load(bool may_block) const {

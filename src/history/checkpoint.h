@@ -15,8 +15,10 @@ struct Checkpoint {
   static Result<Checkpoint> from(const CheckpointEntry& entry);
   CheckpointEntry entry() const;
 
-  // The batches have each record of (at, to] once. On failure this is left half done.
-  Result<> advance(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader);
+  // The batches have each record of (at, to] once. Returns what each has added to the digest. On
+  // failure this is left half done.
+  Result<std::vector<DigestSum>> advance(Instant to, const std::vector<BatchRef>& batches,
+                                         BatchReader& reader);
 };
 
 // A checkpoint in memory, or else in the log.

@@ -7,6 +7,7 @@
 
 #include "base/lanes.h"
 #include "base/vectorised.h"
+#include "history/prefetch.h"
 
 // Every replica hashes every record, so the hash is one that runs down columns, eight records to
 // an instruction. Calling XXH3 for each record took a third of all the time that storage used.
@@ -15,6 +16,10 @@ namespace freezeframe::storage {
 namespace {
 
 constexpr std::size_t chunk_rows = 64;
+
+// A batch has mostly left the cache by the time that it is hashed.
+constexpr std::size_t values_ahead = 1024;
+constexpr std::size_t usual_values_size = 192;  // Of a streak.
 
 // Longer values are replaced by their XXH3.
 constexpr std::size_t value_words = 4;
@@ -86,8 +91,6 @@ struct LaneSums {
 // Spreads records over columns, and hashes those whenever they are full.
 class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
  public:
-  explicit Digester(Instant split = Instant::max()) : split_(split) {}  // NOLINT(*-member-init)
-
   void add(Streak streak) {
     while (streak.count > 0) {
       const auto count = std::min<std::uint32_t>(streak.count, chunk_rows - rows_);
@@ -124,9 +127,9 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     }
   }
 
-  SplitDigest finish() {
+  DigestSum finish() {
     hash();
-    return {early_.total(), late_.total()};
+    return sums_.total();
   }
 
  private:
@@ -171,6 +174,7 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
 
   // Those of neighbouring streaks mostly lie end to end, and are then taken together.
   void add_values(const Layout* layout, const std::uint8_t* values, std::size_t count) {
+    if (values != nullptr) prefetch_bytes(values + values_ahead, usual_values_size);
     if (values != values_end_ || layout != layout_) take_values();
     if (layout != layout_) facts_ = facts_of(*(layout_ = layout));
     values_end_ = values + count * facts_.size;
@@ -232,26 +236,19 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
 #pragma GCC unroll 4
       for (std::size_t i = 0; i < abreast; ++i) {
         const Lanes counts = -((Lanes{0, 1, 2, 3, 4, 5, 6, 7} + (first + i * lanes - rows_)) >> 63);
-        SignedLanes stamps;
-        std::memcpy(&stamps, &columns_[stamp][first + i * lanes], sizeof stamps);
-        const auto late =
-            __builtin_convertvector(stamps > split_.time_since_epoch().count(), Lanes);
-        early_.add(low[i], high[i], counts & ~late);
-        late_.add(low[i], high[i], counts & late);
+        sums_.add(low[i], high[i], counts);
       }
     }
     rows_ = rows_with_values_ = 0;
   }
 
   alignas(sizeof(Lanes)) std::array<std::array<std::uint64_t, chunk_rows + lanes>, words> columns_;
-  LaneSums early_;
-  LaneSums late_;
+  LaneSums sums_;
   const Layout* layout_ = nullptr;
   LayoutFacts facts_;
   std::size_t rows_ = 0;
   std::size_t rows_with_values_ = 0;
   const std::uint8_t* values_end_ = nullptr;  // Of the other rows.
-  Instant split_;
 };
 
 VECTORISED DigestSum digest_table(const Records& records, Instant after, Instant through) {
@@ -265,12 +262,11 @@ VECTORISED DigestSum digest_table(const Records& records, Instant after, Instant
     digester.add(records, first, end);
     first = std::max(end, first + 1);
   }
-  return digester.finish().through;
+  return digester.finish();
 }
 
-VECTORISED SplitDigest digest_batch(const BatchView& batch, Instant after, Instant through,
-                                    Instant split) {
-  Digester digester(split);
+VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant through) {
+  Digester digester;
   for (const Sheet& sheet : batch.sheets()) {
     if (sheet.greatest() <= after || sheet.least() > through) continue;
     const bool whole = sheet.least() > after && sheet.greatest() <= through;
@@ -284,28 +280,19 @@ VECTORISED SplitDigest digest_batch(const BatchView& batch, Instant after, Insta
 VECTORISED DigestSum digest_streaks(std::span<const Streak> streaks) {
   Digester digester;
   for (const Streak& streak : streaks) digester.add(streak);
-  return digester.finish().through;
+  return digester.finish();
 }
 
 }  // namespace
 
 DigestSum digest_of(const BatchView& batch, Instant after, Instant through) {
-  return digest_batch(batch, after, through, Instant::max()).through;
-}
-
-SplitDigest digest_around_seal(const BatchView& batch) {
-  return digest_batch(batch, Instant::min(), Instant::max(), batch.batch().seal);
+  return digest_batch(batch, after, through);
 }
 
 DigestSum digest_of(const BatchRef& ref, const BatchView& batch, Instant after, Instant through) {
-  const bool from_first = ref.stamps.least > after;
-  const bool to_last = ref.stamps.greatest <= through;
-  if (!ref.digest || !(from_first || after == ref.seal) || !(to_last || through == ref.seal))
-    return digest_of(batch, after, through);
-  DigestSum sum;
-  if (from_first) sum += ref.digest->through;
-  if (to_last) sum += ref.digest->past;
-  return sum;
+  const bool is_whole = ref.stamps.least > after && ref.stamps.greatest <= through;
+  return is_whole && ref.hashed.records == batch.saved() ? ref.hashed
+                                                         : digest_of(batch, after, through);
 }
 
 DigestSum digest_of(std::span<const Streak> streaks) { return digest_streaks(streaks); }

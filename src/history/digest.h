@@ -11,8 +11,7 @@ namespace freezeframe::storage {
 DigestSum digest_of(const Records& records, Instant after, Instant through);
 DigestSum digest_of(const BatchView& batch, Instant after, Instant through);
 
-// A checkpoint is mostly at a seal, and then needs no record hashed again.
-SplitDigest digest_around_seal(const BatchView& batch);
+// The same; but a whole batch that the edge has hashed is not hashed again.
 DigestSum digest_of(const BatchRef& ref, const BatchView& batch, Instant after, Instant through);
 
 DigestSum digest_of(std::span<const Streak> streaks);

@@ -8,7 +8,7 @@ namespace freezeframe::storage {
 namespace {
 
 // One step on the machine's thread takes about this much of the log: 50 ms of a group at full load,
-// in under 0.1 ms.
+// in about 0.2 ms.
 constexpr std::size_t least_step_bytes = 512 << 10;
 
 // A group of 6,000 sensors or more then keeps 8 MB of final batches in memory.
@@ -85,7 +85,7 @@ Instant Holdings::whole_through(const Config* committed) const {
 Result<> Holdings::append(const Batch& batch, std::shared_ptr<const BatchView> view) {
   if (!view) view = TRY(BatchView::of(batch));
   const BatchEntry entry = entry_for(*view);
-  index.add(entry, log.append(entry), view, digest_around_seal(*view));
+  index.add(entry, log.append(entry), view);
   note_moves(entry);
   return {};
 }
@@ -260,6 +260,9 @@ bool Holdings::edge_is_due(bool awaited) const {
 }
 
 bool Holdings::advance(bool awaited) {
+  // A turn that brings no batch answers no read, like the one in which a read is sent ahead.
+  awaited &= std::exchange(synced_at_last_turn_, log.synced_ordinal()) != log.synced_ordinal() ||
+             !log.synced();
   follow_delivery();
   // They read the same batches, so they go together while those are in the cache.
   const bool moves_edge = edge_is_due(awaited);
@@ -320,7 +323,9 @@ bool Holdings::advance_edge() {
     return false;
   }
   reader.stay_in_memory(SIZE_MAX);
-  CHECK(unshared(edge).advance(to, batches, reader), "a batch that was checked does not decode");
+  const auto digests = unshared(edge).advance(to, batches, reader);
+  CHECK(digests, "a batch that was checked does not decode");
+  for (std::size_t i = 0; i < batches.size(); ++i) index.add_hashed(batches[i], (*digests)[i]);
   weight_in_edge_ =
       index.added_weight() - std::min(index.added_weight(), index.weight_between(to, end_of_time));
   return to < settled;
@@ -332,20 +337,27 @@ void Holdings::advance_edge_in_job() {
   const std::size_t weight =
       std::max(weight_of(index.overlapping(edge->at, edge->at + 1ns)), 4 * shape.checkpoint_bytes);
   const Instant to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
-  std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  const std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  struct Step {
+    Checkpoint next;
+    std::vector<DigestSum> digests;
+  };
   edge_job_ = true;
   jobs.run(
       Lane::query,
-      [from = edge, to, batches = std::move(batches)]() -> Result<Checkpoint> {
-        Checkpoint next = *from;
+      [from = edge, to, batches]() -> Result<Step> {
+        Step step{*from};
         BatchReader reader;
-        TRY(next.advance(to, batches, reader));
-        return next;
+        step.digests = TRY(step.next.advance(to, batches, reader));
+        return step;
       },
-      [this](Result<Checkpoint> next) {
+      [this, batches](Result<Step> step) {
         edge_job_ = false;
-        if (!next) return on_failed(next.error());
-        if (next->at > edge->at) edge = std::make_shared<Checkpoint>(std::move(*next));
+        if (!step) return on_failed(step.error());
+        if (step->next.at <= edge->at) return;
+        edge = std::make_shared<Checkpoint>(std::move(step->next));
+        for (std::size_t i = 0; i < batches.size(); ++i)
+          index.add_hashed(batches[i], step->digests[i]);
       });
 }
 

@@ -160,6 +160,7 @@ class Holdings {
   // So most turns see that neither is due, with no search through memory that has gone cold.
   std::uint64_t weight_in_edge_ = 0;
   std::uint64_t weight_in_checkpoint_ = 0;
+  std::uint64_t synced_at_last_turn_ = 0;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::size_t checkpoint_size_ = 0;

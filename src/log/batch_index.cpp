@@ -113,13 +113,18 @@ BatchRef* BatchIndex::find(StreamId stream, std::uint64_t number) {
 }
 
 void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place,
-                     std::shared_ptr<const BatchView> view, const SplitDigest& digest) {
+                     std::shared_ptr<const BatchView> view) {
   BatchRef& added = push(entry, place);
   added.recent = std::move(view);
-  added.digest = digest;
+  added.checked = true;
   unsynced_.push_back({place.ordinal, {added.stream, entry.batch.prefix()}});
   recent_.push_back({added.stream, added.number, added.weight()});
   recent_bytes_ += added.weight();
+}
+
+void BatchIndex::add_hashed(const BatchRef& batch, const DigestSum& more) {
+  BatchRef* own = find(batch.stream, batch.number);
+  if (own != nullptr && own->checksum == batch.checksum) own->hashed += more;
 }
 
 void BatchIndex::skip(const SkipEntry& entry, const EntryPlace& place) {

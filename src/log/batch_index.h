@@ -10,12 +10,6 @@
 
 namespace freezeframe::storage {
 
-// Of the records up to some instant, and of those past it.
-struct SplitDigest {
-  DigestSum through;
-  DigestSum past;
-};
-
 struct BatchRef {
   StreamId stream{};
   std::uint64_t number = 0;
@@ -31,7 +25,8 @@ struct BatchRef {
   std::uint32_t saved = 0;
   EntryPlace place;
   std::shared_ptr<const BatchView> recent;  // Kept at least until it is synced.
-  std::optional<SplitDigest> digest;        // At its seal. Known only if it came in this run.
+  DigestSum hashed;      // Of those of its records that the edge has passed in this run.
+  bool checked = false;  // Its streaks were, as it came in this run.
 
   // Its size; but even an empty batch costs memory here, and time at a start.
   std::size_t weight() const { return std::max<std::size_t>(place.size, weight_min); }
@@ -74,8 +69,8 @@ class BatchIndex {
   const StreamState& operator[](StreamId stream) const;
   std::size_t weight() const { return weight_; }
 
-  void add(const BatchEntry& entry, const EntryPlace& place, std::shared_ptr<const BatchView> view,
-           const SplitDigest& digest);
+  void add(const BatchEntry& entry, const EntryPlace& place, std::shared_ptr<const BatchView> view);
+  void add_hashed(const BatchRef& batch, const DigestSum& more);  // If it is still here.
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
   void relocate(StreamId stream, std::uint64_t number,

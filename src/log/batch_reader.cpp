@@ -27,8 +27,7 @@ Result<std::shared_ptr<const BatchView>> BatchReader::view(const BatchRef& ref) 
   TRY(spend_on(ref));
   if (ref.recent) return ref.recent;
   const Batch batch = TRY(load(ref));
-  // One with a digest was checked as it came, in this run.
-  return BatchView::of(batch, ref.digest && ref.checksum == batch.checksum);
+  return BatchView::of(batch, ref.checked && ref.checksum == batch.checksum);
 }
 
 Result<const BatchContent*> BatchReader::read(const BatchRef& ref) {

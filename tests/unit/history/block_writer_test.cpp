@@ -64,7 +64,7 @@ std::vector<BatchRef> batches_of(const Records& records, std::span<const std::ui
         BatchView::of(encode_batch(batch.stream, batch.number, block_start, content)).value();
     batch.stamps = {batch.recent->batch().least, batch.recent->batch().greatest};
     batch.seal = block_start;
-    if (with_digests) batch.digest = digest_around_seal(*batch.recent);
+    if (with_digests) batch.hashed = digest_of(*batch.recent, Instant::min(), Instant::max());
   }
   return batches;
 }

@@ -126,9 +126,9 @@ TEST_F(Streaks, GiveTheDigestAndThePictureOfAnySpan) {
     const Instant at = one_in(2) ? some_instant() : all.stamp[random() % all.size()];
     const Instant after = at - (some_instant() - start);
     ASSERT_EQ(digest_of(*view, after, at), digest_of(all, after, at)) << round;
-    const SplitDigest split = digest_around_seal(**BatchView::of(encode_batch({}, 1, at, content)));
-    ASSERT_EQ(split.through, digest_of(all, beginning_of_time, at)) << round;
-    ASSERT_EQ(split.past, digest_of(all, at, end_of_time)) << round;
+    ASSERT_EQ(digest_of(*view, beginning_of_time, at), digest_of(all, beginning_of_time, at))
+        << round;
+    ASSERT_EQ(digest_of(*view, at, end_of_time), digest_of(all, at, end_of_time)) << round;
 
     const Selection sensors = some_sensors();
     std::map<SensorId, std::size_t> best;
