@@ -51,6 +51,8 @@ On a busy machine every figure above is about 1.7 times as large. These were mea
 - **The digest is kept in two parts, up to the batch's seal and past it.** A checkpoint is mostly at a seal, so the batch that it cuts is not hashed again. The second sum costs nothing that could be measured.
   With two streams in a group, the other stream's batch is still hashed again.
 
+Both have since changed: see [the nodes' share](the-nodes-share.md).
+
 ## Many slow sensors
 
 With `unaligned-many-sensors`, every streak has one record, and a batch has a seventh of 33,000 sensors. The first version dropped the old prefetches, on the guess that sorted sensors would let the hardware do it. That was wrong.
