@@ -87,8 +87,12 @@ class EventStream::Impl {
     whole.current_names = true;  // The choice's catalogue has those of the instant.
     derivation_ = TRY(derive::Derivation::of(*reads_.shown(choice->dataset, {}, whole),
                                              choice->sensors, definitions, options_.channels));
-    return EventFinder::of({.dataset = derivation_->dataset, .sensors = derivation_->sensors},
-                           std::move(conditions), {}, true);
+    EventFinder finder =
+        TRY(EventFinder::of({.dataset = derivation_->dataset, .sensors = derivation_->sensors},
+                            std::move(conditions), {}, true));
+    for (const SensorId id : finder.sensors())
+      finder.set_derived(id, derivation_->plans.at(id)->program.channels.size());
+    return finder;
   }
 
   Result<> changes(RangeQuery query, const EventFinder::Take& take) {
