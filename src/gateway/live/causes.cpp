@@ -452,9 +452,10 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
                            now < inquiry.urgent_until,   inquiry.effect.arrived,
                            inquiry.effect.holds_seal,    !inquiry.effect.first_in_line,
                            inquiry.urgent_for,           true};
+  const Duration unread = context_.clock - std::max(context_.drained, context_.clock - 1h);
   const Duration usual = round_trips_allowed * post_.round_trip();
-  const Duration patience =
-      std::clamp(std::max(detail.age / age_per_doubt, 2 * usual), doubt_after, doubt_after_max);
+  const Duration patience = std::clamp(std::max((detail.age + unread) / age_per_doubt, 2 * usual),
+                                       doubt_after, doubt_after_max);
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
     if (evidence.ruled_out) continue;
