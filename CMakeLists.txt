@@ -41,7 +41,7 @@ include(cmake/dependencies.cmake)
 # A folder of src/ may include only those before it; scripts/check-layers enforces that. The core
 # is deterministic, and is all that the simulator links.
 set(core_parts base wire stream gateway log group history directory tier query reader collector node)
-set(outer_parts text formats runtime admin client frontend devices import export write web bench)
+set(outer_parts text formats runtime admin client tables frontend devices import export write web bench)
 
 function(add_parts library)
   add_library(${library} STATIC)
@@ -87,3 +87,4 @@ add_subdirectory(python)
 add_subdirectory(packaging)
 add_subdirectory(benchmarks/late)
 add_subdirectory(benchmarks/storage)
+add_subdirectory(benchmarks/range)

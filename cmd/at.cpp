@@ -11,10 +11,7 @@ Result<> print_picture(Reading& reading) {
   if (reading.raw() || (reading.notation() == Notation::csv && records.empty())) {
     fmt::print(stderr, "at {}: {} sensors\n", format_instant(at), records.size());
   }
-  std::string text;
-  if (!reading.raw())
-    TRY(TRY(reading.printer_for(picture)).print_picture(text, at, records, picture.revision));
-  TRY(reading.raw() ? emit_raw(records, false) : emit(text));
+  TRY(reading.raw() ? emit_raw(records, false) : reading.output().picture(picture));
   print_notice(find_gap_notice(reading.reader(), picture, reading.options()));
   reading.print_late_notice({&at, 1});
   return {};
@@ -27,6 +24,7 @@ Action define(CLI::App& app) {
                     "2027-01-04T14:02:07.000350Z, 14:02:07.000350, @NANOSECONDS, now, now-5s or "
                     "stable")
       ->required();
+  reading->add_long(app);
   return [reading] { return print_picture(*reading); };
 }
 

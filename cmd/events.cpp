@@ -2,7 +2,6 @@
 #include "reading.h"
 #include "runtime/clock.h"
 #include "text/event_printer.h"
-#include "text/ranking_printer.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -10,15 +9,7 @@ namespace {
 
 Result<> print_events(Reading& reading, const std::vector<std::string>& conditions) {
   const std::vector<Instant> span = TRY(reading.open());
-  EventPrinter printer(reading.notation());
-  std::size_t count = 0;
-  const auto print = [&](std::span<const Event> events) {
-    count += events.size();
-    printer.add(events);
-    return emit(printer.take_ready());
-  };
-  TRY(reading.reader().events(span[0], span[1], conditions, reading.options(), print));
-  TRY(emit(printer.take()));
+  const std::size_t count = TRY(reading.output().events(span[0], span[1], conditions));
   fmt::print(
       stderr, "{} event{} in ({}, {}]{}\n", count, count == 1 ? "" : "s", format_instant(span[0]),
       format_instant(span[1]),
@@ -28,6 +19,8 @@ Result<> print_events(Reading& reading, const std::vector<std::string>& conditio
 }
 
 Result<> follow(Reading& reading, const std::vector<std::string>& conditions) {
+  if (reading.arrow())
+    return fail(ErrorCode::usage, "--follow has no arrow format; use csv or json");
   const std::vector<Instant> start = TRY(reading.open());
   EventStream stream(reading.reader(), start.empty() ? wall_now() : start[0], conditions,
                      reading.options());
@@ -43,9 +36,7 @@ Result<> follow(Reading& reading, const std::vector<std::string>& conditions) {
 Result<> rank(Reading& reading, const std::vector<std::string>& conditions) {
   if (conditions.size() != 1) return fail(ErrorCode::usage, "--rank needs just one --where");
   const std::vector<Instant> span = TRY(reading.open());
-  TRY(emit(print_ranking(
-      TRY(rank_sensors(reading.reader(), span[0], span[1], conditions[0], reading.options())),
-      reading.notation())));
+  TRY(reading.output().ranking(span[0], span[1], conditions[0]));
   reading.print_notices(span[0], span[1]);
   return {};
 }

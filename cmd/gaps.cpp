@@ -1,5 +1,4 @@
 #include "reading.h"
-#include "text/gap_printer.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -9,7 +8,7 @@ Result<> list_gaps(Reading& reading) {
   if (reading.raw()) return fail(ErrorCode::usage, "gaps have no raw format; use csv or json");
   const std::vector<Instant> span = TRY(reading.open());
   const Gaps found = TRY(reading.reader().gaps(span[0], span[1], reading.options()));
-  TRY(emit(print_gaps(*found.dataset, found.gaps, reading.notation())));
+  TRY(reading.output().gaps(found));
   fmt::print(stderr, "{} gap{} in ({}, {}]\n", found.gaps.size(), found.gaps.size() == 1 ? "" : "s",
              format_instant(span[0]), format_instant(span[1]));
   return {};

@@ -6,10 +6,9 @@ namespace {
 Result<> print_rejected(Reading& reading, bool every_reason) {
   std::vector<Instant> span = TRY(reading.open());
   if (span.empty()) span = {beginning_of_time, end_of_time - Duration(1)};
-  StreamOutput output(reading, RecordPrinter::Kind::rejected, span[1]);
-  const EachRejected print = [&](const Records& records, std::span<const Verdict> reasons) {
-    return output.add(records, reasons);
-  };
+  if (!reading.raw()) return reading.output().rejected(span[0], span[1], every_reason);
+  RawStream output;
+  const EachRejected print = [&](const Records& records, auto) { return output.add(records); };
   TRY(reading.reader().rejected(span[0], span[1], reading.options(),
                                 every_reason ? print : only_late(print)));
   return output.finish();
@@ -19,6 +18,7 @@ Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::final_records);
   CLI::Option* from = reading->add_instant(app, "T0", "The start, which is left out [all time]");
   from->needs(reading->add_instant(app, "T1", "The end, which is included"));
+  reading->add_long(app);
   const CLI::Option* all =
       app.add_flag("--all")->description("Also records rejected for any other reason");
   return [reading, all] { return print_rejected(*reading, !all->empty()); };

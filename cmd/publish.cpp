@@ -115,6 +115,7 @@ Action define(CLI::App& app) {
   // beneath it.
   app.remove_option(app.get_option("--counts"));
   app.remove_option(app.get_option("--derive"));
+  app.remove_option(app.get_option("--alias"));
   app.get_option("--json")->description("Print the report as JSON");
   devices::Publication& publication = publish->publication;
   app.add_option("--c37118", publish->address, "Where to serve, over TCP")

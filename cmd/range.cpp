@@ -4,17 +4,26 @@
 namespace freezeframe {
 namespace {
 
-Result<> print_range(Reading& reading) {
-  const std::vector<Instant> span = TRY(reading.open());
-  StreamOutput output(reading, RecordPrinter::Kind::range, span[1]);
+Result<std::size_t> print_raw(Reading& reading, Instant from, Instant to) {
+  RawStream stream;
   std::size_t count = 0;
-  TRY(reading.reader().range(span[0], span[1], reading.options(), [&](const Records& records) {
+  TRY(reading.reader().range(from, to, reading.options(), [&](const Records& records) {
     count += records.size();
-    return output.add(records);
+    return stream.add(records);
   }));
-  TRY(output.finish());
-  fmt::print(stderr, "{} records in ({}, {}]\n", count, format_instant(span[0]),
-             format_instant(span[1]));
+  TRY(stream.finish());
+  return count;
+}
+
+Result<> print_range(Reading& reading, const std::optional<std::string>& every) {
+  const std::optional<Duration> step = TRY(parse_step(every));
+  if (step && reading.raw()) return fail(ErrorCode::usage, "--every has no raw format; use arrow");
+  const std::vector<Instant> span = TRY(reading.open());
+  const std::size_t count = TRY(step            ? reading.output().pictures(span[0], span[1], *step)
+                                : reading.raw() ? print_raw(reading, span[0], span[1])
+                                                : reading.output().range(span[0], span[1]));
+  fmt::print(stderr, "{} {} in ({}, {}]\n", count, step ? "pictures" : "records",
+             format_instant(span[0]), format_instant(span[1]));
   reading.print_notices(span[0], span[1]);
   return {};
 }
@@ -22,11 +31,17 @@ Result<> print_range(Reading& reading) {
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->add_span(app);
-  return [reading] { return print_range(*reading); };
+  reading->add_long(app);
+  const auto every = std::make_shared<std::optional<std::string>>();
+  app.add_option("--every", *every, "In place of the records, a picture at each multiple of this")
+      ->type_name("DURATION");
+  return [reading, every] { return print_range(*reading, *every); };
 }
 
 const Command command(Section::read, "range", "Stream every record between two instants",
-                      "freezeframe range now-5s now --sensors relay-7 --format csv", define);
+                      "freezeframe range now-5s now --sensors relay-7 --format csv\n"
+                      "  freezeframe range now-5s now --every 100ms --long --format csv",
+                      define);
 
 }  // namespace
 }  // namespace freezeframe

@@ -36,7 +36,7 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
         ->type_name("INSTANT");
   }
   if (scope == Scope::records || scope == Scope::final_records) {
-    formats.emplace_back("raw");
+    formats.insert(formats.end(), {"arrow", "raw"});
     app.add_option("--sensors", reading->arguments_.globs,
                    "Only sensors whose name matches; may be repeated")
         ->type_name("GLOB")
@@ -53,6 +53,10 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
            "--derive", reading->arguments_.derive,
            "Add a channel, such as 'I0 = abs(zero(Ia, Ib, Ic))' or 'V = rms(Va)'; may be repeated")
         ->type_name("'NAME = EXPR'")
+        ->allow_extra_args(false);
+    app.add_option("--alias", reading->arguments_.aliases,
+                   "Give this name to each sensor's channel that matches; may be repeated")
+        ->type_name("NAME=GLOB")
         ->allow_extra_args(false);
     app.add_flag("--counts", reading->arguments_.counts,
                  "Give scaled channels as the device's counts, not in their units");
@@ -91,6 +95,10 @@ void Reading::add_span(CLI::App& app, const std::string& start) {
   add_instant(app, "T1", "The end, which is included")->required();
 }
 
+void Reading::add_long(CLI::App& app) {
+  app.add_flag("--long", is_long_, "A row for each sensor, time and channel");
+}
+
 // The directory may be restarting too, so the caller's wait also covers that.
 Result<std::unique_ptr<Reader>> Reading::connect() const {
   for (const Uptime began = steady_now();; std::this_thread::sleep_for(10ms)) {
@@ -122,6 +130,8 @@ Result<> Reading::check() {
     return fail(ErrorCode::usage, "--json and --format {} exclude each other", format_);
   }
   if (json_) format_ = "json";
+  if (is_long_ && raw())
+    return fail(ErrorCode::usage, "--long and --format raw exclude each other");
   options_ = TRY(arguments_.parse(zone_));
   return {};
 }
@@ -177,10 +187,7 @@ void Reading::print_notices(Instant from, Instant to) {
   print_late_notice(std::array{from, to});
 }
 
-Result<RecordPrinter> Reading::printer_for(const Picture& picture) {
-  return RecordPrinter(RecordPrinter::Kind::picture, notation(),
-                       TRY(reader_->dataset_of(picture, options_)), picture.records->sensor);
-}
+AnswerOutput Reading::output() { return {*reader_, options_, notation(), arrow(), is_long_, emit}; }
 
 Result<> emit(std::string_view text) {
   if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
@@ -204,19 +211,7 @@ Result<> emit_raw(const Records& records, bool in_stream) {
   return emit({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
-Result<> StreamOutput::add(const Records& records, std::span<const Verdict> reasons) {
-  if (!reading_.raw()) {
-    if (!printer_) {
-      Reader& reader = reading_.reader();
-      const CatalogView catalog = TRY(kind_ == RecordPrinter::Kind::rejected
-                                          ? reader.catalog_of_rejected(end_, reading_.options())
-                                          : reader.catalog_at(end_, reading_.options()));
-      printer_.emplace(kind_, reading_.notation(), catalog.dataset, catalog.sensors);
-    }
-    text_.clear();
-    TRY(printer_->print_rows(text_, records, reasons));
-    return emit(text_);
-  }
+Result<> RawStream::add(const Records& records) {
   for (std::size_t first = 0; first < records.size();) {
     std::size_t last = first;
     std::size_t values = table_.values.size();
@@ -228,13 +223,7 @@ Result<> StreamOutput::add(const Records& records, std::span<const Verdict> reas
   return {};
 }
 
-Result<> StreamOutput::finish() {
-  if (!reading_.raw()) {
-    if (!printer_) TRY(add({}));
-    text_.clear();
-    printer_->finish(text_);
-    return emit(text_);
-  }
+Result<> RawStream::finish() {
   if (!table_.empty()) TRY(emit_raw(table_, true));
   table_.clear();
   return {};

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "command.h"
+#include "frontend/answer_output.h"
 #include "frontend/gap_notice.h"
-#include "text/record_printer.h"
 #include "web/read_arguments.h"
 
 namespace freezeframe {
@@ -23,6 +23,9 @@ class Reading {
   // Adds T0 and T1, which are both required.
   void add_span(CLI::App& app, const std::string& start = "The start, which is left out");
 
+  // Adds --long.
+  void add_long(CLI::App& app);
+
   // Checks the arguments but the instants.
   Result<> check();
 
@@ -33,6 +36,7 @@ class Reading {
   const ReadOptions& options() const { return options_; }
   const std::string& cluster_file() const { return cluster_; }
   bool raw() const { return format_ == "raw"; }
+  bool arrow() const { return format_ == "arrow"; }
   Notation notation() const;
 
   // On standard error: the revision of the answer at these instants, or else that late records
@@ -45,7 +49,8 @@ class Reading {
   // Those two for a span, and between them the gaps in it.
   void print_notices(Instant from, Instant to);
 
-  Result<RecordPrinter> printer_for(const Picture& picture);
+  // To standard output, in any format but `raw`.
+  AnswerOutput output();
 
  private:
   // Of those that were passed over, because a sensor has taken them only since.
@@ -60,6 +65,7 @@ class Reading {
   std::string zone_;
   std::string format_ = "table";
   bool json_ = false;
+  bool is_long_ = false;
   std::vector<const CLI::Option*> instants_;
 
   ReadOptions options_;
@@ -75,23 +81,14 @@ void print_notice(const GapNotice& notice);
 // The canonical encoding. In a stream of tables, each follows its length in 64 bits.
 Result<> emit_raw(const Records& records, bool in_stream);
 
-// Prints a stream of records. Raw tables are cut at fixed places, whatever pages they came in, so
-// that every replica gives the same bytes.
-class StreamOutput {
+// A stream of tables in that encoding. They are cut at fixed places, whatever pages the records
+// came in, so that every replica gives the same bytes.
+class RawStream {
  public:
-  // Names and columns are those at the span's `end`.
-  StreamOutput(Reading& reading, RecordPrinter::Kind kind, Instant end)
-      : reading_(reading), kind_(kind), end_(end) {}
-
-  Result<> add(const Records& records, std::span<const Verdict> reasons = {});
+  Result<> add(const Records& records);
   Result<> finish();
 
  private:
-  Reading& reading_;
-  RecordPrinter::Kind kind_;
-  Instant end_;
-  std::optional<RecordPrinter> printer_;
-  std::string text_;
   Records table_;
 };
 

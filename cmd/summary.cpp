@@ -1,21 +1,16 @@
 #include "reading.h"
-#include "text/summary_printer.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
 namespace {
 
-Result<> print_summary(Reading& reading, std::uint32_t points) {
+Result<> print_summary(Reading& reading, std::uint32_t points,
+                       const std::optional<std::string>& every) {
   if (reading.raw()) return fail(ErrorCode::usage, "a summary has no raw format; use csv or json");
+  const std::optional<Duration> step = TRY(parse_step(every));
   const std::vector<Instant> span = TRY(reading.open());
-  SummaryPrinter printer(reading.notation());
-  const auto print = [&](const Summary& summary) -> Result<> {
-    printer.add(summary);
-    return emit(printer.take());
-  };
-  TRY(reading.reader().summary(span[0], span[1], points, reading.options(), print));
+  TRY(reading.output().summary(span[0], span[1], points, step));
   fmt::print(stderr, "the summary of ({}, {}]\n", format_instant(span[0]), format_instant(span[1]));
-  TRY(emit(printer.take()));
   reading.print_notices(span[0], span[1]);
   return {};
 }
@@ -28,7 +23,11 @@ Action define(CLI::App& app) {
       ->type_name("N")
       ->check(CLI::Range(1U, UINT32_MAX).description(""))
       ->capture_default_str();
-  return [reading, points] { return print_summary(*reading, *points); };
+  const auto every = std::make_shared<std::optional<std::string>>();
+  app.add_option("--every", *every, "Or else windows that end at each multiple of this")
+      ->type_name("DURATION")
+      ->excludes("--points");
+  return [=] { return print_summary(*reading, *points, *every); };
 }
 
 const Command command(Section::read, "summary",

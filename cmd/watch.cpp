@@ -89,6 +89,8 @@ struct Watch {
   }
 
   Result<> run() const {
+    if (reading->arrow())
+      return fail(ErrorCode::usage, "an Arrow stream cannot gain columns; use `range --every`");
     const std::vector<Instant> from = TRY(reading->open());
     PictureSeries series(reading->reader(), reading->options(),
                          reading->raw() ? std::nullopt : std::optional(reading->notation()));

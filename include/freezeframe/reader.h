@@ -19,6 +19,14 @@
 
 namespace freezeframe {
 
+// Another name for the channel of each sensor that matches a glob. If that matches what comes
+// before a name's last dot, the rest is kept: {"V", "*_VA"} makes `V.mag` of `BUS1_VA.mag`.
+struct ChannelAlias {
+  std::string name;
+  std::string glob;
+  bool operator==(const ChannelAlias&) const = default;
+};
+
 struct ReadOptions {
   // Sensors by id, in any order; or else by name and tag. With neither, all of them. A read by ids
   // or whole names waits only for their groups. A pattern or tag could match a sensor of any group,
@@ -57,6 +65,12 @@ struct ReadOptions {
   // Channels to add, each as "NAME = EXPRESSION", such as "I0 = abs(zero(Ia, Ib, Ic))". A sensor
   // gets those that it has the channels for. docs/derived.md has the language.
   std::vector<std::string> derive;
+
+  // The first that matches renames a channel, for `channels`, expressions and the answer alike.
+  std::vector<ChannelAlias> aliases;
+
+  // The only sensors that an expression's `of(...)` can name, sorted. Any, if there is no list.
+  std::optional<std::vector<SensorId>> referable;
 
   bool is_with_late() const { return with_late || revision; }
 };

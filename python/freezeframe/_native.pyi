@@ -5,7 +5,7 @@ import numpy.typing as npt
 
 _Channel = tuple[str, str, int]
 _Schema = tuple[list[_Channel], list[str]]
-_Records = dict[str, Buffer]
+_Buffers = list[list[Buffer]]
 
 version: str
 
@@ -45,14 +45,44 @@ class ReadOptions:
         self, globs: list[str], tags: dict[str, str], wait: int, replica: int | None,
         channels: list[str], current_names: bool, counts: bool, derive: list[str]
     ) -> None: ...
+    def with_aliases(self, texts: list[str]) -> ReadOptions: ...
     def without_channels(self) -> ReadOptions: ...
     def with_sensors(self, sensors: npt.NDArray[Any]) -> ReadOptions: ...
     @property
     def revision(self) -> int | None: ...
 
 
+class Records:
+    def views(self) -> dict[str, Buffer]: ...
+
+
+class RecordKind:
+    range: RecordKind
+    picture: RecordKind
+    pictures: RecordKind
+
+
+class RecordTable:
+    def __init__(
+        self, dataset: Dataset, sensors: npt.NDArray[Any], kind: RecordKind, long: bool
+    ) -> None: ...
+    def columns(self) -> list[list[str]]: ...
+    def labels(self, column: int) -> list[str]: ...
+    def of_picture(self, records: Records, at: int) -> _Buffers: ...
+
+    def read_range(
+        self, reader: Reader, start: int, end: int, step: int | None, options: ReadOptions,
+        rows: int, each: Callable[[_Buffers], None]
+    ) -> None: ...
+
+
+def read_rejected(
+    reader: Reader, start: int, end: int, options: ReadOptions, long: bool
+) -> tuple[RecordTable, _Buffers]: ...
+
+
 class ReportStream:
-    def next(self, taken: list[tuple[int, int, _Records]]) -> None: ...
+    def next(self, taken: list[tuple[int, int, Records]]) -> None: ...
 
 
 class EventStream:
@@ -64,19 +94,10 @@ class EventStream:
 
 class Reader:
     def __init__(self, cluster: str, dataset: str) -> None: ...
-    def at(self, at: int, options: ReadOptions) -> _Records: ...
-
-    def range(
-        self, start: int, end: int, options: ReadOptions, rows: int,
-        each: Callable[[_Records], None]
-    ) -> None: ...
-
-    def rejected(
-        self, start: int, end: int, options: ReadOptions
-    ) -> tuple[_Records, list[str], Dataset]: ...
+    def at(self, at: int, options: ReadOptions) -> Records: ...
 
     def summary(
-        self, start: int, end: int, points: int, options: ReadOptions
+        self, start: int, end: int, points: int, step: int | None, options: ReadOptions
     ) -> tuple[Buffer, Dataset]: ...
 
     def events(

@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 
 from . import _native
 from .channels import dtype_of
-from .errors import Unavailable
-from .table import Array, Column, Labels, Sparse
+from .table import Array, Column, Labels
 
 _RESERVED = {"sensor", "stamp", "time", "state", "reason", "flags"}
 _STATES = np.array(["ok", "stale"], object)
@@ -19,14 +18,6 @@ _STALE_AFTER_PERIODS = 1.5
 
 def as_array(buffer: _native.Buffer, dtype: Any) -> Array:
     return np.frombuffer(buffer, dtype)  # type: ignore[call-overload, no-any-return]
-
-
-def _common_type(types: set[np.dtype[Any]]) -> np.dtype[Any] | None:
-    """One that holds all of these exactly, if there is one."""
-    kinds = {dtype.kind for dtype in types}
-    if len(types) > 1 and kinds != {"S"} and (kinds & {"S", "V"} or {"i", "f"} <= kinds):
-        return None
-    return np.result_type(*types)
 
 
 class Catalog:
@@ -55,63 +46,24 @@ class Catalog:
             return np.broadcast_to(_STATES[:1], len(stale))
         return Labels(stale.view(np.uint8), _STATES)
 
-    def columns(
-        self, records: Mapping[str, _native.Buffer], schemas: Sequence[int] | None = None
+    def views_of_alike(
+        self, records: Mapping[str, _native.Buffer], schema: int, at: int
     ) -> tuple[dict[str, Column], dict[str, str]]:
-        """With the channels of `schemas`, or else of the sensors there; and their units."""
+        """The columns and units of a picture whose sensors are all alike, with no copy."""
         sensors = as_array(records["sensor"], np.uint32)
-        if len(sensors) > 0 and sensors.max() >= len(self.names):
-            raise Unavailable(f"the directory could not give the name of sensor {sensors.max()}")
-        columns: dict[str, Column] = {
-            "sensor": Labels(sensors, self.names),
+        dtype = self.schemas[schema]
+        rows: Array = np.ndarray(len(sensors), dtype, as_array(records["values"], np.uint8))
+        return {
+            "sensor": (self.names if len(sensors) == len(self.names)
+                       else Labels(sensors, self.names)),
             "stamp": as_array(records["stamp"], "M8[ns]"),
             "time": as_array(records["time"], "M8[ns]"),
+            "state": self.states(sensors, as_array(records["stamp"], np.int64), at),
             "flags": as_array(records["flags"], np.uint32),
-        }
-        schemas = self.schemas_among(sensors) if schemas is None else schemas
-        values = as_array(records["values"], np.uint8)
-        if len(schemas) == 1:
-            dtype = self.schemas[schemas[0]]
-            rows: Array = np.ndarray(len(sensors), dtype, values)
-            units = {_heading(name): unit for name, unit in self.units[schemas[0]].items()}
-            return columns | {_heading(name): rows[name] for name in dtype.names or ()}, units
-        offsets = as_array(records["offset"], np.int64)
-        channels, units = self._mixed_channels(schemas, self.schema_of[sensors], offsets, values)
-        return columns | channels, units
-
-    def _mixed_channels(
-        self, schemas: Sequence[int], schema_of_row: Array, offsets: Array, values: Array
-    ) -> tuple[dict[str, Column], dict[str, str]]:
-        types: dict[str, dict[str, set[np.dtype[Any]]]] = {}  # By name, and then by unit.
-        for index in schemas:
-            for name, unit in self.units[index].items():
-                types.setdefault(name, {}).setdefault(unit, set()).add(self.schemas[index][name])
-
-        columns: dict[str, Sparse] = {}
-        units: dict[str, str] = {}
-        for index in schemas:
-            dtype = self.schemas[index]
-            rows = np.flatnonzero(schema_of_row == index)
-            # A record starting at every byte, of which the offsets pick the real ones.
-            starts = max(len(values) - dtype.itemsize + 1, 0)
-            anywhere: Array = np.ndarray(starts, f"V{dtype.itemsize}", values, strides=(1,))
-            picked: Array = np.ndarray(len(rows), dtype, anywhere[offsets[rows]])
-            for name, unit in self.units[index].items():
-                common = _common_type(types[name][unit])
-                heading = _heading(name) + (f" [{unit}]" if unit and len(types[name]) > 1 else "")
-                heading += f":{dtype[name].name}" if common is None else ""
-                units[heading] = unit
-                if heading not in columns:
-                    blank = np.zeros(len(offsets), dtype[name] if common is None else common)
-                    columns[heading] = Sparse(blank, np.ones(len(offsets), bool))
-                columns[heading].values[rows] = picked[name]
-                columns[heading].missing[rows] = False
-        return {
-            heading: column if column.missing.any() else column.values
-            for heading, column in columns.items()
-        }, units
+            **{_heading(name): rows[name] for name in dtype.names or ()},
+        }, {_heading(name): unit for name, unit in self.units[schema].items()}
 
 
 def _heading(channel: str) -> str:
-    clash = channel in _RESERVED or channel.startswith("values.")
+    clash = channel in _RESERVED or channel.startswith(("values.", "units."))
     return f"values.{channel}" if clash else channel

@@ -197,7 +197,7 @@ def _known_headings(
 
 def _channel_names(channels: Mapping[str, _Column]) -> dict[str, str]:
     """An answer adds the unit or the type to a name that its sensors use in several ways."""
-    plain = {heading: re.sub(r":(float32|float64|int64|uint16|bool|(bytes|void)\d+)$", "", heading)
+    plain = {heading: re.sub(r":(bool|(float|u?int|bytes|void)\d+)$", "", heading)
              for heading in channels}
     stems = {heading: plain[heading].removesuffix(f" [{column.unit}]")
              for heading, column in channels.items()}

@@ -7,6 +7,7 @@ import functools
 import json
 import sys
 import threading
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -14,6 +15,8 @@ import numpy as np
 
 from . import _native
 from .catalog import Catalog, as_array
+from .columns import Buffers, RecordColumns
+from .errors import Unavailable
 from .forks import OfThisProcess
 from .table import Array, Column, Labels, Path, Sparse, Table, replacing
 
@@ -22,6 +25,9 @@ if TYPE_CHECKING:
     import pyarrow
 
 _PARQUET_GROUP_ROWS = 1 << 20
+_ARROW_CHUNK_ROWS = 1 << 21  # Their sensors' names must fit in 2 GiB.
+_CHUNK_CELLS_MAX = 1 << 25
+_COLUMNS_PER_CHANNEL_MAX = 50
 
 _GAP_ROW = np.dtype(
     [("sensor", "i8"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("late_records", "i8")]
@@ -63,12 +69,6 @@ class Source:
         if catalog is None or dataset is not catalog.dataset:
             catalog = self._catalog = Catalog(dataset)
         return catalog
-
-
-def _with_column(columns: Mapping[str, Column], name: str, extra: Column) -> dict[str, Column]:
-    items = list(columns.items())
-    items.insert(list(columns).index("flags"), (name, extra))
-    return dict(items)
 
 
 def _unrounded(is_integer: Array, **columns: Array) -> dict[str, Column]:
@@ -114,16 +114,19 @@ class Picture(Table, Answer):
 
     def __init__(
         self, source: Source, options: _native.ReadOptions, at: int,
-        records: Mapping[str, _native.Buffer]
+        records: _native.Records, long: bool = False
     ) -> None:
-        sensors = as_array(records["sensor"], np.uint32)
+        views = records.views()
+        sensors = as_array(views["sensor"], np.uint32)
         catalog = source.adopt(source.reader.dataset_of(at, sensors, options))
-        states = catalog.states(sensors, as_array(records["stamp"], np.int64), at)
-        columns, units = catalog.columns(records)
-        columns = _with_column(columns, "state", states)
-        if 0 < len(sensors) == len(catalog.names):  # All of them, in order: no need to pick.
-            columns["sensor"] = catalog.names
-        super().__init__(columns, units)
+        if len(sensors) > 0 and sensors[-1] >= len(catalog.names):
+            raise Unavailable(f"the directory could not give the name of sensor {sensors[-1]}")
+        if not long and len(schemas := catalog.schemas_among(sensors)) == 1:
+            super().__init__(*catalog.views_of_alike(views, schemas[0], at))
+        else:
+            table = _native.RecordTable(catalog.dataset, sensors, _native.RecordKind.picture, long)
+            columns = RecordColumns(table, long)
+            super().__init__(columns.of(table.of_picture(records, at)), columns.units)
         self._at = at
         self._answers(source, [at], options)
 
@@ -142,7 +145,7 @@ class Report(Picture):
 
     def __init__(
         self, source: Source, options: _native.ReadOptions, time: int, at: int,
-        records: Mapping[str, _native.Buffer]
+        records: _native.Records
     ) -> None:
         super().__init__(source, options, at, records)
         self.time = np.datetime64(time, "ns")  # When the devices nominally reported.
@@ -157,7 +160,7 @@ class Subscription:
         self._source = source
         self._options = options
         self._stream = OfThisProcess(stream)
-        self._taken: list[tuple[int, int, dict[str, _native.Buffer]]] = []
+        self._taken: list[tuple[int, int, _native.Records]] = []
         self._lock = threading.Lock()
 
     def __iter__(self) -> Subscription:
@@ -179,59 +182,87 @@ class Subscription:
 class Range(Answer):
     """Every record in a span that is stable, by stamp. It is read each time it is converted.
 
-    Its columns are sensor, stamp, time and flags, and then the channels.
+    Its columns are sensor, stamp, time and flags, and then the channels. With a step, it has the
+    rows of a picture for each, after a column `at`.
     """
 
     def __init__(
         self, source: Source, span: tuple[int, int], options: _native.ReadOptions,
-        present: tuple[list[str], dict[str, str]] | None
+        present: tuple[list[str], dict[str, str]] | None, step: int | None, long: bool
     ) -> None:
         """`present` has the globs and tags, if they go by names that may change."""
         self._source = source
         self._span = span
         self._answers(source, span, options)
         self._catalog, selected = source.catalog_at(span[1], options)
-        self._schemas = self._catalog.schemas_among(selected)
+        self._step = step
+        kind = _native.RecordKind.range if step is None else _native.RecordKind.pictures
+        table = _native.RecordTable(self._catalog.dataset, selected, kind, long)
+        self._table = RecordColumns(table, long)
+        widths = [len(self._catalog.units[each]) for each in self._catalog.schemas_among(selected)]
+        self._is_mostly_empty = (
+            len(self._table.units) > _COLUMNS_PER_CHANNEL_MAX * max([1, *widths]))
         self._options = options.with_sensors(self._catalog.select(*present)) if present else options
         # An empty span shows now, not at the first conversion, whether the start has expired.
         # The names may have been others then, and no sensor may have had those channels yet.
         probe = options.with_sensors(selected).without_channels()
-        source.reader.range(span[0], span[0], probe, 1, lambda _: None)
+        table.read_range(source.reader, span[0], span[0], None, probe, 1, lambda _: None)
 
     @functools.cached_property
     def sensors_with_gaps(self) -> list[str] | None:
         """Those that `gaps` would list. None if that could not be found out within a second."""
         return self._source.reader.sensors_with_gaps(*self._span, self._options)
 
+    def _read_chunks(self, each: Callable[[Table], object], rows: int, writable: bool) -> None:
+        def convert(buffers: Buffers) -> None:
+            each(Table(self._table.of(buffers, writable), self._table.units))
+
+        self._table.native.read_range(self._source.reader, *self._span, self._step, self._options,
+                                      rows, convert)
+
+    def _load(self, writable: bool) -> Table:
+        if self._is_mostly_empty:
+            warnings.warn(f"these sensors have {len(self._table.units)} columns between them, so "
+                          "the table is nearly empty: give long=True or aliases", stacklevel=3)
+        chunks: list[Table] = []
+        self._read_chunks(chunks.append, sys.maxsize, writable)
+        return chunks[0]
+
     def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 18) -> None:
-        """Streams it in bounded memory, about `rows` at a time. The last chunk may be empty."""
+        """Streams it in bounded memory, about `rows` at a time, or fewer if they are very wide.
 
-        def convert(records: Mapping[str, _native.Buffer]) -> None:
-            each(Table(*self._catalog.columns(records, self._schemas)))
-
-        self._source.reader.range(*self._span, self._options, rows, convert)
+        The last chunk may be empty.
+        """
+        self._read_chunks(each, min(rows, _CHUNK_CELLS_MAX // len(self._table.units)), False)
 
     def load(self) -> Table:
         """Reads all of it into memory."""
-        chunks: list[Table] = []
-        self.for_each_chunk(chunks.append, sys.maxsize)
-        return chunks[0]
+        return self._load(writable=False)
 
     def to_numpy(self) -> dict[str, Array]:
-        return self.load().to_numpy()
+        return self._load(writable=False).to_numpy()
 
     def to_pandas(self) -> pandas.DataFrame:
-        return self.load().to_pandas()
+        return self._load(writable=True)._frame(copy=False)
 
     def to_arrow(self) -> pyarrow.Table:
         import pyarrow
 
         chunks: list[pyarrow.Table] = []
-        self.for_each_chunk(lambda chunk: chunks.append(chunk.to_arrow()))
+        self.for_each_chunk(lambda chunk: chunks.append(chunk.to_arrow()), _ARROW_CHUNK_ROWS)
         return pyarrow.concat_tables(chunks)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        return self.to_arrow().__arrow_c_stream__(requested_schema)
+        """DuckDB opens several streams just to learn the columns, so one reads only when used."""
+        import pyarrow
+
+        def batches() -> Iterator[pyarrow.RecordBatch]:
+            yield from self.to_arrow().to_batches()
+
+        empty = self._table.native.of_picture(_native.Records(), 0)
+        schema = Table(self._table.of(empty), self._table.units).to_arrow().schema
+        stream = pyarrow.RecordBatchReader.from_batches(schema, batches())
+        return stream.__arrow_c_stream__(requested_schema)
 
     def to_parquet(self, path: Path, **options: Any) -> None:
         """Streams it to a file. `options` are those of pyarrow.parquet.ParquetWriter."""
@@ -276,9 +307,10 @@ class Events(SpanTable):
 
 
 def read_summary(
-    source: Source, span: tuple[int, int], points: int, options: _native.ReadOptions
+    source: Source, span: tuple[int, int], points: int, step: int | None,
+    options: _native.ReadOptions
 ) -> Summary:
-    packed, dataset = source.reader.summary(*span, points, options)
+    packed, dataset = source.reader.summary(*span, points, step, options)
     rows, catalog = as_array(packed, _SUMMARY_ROW), source.adopt(dataset)
     names = [dtype.names or () for dtype in catalog.schemas]
     first_of_schema = np.cumsum([0] + [len(channels) for channels in names])
@@ -368,9 +400,9 @@ def read_audit(cluster: str, dataset: str | None) -> Table:
     })
 
 
-def read_rejected(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:
-    records, reasons, dataset = source.reader.rejected(*span, options)
-    catalog = source.adopt(dataset)
-    column = Labels(np.arange(len(reasons)), np.array(reasons, object))
-    columns, units = catalog.columns(records)
-    return Table(_with_column(columns, "reason", column), units)
+def read_rejected(
+    source: Source, span: tuple[int, int], options: _native.ReadOptions, long: bool
+) -> Table:
+    table, buffers = _native.read_rejected(source.reader, *span, options, long)
+    columns = RecordColumns(table, long)
+    return Table(columns.of(buffers), columns.units)

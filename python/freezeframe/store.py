@@ -53,6 +53,16 @@ def _definitions(derive: Derive) -> list[str]:
     return [f'"{name}" = {expression}' for name, expression in derive.items()]
 
 
+def _aliases(aliases: Derive) -> list[str]:
+    if not isinstance(aliases, Mapping):
+        return _texts(aliases)
+    return [f"{name}={glob}" for name, glob in aliases.items()]
+
+
+def _step(every: Duration | None) -> int | None:
+    return None if every is None else duration_to_nanos(every)
+
+
 def _globs(sensors: Sensors) -> list[str]:
     if sensors is not None and len(sensors) == 0:
         raise Invalid("`sensors` is empty; leave it out to read all sensors")
@@ -90,7 +100,8 @@ class Store:
     `channels` takes globs too. Names, tags and rates are those of the instant, or of a span's end,
     unless `current_names`. `with_late` adds the records that came too late, and `revision` only
     those that had been logged by then. `counts` gives scaled channels as they are stored.
-    `derive` adds channels, as {"V": "rms(Va)"} or "V = rms(Va)".
+    `derive` adds channels, as {"V": "rms(Va)"} or "V = rms(Va)". `aliases` renames those that
+    match, as {"hz": "*_FREQ"}. `long` gives a row for each sensor, time and channel.
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
@@ -106,21 +117,24 @@ class Store:
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (),
-        with_late: bool = False, revision: Instant | None = None
+        with_late: bool = False, revision: Instant | None = None,
+        aliases: Derive = (), long: bool = False
     ) -> Picture:
         """What each sensor showed at an instant."""
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = options.with_aliases(_aliases(aliases))
         at = self._nanos(instant, source, options)
         options = self._view(source, at, options, with_late, revision)
-        return Picture(source, options, at, source.reader.at(at, options))
+        return Picture(source, options, at, source.reader.at(at, options), long)
 
     @_following_the_name
     def subscribe(
         self, rate: float, *, after: Instant | None = None, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        counts: bool = False, derive: Derive = ()
+        counts: bool = False, derive: Derive = (),
+        aliases: Derive = ()
     ) -> Subscription:
         """One picture for each report of devices that report `rate` times a second, on the second.
 
@@ -130,6 +144,7 @@ class Store:
         source = self._source(dataset)
         options = _options("1s" if wait is None else wait, replica, sensors, tags, channels,
                            current_names, counts, derive)
+        options = options.with_aliases(_aliases(aliases))
         start = None if after is None else self._nanos(after, source, options)
         stream = source.reader.subscribe(rate, start, options, wait is not None)
         return Subscription(source, options, stream)
@@ -140,16 +155,22 @@ class Store:
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (),
-        with_late: bool = False, revision: Instant | None = None
+        with_late: bool = False, revision: Instant | None = None,
+        aliases: Derive = (), long: bool = False, every: Duration | None = None
     ) -> Range:
-        """Every record stamped after `start`, up to and including `end`."""
+        """Every record stamped after `start`, up to and including `end`.
+
+        With `every`, it has the picture at each multiple of that instead.
+        """
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = options.with_aliases(_aliases(aliases))
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         by_present_names = current_names and (_globs(sensors) or tags)
         return Range(source, span, options,
-                     (_globs(sensors), dict(tags or {})) if by_present_names else None)
+                     (_globs(sensors), dict(tags or {})) if by_present_names else None,
+                     _step(every), long)
 
     @_following_the_name
     def summary(
@@ -157,19 +178,24 @@ class Store:
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (),
-        with_late: bool = False, revision: Instant | None = None
+        with_late: bool = False, revision: Instant | None = None,
+        aliases: Derive = (), every: Duration | None = None
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
 
+        With `every`, the windows end at each multiple of that instead.
         Records with bad data are left out, and counted in `bad`. Angles are averaged as angles.
         """
         if not 0 < points < 2**32:
             raise Invalid(f"a summary cannot have {points} points")
+        if points != 1 and every is not None:
+            raise Invalid("give either `points` or `every`")
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = options.with_aliases(_aliases(aliases))
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
-        return read_summary(source, span, points, options)
+        return read_summary(source, span, points, _step(every), options)
 
     @_following_the_name
     def events(
@@ -177,11 +203,13 @@ class Store:
         dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (),
-        with_late: bool = False, revision: Instant | None = None
+        with_late: bool = False, revision: Instant | None = None,
+        aliases: Derive = ()
     ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = options.with_aliases(_aliases(aliases))
         conditions = _texts(where)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
@@ -191,22 +219,26 @@ class Store:
     def rank(
         self, start: Instant, end: Instant, *, where: str, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s", derive: Derive = (),
-        with_late: bool = False, revision: Instant | None = None
+        with_late: bool = False, revision: Instant | None = None,
+        aliases: Derive = ()
     ) -> Table:
         """The sensors that met a condition such as "v? < 200", by how far each went past it."""
         source = self._source(dataset)
         options = _options(wait, None, sensors, tags, derive=derive)
+        options = options.with_aliases(_aliases(aliases))
         span = self._span(start, end, source, options)
         return read_ranking(source, span, where,
                             self._view(source, span[1], options, with_late, revision))
 
     def follow_events(
         self, *, where: str | Sequence[str] = (), after: Instant = "now", dataset: str = "live",
-        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None, derive: Derive = ()
+        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None, derive: Derive = (),
+        aliases: Derive = ()
     ) -> Iterator[Events]:
         """As `events`, some at a time as they happen, for ever. It waits out any stall."""
         source = self._source(dataset)
         options = _options("1s", None, sensors, tags, channels, derive=derive)
+        options = options.with_aliases(_aliases(aliases))
         return follow_events(source, self._nanos(after, source, options), _texts(where), options)
 
     @_following_the_name
@@ -224,14 +256,16 @@ class Store:
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, channels: Sensors = None,
-        current_names: bool = False, counts: bool = False
+        current_names: bool = False, counts: bool = False,
+        aliases: Derive = (), long: bool = False
     ) -> Table:
         """The late log: records that were rejected, each with its reason."""
         source = self._source(dataset)
         options = _options("1s", None, sensors, tags, channels, current_names, counts)
+        options = options.with_aliases(_aliases(aliases))
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
-        return read_rejected(source, (first, last), options)
+        return read_rejected(source, (first, last), options, long)
 
     @_following_the_name
     def digest(

@@ -26,19 +26,20 @@ def _is_nan(values: Array, with_mark: bool) -> Array:
     return found
 
 
-def _flipped(values: Array, which: Array) -> Array:
-    copy = values.copy()
-    bits, mark = _bits(copy)
-    bits[which] ^= mark
-    return copy
+def _flip(values: Array, with_mark: bool) -> None:
+    if len(values) > 0 and np.isnan(values.max()):
+        bits, bit = _bits(values)
+        bits[_is_nan(values, with_mark)] ^= bit
 
 
-def marked(values: Array) -> Array:
-    return _flipped(values, _is_nan(values, with_mark=False))
+def mark(values: Array) -> None:
+    _flip(values, with_mark=False)
 
 
 def unmarked(values: Array) -> Array:
-    return _flipped(values, _is_nan(values, with_mark=True))
+    copy = values.copy()
+    _flip(copy, with_mark=True)
+    return copy
 
 
 def is_filler(values: Array) -> Array:

@@ -27,6 +27,7 @@ class Labels:
 
     codes: Array
     names: Array
+    categorical: bool = False  # The names are distinct, and pandas and Arrow keep the codes.
 
     def __len__(self) -> int:
         return len(self.codes)
@@ -63,35 +64,45 @@ def _for_numpy(column: Column) -> Array:
     return _decoded(column)
 
 
-def _for_pandas(column: Column) -> Any:
+def _for_pandas(column: Column, copy: bool) -> Any:
     import pandas
 
-    if isinstance(column, Sparse):
-        values, missing = column.values, column.missing
-        if values.dtype.kind == "f":
-            return np.where(missing, values.dtype.type("nan"), stored_nan.marked(values))
-        if values.dtype.kind in "SV":
-            return np.where(missing, np.array(None), _decoded(values).astype(object))
+    if isinstance(column, Labels):
+        if column.categorical:
+            return pandas.Categorical.from_codes(column.codes, column.names)
+        if len(column.names) > len(column):
+            return _for_numpy(column)
+        names = pandas.Index(column.names)
+        return _for_numpy(column) if names.dtype == object else names.array.take(column.codes)
+    values, mask = (column.values, column.missing) if isinstance(column, Sparse) else (column, None)
+    if values.dtype.kind in "SVO":
+        objects = _decoded(values).astype(object)
+        return objects if mask is None else np.where(mask, np.array(None), objects)
+    values = values.copy() if copy else values
+    if values.dtype.kind == "M":
+        return pandas.DatetimeIndex(values.view("i8"), dtype="M8[ns, UTC]", copy=False).array
+    if values.dtype.kind == "f":
+        stored_nan.mark(values)
+        if mask is not None:
+            np.putmask(values, mask, np.nan)
+    elif mask is not None:
         masked = pandas.arrays.BooleanArray if values.dtype == bool else pandas.arrays.IntegerArray
-        return masked(values.copy(), missing.copy())
-    array = _for_numpy(column)
-    if array.dtype.kind == "M":
-        return pandas.DatetimeIndex(array.copy()).tz_localize("UTC")
-    if array.dtype.kind == "f":
-        return stored_nan.marked(array)
-    # A copy, since pandas users expect to change their frames.
-    return array.astype(object if array.dtype.kind == "V" else array.dtype)
+        return masked(values, mask.copy())
+    return values
 
 
 def _for_arrow(column: Column) -> pyarrow.Array:
     import pyarrow
 
     if isinstance(column, Labels):
+        if column.categorical:
+            return pyarrow.DictionaryArray.from_arrays(
+                column.codes, pyarrow.array(column.names, pyarrow.string()), safe=False)
         if len(column.names) > len(column):
             return pyarrow.array(_for_numpy(column), pyarrow.string())
         return pyarrow.array(column.names, pyarrow.string()).take(column.codes)
     values, mask = (column.values, column.missing) if isinstance(column, Sparse) else (column, None)
-    if values.dtype.kind == "S":
+    if values.dtype.kind in "SO":
         return pyarrow.array(_decoded(values), pyarrow.string(), mask=mask)
     if values.dtype.kind == "V":
         return pyarrow.array(values.astype(object), pyarrow.binary(values.itemsize), mask=mask)
@@ -142,9 +153,12 @@ class Table:
 
     def to_pandas(self) -> pandas.DataFrame:
         """A channel that a row's sensor does not have is NaN or NA. `attrs` has the units."""
+        return self._frame(copy=True)  # Since pandas users expect to change their frames.
+
+    def _frame(self, copy: bool) -> pandas.DataFrame:
         import pandas
 
-        columns = {name: _for_pandas(column) for name, column in self._columns.items()}
+        columns = {name: _for_pandas(column, copy) for name, column in self._columns.items()}
         frame = pandas.DataFrame(columns, copy=False)
         frame.attrs["units"] = dict(self.units)
         return frame

@@ -16,6 +16,7 @@ namespace py = pybind11;
 void bind_catalog(py::module_& module);
 void bind_import(py::module_& module);
 void bind_reader(py::module_& module);
+void bind_tables(py::module_& module);
 void bind_writer(py::module_& module);
 
 // The exception of freezeframe.errors that has this code.
@@ -47,10 +48,11 @@ inline void check_signals() {
 inline Instant instant(std::int64_t nanos) { return Instant(Duration(nanos)); }
 inline std::int64_t nanos(Instant instant) { return instant.time_since_epoch().count(); }
 
-// Read-only bytes, and whatever keeps them alive.
+// Bytes, and whatever keeps them alive.
 struct Buffer {
   std::shared_ptr<const void> owner;
   std::span<const std::byte> bytes;
+  bool is_writable = false;  // Nothing else has them.
 
   template <class T>
   static Buffer of(std::vector<T> items) {
@@ -58,9 +60,6 @@ struct Buffer {
     return {owner, std::as_bytes(std::span(*owner))};
   }
 };
-
-// Records: their sensor, stamp, time, flags, offset and values.
-using Columns = std::map<std::string, Buffer>;
 
 // A contiguous Python buffer, seen as items of one type for as long as this lives.
 template <class T>

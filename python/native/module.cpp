@@ -25,7 +25,8 @@ PYBIND11_MODULE(_native, module) {
   py::class_<Buffer>(module, "Buffer", py::buffer_protocol()).def_buffer([](const Buffer& buffer) {
     static const std::uint8_t nothing = 0;  // NumPy takes a null pointer as a request to allocate.
     const auto* data = reinterpret_cast<const std::uint8_t*>(buffer.bytes.data());
-    return py::buffer_info(data != nullptr ? data : &nothing, std::ssize(buffer.bytes));
+    return py::buffer_info(data != nullptr ? data : &nothing, std::ssize(buffer.bytes),
+                           !buffer.is_writable);
   });
 
   module.def("check_cluster_file",
@@ -45,6 +46,7 @@ PYBIND11_MODULE(_native, module) {
   bind_catalog(module);
   bind_import(module);
   bind_reader(module);
+  bind_tables(module);
   bind_writer(module);
 }
 

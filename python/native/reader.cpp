@@ -2,74 +2,30 @@
 
 #include "base/bytes.h"
 #include "binding.h"
-#include "chunk.h"
 #include "freezeframe/extent.h"
+#include "freezeframe/grid.h"
 #include "freezeframe/ranking.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/follow_events.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/report_stream.h"
+#include "reader/aliases.h"
 #include "text/channel_columns.h"
 #include "text/digest_printer.h"
 
 namespace freezeframe::python {
 namespace {
 
-Columns columns_of(const std::shared_ptr<const Records>& records) {
-  const auto view = [&](const auto& column) {
-    return Buffer{records, std::as_bytes(std::span(column))};
-  };
-  return {{"sensor", view(records->sensor)}, {"stamp", view(records->stamp)},
-          {"time", view(records->time)},     {"flags", view(records->flags)},
-          {"offset", view(records->offset)}, {"values", view(records->values)}};
-}
-
 // Python has no const, and is given no way to change it.
-std::shared_ptr<Dataset> expose(const std::shared_ptr<const Dataset>& dataset) {
-  return std::const_pointer_cast<Dataset>(dataset);
-}
-
-// Gives `each` tables of at least `rows` records, and then the rest, even if that is none.
-void read_range(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,
-                std::size_t rows, const py::function& each) {
-  constexpr std::size_t pages_between_checks = 256;
-  Chunk chunk;
-  std::size_t pages = 0;
-  without_gil([&] {
-    return reader.range(instant(from), instant(to), options, [&](const Records& page) -> Result<> {
-      chunk.append(page);
-      if (++pages % pages_between_checks == 0) check_signals();
-      if (chunk.rows() >= rows) {
-        const py::gil_scoped_acquire held;
-        each(chunk.take());
-      }
-      return {};
-    });
-  });
-  each(chunk.take());
-}
-
-auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options) {
-  Chunk all;
-  std::vector<std::string_view> reasons;
-  std::optional<SensorId> newest;
-  const auto keep = [&](const Records& page, std::span<const Verdict> verdicts) -> Result<> {
-    all.append(page);
-    if (!page.empty()) newest = std::max(newest, {std::ranges::max(page.sensor)});
-    for (const Verdict verdict : verdicts) reasons.push_back(name_of(verdict));
-    return {};
-  };
-  without_gil([&] { return reader.rejected(instant(from), instant(to), options, keep); });
-  if (newest) without_gil([&] { return reader.dataset_with(*newest); });
-  const CatalogView view =
-      without_gil([&] { return reader.catalog_of_rejected(instant(to), options); });
-  return std::tuple(all.take(), reasons, expose(view.dataset));
+template <class T>
+std::shared_ptr<T> expose(const std::shared_ptr<const T>& object) {
+  return std::const_pointer_cast<T>(object);
 }
 
 // One row for each sensor, window and channel. The Python side has the same layout.
 auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint32_t points,
-                  const ReadOptions& options) {
+                  std::optional<std::int64_t> step, const ReadOptions& options) {
   struct SummaryRow {
     SensorId sensor;
     std::uint32_t channel;
@@ -91,7 +47,10 @@ auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint3
     check_signals();
     return {};
   };
-  without_gil([&] { return reader.summary(instant(from), instant(to), points, options, keep); });
+  without_gil([&] {
+    return step ? summary_every(reader, instant(from), instant(to), Duration(*step), options, keep)
+                : reader.summary(instant(from), instant(to), points, options, keep);
+  });
   return std::pair(Buffer::of(std::move(rows)), expose(dataset));
 }
 
@@ -238,8 +197,8 @@ void next_report(ReportStream& stream, py::list taken) {
     });
   });
   if (!report) return;
-  taken.append(std::tuple(nanos(report->time), nanos(report->picture.at),
-                          columns_of(report->picture.records)));
+  taken.append(
+      std::tuple(nanos(report->time), nanos(report->picture.at), expose(report->picture.records)));
 }
 
 ReportStream subscribe(Reader& reader, double rate, std::optional<std::int64_t> from,
@@ -273,6 +232,13 @@ void bind_reader(py::module_& module) {
            [](ReadOptions options) {
              options.channels.clear();
              options.derive.clear();
+             options.aliases.clear();
+             return options;
+           })
+      .def("with_aliases",
+           [](ReadOptions options, const std::vector<std::string>& texts) {
+             for (const std::string& text : texts)
+               options.aliases.push_back(unwrap(reads::parse_alias(text)));
              return options;
            })
       .def("with_sensors", [](ReadOptions options, const py::buffer& sensors) {
@@ -295,13 +261,10 @@ void bind_reader(py::module_& module) {
       .def(py::init([](const std::string& cluster, const std::string& dataset) {
         return without_gil([&] { return Reader::connect(cluster, dataset); });
       }))
-      .def(
-          "at",
-          [](Reader& reader, std::int64_t at, const ReadOptions& options) {
-            return columns_of(without_gil([&] { return reader.at(instant(at), options); }).records);
-          })
-      .def("range", read_range)
-      .def("rejected", read_rejected)
+      .def("at",
+           [](Reader& reader, std::int64_t at, const ReadOptions& options) {
+             return expose(without_gil([&] { return reader.at(instant(at), options); }).records);
+           })
       .def("summary", read_summary)
       .def("events", read_events)
       .def("follow_events", read_next_events)

@@ -87,7 +87,9 @@ Result<Covered> DatasetReads::cover_known(const ReadOptions& options, Instant na
 }
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
-  return matcher_.chooser().view(latest, at, options.current_names, options.channels);
+  Chooser& chooser = matcher_.chooser();
+  return chooser.view(chooser.with_aliases(latest, options.aliases), at, options.current_names,
+                      options.channels);
 }
 
 DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
@@ -97,7 +99,9 @@ DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadO
 
 // Channels never change, so the names of any instant will do.
 Result<Records> DatasetReads::shown(const Records& records, const ReadOptions& options) {
-  return in_units(records, *matcher_.chooser().view(dataset(), {}, true, options.channels));
+  Chooser& chooser = matcher_.chooser();
+  const DatasetPtr named = chooser.with_aliases(dataset(), options.aliases);
+  return in_units(records, *chooser.view(named, {}, true, options.channels));
 }
 
 Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
@@ -110,7 +114,10 @@ Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
 
 void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (!options.counts) {
-    done = [this, wanted = ReadOptions{.wait = options.wait, .channels = options.channels},
+    done = [this,
+            wanted =
+                ReadOptions{
+                    .wait = options.wait, .channels = options.channels, .aliases = options.aliases},
             done = std::move(done)](Result<Picture> picture) {
       if (!picture || !has_counts(*picture->records)) return done(std::move(picture));
       await_sensors(*picture->records, wanted, [=, this]() mutable {

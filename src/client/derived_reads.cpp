@@ -129,6 +129,7 @@ ReadOptions whole_records_of(std::vector<SensorId> sensors, ReadOptions options)
   options.sensors = std::move(sensors);
   options.channels.clear();
   options.derive.clear();
+  options.aliases.clear();
   return options;
 }
 
@@ -141,15 +142,16 @@ Result<DerivationPtr> DerivedReads::derivation_of(const ChoicePtr& choice,
   std::unique_lock lock(mutex_);
   for (const Kept& kept : kept_) {
     if (kept.choice == choice && kept.definitions == options.derive &&
-        kept.channels == options.channels)
+        kept.channels == options.channels && kept.referable == options.referable)
       return kept.derivation;
   }
   lock.unlock();
-  DerivationPtr made = TRY(derive::Derivation::of(*choice->shown, choice->sensors,
-                                                  TRY(definitions_in(options)), options.channels));
+  DerivationPtr made =
+      TRY(derive::Derivation::of(*choice->shown, choice->sensors, TRY(definitions_in(options)),
+                                 options.channels, options.referable));
   lock.lock();
   if (kept_.size() == kept_max) kept_.pop_front();
-  kept_.push_back({choice, options.derive, options.channels, made});
+  kept_.push_back({choice, options.derive, options.channels, options.referable, made});
   return made;
 }
 

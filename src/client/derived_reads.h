@@ -56,6 +56,7 @@ class DerivedReads {
     ChoicePtr choice;
     std::vector<std::string> definitions;
     std::vector<std::string> channels;
+    Selection referable;
     DerivationPtr derivation;
   };
 

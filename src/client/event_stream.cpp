@@ -85,8 +85,9 @@ class EventStream::Impl {
       return EventFinder::of(*choice, std::move(conditions), options_.channels, options_.counts);
     ReadOptions whole = whole_records_of({}, options_);
     whole.current_names = true;  // The choice's catalogue has those of the instant.
-    derivation_ = TRY(derive::Derivation::of(*reads_.shown(choice->dataset, {}, whole),
-                                             choice->sensors, definitions, options_.channels));
+    derivation_ =
+        TRY(derive::Derivation::of(*reads_.shown(choice->dataset, {}, whole), choice->sensors,
+                                   definitions, options_.channels, options_.referable));
     EventFinder finder =
         TRY(EventFinder::of({.dataset = derivation_->dataset, .sensors = derivation_->sensors},
                             std::move(conditions), {}, true));

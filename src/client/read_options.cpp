@@ -34,6 +34,7 @@ Wanted wanted_by(const ReadOptions& options) {
                 options.channels, options.current_names};
   if (!options.derive.empty()) wanted.channels.clear();  // They are chosen once all are there.
   wanted.counts = options.counts;
+  wanted.aliases = options.aliases;
   if (Selection& ids = wanted.ids) {
     std::ranges::sort(*ids);
     ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
@@ -42,7 +43,7 @@ Wanted wanted_by(const ReadOptions& options) {
 }
 
 bool needs_catalog(const ReadOptions& options) {
-  return is_filtered(options) || !options.channels.empty();
+  return is_filtered(options) || !options.channels.empty() || !options.aliases.empty();
 }
 
 ReadOptions of_final_view(ReadOptions options) {

@@ -6,6 +6,7 @@
 
 #include "base/fail.h"
 #include "base/glob.h"
+#include "reader/aliases.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -204,8 +205,33 @@ DatasetPtr Chooser::in_units(const DatasetPtr& view) {
   return in_units_.front().dataset;
 }
 
-Result<ChoicePtr> Chooser::choose(const DatasetPtr& latest, Instant at, const Wanted& wanted) {
-  TRY(check_patterns(wanted.channels));
+DatasetPtr Chooser::with_aliases(const DatasetPtr& latest,
+                                 const std::vector<ChannelAlias>& aliases) {
+  if (aliases.empty()) return latest;
+  std::unique_lock lock(mutex_);
+  View made{.latest = latest, .aliases = aliases};
+  if (const auto earlier = std::ranges::find(aliased_, aliases, &View::aliases);
+      earlier != aliased_.end()) {
+    if (earlier->latest == latest) return earlier->dataset;
+    made.narrowed = earlier->narrowed;
+  }
+  lock.unlock();
+  auto dataset = std::make_shared<Dataset>(*latest);
+  std::vector<bool> used;
+  change_channels(*dataset, made.narrowed, [&](const std::vector<Channel>& channels) {
+    return reads::with_aliases(channels, aliases, used).value_or(channels);
+  });
+  made.dataset = dataset;
+  lock.lock();
+  keep(aliased_, std::move(made));
+  return dataset;
+}
+
+Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wanted& wanted) {
+  std::vector<std::string> globs = wanted.channels;
+  for (const ChannelAlias& alias : wanted.aliases) globs.push_back(alias.glob);
+  TRY(check_patterns(globs));
+  const DatasetPtr latest = with_aliases(stored, wanted.aliases);
   const DatasetPtr dataset = view(latest, at, wanted.current_names);
   const DatasetPtr narrowed = view(latest, at, wanted.current_names, wanted.channels);
   std::unique_lock lock(mutex_);
@@ -213,6 +239,12 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& latest, Instant at, const Wa
     if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
   }
   lock.unlock();
+  if (!wanted.aliases.empty()) {
+    const Result<> fit =
+        check_aliases(*stored, TRY(sensors_in(*dataset, *latest, wanted)), wanted.aliases);
+    // A read by ids may be for a few of the sensors of another, which has matched them all.
+    if (!fit && !(wanted.ids && fit.error().code == ErrorCode::not_found)) return fail(fit.error());
+  }
   const Choice begun{.dataset = dataset,
                      .narrowed = narrowed,
                      .shown = wanted.counts ? narrowed : in_units(narrowed)};

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/fail.h"
+#include "freezeframe/reader.h"
 #include "wire/query.h"
 
 namespace freezeframe::reads {
@@ -20,6 +21,7 @@ struct Wanted {
   // Globs of the filter that count as patterns although each is a sensor's name.
   std::vector<std::string> also_patterns;
   bool counts = false;
+  std::vector<ChannelAlias> aliases;
   bool operator==(const Wanted&) const = default;
 };
 
@@ -54,11 +56,14 @@ class Chooser {
   DatasetPtr view(const DatasetPtr& latest, Instant at, bool current_names,
                   const std::vector<std::string>& channels = {});
 
+  // A sensor for which they are in doubt keeps its own names, and `choose` refuses to select it.
+  DatasetPtr with_aliases(const DatasetPtr& latest, const std::vector<ChannelAlias>& aliases);
+
   // That view, with its scaled channels in their units.
   DatasetPtr in_units(const DatasetPtr& view);
 
   // Fails with `not_found` if nothing matches.
-  Result<ChoicePtr> choose(const DatasetPtr& latest, Instant at, const Wanted& wanted);
+  Result<ChoicePtr> choose(const DatasetPtr& stored, Instant at, const Wanted& wanted);
 
  private:
   struct View {
@@ -68,6 +73,7 @@ class Chooser {
     std::vector<std::string> channels;
     DatasetPtr dataset;
     Narrowed narrowed;
+    std::vector<ChannelAlias> aliases;
   };
   struct Chosen {
     Wanted wanted;
@@ -77,6 +83,7 @@ class Chooser {
   std::mutex mutex_;
   std::deque<View> views_;
   std::deque<View> in_units_;  // The `latest` of each is the view that it was made from.
+  std::deque<View> aliased_;
   std::deque<Chosen> chosen_;
 };
 

@@ -77,6 +77,11 @@ void append_number(std::string& out, double number, Notation notation) {
   append_float(out, number, notation);
 }
 
+std::string text_in(ByteSpan value) {
+  const std::string padded(value.begin(), value.end());
+  return boost::locale::conv::utf_to_utf<char>(padded.c_str());
+}
+
 void append_value(std::string& out, Field field, ByteSpan bytes, Notation notation) {
   switch (field.type) {
     case ChannelType::float32:
@@ -96,10 +101,8 @@ void append_value(std::string& out, Field field, ByteSpan bytes, Notation notati
       return;
     case ChannelType::blob:
       return append_blob(out, bytes.first(field.size), notation);
-    case ChannelType::text: {
-      const std::string padded(bytes.begin(), bytes.begin() + field.size);
-      return append_text(out, boost::locale::conv::utf_to_utf<char>(padded.c_str()), notation);
-    }
+    case ChannelType::text:
+      return append_text(out, text_in(bytes.first(field.size)), notation);
   }
 }
 

@@ -22,6 +22,9 @@ bool needs_guard(std::string_view text);
 void append_number(std::string& out, float number, Notation notation);
 void append_number(std::string& out, double number, Notation notation);
 
+// What a text channel holds, without its padding and any bytes that are not UTF-8.
+std::string text_in(ByteSpan value);
+
 // One channel's value, from the start of `bytes`. A blob is "0x" and hexadecimal digits.
 void append_value(std::string& out, Field field, ByteSpan bytes, Notation notation);
 

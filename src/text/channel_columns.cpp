@@ -21,11 +21,10 @@ void ChannelColumns::add(const std::shared_ptr<const Schema>& schema) {
   if (!fresh) return;
   std::size_t offset = 0;
   for (const Channel& channel : schema->channels) {
-    const std::size_t column = column_for(channel);
-    entry->second.resize(std::max(entry->second.size(), column + 1));
-    entry->second[column] = Source{channel.field, offset};
+    entry->second.push_back({column_for(channel), channel.field, offset});
     offset += channel.field.size;
   }
+  std::ranges::sort(entry->second, {}, &Source::column);
 }
 
 std::size_t ChannelColumns::column_for(const Channel& channel) {
@@ -35,12 +34,12 @@ std::size_t ChannelColumns::column_for(const Channel& channel) {
   // Names with the prefix get it twice, so that no two headings are the same.
   const bool clash = std::ranges::count(reserved_, channel.name) > 0 ||
                      channel.name.starts_with("values.") || channel.name.starts_with("units.");
-  columns_.push_back({clash ? "values." + channel.name : channel.name, place->first});
+  columns_.push_back({clash ? "values." + channel.name : channel.name, place->first, channel.name});
   for (const auto& [unit, column] : by_unit) columns_[column].shares_name = by_unit.size() > 1;
   return place->second;
 }
 
-const std::vector<std::optional<ChannelColumns::Source>>* ChannelColumns::sources(
+const std::vector<ChannelColumns::Source>* ChannelColumns::sources(
     const std::shared_ptr<const Schema>& schema) const {
   const auto found = sources_.find(schema);
   return found != sources_.end() ? &found->second : nullptr;

@@ -15,6 +15,7 @@ class ChannelColumns {
  public:
   // Where a column's value lies in the records of one schema.
   struct Source {
+    std::size_t column = 0;
     Field field;
     std::size_t offset = 0;
   };
@@ -22,6 +23,7 @@ class ChannelColumns {
   struct Column {
     std::string name;
     std::string unit;          // As `unit_label` gives it.
+    std::string channel;       // Its name in the catalogue.
     bool shares_name = false;  // With a column of another unit.
 
     std::string name_and_unit() const { return unit.empty() ? name : name + " [" + unit + "]"; }
@@ -35,9 +37,8 @@ class ChannelColumns {
 
   const std::vector<Column>& columns() const { return columns_; }
 
-  // By column, as far as the last that the schema uses. Null if it was never added.
-  const std::vector<std::optional<Source>>* sources(
-      const std::shared_ptr<const Schema>& schema) const;
+  // One for each of its channels, in the order of the columns. Null if it was never added.
+  const std::vector<Source>* sources(const std::shared_ptr<const Schema>& schema) const;
 
  private:
   std::size_t column_for(const Channel& channel);
@@ -45,7 +46,7 @@ class ChannelColumns {
   std::vector<std::string> reserved_;
   std::vector<Column> columns_;
   std::map<std::string, std::map<std::string, std::size_t>> places_;  // By name, and then by unit.
-  std::map<std::shared_ptr<const Schema>, std::vector<std::optional<Source>>> sources_;
+  std::map<std::shared_ptr<const Schema>, std::vector<Source>> sources_;
 };
 
 }  // namespace freezeframe

@@ -37,9 +37,10 @@ bool is_stale(const Sensor& sensor, Instant stamp, Instant at) {
 }
 
 RecordPrinter::RecordPrinter(Kind kind, Notation notation, std::shared_ptr<const Dataset> dataset,
-                             std::span<const SensorId> sensors)
+                             std::span<const SensorId> sensors, bool is_long)
     : kind_(kind),
       notation_(notation),
+      is_long_(is_long),
       dataset_(std::move(dataset)),
       columns_({"at", "sensor", "stamp", "time", "state", "reason", "flags"}),
       quoted_names_(dataset_->sensors.size()) {
@@ -72,6 +73,11 @@ std::vector<std::string> RecordPrinter::headings() const {
   if (!table) names.emplace_back("time");
   if (kind_ != Kind::range) names.emplace_back(kind_ == Kind::picture ? "state" : "reason");
   if (!table) names.emplace_back("flags");
+  if (is_long_) {
+    names.insert(names.end(), {"channel", "value", "unit"});
+    if (table) names.emplace_back("flags");
+    return names;
+  }
   if (lists_values()) {
     names.insert(names.end(), {"values", "flags"});
     return names;
@@ -130,12 +136,8 @@ Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
     if (notation_ == Notation::table) {
       add_to_table(row);
       if (kind_ != Kind::picture) out += table_->take_if_full();
-    } else if (is_csv()) {
-      print_csv(out, row);
     } else {
-      if (kind_ == Kind::picture && i > 0) out += ',';
-      print_json(out, row);
-      if (kind_ != Kind::picture) out += '\n';
+      print_row(out, row);
     }
   }
   return {};
@@ -166,30 +168,64 @@ const RecordPrinter::SchemaText& RecordPrinter::text_of(
   const auto [entry, fresh] = schema_texts_.try_emplace(schema.get());
   SchemaText& text = entry->second;
   if (!fresh) return text;
+  if (is_long_) return text = long_text_of(*schema);
   if (notation_ == Notation::json) {
     for (const Channel& channel : schema->channels) {
-      std::string key = text.json_keys.empty() ? "" : ",";
+      std::string key = text.keys.empty() ? "" : ",";
       append_text(key, channel.name, notation_);
-      text.json_keys.push_back(key + ':');
+      text.keys.push_back(key + ':');
     }
-    text.ending = '}' + json_units(*schema) + '}';
+    text.endings = {'}' + json_units(*schema) + '}'};
     return text;
   }
   const auto& columns = columns_.columns();
   const auto& sources = *columns_.sources(schema);
-  text.ending.assign(columns.size() - sources.size(), ',');
+  std::string& ending = text.endings.emplace_back();
   for (std::size_t column = 0; column < columns.size(); ++column) {
     if (!has_unit_column(columns[column])) continue;
-    text.ending += ',';
-    if (column < sources.size() && sources[column]) {
-      append_text(text.ending, columns[column].unit, notation_);
-    }
+    ending += ',';
+    if (std::ranges::binary_search(sources, column, {}, &ChannelColumns::Source::column))
+      append_text(ending, columns[column].unit, notation_);
   }
-  text.ending += '\n';
   return text;
 }
 
-void RecordPrinter::print_json(std::string& out, const Row& row) {
+RecordPrinter::SchemaText RecordPrinter::long_text_of(const Schema& schema) const {
+  SchemaText text;
+  for (const Channel& channel : schema.channels) {
+    std::string& key = text.keys.emplace_back(is_csv() ? "," : R"(,"channel":)");
+    append_text(key, channel.name, notation_);
+    key += is_csv() ? "," : R"(,"value":)";
+    std::string& ending = text.endings.emplace_back(is_csv() ? "," : R"(,"unit":)");
+    append_text(ending, unit_label(channel), notation_);
+    if (!is_csv()) ending += '}';
+  }
+  return text;
+}
+
+void RecordPrinter::print_row(std::string& out, const Row& row) {
+  const bool is_in_list = !is_csv() && kind_ == Kind::picture;
+  if (!is_long_) {
+    if (is_in_list && out.back() != '[') out += ',';
+    is_csv() ? start_csv(out, row) : start_json(out, row);
+    is_csv() ? print_csv_values(out, row) : print_json_values(out, row);
+    if (!is_in_list) out += '\n';
+    return;
+  }
+  start_.clear();
+  is_csv() ? start_csv(start_, row) : start_json(start_, row);
+  const SchemaText& text = text_of(row.sensor.schema);
+  ByteSpan values = row.record.values;
+  for (std::size_t i = 0; const Field field : *row.record.layout) {
+    if (is_in_list && out.back() != '[') out += ',';
+    append_value(out.append(start_).append(text.keys[i]), field, values, notation_);
+    out += text.endings[i++];
+    if (!is_in_list) out += '\n';
+    values = values.subspan(field.size);
+  }
+}
+
+void RecordPrinter::start_json(std::string& out, const Row& row) {
   out.append(R"({"sensor":)").append(quoted(row.sensor)).append(R"(,"stamp":")");
   out += text_of(row.record.stamp.instant);
   out += R"(","time":")";
@@ -200,19 +236,23 @@ void RecordPrinter::print_json(std::string& out, const Row& row) {
     const auto names = flag_names(row.record.flags);
     if (!names.empty()) out += fmt::format(R"("{}")", fmt::join(names, R"(",")"));
   }
-  out += R"(],"values":{)";
+  out += ']';
+}
+
+void RecordPrinter::print_json_values(std::string& out, const Row& row) {
+  out += R"(,"values":{)";
   ByteSpan values = row.record.values;
   const Field* field = row.record.layout->data();
   const SchemaText& text = text_of(row.sensor.schema);
-  for (const std::string& key : text.json_keys) {
+  for (const std::string& key : text.keys) {
     out += key;
     append_value(out, *field, values, notation_);
     values = values.subspan(field++->size);
   }
-  out += text.ending;
+  out += text.endings[0];
 }
 
-void RecordPrinter::print_csv(std::string& out, const Row& row) {
+void RecordPrinter::start_csv(std::string& out, const Row& row) {
   if (kind_ == Kind::picture) {
     out += at_text_;
     out += ',';
@@ -224,13 +264,16 @@ void RecordPrinter::print_csv(std::string& out, const Row& row) {
   out += ',';
   if (kind_ != Kind::range) out.append(row.state) += ',';
   if (row.record.flags != 0) out += fmt::format("{}", fmt::join(flag_names(row.record.flags), " "));
-  const auto& sources = *columns_.sources(row.sensor.schema);
-  for (const auto& source : sources) {
-    out += ',';
-    if (source)
-      append_value(out, source->field, row.record.values.subspan(source->offset), notation_);
+}
+
+void RecordPrinter::print_csv_values(std::string& out, const Row& row) {
+  std::size_t begun = 0;  // Columns.
+  for (const auto& [column, field, offset] : *columns_.sources(row.sensor.schema)) {
+    out.append(column + 1 - std::exchange(begun, column + 1), ',');
+    append_value(out, field, row.record.values.subspan(offset), notation_);
   }
-  out += text_of(row.sensor.schema).ending;
+  out.append(columns_.columns().size() - begun, ',');
+  out += text_of(row.sensor.schema).endings[0];
 }
 
 void RecordPrinter::add_to_table(const Row& row) {
@@ -239,25 +282,30 @@ void RecordPrinter::add_to_table(const Row& row) {
   if (kind_ == Kind::picture) cells.push_back(describe_duration(at_ - stamp));
   if (kind_ != Kind::range) cells.emplace_back(row.state);
 
-  const bool listed = lists_values();
-  const std::size_t first = cells.size();
-  cells.resize(first + (listed ? 1 : columns_.columns().size()));
-  const auto& sources = *columns_.sources(row.sensor.schema);
-  for (std::size_t column = 0; column < sources.size(); ++column) {
-    if (!sources[column]) continue;
-    std::string& cell = cells[first + (listed ? 0 : column)];
-    const ChannelColumns::Column& heading = columns_.columns()[column];
-    if (listed) cell.append(cell.empty() ? "" : " ").append(heading.name) += '=';
-    append_value(cell, sources[column]->field, row.record.values.subspan(sources[column]->offset),
-                 notation_);
-    if (listed && !heading.unit.empty()) cell += '[' + heading.unit + ']';
-  }
-
   std::vector<std::string> notes = flag_names(row.record.flags);
   const Instant time = as_instant(row.record.time);
   if (time != stamp) notes.push_back("time=" + format_instant(time));
+
+  const bool listed = lists_values();
+  const std::size_t first = cells.size();
+  cells.resize(first + (is_long_ ? 3 : listed ? 1 : columns_.columns().size()));
   cells.push_back(fmt::format("{}", fmt::join(notes, " ")));
-  table_->add(std::move(cells));
+  for (const auto& [column, field, offset] : *columns_.sources(row.sensor.schema)) {
+    const ChannelColumns::Column& heading = columns_.columns()[column];
+    std::string value;
+    append_value(value, field, row.record.values.subspan(offset), notation_);
+    if (is_long_) {
+      std::ranges::copy(std::array{heading.channel, value, heading.unit}, &cells[first]);
+      table_->add(cells);
+    } else if (listed) {
+      cells[first].append(cells[first].empty() ? "" : " ").append(heading.name).append("=") +=
+          value;
+      if (!heading.unit.empty()) cells[first] += '[' + heading.unit + ']';
+    } else {
+      cells[first + column] = std::move(value);
+    }
+  }
+  if (!is_long_) table_->add(std::move(cells));
 }
 
 }  // namespace freezeframe

@@ -15,9 +15,10 @@ class RecordPrinter {
  public:
   enum class Kind { picture, range, rejected };
 
-  // The columns of a table or CSV are the channels of `sensors`, which `dataset` must have.
+  // The columns of a table or CSV are the channels of `sensors`, which `dataset` must have. A long
+  // one has a row for each channel of each record instead.
   RecordPrinter(Kind kind, Notation notation, std::shared_ptr<const Dataset> dataset,
-                std::span<const SensorId> sensors);
+                std::span<const SensorId> sensors, bool is_long = false);
 
   // From now on, takes names and rates from another view of the same dataset.
   void use_labels_of(std::shared_ptr<const Dataset> dataset);
@@ -44,15 +45,19 @@ class RecordPrinter {
 
   // What all the records of one schema have in their text.
   struct SchemaText {
-    std::vector<std::string> json_keys;
-    std::string ending;  // All that follows the values, which is the units.
+    std::vector<std::string> keys;     // What comes before each value, in JSON or a long row.
+    std::vector<std::string> endings;  // All that follows the values of each row: the units.
   };
 
   bool is_csv() const { return notation_ == Notation::csv || notation_ == Notation::early_csv; }
   bool lists_values() const;
   std::vector<std::string> headings() const;
-  void print_json(std::string& out, const Row& row);
-  void print_csv(std::string& out, const Row& row);
+  void print_row(std::string& out, const Row& row);
+  void start_json(std::string& out, const Row& row);
+  void start_csv(std::string& out, const Row& row);
+  void print_json_values(std::string& out, const Row& row);
+  void print_csv_values(std::string& out, const Row& row);
+  SchemaText long_text_of(const Schema& schema) const;
   void add_to_table(const Row& row);
   const std::string& text_of(Instant instant);
   const std::string& quoted(const Sensor& sensor);
@@ -60,12 +65,14 @@ class RecordPrinter {
 
   Kind kind_;
   Notation notation_;
+  bool is_long_;
   std::shared_ptr<const Dataset> dataset_;
   ChannelColumns columns_;
   std::optional<Table> table_;
   bool headed_ = false;
   Instant at_;  // Of the picture being printed.
   std::string at_text_;
+  std::string start_;  // Of each of a record's long rows.
   std::pair<Instant, std::string> last_instant_;
   std::vector<std::string> quoted_names_;
   std::map<const Schema*, SchemaText> schema_texts_;

@@ -8,12 +8,15 @@ namespace freezeframe::web {
 namespace {
 
 Result<std::string_view> type_of(const std::string& format, Shape shape) {
-  const bool lines = shape == Shape::rows || shape == Shape::pictures;
+  const bool lines = shape != Shape::picture && shape != Shape::object;
   const bool has_raw = shape == Shape::picture || shape == Shape::pictures;
   if (format == "json") return lines ? "application/x-ndjson" : json_type;
   if (format == "csv") return "text/csv; charset=utf-8";
   if (format == "raw" && has_raw) return "application/octet-stream";
-  return fail(ErrorCode::usage, "the format must be json or csv, or for a picture raw");
+  if (format == "arrow" && (shape == Shape::picture || shape == Shape::rows))
+    return "application/vnd.apache.arrow.stream";
+  return fail(ErrorCode::usage,
+              "the format must be json or csv, for a picture raw, or for a table that ends arrow");
 }
 
 }  // namespace
@@ -27,24 +30,15 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   const std::string zone = query.take("tz").value_or("UTC");
   const Moments moments = TRY(Moments::parse(texts, zone));
 
-  ReadArguments arguments;
-  arguments.globs = query.take_all("sensors");
-  arguments.tags = query.take_all("tag");
-  arguments.channels = query.take_all("channels");
-  arguments.current_names = TRY(query.take_flag("current_names"));
-  arguments.derive = query.take_all("derive");
-  arguments.counts = TRY(query.take_flag("counts"));
-  arguments.with_late = TRY(query.take_flag("with_late"));
-  arguments.revision = query.take("revision").value_or("");
-  arguments.wait = query.take("wait").value_or(arguments.wait);
-  arguments.replica = TRY(query.take_number("replica"));
-
+  const ReadArguments arguments = TRY(query.take_read_arguments());
   const std::string format = query.take("format").value_or("json");
   const std::string dataset = take_dataset();
   TRY(query.finish());
   response.type = TRY(type_of(format, shape));
 
-  Read read{.notation = format == "csv" ? Notation::csv : Notation::json, .raw = format == "raw"};
+  Read read{.notation = format == "csv" ? Notation::csv : Notation::json,
+            .raw = format == "raw",
+            .arrow = format == "arrow"};
   read.options = TRY(arguments.parse(zone));
   if (read.options.wait > timing::request_wait_max)
     return fail(ErrorCode::usage, "the wait may be at most 60s");

@@ -13,15 +13,17 @@ struct Read {
   std::vector<Instant> instants;
   Notation notation = Notation::json;
   bool raw = false;
+  bool arrow = false;
   Allowance::Share room;
 };
 
 // What a read gives, which decides its formats.
 enum class Shape {
-  picture,   // json, csv or raw.
-  pictures,  // Lines of json, csv or raw.
-  rows,      // Lines of json, or csv.
-  object,    // json or csv.
+  picture,       // json, csv, arrow or raw.
+  pictures,      // Lines of json, csv or raw.
+  rows,          // Lines of json, csv or arrow.
+  endless_rows,  // Lines of json, or csv.
+  object,        // json or csv.
 };
 
 struct Call {

@@ -36,6 +36,21 @@ Result<std::string> Query::require(const std::string& name) {
   return fail(ErrorCode::usage, "the parameter '{}' is missing", name);
 }
 
+Result<ReadArguments> Query::take_read_arguments() {
+  ReadArguments arguments;
+  arguments.globs = take_all("sensors");
+  arguments.tags = take_all("tag");
+  arguments.channels = take_all("channels");
+  arguments.current_names = TRY(take_flag("current_names"));
+  arguments.derive = take_all("derive");
+  arguments.counts = TRY(take_flag("counts"));
+  arguments.with_late = TRY(take_flag("with_late"));
+  arguments.revision = take("revision").value_or("");
+  arguments.wait = take("wait").value_or(arguments.wait);
+  arguments.replica = TRY(take_number("replica"));
+  return arguments;
+}
+
 Result<> Query::finish() const {
   if (left_.empty()) return {};
   return fail(ErrorCode::usage, "the parameter '{}' is unknown here, or repeated",

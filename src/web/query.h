@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "web/http.h"
+#include "web/read_arguments.h"
 
 namespace freezeframe::web {
 
@@ -18,6 +19,9 @@ class Query {
   Result<std::optional<unsigned>> take_number(const std::string& name);
   Result<bool> take_flag(const std::string& name);  // "name", "name=1" or "name=true".
   Result<std::string> require(const std::string& name);
+
+  // Those that every read has.
+  Result<ReadArguments> take_read_arguments();
 
   // Fails if a parameter was misspelt or repeated, which would otherwise change the answer unseen.
   Result<> finish() const;

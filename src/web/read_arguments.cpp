@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "client/derive/expression.h"
+#include "reader/aliases.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 
@@ -38,6 +39,7 @@ Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
                       .counts = counts};
   options.derive = derive;
   for (const std::string& text : derive) TRY(derive::parse_definition(text));
+  for (const std::string& text : aliases) options.aliases.push_back(TRY(reads::parse_alias(text)));
   if (!revision.empty()) {
     const Zone in_zone = TRY(as_usage(parse_zone(zone)));
     const Result<Instant> parsed = parse_instant(revision, in_zone, wall_now());
@@ -71,16 +73,11 @@ Result<std::vector<Instant>> Moments::resolve(Reader& reader, const ReadOptions&
   return instants;
 }
 
-EachRejected only_late(EachRejected each) {
-  return [each = std::move(each)](const Records& records, std::span<const Verdict> reasons) {
-    std::vector<std::uint32_t> rows;
-    for (std::uint32_t row = 0; row < records.size(); ++row) {
-      if (reasons[row] == Verdict::late) rows.push_back(row);
-    }
-    Records late;
-    late.append(records, rows);
-    return each(late, std::vector(rows.size(), Verdict::late));
-  };
+Result<std::optional<Duration>> parse_step(const std::optional<std::string>& text) {
+  if (!text) return std::optional<Duration>();
+  const Result<Duration> step = parse_duration(*text);
+  if (!step) return fail(ErrorCode::usage, "the step: {}", step.error().message);
+  return std::optional(*step);
 }
 
 }  // namespace freezeframe

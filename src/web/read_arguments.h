@@ -20,6 +20,7 @@ struct ReadArguments {
   std::string revision;
   bool counts = false;
   std::vector<std::string> derive;
+  std::vector<std::string> aliases;
 
   // `zone` is as for Moments.
   Result<ReadOptions> parse(const std::string& zone = {}) const;
@@ -38,9 +39,7 @@ class Moments {
   std::vector<std::optional<Instant>> instants_;  // Empty for "stable".
 };
 
-using EachRejected = std::function<Result<>(const Records&, std::span<const Verdict>)>;
-
-// Passes on only the records that were rejected as `late`.
-EachRejected only_late(EachRejected each);
+// That of `--every`, if it was given.
+Result<std::optional<Duration>> parse_step(const std::optional<std::string>& text);
 
 }  // namespace freezeframe

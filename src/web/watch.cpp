@@ -42,7 +42,7 @@ Result<> serve_watch(Call& call) {
 
 Result<> serve_followed_events(Call& call, const std::vector<std::string>& conditions) {
   const std::vector<std::string> instants(call.query.has("t0") ? 1 : 0, "t0");
-  const Read read = TRY(call.take_read(Shape::rows, instants));
+  const Read read = TRY(call.take_read(Shape::endless_rows, instants));
   if (read.options.is_with_late())
     return fail(ErrorCode::usage, "only the final view can be followed");
   EventStream stream(*read.reader, instants.empty() ? wall_now() : read.instants[0], conditions,

@@ -244,7 +244,8 @@ Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
   if (!references_.by_term.contains(&call)) {
     const Term& name = call.arguments[0];
     const Sensor* other = name.kind == Term::Kind::name ? dataset_.find(name.name) : nullptr;
-    if (other == nullptr)
+    const auto& allowed = references_.allowed;
+    if (other == nullptr || (allowed && !std::ranges::binary_search(*allowed, other->id)))
       return definition_->fail_at(name.place, "there is no such sensor; give its name in quotes",
                                   ErrorCode::not_found);
     Compiler its(dataset_, *other, references_);

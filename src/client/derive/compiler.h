@@ -15,6 +15,7 @@ struct References {
     std::string unit;
   };
   std::map<const Term*, Known> by_term;
+  std::optional<std::vector<SensorId>> allowed;  // As `ReadOptions::referable`.
 };
 
 class Compiler {

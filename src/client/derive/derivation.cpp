@@ -92,12 +92,14 @@ class Planner {
 
 Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const SensorId> chosen,
                                      const std::vector<Wanted>& definitions,
-                                     const std::vector<std::string>& globs) {
+                                     const std::vector<std::string>& globs,
+                                     const std::optional<std::vector<SensorId>>& referable) {
   if (definitions.size() > definitions_max)
     return fail(ErrorCode::usage, "a read may have {} expressions", definitions_max);
   auto made = std::make_shared<Derivation>();
   auto dataset = std::make_shared<Dataset>(given);
   Planner planner(given, definitions, globs);
+  planner.references.allowed = referable;
   std::size_t values_kept = 0;
   for (const SensorId id : chosen) {
     const auto plan = TRY(planner.plan_for(*given.find(id)));

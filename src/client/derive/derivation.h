@@ -28,10 +28,10 @@ struct Derivation {
 
   // A sensor gets each definition that it has the channels for. It fails if one fits no sensor.
   // `globs` choose among the stored channels, and leave out sensors with no channel that matches.
-  static Result<std::shared_ptr<const Derivation>> of(const Dataset& given,
-                                                      std::span<const SensorId> chosen,
-                                                      const std::vector<Wanted>& definitions,
-                                                      const std::vector<std::string>& globs);
+  static Result<std::shared_ptr<const Derivation>> of(
+      const Dataset& given, std::span<const SensorId> chosen,
+      const std::vector<Wanted>& definitions, const std::vector<std::string>& globs,
+      const std::optional<std::vector<SensorId>>& referable = {});
 
   // Those sensors, which are sorted, with the ones that they refer to.
   std::vector<SensorId> with_references(std::vector<SensorId> some) const;

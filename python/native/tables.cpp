@@ -1,0 +1,130 @@
+// Records as columns, for columns.py.
+#include "binding.h"
+#include "freezeframe/grid.h"
+#include "tables/record_table.h"
+
+namespace freezeframe::python {
+namespace {
+
+using tables::ColumnSpec;
+using tables::RecordKind;
+using tables::RecordTable;
+using tables::Rows;
+
+// Each column's name, its type as NumPy writes that, and its unit.
+auto describe_columns(const RecordTable& table) {
+  static constexpr std::array formats{"f4", "f8",     "i2",    "i4",  "i8",  "u2",  "u4",
+                                      "?",  "M8[ns]", "label", "V{}", "S{}", "text"};
+  std::vector<std::array<std::string, 3>> columns;
+  for (const ColumnSpec& spec : table.specs()) {
+    const char* format = formats.at(static_cast<std::size_t>(spec.type));
+    columns.push_back({spec.name, fmt::format(fmt::runtime(format), spec.size), spec.unit});
+  }
+  return columns;
+}
+
+// The three parts of each column. The rows are left empty.
+auto take_buffers(Rows& rows) {
+  const auto take = [](tables::ColumnBytes& bytes) {
+    const auto owner = std::make_shared<tables::ColumnBytes>(std::move(bytes));
+    return Buffer{owner, std::as_bytes(owner->span()), true};
+  };
+  std::vector<std::array<Buffer, 3>> buffers;
+  buffers.reserve(rows.columns.size());
+  for (auto& [values, missing, texts] : rows.columns)
+    buffers.push_back({take(values), take(missing), take(texts)});
+  rows.count = 0;
+  return buffers;
+}
+
+auto buffers_of(const RecordTable& table, const tables::PagePart& page) {
+  Rows rows(table.specs().size());
+  without_gil([&] { return table.append(page, rows); });
+  return take_buffers(rows);
+}
+
+// Gives `each` at least `rows_min` rows at a time, and then the rest, even if that is none.
+void read_range(const RecordTable& table, Reader& reader, std::int64_t from, std::int64_t to,
+                std::optional<std::int64_t> step, const ReadOptions& options, std::size_t rows_min,
+                const py::function& each) {
+  constexpr std::size_t pages_between_checks = 256;
+  Rows rows(table.specs().size());
+  std::size_t pages = 0;
+  const auto add = [&](const tables::PagePart& page) -> Result<> {
+    TRY(table.append(page, rows));
+    if (++pages % pages_between_checks == 0) check_signals();
+    if (rows.count >= rows_min) {
+      const py::gil_scoped_acquire held;
+      each(take_buffers(rows));
+    }
+    return {};
+  };
+  without_gil([&] {
+    if (!step)
+      return reader.range(instant(from), instant(to), options,
+                          [&](const Records& page) { return add({page}); });
+    return pictures_every(
+        reader, instant(from), instant(to), Duration(*step), options,
+        [&](const Picture& one) { return add({.records = *one.records, .at = one.at}); });
+  });
+  each(take_buffers(rows));
+}
+
+auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,
+                   bool is_long) {
+  Records all;
+  std::vector<Verdict> reasons;
+  const auto keep = [&](const Records& page, std::span<const Verdict> verdicts) -> Result<> {
+    all.append(page, 0, page.size());
+    reasons.insert(reasons.end(), verdicts.begin(), verdicts.end());
+    return {};
+  };
+  without_gil([&] { return reader.rejected(instant(from), instant(to), options, keep); });
+  const std::set sensors(all.sensor.begin(), all.sensor.end());
+  if (!sensors.empty()) without_gil([&] { return reader.dataset_with(*sensors.rbegin()); });
+  CatalogView view = without_gil([&] { return reader.catalog_of_rejected(instant(to), options); });
+  view.sensors.assign(sensors.begin(), sensors.end());
+  const auto table = std::make_shared<RecordTable>(view, RecordKind::rejected, is_long);
+  return std::pair(table, buffers_of(*table, {.records = all, .reasons = reasons}));
+}
+
+std::map<std::string, Buffer> views_of(const std::shared_ptr<Records>& records) {
+  const auto view = [&](const auto& column) {
+    return Buffer{records, std::as_bytes(std::span(column))};
+  };
+  return {{"sensor", view(records->sensor)},
+          {"stamp", view(records->stamp)},
+          {"time", view(records->time)},
+          {"flags", view(records->flags)},
+          {"values", view(records->values)}};
+}
+
+}  // namespace
+
+void bind_tables(py::module_& module) {
+  py::class_<Records, std::shared_ptr<Records>>(module, "Records")
+      .def(py::init())
+      .def("views", views_of);
+  py::enum_<RecordKind>(module, "RecordKind")
+      .value("range", RecordKind::range)
+      .value("picture", RecordKind::picture)
+      .value("pictures", RecordKind::pictures);
+  py::class_<RecordTable, std::shared_ptr<RecordTable>>(module, "RecordTable")
+      .def(py::init([](const std::shared_ptr<Dataset>& dataset, const py::buffer& sensors,
+                       RecordKind kind, bool is_long) {
+        const Items<SensorId> ids(sensors);
+        const CatalogView view{dataset, {ids.span().begin(), ids.span().end()}};
+        return std::make_shared<RecordTable>(view, kind, is_long);
+      }))
+      .def("columns", describe_columns)
+      .def("labels", [](const RecordTable& table,
+                        std::size_t column) { return table.specs().at(column).labels; })
+      .def("of_picture",
+           [](const RecordTable& table, const Records& records, std::int64_t at) {
+             return buffers_of(table, {.records = records, .at = instant(at)});
+           })
+      .def("read_range", read_range);
+  module.def("read_rejected", read_rejected);
+}
+
+}  // namespace freezeframe::python

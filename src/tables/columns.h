@@ -1,0 +1,110 @@
+// Answers as typed columns, which Arrow streams, Python and DuckDB are all made from.
+#pragma once
+
+#include <cstring>
+#include <memory>
+#include <string>
+
+#include "freezeframe/records.h"
+
+namespace freezeframe::tables {
+
+enum class ColumnType : std::uint8_t {
+  float32,
+  float64,
+  int16,
+  int32,
+  int64,
+  uint16,
+  uint32,
+  boolean,      // A byte, which is 0 or 1.
+  instant,      // Nanoseconds since 1970.
+  label,        // The place of its text among the column's `labels`, in 32 bits.
+  blob,         // Of the column's `size`.
+  padded_text,  // Likewise, with zeros after it. It may not be sound UTF-8.
+  text,         // Where it ends in the column's `texts`, in 32 bits.
+};
+
+ColumnType column_type_of(ChannelType type);
+
+struct ColumnSpec {
+  ColumnSpec(std::string its_name, ColumnType its_type, std::uint32_t bytes_size = 0);
+
+  std::string name;
+  ColumnType type;
+  std::uint32_t size;  // Of one row's value.
+  bool nullable = false;
+  std::string unit;
+  std::string channel;              // The name of the channels that it holds, if it holds any.
+  std::vector<std::string> labels;  // Distinct.
+};
+
+ColumnSpec nullable(ColumnSpec spec);
+
+// A long vector spends most of its time on page faults, on zeroing, and on copying as it grows.
+class ColumnBytes {
+ public:
+  ColumnBytes() = default;
+  ColumnBytes(ColumnBytes&& other) noexcept;
+  ~ColumnBytes() { std::free(bytes_); }
+
+  // Adds that many bytes, of any value, and gives the first.
+  std::uint8_t* extend(std::size_t size) {
+    if (size_ + size >= capacity_) grow(size_ + size);
+    size_ += size;
+    return bytes_ + size_ - size;
+  }
+
+  template <class T>
+  void push(const T& value) {
+    append(&value, sizeof value);
+  }
+  void append(const void* bytes, std::size_t size) {
+    if (size > 0) std::memcpy(extend(size), bytes, size);
+  }
+
+  ByteSpan span() const { return {bytes_, size_}; }
+  std::size_t size() const { return size_; }
+  void clear() { size_ = 0; }
+
+ private:
+  void grow(std::size_t size);
+
+  std::uint8_t* bytes_ = nullptr;
+  std::size_t size_ = 0;
+  std::size_t capacity_ = 0;
+};
+
+struct ColumnData {
+  ColumnBytes values;   // Zeros where one is missing.
+  ColumnBytes missing;  // If the column is nullable, a byte for each row, which is 0 or 1.
+  ColumnBytes texts;
+
+  void push_text(std::string_view text) {
+    texts.append(text.data(), text.size());
+    values.push(static_cast<std::uint32_t>(texts.size()));
+  }
+};
+
+// Some rows of a table.
+struct Rows {
+  explicit Rows(std::size_t column_count = 0) : columns(column_count) {}
+
+  // Keeps the memory.
+  void clear();
+
+  // Leaves it empty.
+  Rows take();
+
+  std::size_t count = 0;
+  std::vector<ColumnData> columns;
+};
+
+// One row's value in a column of labels or text, as sound UTF-8. It may lie in `scratch`.
+std::string_view text_at(const ColumnSpec& spec, const ColumnData& column, std::size_t row,
+                         std::string& scratch);
+
+// How many rows a stream should gather before it passes them on.
+std::size_t rows_in_a_batch(std::span<const ColumnSpec> specs);
+
+}  // namespace freezeframe::tables

@@ -1,0 +1,41 @@
+// The columns of a RecordTable that hold the records' values.
+#pragma once
+
+#include <unordered_map>
+
+#include "tables/record_table.h"
+
+namespace freezeframe::tables {
+
+class ValueColumns {
+ public:
+  virtual ~ValueColumns() = default;
+
+  // `shapes` has one for each record, and `columns` is the first of those that it added.
+  virtual void append(const PagePart& part, std::span<const std::uint32_t> shapes,
+                      ColumnData* columns) const = 0;
+};
+
+using Shapes = std::span<const std::shared_ptr<const Schema>>;
+
+// Each adds its columns to `specs`.
+std::unique_ptr<ValueColumns> wide_columns(Shapes shapes, std::vector<ColumnSpec>& specs);
+std::unique_ptr<ValueColumns> long_columns(Shapes shapes, std::vector<ColumnSpec>& specs);
+
+// Gives each distinct text one place among a column's labels.
+class LabelSet {
+ public:
+  explicit LabelSet(ColumnSpec& spec) : labels_(spec.labels) {}
+
+  std::uint32_t place_of(const std::string& text) {
+    const auto [entry, fresh] = places_.try_emplace(text, labels_.size());
+    if (fresh) labels_.push_back(text);
+    return entry->second;
+  }
+
+ private:
+  std::vector<std::string>& labels_;
+  std::unordered_map<std::string, std::uint32_t> places_;
+};
+
+}  // namespace freezeframe::tables
