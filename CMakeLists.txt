@@ -37,6 +37,7 @@ if(FREEZEFRAME_SANITIZE)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/npm.cmake)
 
 # A folder of src/ may include only those before it; scripts/check-layers enforces that. The core
 # is deterministic, and is all that the simulator links.
@@ -63,6 +64,17 @@ target_link_libraries(outer PUBLIC core)
 target_sources(outer PRIVATE src/base/check.cpp)
 set_source_files_properties(src/base/check.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
+# For a shared object that another program loads.
+function(link_into_module target)
+  # Debian's static Abseil cannot go into one, so the shared Abseil is put ahead of it.
+  find_package(absl REQUIRED)
+  target_link_libraries(${target} PRIVATE absl::time absl::time_zone absl::civil_time absl::int128
+                        absl::strings outer)
+  target_link_options(${target} PRIVATE LINKER:--no-as-needed)
+  # pyarrow and DuckDB bring their own zstd, which must not meet ours.
+  target_link_options(${target} PRIVATE LINKER:--exclude-libs,ALL)
+endfunction()
+
 file(GLOB command_sources CONFIGURE_DEPENDS cmd/*.cpp)
 add_executable(freezeframe ${command_sources})
 target_link_libraries(freezeframe PRIVATE outer)
@@ -84,6 +96,7 @@ if(FREEZEFRAME_TESTS)
 endif()
 add_subdirectory(sim)
 add_subdirectory(python)
+add_subdirectory(sql)
 add_subdirectory(packaging)
 add_subdirectory(benchmarks/late)
 add_subdirectory(benchmarks/storage)

@@ -17,7 +17,7 @@ def compile_in(build: Path) -> None:
     try:
         subprocess.run(["cmake", "-S", ROOT, "-B", build, "-G", "Ninja", "-DFREEZEFRAME_TESTS=OFF",
                         f"-DPython_EXECUTABLE={sys.executable}"], check=True)
-        subprocess.run(["cmake", "--build", build, "--target", "_native", "freezeframe",
+        subprocess.run(["cmake", "--build", build, "--target", "_native", "freezeframe", "sql",
                         "-j", str(len(os.sched_getaffinity(0)))], check=True)
     except (OSError, subprocess.CalledProcessError) as error:
         lines = map(str.split, (ROOT / "scripts/packages.txt").read_text().splitlines())
@@ -34,6 +34,8 @@ class BuildWithCMake(build_ext):  # type: ignore[misc]
         target = Path(self.get_ext_fullpath(extension.name))
         target.parent.mkdir(parents=True, exist_ok=True)
         self.copy_file(str(build / "python/freezeframe" / target.name), str(target))
+        if (sql := build / "python/freezeframe/freezeframe.duckdb_extension").exists():
+            self.copy_file(str(sql), str(target.with_name(sql.name)))
         self.distribution.data_files[:] = [("bin", [str(build / "freezeframe")])]
 
 

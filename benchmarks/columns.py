@@ -64,6 +64,8 @@ def main(program: str) -> None:
         store = freezeframe.connect(file)
         count, wanted = load(store)
         records = store.range(*SPAN, dataset="a")
+        sums = ", ".join(f"sum({name})" for name in CHANNELS) + ", max(sensor), max(stamp)"
+        source = f"from freezeframe_range('{SPAN[0]}', '{SPAN[1]}', dataset := 'a')"
         ways: dict[str, Callable[[], Any]] = {
             "NumPy": lambda: total(records.to_numpy()["va"]),
             "pandas": lambda: total(records.to_pandas()["va"]),
@@ -71,6 +73,8 @@ def main(program: str) -> None:
             "DuckDB on a Range": lambda: duckdb.from_arrow(records).sum("va").fetchall()[0][0],
             "command, Arrow": lambda: through_command(program, file),
             "HTTP, Arrow": through_http,
+            "SQL, every column": lambda: store.sql(f"select {sums} {source}").fetchall()[0][0],
+            "SQL, one column": lambda: store.sql(f"select sum(va) {source}").fetchall()[0][0],
         }
         seconds: dict[str, list[float]] = {name: [] for name in ("C++", *ways)}
         for _ in range(5):

@@ -16,13 +16,7 @@ endif()
 set(package ${CMAKE_CURRENT_BINARY_DIR}/freezeframe)
 file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
 pybind11_add_module(_native NO_EXTRAS ${sources})
-# Debian's static Abseil cannot go into a shared object, so the shared one is put ahead of it.
-find_package(absl REQUIRED)
-target_link_libraries(_native PRIVATE absl::time absl::time_zone absl::civil_time absl::int128
-                      absl::strings outer)
-target_link_options(_native PRIVATE LINKER:--no-as-needed)
-# pyarrow brings its own zstd, which must not meet ours.
-target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
+link_into_module(_native)
 set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package})
 
 file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/freezeframe

@@ -20,6 +20,7 @@ from .reads import (
     read_ranking, read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
+from .sql import open_database
 from .table import Path, Table
 from .writer import Writer
 
@@ -110,6 +111,7 @@ class Store:
         self._zone = zone
         self._sources: dict[str, Source] = {}
         self._lock = OfThisProcess(threading.Lock(), threading.Lock)
+        self._database: OfThisProcess[Any] | None = None
 
     @_following_the_name
     def at(
@@ -303,6 +305,15 @@ class Store:
         """Who changed a name, a rate, a retention or a hold, or forced a recovery, and when."""
         return read_audit(self._cluster, dataset)
 
+    def sql(self, query: str, parameters: object = None) -> Any:
+        """A DuckDB relation. The query may read `freezeframe_range(t0, t1)` and the like."""
+        with self._lock.get():
+            if self._database is None:
+                connect = functools.partial(open_database, self._cluster)
+                self._database = OfThisProcess(connect(), connect)
+            connection = self._database.get().cursor()
+        return connection.sql(query, params=parameters)
+
     def writer(self, *, dataset: str = "live") -> Writer:
         return Writer(self._cluster, dataset, self._zone)
 
@@ -331,6 +342,7 @@ class Store:
         """Drops the connections. Answers that were already read stay good."""
         with self._lock.get():
             self._sources.clear()
+            self._database = None
 
     def __enter__(self) -> Store:
         return self

@@ -18,8 +18,11 @@ foreach(name IN LISTS names)
   add_console_file(${name} ${CMAKE_CURRENT_LIST_DIR}/console/${name})
 endforeach()
 
-include(${CMAKE_CURRENT_LIST_DIR}/uplot.cmake)
+fetch_npm_package(uplot 1.6.32 4b8a8191e425658e3ea8c8c1314b0fc679c861ee3a1af2b20c7b16ba50b5133d
+                  "the console will have no plots" "package/*")
 if(uplot)
+  install(FILES ${uplot}/LICENSE DESTINATION share/doc/freezeframe RENAME copyright.uplot
+          COMPONENT program)
   add_console_file(uplot.js ${uplot}/dist/uPlot.esm.js)
   add_console_file(uplot.css ${uplot}/dist/uPlot.min.css)
   add_console_file(uplot-licence.txt ${uplot}/LICENSE)

@@ -1,0 +1,46 @@
+#include "running_scan.h"
+
+namespace freezeframe::sql {
+namespace {
+
+// Of one or two megabytes each.
+constexpr std::size_t batches_ready_max = 16;
+
+}  // namespace
+
+RunningScan::RunningScan(Scan scan) : scan_(std::move(scan)), thread_([this] { run(); }) {}
+
+RunningScan::~RunningScan() {
+  const std::lock_guard lock(mutex_);
+  is_abandoned_ = true;
+  changed_.notify_all();
+}
+
+void RunningScan::run() {
+  Result<> outcome = without_exceptions([&] { return scan_.run(std::bind_front(&RunningScan::give, this)); });
+  const std::lock_guard lock(mutex_);
+  outcome_ = std::move(outcome);
+  changed_.notify_all();
+}
+
+Result<> RunningScan::give(tables::Rows& rows) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return is_abandoned_ || ready_.size() < batches_ready_max; });
+  if (is_abandoned_) return fail(ErrorCode::failed, "the query has ended");
+  if (rows.count > 0) ready_.push_back(rows.take());
+  changed_.notify_all();
+  return {};
+}
+
+Result<tables::Rows> RunningScan::next() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return outcome_ || !ready_.empty(); });
+  if (outcome_) TRY(*outcome_);
+  if (ready_.empty()) return tables::Rows();
+  tables::Rows rows = std::move(ready_.front());
+  ready_.pop_front();
+  changed_.notify_all();
+  return rows;
+}
+
+}  // namespace freezeframe::sql

@@ -1,0 +1,61 @@
+#include "session.h"
+
+#include "runtime/cluster_file.h"
+#include "tables/answer_tables.h"
+#include "web/read_arguments.h"
+
+namespace freezeframe::sql {
+namespace {
+
+// Each has threads and a catalogue of its own.
+constexpr std::size_t readers_max = 8;
+
+}  // namespace
+
+Result<TableRead> Session::connect(const std::string& cluster_file) {
+  const std::string id = TRY(read_cluster_file(cluster_file)).id;
+  const std::lock_guard lock(mutex_);
+  cluster_file_ = cluster_file;
+  const auto run = [id](const Give& give) {
+    tables::Rows rows(1);
+    tables::add_row(rows, id);
+    return give(rows);
+  };
+  return TableRead{{{ColumnSpec("cluster", tables::ColumnType::text)}, run}};
+}
+
+Result<std::string> Session::usual_cluster() {
+  const std::lock_guard lock(mutex_);
+  if (!cluster_file_.empty()) return cluster_file_;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
+  if (const char* file = std::getenv("FREEZEFRAME_CLUSTER")) return file;
+  return fail(ErrorCode::usage, "first CALL freezeframe_connect('cluster.toml'), or set FREEZEFRAME_CLUSTER");
+}
+
+Result<std::shared_ptr<Reader>> Session::reader_of(const Key& key, bool afresh) {
+  const std::lock_guard lock(mutex_);
+  if (!afresh && readers_.contains(key)) return readers_[key];
+  std::shared_ptr<Reader> reader = TRY(Reader::connect(key.first, key.second, threads_to_read()));
+  if (readers_.size() == readers_max) readers_.clear();
+  return readers_[key] = std::move(reader);
+}
+
+Result<TableRead> Session::bind(Read read, const std::vector<std::string>& instants, web::Query named) {
+  const std::string zone = named.take("tz").value_or("UTC");
+  const Moments moments = TRY(Moments::parse(instants, zone));
+  const ReadOptions options = TRY(TRY(named.take_read_arguments()).parse(zone));
+  const std::string cluster = TRY(named.has("cluster") ? named.require("cluster") : usual_cluster());
+  const Key key(cluster, named.take("dataset").value_or("live"));
+  const auto attempt = [&](bool afresh) -> Result<TableRead> {
+    const std::shared_ptr<Reader> reader = TRY(reader_of(key, afresh));
+    Use use{reader, options, {}, named};
+    use.instants = TRY(moments.resolve(*reader, options));
+    if (!instants.empty()) use.options = TRY(reader->with_revision(use.instants.back(), options));
+    return read(std::move(use));
+  };
+  Result<TableRead> bound = attempt(false);
+  // The dataset may have been dropped since its reader connected, and another given its name.
+  return !bound && bound.error().code == ErrorCode::lost ? attempt(true) : bound;
+}
+
+}  // namespace freezeframe::sql

@@ -1,0 +1,82 @@
+"""The DuckDB extension."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import Cluster
+from pmu_fleet import LARGE, PERIOD, PMUS, SPAN, START, load_fleet, load_mixed
+from python_package import freezeframe as ff
+from usage import MS, save
+
+duckdb = pytest.importorskip("duckdb", reason="Debian has no DuckDB")
+WHOLE = f"'{SPAN[0]}', '{SPAN[1]}'"
+
+
+def test_each_function_gives_its_read(trio: Cluster) -> None:
+    load_fleet(trio)
+
+    def ask(query: str, **parameters: Any) -> Any:
+        query = query.replace("FLEET", "dataset := 'fleet', alias := ['V=*_VA', 'hz=*_F']")
+        return store.sql(query, parameters).fetchall()
+
+    store = ff.connect(trio.file)
+    for at in (START + PERIOD, "'2023-11-14T22:13:20.02Z'", "timestamp '2023-11-14 22:13:20.02'",
+               "timestamptz '2023-11-14 23:13:20.02+01'",
+               "timestamp_ns '2023-11-14 22:13:20.039999999'"):
+        assert ask(f'select sensor, "V.mag", state from freezeframe_at({at}, FLEET) order by 2'
+                   ) == [(name, 1000 * p + 1, "ok") for p, name in enumerate(PMUS)]
+    assert ask("select count(*), max(x) from freezeframe_range($a, $b, FLEET, sensors := 'b*', "
+               "derive := 'x = 2 * hz')", a=SPAN[0], b=SPAN[1]) == [(100, 100.5)]
+    assert ask(f"select count(*), sum(value) from freezeframe_range({WHOLE}, FLEET, long := true, "
+               "every := '1s') where unit = 'Hz'") == [(9, 9 * 50.25)]
+    for name in ('"where"', "condition"):
+        assert ask(f"select sensor, epoch_ns(stamp), begins from freezeframe_events({WHOLE}, "
+                   f"FLEET, {name} := 'V.mag > 2050')") == [(PMUS[2], START + 51 * PERIOD, True)]
+    assert ask(f"select max from freezeframe_summary({WHOLE}, FLEET, sensors := 'ash', "
+               "channels := 'V.mag', every := '1s') order by 1") == [(0,), (50,), (99,)]
+    assert ask("select sensor, rate, channels from freezeframe_sensors(dataset := 'fleet') "
+               "order by 1") == [(name, 50, 3) for name in sorted(PMUS)]
+    assert ask("select count(*) from freezeframe_sensors(dataset := 'fleet', long := true) "
+               "where unit = 'kV'") == [(3,)]
+
+
+def test_the_rows_do_not_depend_on_the_columns_that_are_used(trio: Cluster) -> None:
+    load_mixed(trio)
+    store = ff.connect(trio.file)
+    source = f"from freezeframe_range({WHOLE}, dataset := 'mixed')"
+    whole = store.sql(f"select * exclude (stamp, time) {source} order by stamp, sensor")
+    columns = dict(zip(whole.columns, zip(*whole.fetchall())))
+    assert [columns[name][:3] for name in ("v", "V:2", "n:int64", "note")] == [
+        (1.5, 0.1, None), (None, False, None), (LARGE, None, None), (None, None, 'é,"x')]
+    for name, values in columns.items():
+        alone = store.sql(f'select "{name}" {source} order by stamp, sensor').fetchall()
+        assert alone == [(value,) for value in values]
+    assert store.sql(f"select count(*) {source}").fetchall() == [(21,)]
+
+
+def test_a_range_that_is_read_in_parallel_has_each_record_once(cluster: Cluster) -> None:
+    pandas = pytest.importorskip("pandas")
+    store = ff.connect(cluster.file)
+    numbers = np.arange(700_000)
+    names = np.array([f"a-long-name-of-sensor-{n}" for n in range(7)])[numbers % 7]
+    store.import_table(pandas.DataFrame({"sensor": names, "time": START + numbers // 7 * MS,
+                                         "n": numbers}), dataset="big")
+    source = "from freezeframe_range('@1', 'now', dataset := 'big')"
+    found = store.sql(f"select sensor, n, stamp {source} order by n").fetchnumpy()
+    assert (found["n"] == numbers).all() and (found["sensor"] == names).all()
+    assert (found["stamp"].astype(int) == START + numbers // 7 * MS).all()
+    assert len(store.sql(f"select * {source} limit 3").fetchall()) == 3
+
+
+def test_a_refusal_fails_the_query(trio: Cluster) -> None:
+    save(trio, "a")
+    store = ff.connect(trio.file)
+    for call, why in (("range('now', 'now+1h', wait := '0s')", "unstable"),
+                      ("events('now', 'now+1h', wait := '0s')", "unstable"),
+                      ("range('@9', '@1')", "after its end"), ("at('soon')", "usage"),
+                      ("at(null)", "NULL"), ("at('stable', sensors := 'b')", "not_found"),
+                      ("at('stable', sensors := [])", "is empty"),
+                      ("at('stable', dataset := ['a', 'b'])", "one value")):
+        with pytest.raises(duckdb.Error, match=why):
+            store.sql(f"from freezeframe_{call}").fetchall()
