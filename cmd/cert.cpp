@@ -1,7 +1,9 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/credential_notes.h"
+#include "base/glob.h"
 #include "command.h"
+#include "directory/names.h"
 #include "runtime/certificates.h"
 #include "runtime/serial_numbers.h"
 #include "text/json_line.h"
@@ -15,12 +17,27 @@ struct CertOptions {
   std::string name;
   std::string role;
   std::vector<std::string> hosts;
+  std::vector<std::string> sensors;
   int days = static_cast<int>(default_credential_lifetime.count());
   std::string out;
   std::optional<std::string> revoke;
   bool list = false;
   bool json = false;
 };
+
+// A certificate must fit in a handshake.
+constexpr std::size_t globs_bytes_max = 16 << 10;
+
+Result<> check_globs(const std::vector<std::string>& globs) {
+  std::size_t bytes = 0;
+  for (const std::string& glob : globs) {
+    if (glob.empty()) return fail(ErrorCode::usage, "--sensors is empty");
+    TRY(directory::check_text("a glob", glob));
+    bytes += glob.size() + 16;
+  }
+  if (bytes > globs_bytes_max) return fail(ErrorCode::usage, "those are too many --sensors; use patterns");
+  return check_patterns(globs);
+}
 
 // The names that `init` issues carry their role, and a node's its host too.
 Result<Identity> identity_for(const ClusterFile& cluster, CertOptions& options) {
@@ -45,21 +62,25 @@ Result<Identity> identity_for(const ClusterFile& cluster, CertOptions& options) 
     return fail(ErrorCode::usage, "\"{}\" always has the role {}", options.name, name_of(*implied));
   }
   if (!implied && !given) return fail(ErrorCode::usage, "give --role reader, writer or admin");
-  return Identity{implied.value_or(given.value_or(Role::reader)), options.name};
+  if (!options.sensors.empty() && (implied || given != Role::reader))
+    return fail(ErrorCode::usage, "--sensors needs --role reader, and a name of the holder's own");
+  TRY(check_globs(options.sensors));
+  return Identity{implied.value_or(given.value_or(Role::reader)), options.name, {}, options.sensors};
 }
 
 void print(const ClusterFile& cluster, const std::vector<Issued>& credentials, bool json) {
-  Table table({"SERIAL", "NAME", "ROLE", "EXPIRES", "REVOKED"});
+  Table table({"SERIAL", "NAME", "ROLE", "EXPIRES", "REVOKED", "SENSORS"});
   nlohmann::ordered_json listed = nlohmann::ordered_json::array();
   for (const auto& [identity, expires] : credentials) {
     const bool revoked = !check_not_revoked(cluster, identity);
     const std::string role(name_of(identity.role));
-    table.add({identity.serial, identity.name, role, expires, revoked ? "yes" : "no"});
+    table.add({identity.serial, identity.name, role, expires, revoked ? "yes" : "no", fmt::format("{}", fmt::join(identity.sensors, " "))});
     listed.push_back({{"serial", identity.serial},
                       {"name", identity.name},
                       {"role", role},
                       {"expires", expires},
                       {"revoked", revoked}});
+    if (!identity.sensors.empty()) listed.back()["sensors"] = identity.sensors;
   }
   const nlohmann::ordered_json report{{"credentials", listed}};
   fmt::print("{}", json ? json_line(report) : table.take());
@@ -171,6 +192,12 @@ Action define(CLI::App& app) {
       ->type_name("HOST")
       ->allow_extra_args(false)
       ->needs(name);
+  app.add_option("--sensors", options->sensors,
+                 "Let it read only sensors whose name matches, and only through `serve`; may be repeated")
+      ->type_name("GLOB")
+      ->allow_extra_args(false)
+      ->needs(name)
+      ->excludes("--host");
   app.add_option("--days", options->days, "How long it is valid [730]")
       ->type_name("N")
       ->check(CLI::Range(1, 10'000).description(""))

@@ -17,8 +17,9 @@ struct Extent {
 };
 
 // Fails as a read does. A caller that asks again and again saves a search by giving the last
-// answer.
+// answer. With `sensors`, it is the extent of those alone.
 Result<Extent> find_extent(Reader& reader, const Extent& earlier = {},
-                           Duration wait = std::chrono::seconds(1));
+                           Duration wait = std::chrono::seconds(1),
+ const std::optional<std::vector<SensorId>>& sensors = {});
 
 }  // namespace freezeframe

@@ -1,5 +1,7 @@
 #include "runtime/certificates.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
@@ -22,6 +24,9 @@ namespace fs = std::filesystem;
 constexpr std::chrono::days authority_lifetime{30 * 365};
 constexpr std::array client_roles{Role::reader, Role::writer, Role::admin};
 
+// The OU of a reader of some sensors. Each of its globs is a `description` in the subject.
+constexpr std::string_view limited_unit = "reader of some sensors";
+
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 fs::path authority_key_of(const ClusterFile& cluster) {
@@ -37,6 +42,18 @@ std::string subject_entry(const X509& certificate, int nid) {
   std::array<char, ub_common_name + 1> text{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), nid, text.data(), text.size());
   return text.data();
+}
+
+std::vector<std::string> globs_in(const X509& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  std::vector<std::string> globs;
+  for (int at = 0; at < X509_NAME_entry_count(subject); ++at) {
+    const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, at);
+    const ASN1_STRING* text = X509_NAME_ENTRY_get_data(entry);
+    if (OBJ_obj2nid(X509_NAME_ENTRY_get_object(entry)) == NID_description)
+      globs.emplace_back(text->data, text->data + text->length);
+  }
+  return globs;
 }
 
 std::string serial_of(const X509& certificate) {
@@ -59,8 +76,10 @@ Issued issued_as(const X509& certificate, Identity identity) {
 Result<> save_register(const ClusterFile& cluster, const std::vector<Issued>& all) {
   std::string text;
   for (const auto& [identity, expires] : all) {
-    text += fmt::format("{} {} {} {}\n", identity.serial, name_of(identity.role), identity.name,
-                        expires);
+    // Every line has four words, so the globs follow the role, in hexadecimal.
+    std::string role(name_of(identity.role));
+    for (const std::string& glob : identity.sensors) role += ':' + absl::BytesToHexString(glob);
+    text += fmt::format("{} {} {} {}\n", identity.serial, role, identity.name, expires);
   }
   return replace_whole_file(register_of(cluster), text, Secrecy::owner_only);
 }
@@ -72,14 +91,18 @@ Result<std::vector<Issued>> read_register(const ClusterFile& cluster) {
   Issued each;
   for (std::string role;
        lines >> each.identity.serial >> role >> each.identity.name >> each.expires;) {
-    each.identity.role = parse_role(role).value_or(Role::reader);
+    const std::vector<std::string> parts = absl::StrSplit(role, ':');
+    each.identity.role = parse_role(parts[0]).value_or(Role::reader);
+    each.identity.sensors.clear();
+    for (const std::string& glob : std::span(parts).subspan(1))
+      each.identity.sensors.push_back(absl::HexStringToBytes(glob));
     all.push_back(each);
   }
   return all;
 }
 
 void add_if_new(std::vector<Issued>& all, const X509& certificate) {
-  const Result<Identity> identity = identity_in(certificate);
+  const Result<Identity> identity = holder_of(certificate);
   const auto same = [&](const Issued& each) { return each.identity.serial == identity->serial; };
   if (identity && std::ranges::none_of(all, same)) all.push_back(issued_as(certificate, *identity));
 }
@@ -112,7 +135,7 @@ bool add_extensions(X509& certificate, X509& issuer, const Extensions& extension
 // With no issuer, it signs itself.
 Result<Credential> make_credential(std::string_view unit, std::string_view name,
                                    std::chrono::days lifetime, Extensions extensions,
-                                   const Credential* issuer) {
+                                   const Credential* issuer, std::span<const std::string> globs = {}) {
   Credential made{Owned<X509>(X509_new()),
                   Owned<EVP_PKEY>(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
   if (issuer == nullptr) issuer = &made;
@@ -129,6 +152,7 @@ Result<Credential> make_credential(std::string_view unit, std::string_view name,
       X509_set_pubkey(certificate, made.key.get()) == 1 &&
       add_subject_entry(*certificate, NID_organizationalUnitName, unit) &&
       add_subject_entry(*certificate, NID_commonName, name) &&
+      std::ranges::all_of(globs, [&](const auto& glob) { return add_subject_entry(*certificate, NID_description, glob); }) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) == 1 &&
       add_extensions(*certificate, *issuer->certificate, extensions) &&
       X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0;
@@ -180,12 +204,21 @@ Result<> create_authority(const ClusterFile& cluster) {
 Result<Identity> identity_in(const X509& certificate) {
   const std::string unit = subject_entry(certificate, NID_organizationalUnitName);
   const std::optional<Role> role = parse_role(unit);
+  if (unit == limited_unit)
+    return fail(ErrorCode::denied, "a credential for some sensors works only with `serve`, over HTTPS");
   if (!role) return fail(ErrorCode::denied, "the certificate's OU, \"{}\", is not a role", unit);
   return Identity{*role, subject_entry(certificate, NID_commonName), serial_of(certificate)};
 }
 
+Result<Identity> holder_of(const X509& certificate) {
+  std::vector<std::string> globs = globs_in(certificate);
+  if (globs.empty() || subject_entry(certificate, NID_organizationalUnitName) != limited_unit)
+    return identity_in(certificate);
+  return Identity{Role::reader, subject_entry(certificate, NID_commonName), serial_of(certificate), std::move(globs)};
+}
+
 Result<Identity> identity_in_file(const fs::path& file) {
-  if (const Owned<X509> certificate = certificate_in(file)) return identity_in(*certificate);
+  if (const Owned<X509> certificate = certificate_in(file)) return holder_of(*certificate);
   return fail(ErrorCode::invalid, "{} holds no certificate as PEM", file.native());
 }
 
@@ -263,18 +296,21 @@ Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
                           const std::vector<std::string>& hosts, std::chrono::days lifetime,
                           const fs::path& file) {
   const Credential authority = TRY(read_credential(authority_key_of(cluster)));
+  // An outsider must not be able to pass for one of the cluster's servers.
+  const bool may_serve = identity.sensors.empty();
   Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
                         {NID_key_usage, "critical,digitalSignature"},
-                        {NID_ext_key_usage, "clientAuth,serverAuth"}};
+                        {NID_ext_key_usage, may_serve ? "clientAuth,serverAuth" : "clientAuth"}};
   std::string names;
   const std::vector<std::string> loopback{"localhost", "127.0.0.1", "::1"};
   for (const std::string& host : hosts.empty() ? loopback : hosts) {
     names += fmt::format("{}{}:{}", names.empty() ? "" : ",",
                          resolve_numeric({host}) ? "IP" : "DNS", host);
   }
-  if (!names.empty()) extensions.emplace_back(NID_subject_alt_name, names);
+  if (may_serve) extensions.emplace_back(NID_subject_alt_name, names);
+  const std::string_view unit = identity.sensors.empty() ? name_of(identity.role) : limited_unit;
   const Credential made =
-      TRY(make_credential(name_of(identity.role), identity.name, lifetime, extensions, &authority));
+      TRY(make_credential(unit, identity.name, lifetime, extensions, &authority, identity.sensors));
   std::vector<Issued> all = TRY(read_register(cluster));
   if (const Owned<X509> replaced = certificate_in(file)) add_if_new(all, *replaced);
   add_if_new(all, *made.certificate);

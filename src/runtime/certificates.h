@@ -14,6 +14,7 @@ struct Identity {
   std::string name;
   std::string
       serial;  // Of the certificate, if it came from one: in hexadecimal, as OpenSSL prints it.
+  std::vector<std::string> sensors;  // If there are any, it reads only what these globs match.
 
   // A collector needs no more of the nodes than a reader does.
   static Identity of(NodeId node) {
@@ -27,7 +28,10 @@ struct Credential {
   Owned<EVP_PKEY> key;
 };
 
+// Refuses a credential that is for some sensors only. Its OU is no role, so every release does.
 Result<Identity> identity_in(const X509& certificate);
+// Takes those too, for a caller that honours `sensors`.
+Result<Identity> holder_of(const X509& certificate);
 bool revokes(const std::string& entry, const Identity& identity);  // An entry of `revoked`.
 Result<> check_not_revoked(const ClusterFile& cluster, const Identity& identity);
 Instant expiry_of(const X509& certificate);

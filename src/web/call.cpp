@@ -1,5 +1,6 @@
 #include "web/call.h"
 
+#include "client/span_parts.h"
 #include "text/time_text.h"
 #include "web/read_arguments.h"
 #include "web/timing.h"
@@ -13,7 +14,7 @@ Result<std::string_view> type_of(const std::string& format, Shape shape) {
   if (format == "json") return lines ? "application/x-ndjson" : json_type;
   if (format == "csv") return "text/csv; charset=utf-8";
   if (format == "raw" && has_raw) return "application/octet-stream";
-  if (format == "arrow" && (shape == Shape::picture || shape == Shape::rows))
+  if (format == "arrow" && (shape == Shape::picture || shape == Shape::rows || shape == Shape::rejected_rows))
     return "application/vnd.apache.arrow.stream";
   return fail(ErrorCode::usage,
               "the format must be json or csv, for a picture raw, or for a table that ends arrow");
@@ -22,6 +23,18 @@ Result<std::string_view> type_of(const std::string& format, Shape shape) {
 }  // namespace
 
 std::string Call::take_dataset() { return query.take("dataset").value_or(site.default_dataset()); }
+
+Result<std::shared_ptr<Reader>> Call::reader_of(const std::string& dataset) const {
+  Result<std::shared_ptr<Reader>> reader = site.reader_of(dataset);
+  if (!guest) return reader;
+  const bool is_hidden = reader ? guest->sensors_in(*(*reader)->fetch_dataset()).empty()
+                                : reader.error().code == ErrorCode::not_found;
+  return is_hidden ? Guest::nothing_matches() : reader;
+}
+
+Result<> Call::check_still_allowed(const Read& read) {
+  return guest ? guest->check_still_covers(read.reader->dataset(), read.options) : Result<>();
+}
 
 Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instants) {
   std::vector<std::string> texts;
@@ -42,9 +55,17 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   read.options = TRY(arguments.parse(zone));
   if (read.options.wait > timing::request_wait_max)
     return fail(ErrorCode::usage, "the wait may be at most 60s");
-  read.reader = TRY(site.reader_of(dataset));
+  read.reader = TRY(reader_of(dataset));
+  const ReadOptions asked = read.options;
+  if (guest) read.options = {.filter = {guest->globs()}, .wait = asked.wait, .current_names = true};
   if (shape != Shape::object) read.room = TRY(site.room_for(*read.reader, read.options));
   read.instants = TRY(moments.resolve(*read.reader, read.options));
+  if (guest) {
+    // This waits until the catalogue has each of its sensors that has a record by then.
+    if (shape == Shape::picture || shape == Shape::rows)
+      TRY(options_for_parts(*read.reader, read.instants.back(), read.options));
+    read.options = TRY(guest->narrow(*read.reader->dataset(), asked));
+  }
   if (!instants.empty())
     read.options = TRY(read.reader->with_revision(read.instants.back(), read.options));
   if (const std::optional<Instant> revision = read.options.revision) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "text/cells.h"
+#include "web/guest.h"
 #include "web/query.h"
 #include "web/site.h"
 
@@ -22,6 +23,7 @@ enum class Shape {
   picture,       // json, csv, arrow or raw.
   pictures,      // Lines of json, csv or raw.
   rows,          // Lines of json, csv or arrow.
+  rejected_rows,  // The same, of a span that need not be stable.
   endless_rows,  // Lines of json, or csv.
   object,        // json or csv.
 };
@@ -30,8 +32,15 @@ struct Call {
   Site& site;
   Query query;
   Response& response;
+  std::optional<Guest> guest;
 
   std::string take_dataset();
+
+  // A guest cannot tell a dataset in which it has no sensor from one that does not exist.
+  Result<std::shared_ptr<Reader>> reader_of(const std::string& dataset) const;
+
+  // Before each further part of a stream.
+  Result<> check_still_allowed(const Read& read);
 
   // Takes the parameters that all reads have, and the instants with these names, and sets the
   // response's type. It refuses any other, so a page takes its own first.

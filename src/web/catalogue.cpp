@@ -7,6 +7,23 @@
 #include "web/routes.h"
 
 namespace freezeframe::web {
+namespace {
+
+Result<Extent> extent_for(const Call& call, const std::string& dataset) {
+  if (!call.guest) return call.site.extent_of(dataset);
+  const std::shared_ptr<Reader> reader = TRY(call.reader_of(dataset));
+  const ReadOptions own{.filter = {call.guest->globs()}};
+  const Allowance::Share room = TRY(call.site.room_for(*reader, own));
+  return find_extent(*reader, {}, own.wait, call.guest->sensors_in(*reader->dataset()));
+}
+
+Result<std::vector<SensorId>> select_for(const Call& call, const Dataset& dataset, const SensorFilter& filter) {
+  if (call.guest) return call.guest->select(dataset, filter);
+  TRY(reads::check_filter(dataset, filter));
+  return dataset.select(filter);
+}
+
+}  // namespace
 
 Result<> serve_sensors(Call& call) {
   SensorFilter filter{.globs = call.query.take_all("sensors")};
@@ -17,15 +34,15 @@ Result<> serve_sensors(Call& call) {
   TRY(call.query.finish());
 
   const std::shared_ptr<const Dataset> dataset =
-      TRY(TRY(call.site.reader_of(name))->catalog_now({.counts = true})).dataset;
-  TRY(reads::check_filter(*dataset, filter));
-  const std::vector<SensorId> all = dataset->select(filter);
+      TRY(TRY(call.reader_of(name))->catalog_now({.counts = true})).dataset;
+  const std::vector<SensorId> all = TRY(select_for(call, *dataset, filter));
   const auto rest = std::span(all).subspan(std::min(offset, all.size()));
-  const SensorListing listing(*dataset, TRY(call.site.recent_survey())->reports);
+  // Why a record was rejected may name another sensor.
+  const SensorListing listing = call.guest ? SensorListing(*dataset, {}) : SensorListing(*dataset, TRY(call.site.recent_survey())->reports);
   std::string json = listing.json(rest.first(std::min(limit, rest.size())));
 
   // The catalogue is still worth having while the records cannot be read.
-  const Result<Extent> extent = call.site.extent_of(name);
+  const Result<Extent> extent = extent_for(call, name);
   if (!extent && extent.error().code == ErrorCode::lost) return fail(extent.error());
   const std::string span = extent ? print_extent(*extent, Notation::json) : "";
   const std::string_view members = extent ? std::string_view(span).substr(1, span.size() - 3)
@@ -37,7 +54,7 @@ Result<> serve_sensors(Call& call) {
 Result<> serve_extent(Call& call) {
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
-  return call.response.write(print_extent(TRY(call.site.extent_of(name)), Notation::json));
+  return call.response.write(print_extent(TRY(extent_for(call, name)), Notation::json));
 }
 
 Result<> serve_audit(Call& call) {

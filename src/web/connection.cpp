@@ -55,6 +55,12 @@ Result<Request> request_in(const http::request<http::string_body>& message) {
       .may_be_from_a_page = may_be_from_a_page(message)};
 }
 
+Result<Request> with_client(Request request, const X509& certificate) {
+  const Identity holder = TRY(holder_of(certificate));
+  request.client = {holder.name, holder.serial, holder.role >= Role::writer, holder.sensors};
+  return request;
+}
+
 tl::unexpected<Error> fail_to_parse(beast::error_code error) {
   if (error == http::error::body_limit)
     return fail(ErrorCode::usage, "a body may have at most {} MiB: split it", body_size_max >> 20U);
@@ -276,11 +282,7 @@ void Connection::on_request(beast::error_code error) {
   set_idle(false);
   if (tls_) client_ = SSL_get0_peer_certificate(tls_->native_handle());
   Result<Request> request = malformed ? fail_to_parse(error) : request_in(parser_->get());
-  if (request && tls_) {
-    request->has_credential = true;
-    request->may_write =
-        request->posts && identity_in(*client_).value_or(Identity()).role >= Role::writer;
-  }
+  if (request && tls_) request = with_client(std::move(*request), *client_);
   try {
     std::thread(answer, shared_from_this(), std::move(request)).detach();
   } catch (const std::system_error&) {

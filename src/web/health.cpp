@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include "admin/diagnosis.h"
+#include "runtime/clock.h"
 #include "text/json_line.h"
+#include "text/time_text.h"
 #include "web/routes.h"
 #include "web/timing.h"
 
@@ -28,9 +30,29 @@ std::vector<std::string> outages_in(const Survey& survey, const Diagnosis& diagn
   return outages;
 }
 
+// Only what the console needs in order to show records.
+Result<> serve_guests_status(Call& call, const Guest& guest) {
+  const bool is_named = call.query.has("dataset");
+  std::string name = call.take_dataset();
+  TRY(call.query.finish());
+  const CatalogPtr catalog = TRY(call.site.recent_survey())->catalog;
+  std::vector<std::string> names;
+  for (const auto& [each, dataset] : catalog->datasets) {
+    if (!guest.sensors_in(dataset).empty()) names.push_back(each);
+  }
+  if (std::ranges::count(names, name) == 0) {
+    if (is_named || names.empty()) return Guest::nothing_matches();
+    name = names.front();
+  }
+  return call.response.write(json_line(nlohmann::ordered_json{
+      {"dataset", name}, {"datasets", names}, {"now", format_instant(wall_now())},
+      {"archive", catalog->find(name)->archive}, {"only_sensors", guest.globs()}}));
+}
+
 }  // namespace
 
 Result<> serve_status(Call& call) {
+  if (call.guest) return serve_guests_status(call, *call.guest);
   const std::string dataset = call.take_dataset();
   TRY(call.query.finish());
   const Diagnosis diagnosis = TRY(diagnose(*TRY(call.site.recent_survey()), dataset));

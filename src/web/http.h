@@ -3,12 +3,21 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/fail.h"
 #include "web/allowance.h"
 
 namespace freezeframe::web {
+
+// As its credential says.
+struct Client {
+  std::string name;
+  std::string serial;
+  bool may_write = false;
+  std::vector<std::string> sensors;  // If there are any, it is a guest, and sees only those.
+};
 
 struct Request {
   bool reads = false;  // GET or HEAD.
@@ -17,8 +26,7 @@ struct Request {
   std::multimap<std::string, std::string> query;  // Decoded.
   bool posts = false;
   bool may_be_from_a_page = false;  // A browser may have sent it, at any site's bidding.
-  bool has_credential = false;
-  bool may_write = false;  // By that.
+  std::optional<Client> client;  // With TLS.
 };
 
 // The one page that takes a POST.

@@ -70,7 +70,7 @@ Result<> serve_late(Call& call) {
   const bool every_reason = TRY(call.query.take_flag("all"));
   std::vector<std::string> ends{"t0", "t1"};
   if (!call.query.has("t0") && !call.query.has("t1")) ends.clear();
-  Read read = TRY(call.take_read(Shape::rows, ends));
+  Read read = TRY(call.take_read(Shape::rejected_rows, ends));
   if (ends.empty()) read.instants = {beginning_of_time, end_of_time - 1ns};
   return output_of(read, call.response, is_long)
       .rejected(read.instants[0], read.instants[1], every_reason);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "console_files.h"
+#include "web/access_log.h"
 
 namespace freezeframe::web {
 namespace {
@@ -10,31 +11,40 @@ namespace {
 // Each holds a thread, and perhaps a whole picture as text.
 constexpr std::size_t reads_in_progress_max = 256;
 
+// A page is open to guests only if it honours `Call::guest`.
+enum class Open : bool { to_full_readers, to_guests };
+
 struct Route {
   std::string_view path;
   Result<> (*serve)(Call&);
+  Open open = Open::to_full_readers;
+
+  Result<> run(Call& call) const {
+    if (!call.guest || open == Open::to_guests) return serve(call);
+    return fail(ErrorCode::denied, "this page needs a credential for all sensors");
+  }
 };
 
 // clang-format off
 constexpr std::array read_routes{
-    Route{"/v1/at", serve_at},
-    Route{"/v1/range", serve_range},
-    Route{"/v1/summary", serve_summary},
-    Route{"/v1/events", serve_events},
-    Route{"/v1/gaps", serve_gaps},
-    Route{"/v1/watch", serve_watch},
-    Route{"/v1/late", serve_late},
+    Route{"/v1/at", serve_at, Open::to_guests},
+    Route{"/v1/range", serve_range, Open::to_guests},
+    Route{"/v1/summary", serve_summary, Open::to_guests},
+    Route{"/v1/events", serve_events, Open::to_guests},
+    Route{"/v1/gaps", serve_gaps, Open::to_guests},
+    Route{"/v1/watch", serve_watch, Open::to_guests},
+    Route{"/v1/late", serve_late, Open::to_guests},
     Route{"/v1/digest", serve_digest},
     Route{"/v1/verify", serve_verify},
-    Route{"/v1/sensors", serve_sensors},
-    Route{"/v1/extent", serve_extent},
+    Route{"/v1/sensors", serve_sensors, Open::to_guests},
+    Route{"/v1/extent", serve_extent, Open::to_guests},
     Route{"/v1/audit", serve_audit},
 };
 // clang-format on
 
 // These are answered however many reads are in progress.
 constexpr std::array health_routes{
-    Route{"/v1/status", serve_status},
+    Route{"/v1/status", serve_status, Open::to_guests},
     Route{"/healthz", serve_healthz},
     Route{"/metrics", serve_metrics},
 };
@@ -42,7 +52,7 @@ constexpr std::array health_routes{
 Result<> run_read(const Route& route, Call& call) {
   std::atomic<std::size_t>& in_progress = call.site.counts.reads_in_progress;
   const absl::Cleanup leave = [&] { --in_progress; };
-  if (++in_progress <= reads_in_progress_max) return route.serve(call);
+  if (++in_progress <= reads_in_progress_max) return route.run(call);
   return fail(ErrorCode::overloaded, "{} reads are in progress already", reads_in_progress_max);
 }
 
@@ -53,7 +63,7 @@ Result<> run(std::string_view path, Call& call) {
     known.append(", ").append(route.path);
   }
   for (const Route& route : health_routes) {
-    if (route.path == path) return route.serve(call);
+    if (route.path == path) return route.run(call);
     known.append(", ").append(route.path);
   }
   for (const ConsoleFile& file : console_files) {
@@ -68,7 +78,9 @@ Result<> run(std::string_view path, Call& call) {
 
 Result<> route(Site& site, const Request& request, Response& response) {
   ++site.counts.requests;
+  TRY(log_request(request));
   Call call{site, Query(request), response};
+  if (request.client && !request.client->sensors.empty()) call.guest.emplace(request.client->sensors);
   Result<> outcome = request.posts ? serve_write(request, call) : run(request.path, call);
   // The dataset may have been dropped since its reader connected, and another given its name.
   if (!outcome && outcome.error().code == ErrorCode::lost && response.untouched() &&
@@ -77,8 +89,10 @@ Result<> route(Site& site, const Request& request, Response& response) {
     call.query = Query(request);
     outcome = run(request.path, call);
   }
-  if (!outcome) ++site.counts.failures;
-  return outcome;
+  if (outcome) return {};
+  ++site.counts.failures;
+  log_refusal(request, outcome.error());
+  return call.guest ? fail(Guest::censor(outcome.error())) : outcome;
 }
 
 }  // namespace freezeframe::web

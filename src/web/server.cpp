@@ -63,7 +63,7 @@ class Server::Impl {
       // The nodes see only this server's credential, so they cannot refuse the client's.
       connections_.check_client =
           [revocations = std::make_shared<Revocations>(cluster)](const X509& client) -> Result<> {
-        return revocations->check(TRY(identity_in(client)));
+        return revocations->check(TRY(holder_of(client)));
       };
     }
     local_only_ = local.is_loopback() && !tls_;

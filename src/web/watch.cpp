@@ -34,7 +34,9 @@ Result<> serve_watch(Call& call) {
   for (unsigned sent = 0; !count || sent < *count; ++sent) {
     const std::optional<TimedPicture> report = TRY(stream.next(while_wanted));
     if (!report) break;
-    TRY(call.response.write(TRY(series.print(report->picture))));
+    const std::string_view text = TRY(series.print(report->picture));
+    TRY(call.check_still_allowed(read));
+    TRY(call.response.write(text));
     TRY(call.response.flush());
   }
   return {};
@@ -49,7 +51,8 @@ Result<> serve_followed_events(Call& call, const std::vector<std::string>& condi
                      read.options);
   EventPrinter printer(read.notation);
   while (!call.response.client_has_gone()) {
-    TRY(follow_events(*read.reader, stream, [&](std::span<const Event> events) {
+    TRY(follow_events(*read.reader, stream, [&](std::span<const Event> events) -> Result<> {
+      TRY(call.check_still_allowed(read));
       printer.add(events);
       return call.response.write(printer.take());
     }));

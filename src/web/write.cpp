@@ -52,9 +52,9 @@ Result<> serve_write(const Request& request, Call& call) {
         ErrorCode::denied,
         "no web page may write: send it from a program, with no Origin, as application/x-ndjson");
   }
-  if (request.has_credential ? !request.may_write : !call.site.allows_writes) {
+  if (request.client ? !request.client->may_write : !call.site.allows_writes) {
     return fail(ErrorCode::denied, "this needs a writer's credential{}",
-                request.has_credential ? "" : ", or without TLS, `serve --allow-writes`");
+                request.client ? "" : ", or without TLS, `serve --allow-writes`");
   }
   const GatewayOptions options = TRY(take_options(call));
   std::atomic<std::size_t>& in_progress = call.site.counts.writes_in_progress;

@@ -1,8 +1,11 @@
 """A running `serve`, and a few records for it to show."""
 
+import contextlib
 import http.client
 import json
 import socket
+import ssl
+import threading
 from typing import Any
 from urllib.parse import urlencode
 
@@ -49,6 +52,36 @@ class Site:
         code, body = self.request(f"/v1/{page}?{urlencode(query, doseq=True)}")
         assert code == expect, body
         return body
+
+
+class TlsSite:
+    """With a writer's credential. `log` has the lines that it has logged so far."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        own = cluster.dir / "console.pem"
+        cluster.run("cert", "console", "--role", "writer", "--host", cluster.host, "--out", own)
+        site = Site(cluster, env=cluster.env | {"FREEZEFRAME_CERT": str(own)})
+        self.url = site.greeting.split()[-1]
+        self.log: list[Any] = []
+        threading.Thread(target=self._keep, args=[site.process.stderr], daemon=True).start()
+
+    def _keep(self, lines: Any) -> None:
+        with contextlib.suppress(ValueError):  # The harness has closed the pipe.
+            for line in lines:
+                self.log.append(json.loads(line))
+
+    def open(self, who: str, target: str, method: str = "GET") -> http.client.HTTPResponse:
+        context = ssl.create_default_context(cafile=self.cluster.dir / "certs/ca.pem")
+        context.load_cert_chain(self.cluster.dir / f"certs/{who}.pem")
+        connection = http.client.HTTPSConnection(self.cluster.host, PORT, timeout=PATIENCE_S,
+                                                 context=context)
+        connection.request(method, target, headers={"Connection": "close"})
+        return connection.getresponse()
+
+    def ask(self, who: str, page: str, **query: object) -> tuple[int, bytes]:
+        with self.open(who, f"/v1/{page}?{urlencode(query, doseq=True)}") as response:
+            return response.status, response.read()
 
 
 def write_some(cluster: Cluster) -> str:

@@ -82,7 +82,13 @@ export class Health {
     document.addEventListener("visibilitychange", render);
   }
 
-  get archive() { return this.status.value?.lateness_ms === null && this.status.value.groups.length > 0; }
+  get archive() {
+    const status = this.status.value;
+    return this.limited ? status.archive : status?.lateness_ms === null && status.groups.length > 0;
+  }
+
+  // The credential is for some sensors only, and shows nothing of the cluster.
+  get limited() { return Boolean(this.status.value?.only_sensors); }
 
   // The dataset's first and last records and its frontier, as last known.
   get bounds() {
@@ -110,7 +116,7 @@ export class Health {
       const since = value ? `. Last heard ${describe(Math.round(age / 1000) * 1000)} ago` : "";
       return [`Not current: ${error?.message ?? "the server does not answer"}${since}`, "bad"];
     }
-    const { held_by: held, lag_ms: lag, lateness_ms: lateness, warnings } = status;
+    const { held_by: held, lag_ms: lag, lateness_ms: lateness, warnings = [], nodes = [] } = status;
     const stalled = !this.archive && (lag === null || lag > lateness + STALLED_MS);
     if (stalled || ["replica", "lost", "disk"].includes(held?.kind)) {
       const by = lag === null ? "" : ` by ${describe(lag)}`;
@@ -123,12 +129,13 @@ export class Health {
       return [`Records cannot be read: ${error?.message ?? "there is no answer"}`, "bad"];
     }
     const doubts = warnings.length + (held ? 1 : 0);
-    const also = [...ailing(status.nodes), ...(doubts ? [counted(doubts, "warning")] : [])].map((each) => ` · ${each}`).join("");
+    const also = [...ailing(nodes), ...(doubts ? [counted(doubts, "warning")] : [])].map((each) => ` · ${each}`).join("");
     if (this.archive) return [`A finished archive${also}`, also ? "warn" : ""];
     const { last, stable } = this.bounds;
     if (last === null) return [`No sensor has reported yet${also}`, "warn"];
     const silence = toMs(stable - last);
     if (silence > SILENT_MS) return [`No sensor has reported for ${describe(silence)}${also}`, "warn"];
+    if (this.limited) return [`Live, for ${status.only_sensors.join(", ")}`, "good"];
     return [`Live, ${describe(lag)} behind${also}`, also ? "warn" : "good"];
   }
 }

@@ -115,7 +115,9 @@ function render() {
   byId("damage").hidden = damage.length === 0;
   byId("damage").textContent = `This link is damaged, so the view may not be the one that was sent. Not used: ${damage.join(", ")}`;
   document.title = `${view.dataset ?? ""} · freezeframe`;
-  showCluster(health.status.current);
+  document.querySelector("[data-sets=tab]").hidden = health.limited;
+  if (health.limited && view.tab !== "records") return change({ tab: "records" }, { minor: true });
+  showCluster(health.limited ? null : health.status.current);
   if (view.tab === "records" && view.dataset !== null && (status || health.status.error)) showRecords();
 }
 

@@ -1,0 +1,14 @@
+// Who asked for what: a line of JSON on standard error for each request that has a credential.
+// No line is ever dropped, so a request waits for its own.
+#pragma once
+
+#include "web/http.h"
+
+namespace freezeframe::web {
+
+// Before it is answered. It fails if the line cannot be written.
+Result<> log_request(const Request& request);
+
+void log_refusal(const Request& request, const Error& error);
+
+}  // namespace freezeframe::web

@@ -1,0 +1,77 @@
+#include "web/guest.h"
+
+#include "base/glob.h"
+#include "reader/choice.h"
+
+namespace freezeframe::web {
+
+bool Guest::covers(const Sensor& sensor) const {
+  return std::ranges::any_of(globs_, [&](const std::string& glob) {
+    return glob == sensor.name || glob_matches(glob, sensor.name);
+  });
+}
+
+std::vector<SensorId> Guest::sensors_in(const Dataset& dataset) const {
+  std::vector<SensorId> ids;
+  for (const Sensor& sensor : dataset.sensors) {
+    if (covers(sensor)) ids.push_back(sensor.id);
+  }
+  return ids;
+}
+
+Result<std::vector<SensorId>> Guest::select(const Dataset& dataset, const SensorFilter& filter) const {
+  const std::vector<SensorId> all = sensors_in(dataset);
+  Dataset own{static_cast<const DatasetHead&>(dataset)};
+  for (const SensorId id : all) {
+    Sensor sensor = *dataset.find(id);
+    const SensorId place = sensor.id = SensorId(own.sensors.size());
+    own.sensors.push_back(std::move(sensor));
+    own.names.add(own.sensors, place);
+  }
+  TRY(reads::check_filter(own, filter));
+  std::vector<SensorId> ids = own.select(filter);
+  for (SensorId& id : ids) id = all[raw(id)];
+  return ids;
+}
+
+Result<ReadOptions> Guest::narrow(const Dataset& dataset, ReadOptions options) const {
+  options.sensors = TRY(select(dataset, std::exchange(options.filter, {})));
+  if (options.sensors->empty()) return nothing_matches();
+  options.referable = sensors_in(dataset);
+  options.current_names = true;
+  return options;
+}
+
+Result<> Guest::check_still_covers(const std::shared_ptr<const Dataset>& dataset, const ReadOptions& options) {
+  const auto is_covered = [&](SensorId id) { return covers(*dataset->find(id)); };
+  if (dataset != checked_ && !std::ranges::all_of(options.referable.value(), is_covered))
+    return fail(ErrorCode::denied, "the credential no longer covers the same sensors");
+  checked_ = dataset;
+  return {};
+}
+
+tl::unexpected<Error> Guest::nothing_matches() {
+  return fail(ErrorCode::not_found, "no sensor that this credential covers matches; /v1/sensors lists them");
+}
+
+Error Guest::censor(Error error) {
+  using enum ErrorCode;
+  switch (error.code) {
+    case usage:
+    case invalid:
+    case not_found:
+    case denied:
+      return error;
+    case unstable:
+      return {unstable, "that instant is not stable yet; wait longer"};
+    case expired:
+      return {expired, "records that this needs are past the retention"};
+    case overloaded:
+    case unavailable:
+      return {error.code, "this cannot be answered now; try again later"};
+    default:
+      return {error.code, "this cannot be answered; the server's log says why"};
+  }
+}
+
+}  // namespace freezeframe::web
