@@ -400,6 +400,19 @@ def read_audit(cluster: str, dataset: str | None) -> Table:
     })
 
 
+def read_firings(source: Source) -> Table:
+    firings = [json.loads(line) for line in source.fresh_catalog().dataset.firings().splitlines()]
+
+    def column(key: str, kind: str) -> Column:
+        cells = [each[key].rstrip("Z") if kind == "M8[ns]" else each[key] for each in firings]
+        values = np.array(cells, object).astype(kind)
+        return Labels(np.arange(len(cells)), values) if kind == "O" else values
+
+    kinds = {"trigger": "O", "stamp": "M8[ns]", "sensor": "O", "channel": "O", "value": "f8",
+             "from": "M8[ns]", "to": "M8[ns]", "held": "?"}
+    return Table({key: column(key, kind) for key, kind in kinds.items()})
+
+
 def read_rejected(
     source: Source, span: tuple[int, int], options: _native.ReadOptions, long: bool
 ) -> Table:

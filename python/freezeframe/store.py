@@ -16,7 +16,7 @@ from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
 from .reads import (
     Events, Picture, Range, Source, Subscription, Summary, follow_events, read_audit, read_events,
-    read_gaps,
+    read_firings, read_gaps,
     read_ranking, read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
@@ -300,6 +300,11 @@ class Store:
     def extent(self, *, dataset: str = "live", wait: Duration = "1s") -> Extent:
         """The instants of a dataset's first and last records."""
         return Extent.of(*self._source(dataset).reader.extent(duration_to_nanos(wait)))
+
+    @_following_the_name
+    def firings(self, *, dataset: str = "live") -> Table:
+        """Each firing of the dataset's triggers, the newest first, with the span around it."""
+        return read_firings(self._source(dataset))
 
     def audit(self, *, dataset: str | None = None) -> Table:
         """Who changed a name, a rate, a retention or a hold, or forced a recovery, and when."""

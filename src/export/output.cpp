@@ -68,8 +68,10 @@ Result<> Output::add(const std::string& name, const std::function<Result<>(const
     if (!file) return fail_errno("create", path.string());
   }
   Sha256 sum;
+  std::string content;
   Result<> written = write([&](std::string_view bytes) -> Result<> {
     sum.add(bytes);
+    if (kept_ != nullptr) content += bytes;
     while (file && !bytes.empty()) {
       const ssize_t size = ::write(file.get(), bytes.data(), bytes.size());
       if (size < 0) return fail_errno("write", path.string());
@@ -80,6 +82,7 @@ Result<> Output::add(const std::string& name, const std::function<Result<>(const
   if (file) ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // It does not wait.
   const std::lock_guard lock(mutex_);
   sums_[name] = sum.finish();
+  if (kept_ != nullptr) (*kept_)[name] = std::move(content);
   return written;
 }
 

@@ -12,6 +12,8 @@ namespace freezeframe {
 
 using Sums = std::map<std::string, std::string>;  // From a file's name to 64 hexadecimal digits.
 
+using Files = std::map<std::string, std::string>;  // From a name to the content.
+
 std::string sha256_of(std::string_view bytes);
 Result<std::string> sha256_of_file(const std::filesystem::path& path);
 
@@ -22,6 +24,9 @@ class Output {
 
   // With no folder, only the sums are worked out.
   explicit Output(std::filesystem::path folder = {}) : folder_(std::move(folder)) {}
+
+  // Keeps the files in memory.
+  explicit Output(Files& kept) : kept_(&kept) {}
 
   Result<> add(const std::string& name, std::string_view content);
   Result<> add(const std::string& name, const std::function<Result<>(const Append&)>& write);
@@ -36,6 +41,7 @@ class Output {
 
  private:
   std::filesystem::path folder_;
+  Files* kept_ = nullptr;
   std::mutex mutex_;
   Sums sums_;
 };

@@ -3,6 +3,7 @@
 #include "admin/sensor_listing.h"
 #include "reader/choice.h"
 #include "text/extent_printer.h"
+#include "text/firing_printer.h"
 #include "web/read_arguments.h"
 #include "web/routes.h"
 
@@ -28,14 +29,20 @@ Result<std::vector<SensorId>> select_for(const Call& call, const Dataset& datase
 Result<> serve_sensors(Call& call) {
   SensorFilter filter{.globs = call.query.take_all("sensors")};
   filter.tags = TRY(parse_tags(call.query.take_all("tag")));
+  const std::vector<std::string> derive = call.query.take_all("derive");
   const std::size_t offset = TRY(call.query.take_number("offset")).value_or(0);
   const std::size_t limit = TRY(call.query.take_number("limit")).value_or(UINT_MAX);
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
 
-  const std::shared_ptr<const Dataset> dataset =
-      TRY(TRY(call.reader_of(name))->catalog_now({.counts = true})).dataset;
+  const std::shared_ptr<Reader> reader = TRY(call.reader_of(name));
+  std::shared_ptr<const Dataset> dataset = TRY(reader->catalog_now({.counts = true})).dataset;
   const std::vector<SensorId> all = TRY(select_for(call, *dataset, filter));
+  if (!derive.empty()) {
+    ReadOptions options{.sensors = all, .derive = derive};
+    if (call.guest) options.referable = call.guest->sensors_in(*dataset);
+    dataset = TRY(reader->catalog_now(options)).dataset;
+  }
   const auto rest = std::span(all).subspan(std::min(offset, all.size()));
   // Why a record was rejected may name another sensor.
   const SensorListing listing = call.guest ? SensorListing(*dataset, {}) : SensorListing(*dataset, TRY(call.site.recent_survey())->reports);
@@ -55,6 +62,17 @@ Result<> serve_extent(Call& call) {
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
   return call.response.write(print_extent(TRY(extent_for(call, name)), Notation::json));
+}
+
+Result<> serve_firings(Call& call) {
+  const std::size_t limit = TRY(call.query.take_number("limit")).value_or(UINT_MAX);
+  const std::string format = call.query.take("format").value_or("json");
+  const std::string name = call.take_dataset();
+  TRY(call.query.finish());
+  if (format != "json" && format != "csv") return fail(ErrorCode::usage, "the format must be json or csv");
+  const auto dataset = TRY(TRY(call.reader_of(name))->catalog_now({.counts = true})).dataset;
+  call.response.type = format == "csv" ? "text/csv; charset=utf-8" : "application/x-ndjson";
+  return call.response.write(print_firings(*dataset, format == "csv" ? Notation::csv : Notation::json, limit));
 }
 
 Result<> serve_audit(Call& call) {

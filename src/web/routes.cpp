@@ -38,6 +38,8 @@ constexpr std::array read_routes{
     Route{"/v1/verify", serve_verify},
     Route{"/v1/sensors", serve_sensors, Open::to_guests},
     Route{"/v1/extent", serve_extent, Open::to_guests},
+    Route{"/v1/export", serve_export, Open::to_guests},
+    Route{"/v1/firings", serve_firings},
     Route{"/v1/audit", serve_audit},
 };
 // clang-format on

@@ -18,6 +18,9 @@ Result<> serve_gaps(Call& call);
 Result<> serve_digest(Call& call);
 Result<> serve_verify(Call& call);
 
+// export.cpp
+Result<> serve_export(Call& call);
+
 // write.cpp
 Result<> serve_write(const Request& request, Call& call);
 
@@ -28,6 +31,7 @@ Result<> serve_followed_events(Call& call, const std::vector<std::string>& condi
 // catalogue.cpp
 Result<> serve_sensors(Call& call);
 Result<> serve_extent(Call& call);
+Result<> serve_firings(Call& call);
 Result<> serve_audit(Call& call);
 
 // health.cpp

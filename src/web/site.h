@@ -39,6 +39,7 @@ class Site {
     std::atomic<std::uint64_t> failures = 0;
     std::atomic<std::size_t> reads_in_progress = 0;
     std::atomic<std::size_t> writes_in_progress = 0;
+    std::atomic<std::size_t> exports_in_progress = 0;
   } counts;
 
  private:

@@ -3,12 +3,15 @@
 import contextlib
 import os
 import shutil
+import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs, urlencode
 
 import pytest
 from harness import eventually
+from served import TlsSite
 
 # Each plot, from the plotting library's own list: its title, the ticks of its axis of time, and
 # for each trace the runs of values that are joined by a line, on time and late.
@@ -120,3 +123,17 @@ def chromium(*flags: str, home: str | None = None, **preferences: object) -> Ite
     service = webdriver.chrome.service.Service(driver, env=env)
     with webdriver.Chrome(service=service, options=options) as chrome:
         yield Console(chrome)
+
+
+def chromium_as(who: str, site: TlsSite, home: Path) -> contextlib.AbstractContextManager[Console]:
+    """With that credential, as docs/http.md tells a person to. Downloads go to `home`."""
+    certificates = site.cluster.dir / "certs"
+    subprocess.run(["bash", "-euc", f"""
+        mkdir -p .pki/nssdb && certutil -d sql:.pki/nssdb -N --empty-password
+        openssl pkcs12 -export -in {certificates}/{who}.pem -out own.p12 -passout pass:
+        pk12util -d sql:.pki/nssdb -i own.p12 -W ''
+        certutil -d sql:.pki/nssdb -A -n freezeframe -t C,, -i {certificates}/ca.pem
+        """], cwd=home, check=True)
+    unasked: Any = {f"{site.url.rstrip('/')},*": {"setting": {"filters": [{}]}}}
+    settings = {"content_settings": {"exceptions": {"auto_select_certificate": unasked}}}
+    return chromium(home=str(home), profile=settings, download={"default_directory": str(home)})

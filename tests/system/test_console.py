@@ -3,17 +3,16 @@
 import csv
 import json
 import signal
-import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
-from browser import Console, chromium
+from browser import Console, chromium, chromium_as
 from harness import Cluster, eventually, pause_process
 from python_package import freezeframe as ff
-from served import MARKUP, PORT, Site, write_some
+from served import MARKUP, Site, TlsSite, write_some
 from usage import SECOND, shifted
 
 START = np.datetime64("2020-01-01T00:00:00", "ns")
@@ -482,20 +481,8 @@ def test_zooming_and_panning_stop_at_the_ends_of_time(site: Site, console: Conso
 
 
 def test_it_works_over_tls(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    cluster = make_cluster(groups=1, tls=True)
-    own = cluster.dir / "console.pem"
-    cluster.run("cert", "console", "--role", "reader", "--host", cluster.host, "--out", own)
-    url = Site(cluster, env=cluster.env | {"FREEZEFRAME_CERT": str(own)}).greeting.split()[-1]
-    write_some(cluster)
-    # As docs/http.md tells a person to.
-    subprocess.run(["bash", "-euc", f"""
-        mkdir -p .pki/nssdb && certutil -d sql:.pki/nssdb -N --empty-password
-        openssl pkcs12 -export -in {cluster.dir}/certs/reader.pem -out reader.p12 -passout pass:
-        pk12util -d sql:.pki/nssdb -i reader.p12 -W ''
-        certutil -d sql:.pki/nssdb -A -n freezeframe -t C,, -i {cluster.dir}/certs/ca.pem
-        """], cwd=tmp_path, check=True)
-    unasked: Any = {f"https://{cluster.host}:{PORT},*": {"setting": {"filters": [{}]}}}
-    settings = {"content_settings": {"exceptions": {"auto_select_certificate": unasked}}}
-    with chromium(home=str(tmp_path), profile=settings) as console:
-        console.open(url, follow=600)
+    site = TlsSite(make_cluster(groups=1, tls=True))
+    write_some(site.cluster)
+    with chromium_as("reader", site, tmp_path) as console:
+        console.open(site.url, follow=600)
         eventually(lambda: console.texts("#picture .value") == ["49"] * 3 and console.plots())

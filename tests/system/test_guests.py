@@ -35,7 +35,7 @@ def test_each_page_gives_a_guest_just_its_sensors_or_nothing(site: TlsSite) -> N
         ("at", {"t": end}), ("at", {"t": end, "format": "raw"}), ("late", {"all": 1}),
         ("range", {**span, "with_late": 1}), ("range", {**span, "format": "csv"}),
         ("range", {**span, "format": "arrow", "long": 1}), ("summary", {**span}),
-        ("summary", {**span, "every": "3650d"}), ("gaps", {**span}),
+        ("summary", {**span, "every": "3650d"}), ("gaps", {**span}), ("export", {**span}),
         ("range", {**span, "derive": 'x = of("tie/a", v)'}), ("events", {**span, "where": "* > 0"}),
         ("events", {**span, "where": "abs(v) > 0", "rank": 1}),
         ("watch", {"rate": 1000, "from": end, "count": 1})]
@@ -74,7 +74,8 @@ def test_a_guest_cannot_tell_what_is_hidden_from_what_does_not_exist(site: TlsSi
             ("summary", "derive", 'x = of("secret-1", none)'),
             ("events", "where", 'of("secret-1", v) > 0'), ("events", "where", "secret_* > 0"),
             ("status", "dataset", "secret-archive"), ("extent", "dataset", "secret-archive"),
-            ("sensors", "dataset", "secret-archive")):
+            ("sensors", "dataset", "secret-archive"),
+            ("sensors", "derive", 'x = of("secret-1", v)')):
         more = span if page in ("range", "summary", "events") else {}
         # A full reader's plans for the same read must not serve her.
         site.ask("reader", page, **{name: text, **more})

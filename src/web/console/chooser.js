@@ -1,5 +1,6 @@
 // The lists from which sensors and channels are chosen. The server searches, and gives a page at a time.
 
+import { expressionsIn, showDefinitions, withDerived } from "./derived.js";
 import { byId, counted, fill, html, say, span } from "./page.js";
 import { offerDownload, Panel, readObject } from "./server.js";
 import { change, view } from "./view.js";
@@ -63,6 +64,7 @@ export class Chooser {
   plotted = null; // The entries of `view.plot`, or null likewise.
   #dataset;
   #plottedNames;
+  #mistake;
 
   constructor(render) {
     const forget = (field, panel) => () => {
@@ -78,8 +80,10 @@ export class Chooser {
       clear: forget("page", "sensors"),
     });
     this.channels = new Panel(byId("channels"), {
-      load: async (query, signal) => (query.sensors.length ? readObject("sensors", query, signal) : { sensors: [] }),
-      show: ({ sensors }, query) => {
+      load: async ({ derive, ...query }, signal) => (query.sensors.length === 0 ? { sensors: [] }
+        : withDerived((more) => readObject("sensors", { ...query, ...more }, signal), derive)),
+      show: ({ sensors, mistake }, query) => {
+        this.#mistake = mistake;
         this.plotted = query.sensors.flatMap((name) => sensors.filter((each) => each.name === name));
         const fresh = channelsOfArrivals(this.plotted);
         if (view.channel && fresh.length) change({ channel: [...new Set([...view.channel, ...fresh])] }, { minor: true });
@@ -108,7 +112,8 @@ export class Chooser {
     fill(byId("search"), view.search);
     const found = { dataset, ...searchFilter() };
     const page = { ...found, offset: (Math.ceil(view.page) - 1) * PAGE_SIZE, limit: PAGE_SIZE };
-    const plotted = { dataset, sensors: (view.plot ?? []).slice(0, PLOTTED_MAX) };
+    const plotted = { dataset, sensors: (view.plot ?? []).slice(0, PLOTTED_MAX), derive: expressionsIn(view.derive) };
+    showDefinitions(this.#mistake);
     if (this.#plottedNames !== JSON.stringify(plotted)) this.plotted = null;
     this.#plottedNames = JSON.stringify(plotted);
     this.sensors.update(page, age, page);

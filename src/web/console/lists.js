@@ -1,6 +1,7 @@
 // The window's events and gaps, for all the sensors that the search finds.
 
 import { searchFilter } from "./chooser.js";
+import { definitionsUsedBy, expressionsIn } from "./derived.js";
 import { byId, counted, fill, html, row, say, span, table } from "./page.js";
 import { flagWords, sensorLink } from "./picture.js";
 import { keepDigits, offerDownload, Panel, readRows } from "./server.js";
@@ -80,8 +81,8 @@ export class Lists {
 
   update(scene) {
     fill(byId("where"), view.where);
-    const where = view.where.split(";").map((each) => each.trim()).filter(Boolean);
-    this.events.update(scene, { ...scene.late, where });
+    const where = expressionsIn(view.where);
+    this.events.update(scene, { ...scene.late, where, derive: definitionsUsedBy(view.where) });
     // Late records may come for a gap at any time, whatever the revision.
     this.gaps.update({ ...scene, age: [scene.age, scene.slowAge] }, {});
   }

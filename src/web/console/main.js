@@ -3,9 +3,11 @@
 
 import { Chooser } from "./chooser.js";
 import { showCluster } from "./cluster.js";
+import { Firings } from "./firings.js";
 import { Health } from "./health.js";
 import { Lists } from "./lists.js";
 import { byId } from "./page.js";
+import { Phasors } from "./phasors.js";
 import { Picture } from "./picture.js";
 import { Plots } from "./plots.js";
 import { newestRevisions } from "./server.js";
@@ -27,6 +29,8 @@ const timeWindow = new Window();
 const plots = new Plots();
 const picture = new Picture(render);
 const lists = new Lists();
+const phasors = new Phasors();
+const firings = new Firings();
 
 const expiring = new Set(); // The datasets of which a read has been refused as expired.
 
@@ -81,12 +85,14 @@ function showRecords() {
   timeWindow.update(scene);
   if (!scene) {
     const why = health.extent.error?.message ?? "";
-    for (const { panel } of [plots, picture, lists.events, lists.gaps]) panel.rest(why, "bad");
+    for (const { panel } of [plots, picture, phasors, firings, lists.events, lists.gaps]) panel.rest(why, "bad");
     return;
   }
   plots.update(scene, chooser.plotted);
   picture.update(scene, chooser, view.list === "picture");
   lists.update(scene);
+  phasors.update(scene, chooser.plotted);
+  firings.update(scene);
 }
 
 function showChoices(datasets) {
@@ -115,7 +121,7 @@ function render() {
   byId("damage").hidden = damage.length === 0;
   byId("damage").textContent = `This link is damaged, so the view may not be the one that was sent. Not used: ${damage.join(", ")}`;
   document.title = `${view.dataset ?? ""} · freezeframe`;
-  document.querySelector("[data-sets=tab]").hidden = health.limited;
+  for (const part of document.querySelectorAll("[data-sets=tab], button[value=firings]")) part.hidden = health.limited;
   if (health.limited && view.tab !== "records") return change({ tab: "records" }, { minor: true });
   showCluster(health.limited ? null : health.status.current);
   if (view.tab === "records" && view.dataset !== null && (status || health.status.error)) showRecords();

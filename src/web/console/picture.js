@@ -1,6 +1,7 @@
 // The picture at the chosen instant, of the plotted sensors and the page of the list.
 
 import { plotSensor, searchFilter } from "./chooser.js";
+import { definitionsFor } from "./derived.js";
 import { byId, counted, html, row, say, span, table } from "./page.js";
 import { keepDigits, offerDownload, Panel, readObject, readRows } from "./server.js";
 import { describe, greatest, least, parseInstant, showInstant, toMs } from "./time.js";
@@ -124,6 +125,7 @@ export class Picture {
     if (!view.follow) this.#showInstant(at);
     if (sensors.length === 0) return this.panel.rest("No sensors");
     const rows = { names, unknown, matching: { count: matching, pastThePage: matching > page?.length } };
-    this.panel.update([scene.wanted, view.at, held, rows], [at, scene.age], { ...scene.read, ...scene.late, t: at, sensors }, rows);
+    const derive = definitionsFor(plotted ?? []);
+    this.panel.update([scene.wanted, view.at, held, rows, derive], [at, scene.age], { ...scene.read, ...scene.late, t: at, sensors, derive }, rows);
   }
 }

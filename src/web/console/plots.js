@@ -2,7 +2,7 @@
 
 import { byId, counted, html, row, say, span, swatch, themed } from "./page.js";
 import { Plot, showNumber, uPlot } from "./plot.js";
-import { offerDownload, Panel } from "./server.js";
+import { download, offerDownload, Panel } from "./server.js";
 import { describe, floorTo, roundStep, SECOND, showInstant, toMs } from "./time.js";
 import { readTraces, sampleNear } from "./traces.js";
 import { change, view } from "./view.js";
@@ -55,6 +55,7 @@ function reading(sample, { name, unit }) {
 function offerDownloads({ query, points }) {
   offerDownload("range", "range", query && { ...query, format: "csv" });
   offerDownload("summary", "summary", query && { ...query, points, format: "csv" });
+  offerDownload("comtrade", "export", query, "zip");
 }
 
 export class Plots {
@@ -79,6 +80,10 @@ export class Plots {
       },
     });
     new ResizeObserver(() => this.#resize()).observe(this.panel.content);
+    document.querySelector("[data-download=comtrade]").onclick = (event) => {
+      event.preventDefault();
+      if (event.target.href) download(event.target).catch(({ message }) => say(this.panel.note, message, "bad"));
+    };
     byId("save-image").onclick = () => this.#saveImage();
   }
 
@@ -89,7 +94,7 @@ export class Plots {
     if (t0 >= t1) return this.panel.rest("The dataset has no stable records in this window.");
     if (this.#held) return;
     this.#moveTo(view.follow ? { at: view.at } : { from: scene.from, to: scene.to, at: view.at });
-    const entries = plotted.map(({ name, rate, channels }) => [name, rate, channels]);
+    const entries = plotted.map(({ name, rate, channels, derived }) => [name, rate, channels, derived]);
     this.panel.update([scene.wanted, entries, view.channel], scene.age, scene, plotted);
   }
 

@@ -1,10 +1,11 @@
 // Reads this server's /v1 pages, and keeps a panel up to date with one.
 
-import { say } from "./page.js";
+import { html, say } from "./page.js";
 import { formatInstant, readable } from "./time.js";
 
 // A browser opens six connections to a server. Two are left for asking how it is.
 const READS_MAX = 4;
+const SAVING_MS = 60_000;
 
 export function urlOf(page, parameters) {
   const query = new URLSearchParams();
@@ -80,11 +81,20 @@ export const readRows = (page, parameters, signal, { most = Infinity, revive } =
   return Object.assign(rows, { length: most, more: true });
 });
 
-export function offerDownload(name, page, parameters) {
+export function offerDownload(name, page, parameters, extension = parameters?.format ?? "json") {
   const link = document.querySelector(`[data-download=${name}]`);
   if (!parameters) return link.removeAttribute("href");
   link.href = urlOf(page, parameters);
-  link.download = `${parameters.dataset}-${name}.${parameters.format ?? "json"}`;
+  link.download = `${parameters.dataset}-${name}.${extension}`;
+}
+
+// For a link that the server may refuse, since a browser would not say why.
+export async function download({ href, download: name }) {
+  const response = await fetch(href);
+  if (!response.ok) throw new Error(readable((await response.json()).message));
+  const url = URL.createObjectURL(await response.blob());
+  html("a", { href: url, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(url), SAVING_MS);
 }
 
 const keyOf = (value) => JSON.stringify(value, (_, each) => (typeof each === "bigint" ? `${each}` : each));

@@ -6,6 +6,7 @@
 // Numbers are for drawing, and `digits` are the server's own: a record's value, or the low and high.
 
 import { isNumeric, literally } from "./chooser.js";
+import { definitionsFor } from "./derived.js";
 import { keepDigits, readObject, readRows } from "./server.js";
 import { least, parseInstant } from "./time.js";
 
@@ -88,6 +89,7 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
   // A read is refused if it names a channel that none of its sensors has.
   const choiceOf = (some) => ({
     sensors: namesOf(some),
+    derive: definitionsFor(some),
     channels: chosen && [...new Set(some.flatMap((sensor) => namesOf(sensor.channels)))].map(literally),
   });
   let lacksLate = false;

@@ -19,9 +19,10 @@ const FIELDS = {
   at: [instant, null], // The picture's instant, or else the end of the window.
   plot: [names, null],
   channel: [names, null], // All, if null.
+  derive: [text, ""], // Definitions of channels, between semicolons.
   search: [text, ""],
   page: [number, 1],
-  list: [oneOf("picture", "events", "gaps"), "picture"],
+  list: [oneOf("picture", "phasors", "events", "firings", "gaps"), "picture"],
   where: [text, ""],
   late: [flag, false],
   revision: [text, null],
