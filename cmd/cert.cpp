@@ -35,7 +35,8 @@ Result<> check_globs(const std::vector<std::string>& globs) {
     TRY(directory::check_text("a glob", glob));
     bytes += glob.size() + 16;
   }
-  if (bytes > globs_bytes_max) return fail(ErrorCode::usage, "those are too many --sensors; use patterns");
+  if (bytes > globs_bytes_max)
+    return fail(ErrorCode::usage, "those are too many --sensors; use patterns");
   return check_patterns(globs);
 }
 
@@ -65,7 +66,8 @@ Result<Identity> identity_for(const ClusterFile& cluster, CertOptions& options) 
   if (!options.sensors.empty() && (implied || given != Role::reader))
     return fail(ErrorCode::usage, "--sensors needs --role reader, and a name of the holder's own");
   TRY(check_globs(options.sensors));
-  return Identity{implied.value_or(given.value_or(Role::reader)), options.name, {}, options.sensors};
+  return Identity{
+      implied.value_or(given.value_or(Role::reader)), options.name, {}, options.sensors};
 }
 
 void print(const ClusterFile& cluster, const std::vector<Issued>& credentials, bool json) {
@@ -74,7 +76,8 @@ void print(const ClusterFile& cluster, const std::vector<Issued>& credentials, b
   for (const auto& [identity, expires] : credentials) {
     const bool revoked = !check_not_revoked(cluster, identity);
     const std::string role(name_of(identity.role));
-    table.add({identity.serial, identity.name, role, expires, revoked ? "yes" : "no", fmt::format("{}", fmt::join(identity.sensors, " "))});
+    table.add({identity.serial, identity.name, role, expires, revoked ? "yes" : "no",
+               fmt::format("{}", fmt::join(identity.sensors, " "))});
     listed.push_back({{"serial", identity.serial},
                       {"name", identity.name},
                       {"role", role},
@@ -192,8 +195,9 @@ Action define(CLI::App& app) {
       ->type_name("HOST")
       ->allow_extra_args(false)
       ->needs(name);
-  app.add_option("--sensors", options->sensors,
-                 "Let it read only sensors whose name matches, and only through `serve`; may be repeated")
+  app.add_option(
+         "--sensors", options->sensors,
+         "Let it read only sensors whose name matches, and only through `serve`; may be repeated")
       ->type_name("GLOB")
       ->allow_extra_args(false)
       ->needs(name)

@@ -56,13 +56,15 @@ Result<std::vector<std::string>> instants_given(duckdb_bind_info info) {
 }
 
 Result<web::Query> named_given(duckdb_bind_info info, std::span<const char* const> names) {
-  static constexpr std::array<std::string_view, 8> lists{"sensors", "tag", "class", "channels", "alias", "derive", "where", "condition"};
+  static constexpr std::array<std::string_view, 8> lists{"sensors", "tag",    "class", "channels",
+                                                         "alias",   "derive", "where", "condition"};
   web::Request request;
   for (const char* name : names) {
     const Value value(duckdb_bind_get_named_parameter(info, name));
     if (value.is_null()) continue;
     const std::vector<std::string> items = TRY(value.items());
-    if (items.empty()) return fail(ErrorCode::usage, "`{}` is empty; leave it out to have all", name);
+    if (items.empty())
+      return fail(ErrorCode::usage, "`{}` is empty; leave it out to have all", name);
     if (items.size() > 1 && std::ranges::count(lists, name) == 0)
       return fail(ErrorCode::usage, "`{}` takes one value", name);
     for (const std::string& item : items) request.query.emplace(name, item);

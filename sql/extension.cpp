@@ -47,7 +47,8 @@ void declare_columns(duckdb_bind_info info, std::span<const ColumnSpec> specs) {
     std::string name = spec.name;
     for (int number = 2; !taken.insert(boost::to_lower_copy(name)).second; ++number)
       name = fmt::format("{}:{}", spec.name, number);
-    with_type(sql_type_of(spec.type), [&](auto type) { duckdb_bind_add_result_column(info, name.c_str(), type); });
+    with_type(sql_type_of(spec.type),
+              [&](auto type) { duckdb_bind_add_result_column(info, name.c_str(), type); });
   }
 }
 
@@ -55,8 +56,9 @@ Result<> bind_use(duckdb_bind_info info) {
   const auto& function = *static_cast<const Function*>(duckdb_bind_get_extra_info(info));
   const std::vector<std::string> given = TRY(instants_given(info));
   const web::Query named = TRY(named_given(info, function.named));
-  TableRead read = TRY(function.read != nullptr ? function.session->bind(function.read, given, named)
-                                                : function.session->connect(given.front()));
+  TableRead read =
+      TRY(function.read != nullptr ? function.session->bind(function.read, given, named)
+                                   : function.session->connect(given.front()));
   declare_columns(info, read.whole.specs);
   duckdb_bind_set_bind_data(info, new TableRead(std::move(read)), destroy<TableRead>);
   return {};
@@ -73,18 +75,22 @@ Result<> start_scan(duckdb_init_info info) {
   }
   Scan scan = read.narrowed ? TRY(read.narrowed(used)) : read.whole;
   std::map<std::pair<std::string, std::string>, std::size_t> in_scan;
-  for (std::size_t i = 0; i < scan.specs.size(); ++i) in_scan[{scan.specs[i].name, scan.specs[i].channel}] = i;
+  for (std::size_t i = 0; i < scan.specs.size(); ++i)
+    in_scan[{scan.specs[i].name, scan.specs[i].channel}] = i;
   for (std::optional<std::size_t>& place : places) {
-    if (place) place = in_scan.at({read.whole.specs[*place].name, read.whole.specs[*place].channel});
+    if (place)
+      place = in_scan.at({read.whole.specs[*place].name, read.whole.specs[*place].channel});
   }
   duckdb_init_set_max_threads(info, threads_to_read());
-  duckdb_init_set_init_data(info, new Execution{RunningScan(std::move(scan)), std::move(places)}, destroy<Execution>);
+  duckdb_init_set_init_data(info, new Execution{RunningScan(std::move(scan)), std::move(places)},
+                            destroy<Execution>);
   return {};
 }
 
 Result<> fill_chunk(duckdb_function_info info, duckdb_data_chunk chunk) {
   auto& [scan, places] = *static_cast<Execution*>(duckdb_function_get_init_data(info));
-  auto& [rows, next_row, fillers] = *static_cast<Cursor*>(duckdb_function_get_local_init_data(info));
+  auto& [rows, next_row, fillers] =
+      *static_cast<Cursor*>(duckdb_function_get_local_init_data(info));
   if (next_row == rows.count) {
     rows = TRY(scan.next());
     next_row = 0;
@@ -93,7 +99,8 @@ Result<> fill_chunk(duckdb_function_info info, duckdb_data_chunk chunk) {
   fillers.resize(places.size());
   for (std::size_t i = 0; i < places.size() && count > 0; ++i) {
     if (const std::optional<std::size_t> place = places[i])
-      fillers[i].fill(duckdb_data_chunk_get_vector(chunk, i), scan.specs()[*place], rows.columns[*place], next_row, count);
+      fillers[i].fill(duckdb_data_chunk_get_vector(chunk, i), scan.specs()[*place],
+                      rows.columns[*place], next_row, count);
   }
   next_row += count;
   duckdb_data_chunk_set_size(chunk, count);
@@ -124,7 +131,8 @@ bool add_function(duckdb_connection connection, const Function& function) {
   duckdb_table_function_set_name(made, function.name);
   with_type(DUCKDB_TYPE_ANY, [&](auto any) {
     for (int i = 0; i < function.positional; ++i) duckdb_table_function_add_parameter(made, any);
-    for (const char* name : function.named) duckdb_table_function_add_named_parameter(made, name, any);
+    for (const char* name : function.named)
+      duckdb_table_function_add_named_parameter(made, name, any);
   });
   duckdb_table_function_set_extra_info(made, new Function(function), destroy<Function>);
   duckdb_table_function_supports_projection_pushdown(made, true);
@@ -134,8 +142,9 @@ bool add_function(duckdb_connection connection, const Function& function) {
 
 bool add_functions(duckdb_connection connection) {
   const auto of_a_read = [](std::vector<const char*> names) {
-    names.insert(names.end(), {"cluster", "dataset", "sensors", "tag", "class", "channels", "alias", "derive", "counts",
-                               "current_names", "with_late", "revision", "wait", "replica", "tz"});
+    names.insert(names.end(),
+                 {"cluster", "dataset", "sensors", "tag", "class", "channels", "alias", "derive",
+                  "counts", "current_names", "with_late", "revision", "wait", "replica", "tz"});
     return names;
   };
   const auto session = std::make_shared<Session>();
@@ -145,7 +154,11 @@ bool add_functions(duckdb_connection connection) {
       {"freezeframe_range", 2, read_range, of_a_read({"long", "every"}), session},
       {"freezeframe_summary", 2, read_summary, of_a_read({"points", "every"}), session},
       {"freezeframe_events", 2, read_events, of_a_read({"where", "condition"}), session},
-      {"freezeframe_sensors", 0, read_sensors, {"cluster", "dataset", "sensors", "tag", "class", "channels", "long"}, session}};
+      {"freezeframe_sensors",
+       0,
+       read_sensors,
+       {"cluster", "dataset", "sensors", "tag", "class", "channels", "long"},
+       session}};
   return std::ranges::all_of(functions, std::bind_front(add_function, connection));
 }
 

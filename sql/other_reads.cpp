@@ -28,14 +28,15 @@ TableRead table_of(const std::vector<ColumnSpec>& specs, auto read) {
 void add_sensor(Rows& rows, const Sensor& sensor) {
   nlohmann::json tags = nlohmann::json::object();
   for (const auto& [key, value] : sensor.tags) tags[key] = value;
-  tables::add_row(rows, sensor.name, sensor.timing.rate, sensor.retired, sensor.installation.station,
-                  sensor.installation.device, std::uint64_t{sensor.schema->channels.size()}, tags.dump());
+  tables::add_row(rows, sensor.name, sensor.timing.rate, sensor.retired,
+                  sensor.installation.station, sensor.installation.device,
+                  std::uint64_t{sensor.schema->channels.size()}, tags.dump());
 }
 
 void add_channels(Rows& rows, const Sensor& sensor) {
   for (const Channel& channel : sensor.schema->channels) {
-    tables::add_row(rows, sensor.name, channel.name, name_of(channel.field.type), unit_label(channel),
-                    channel.phase, channel.circuit);
+    tables::add_row(rows, sensor.name, channel.name, name_of(channel.field.type),
+                    unit_label(channel), channel.phase, channel.circuit);
   }
 }
 
@@ -63,10 +64,12 @@ Result<TableRead> read_events(Use use) {
 Result<TableRead> read_sensors(Use use) {
   using enum tables::ColumnType;
   const bool is_long = TRY(use.named.take_flag("long"));
-  std::vector<ColumnSpec> specs{{"sensor", text}, {"rate", float64}, {"retired", boolean}, {"station", text},
-                                {"device", text}, {"channels", int64}, {"tags", text}};
+  std::vector<ColumnSpec> specs{{"sensor", text},  {"rate", float64}, {"retired", boolean},
+                                {"station", text}, {"device", text},  {"channels", int64},
+                                {"tags", text}};
   if (is_long) {
-    specs = {{"sensor", text}, {"channel", text}, {"type", text}, {"unit", text}, {"phase", text}, {"circuit", text}};
+    specs = {{"sensor", text}, {"channel", text}, {"type", text},
+             {"unit", text},   {"phase", text},   {"circuit", text}};
   }
   const auto run = [=](const Give& give) -> Result<> {
     const CatalogView catalog = TRY(use.reader->catalog_now(use.options));

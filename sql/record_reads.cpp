@@ -33,17 +33,21 @@ using ReadRecords = std::function<Result<>(const ReadOptions&, const RecordTable
 // is left, up to the last record, is cut into equal parts.
 class ParallelRange {
  public:
-  ParallelRange(Reader& reader, const ReadOptions& options, const RecordTable& table, const Give& give)
+  ParallelRange(Reader& reader, const ReadOptions& options, const RecordTable& table,
+                const Give& give)
       : reader_(reader), options_(options), table_(table), give_(give) {}
 
   Result<> read(Instant from, Instant to) {
     from = TRY(read_lead(from, to));
     if (from == to) return {};
     const Picture last = TRY(reader_.at(to, options_));
-    const Instant end = last.records->empty() ? to : std::max(from, std::ranges::max(last.records->stamp));
+    const Instant end =
+        last.records->empty() ? to : std::max(from, std::ranges::max(last.records->stamp));
     const unsigned threads = threads_to_read();
     const std::int64_t parts = threads * parts_per_thread;
-    const auto start_of = [&](std::int64_t part) { return part == parts ? to : from + (end - from) / parts * part; };
+    const auto start_of = [&](std::int64_t part) {
+      return part == parts ? to : from + (end - from) / parts * part;
+    };
     std::atomic<std::int64_t> next = 0;
     const auto work = [&]() -> Result<> {
       for (std::int64_t part = next++; part < parts; part = next++) {
@@ -69,7 +73,8 @@ class ParallelRange {
       count += page.size();
       if (count < lead_records || page.empty() || page.stamp.front() == page.stamp.back())
         return table_.stream({page}, rows, give_);
-      const std::size_t end = std::ranges::lower_bound(page.stamp, page.stamp.back()) - page.stamp.begin();
+      const std::size_t end =
+          std::ranges::lower_bound(page.stamp, page.stamp.back()) - page.stamp.begin();
       TRY(table_.stream({page, 0, end}, rows, give_));
       reached = page.stamp.back() - Duration(1);
       return fail(ErrorCode::failed, "that is enough");
@@ -81,7 +86,8 @@ class ParallelRange {
 
   Result<> read_part(Instant from, Instant to) {
     Rows rows(table_.specs().size());
-    TRY(reader_.range(from, to, options_, [&](const Records& page) { return table_.stream({page}, rows, give_); }));
+    TRY(reader_.range(from, to, options_,
+                      [&](const Records& page) { return table_.stream({page}, rows, give_); }));
     return give_(rows);
   }
 
@@ -117,25 +123,28 @@ Result<TableRead> read_records(Use use, RecordKind kind, const ReadRecords& read
   const Scan whole = scan_of(options, catalog);
   if (is_long) return TableRead{whole};
   return TableRead{whole, [=](std::span<const std::size_t> columns) -> Result<Scan> {
-    std::set<std::string> names;
-    for (const std::size_t column : columns) names.insert(whole.specs[column].channel);
-    names.erase("");
-    ReadOptions fewer = options;
-    fewer.channels = channels_for(catalog, std::move(names));
-    if (fewer.channels.empty()) return whole;
-    return scan_of(fewer, TRY(use.reader->catalog_at(end, fewer)));
-  }};
+                     std::set<std::string> names;
+                     for (const std::size_t column : columns)
+                       names.insert(whole.specs[column].channel);
+                     names.erase("");
+                     ReadOptions fewer = options;
+                     fewer.channels = channels_for(catalog, std::move(names));
+                     if (fewer.channels.empty()) return whole;
+                     return scan_of(fewer, TRY(use.reader->catalog_at(end, fewer)));
+                   }};
 }
 
 }  // namespace
 
 unsigned threads_to_read() {
   cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? std::min(CPU_COUNT(&cores), threads_max) : threads_max;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? std::min(CPU_COUNT(&cores), threads_max)
+                                                         : threads_max;
 }
 
 Result<TableRead> read_at(Use use) {
-  const auto read = [use](const ReadOptions& options, const RecordTable& table, const Give& give) -> Result<> {
+  const auto read = [use](const ReadOptions& options, const RecordTable& table,
+                          const Give& give) -> Result<> {
     const Picture picture = TRY(use.reader->at(use.instants[0], options));
     Rows rows(table.specs().size());
     TRY(table.stream({.records = *picture.records, .at = picture.at}, rows, give));
@@ -146,12 +155,16 @@ Result<TableRead> read_at(Use use) {
 
 Result<TableRead> read_range(Use use) {
   const std::optional<Duration> step = TRY(parse_step(use.named.take("every")));
-  const auto read = [use, step](const ReadOptions& options, const RecordTable& table, const Give& give) -> Result<> {
-    if (!step) return ParallelRange(*use.reader, options, table, give).read(use.instants[0], use.instants[1]);
+  const auto read = [use, step](const ReadOptions& options, const RecordTable& table,
+                                const Give& give) -> Result<> {
+    if (!step)
+      return ParallelRange(*use.reader, options, table, give)
+          .read(use.instants[0], use.instants[1]);
     Rows rows(table.specs().size());
-    TRY(pictures_every(*use.reader, use.instants[0], use.instants[1], *step, options, [&](const Picture& each) {
-      return table.stream({.records = *each.records, .at = each.at}, rows, give);
-    }));
+    TRY(pictures_every(*use.reader, use.instants[0], use.instants[1], *step, options,
+                       [&](const Picture& each) {
+                         return table.stream({.records = *each.records, .at = each.at}, rows, give);
+                       }));
     return give(rows);
   };
   return read_records(std::move(use), step ? RecordKind::pictures : RecordKind::range, read);

@@ -17,7 +17,8 @@ RunningScan::~RunningScan() {
 }
 
 void RunningScan::run() {
-  Result<> outcome = without_exceptions([&] { return scan_.run(std::bind_front(&RunningScan::give, this)); });
+  Result<> outcome =
+      without_exceptions([&] { return scan_.run(std::bind_front(&RunningScan::give, this)); });
   const std::lock_guard lock(mutex_);
   outcome_ = std::move(outcome);
   changed_.notify_all();

@@ -29,7 +29,8 @@ Result<std::string> Session::usual_cluster() {
   if (!cluster_file_.empty()) return cluster_file_;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
   if (const char* file = std::getenv("FREEZEFRAME_CLUSTER")) return file;
-  return fail(ErrorCode::usage, "first CALL freezeframe_connect('cluster.toml'), or set FREEZEFRAME_CLUSTER");
+  return fail(ErrorCode::usage,
+              "first CALL freezeframe_connect('cluster.toml'), or set FREEZEFRAME_CLUSTER");
 }
 
 Result<std::shared_ptr<Reader>> Session::reader_of(const Key& key, bool afresh) {
@@ -40,11 +41,13 @@ Result<std::shared_ptr<Reader>> Session::reader_of(const Key& key, bool afresh) 
   return readers_[key] = std::move(reader);
 }
 
-Result<TableRead> Session::bind(Read read, const std::vector<std::string>& instants, web::Query named) {
+Result<TableRead> Session::bind(Read read, const std::vector<std::string>& instants,
+                                web::Query named) {
   const std::string zone = named.take("tz").value_or("UTC");
   const Moments moments = TRY(Moments::parse(instants, zone));
   const ReadOptions options = TRY(TRY(named.take_read_arguments()).parse(zone));
-  const std::string cluster = TRY(named.has("cluster") ? named.require("cluster") : usual_cluster());
+  const std::string cluster =
+      TRY(named.has("cluster") ? named.require("cluster") : usual_cluster());
   const Key key(cluster, named.take("dataset").value_or("live"));
   const auto attempt = [&](bool afresh) -> Result<TableRead> {
     const std::shared_ptr<Reader> reader = TRY(reader_of(key, afresh));

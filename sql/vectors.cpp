@@ -8,21 +8,33 @@ using tables::ColumnType;
 
 duckdb_type sql_type_of(ColumnType type) {
   switch (type) {
-    case ColumnType::float32: return DUCKDB_TYPE_FLOAT;
-    case ColumnType::float64: return DUCKDB_TYPE_DOUBLE;
-    case ColumnType::int16: return DUCKDB_TYPE_SMALLINT;
-    case ColumnType::int32: return DUCKDB_TYPE_INTEGER;
-    case ColumnType::int64: return DUCKDB_TYPE_BIGINT;
-    case ColumnType::uint16: return DUCKDB_TYPE_USMALLINT;
-    case ColumnType::uint32: return DUCKDB_TYPE_UINTEGER;
-    case ColumnType::boolean: return DUCKDB_TYPE_BOOLEAN;
-    case ColumnType::instant: return DUCKDB_TYPE_TIMESTAMP_NS;
-    case ColumnType::blob: return DUCKDB_TYPE_BLOB;
-    default: return DUCKDB_TYPE_VARCHAR;
+    case ColumnType::float32:
+      return DUCKDB_TYPE_FLOAT;
+    case ColumnType::float64:
+      return DUCKDB_TYPE_DOUBLE;
+    case ColumnType::int16:
+      return DUCKDB_TYPE_SMALLINT;
+    case ColumnType::int32:
+      return DUCKDB_TYPE_INTEGER;
+    case ColumnType::int64:
+      return DUCKDB_TYPE_BIGINT;
+    case ColumnType::uint16:
+      return DUCKDB_TYPE_USMALLINT;
+    case ColumnType::uint32:
+      return DUCKDB_TYPE_UINTEGER;
+    case ColumnType::boolean:
+      return DUCKDB_TYPE_BOOLEAN;
+    case ColumnType::instant:
+      return DUCKDB_TYPE_TIMESTAMP_NS;
+    case ColumnType::blob:
+      return DUCKDB_TYPE_BLOB;
+    default:
+      return DUCKDB_TYPE_VARCHAR;
   }
 }
 
-void VectorFiller::fill_labels(duckdb_vector vector, const tables::ColumnSpec& spec, ByteSpan codes) {
+void VectorFiller::fill_labels(duckdb_vector vector, const tables::ColumnSpec& spec,
+                               ByteSpan codes) {
   ++vectors_filled_;
   labels_.resize(spec.labels.size());
   auto* strings = static_cast<duckdb_string_t*>(duckdb_vector_get_data(vector));

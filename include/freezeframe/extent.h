@@ -20,6 +20,6 @@ struct Extent {
 // answer. With `sensors`, it is the extent of those alone.
 Result<Extent> find_extent(Reader& reader, const Extent& earlier = {},
                            Duration wait = std::chrono::seconds(1),
- const std::optional<std::vector<SensorId>>& sensors = {});
+                           const std::optional<std::vector<SensorId>>& sensors = {});
 
 }  // namespace freezeframe

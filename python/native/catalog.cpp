@@ -74,7 +74,8 @@ void bind_catalog(py::module_& module) {
            [](const Dataset& dataset, std::uint32_t sensor) {
              return py::bytes(SensorListing(dataset, {}).json(std::array{SensorId{sensor}}));
            })
-      .def("firings", [](const Dataset& dataset) { return py::bytes(print_firings(dataset, Notation::json)); })
+      .def("firings",
+           [](const Dataset& dataset) { return py::bytes(print_firings(dataset, Notation::json)); })
       .def("select",
            [](const Dataset& dataset, std::vector<std::string> globs, const Tags& tags) {
              return Buffer::of(dataset.select({std::move(globs), tags_of(tags)}));

@@ -43,8 +43,11 @@ Result<> write_zip(const Files& files, const Output::Append& append) {
   std::size_t offset = 0;
   for (const auto& [name, content] : files) {
     const std::string facts = facts_of(name, content);
-    directory.append(numbers<std::uint32_t>({entry_mark})).append(facts).append(numbers<std::uint16_t>({0, 0, 0}))
-        .append(numbers<std::uint32_t>({0, offset})).append(name);
+    directory.append(numbers<std::uint32_t>({entry_mark}))
+        .append(facts)
+        .append(numbers<std::uint16_t>({0, 0, 0}))
+        .append(numbers<std::uint32_t>({0, offset}))
+        .append(name);
     const std::string head = numbers<std::uint32_t>({file_mark}).append(facts).append(name);
     TRY(append(head));
     TRY(append(content));

@@ -135,7 +135,8 @@ bool add_extensions(X509& certificate, X509& issuer, const Extensions& extension
 // With no issuer, it signs itself.
 Result<Credential> make_credential(std::string_view unit, std::string_view name,
                                    std::chrono::days lifetime, Extensions extensions,
-                                   const Credential* issuer, std::span<const std::string> globs = {}) {
+                                   const Credential* issuer,
+                                   std::span<const std::string> globs = {}) {
   Credential made{Owned<X509>(X509_new()),
                   Owned<EVP_PKEY>(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
   if (issuer == nullptr) issuer = &made;
@@ -152,7 +153,10 @@ Result<Credential> make_credential(std::string_view unit, std::string_view name,
       X509_set_pubkey(certificate, made.key.get()) == 1 &&
       add_subject_entry(*certificate, NID_organizationalUnitName, unit) &&
       add_subject_entry(*certificate, NID_commonName, name) &&
-      std::ranges::all_of(globs, [&](const auto& glob) { return add_subject_entry(*certificate, NID_description, glob); }) &&
+      std::ranges::all_of(globs,
+                          [&](const auto& glob) {
+                            return add_subject_entry(*certificate, NID_description, glob);
+                          }) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) == 1 &&
       add_extensions(*certificate, *issuer->certificate, extensions) &&
       X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0;
@@ -205,7 +209,8 @@ Result<Identity> identity_in(const X509& certificate) {
   const std::string unit = subject_entry(certificate, NID_organizationalUnitName);
   const std::optional<Role> role = parse_role(unit);
   if (unit == limited_unit)
-    return fail(ErrorCode::denied, "a credential for some sensors works only with `serve`, over HTTPS");
+    return fail(ErrorCode::denied,
+                "a credential for some sensors works only with `serve`, over HTTPS");
   if (!role) return fail(ErrorCode::denied, "the certificate's OU, \"{}\", is not a role", unit);
   return Identity{*role, subject_entry(certificate, NID_commonName), serial_of(certificate)};
 }
@@ -214,7 +219,8 @@ Result<Identity> holder_of(const X509& certificate) {
   std::vector<std::string> globs = globs_in(certificate);
   if (globs.empty() || subject_entry(certificate, NID_organizationalUnitName) != limited_unit)
     return identity_in(certificate);
-  return Identity{Role::reader, subject_entry(certificate, NID_commonName), serial_of(certificate), std::move(globs)};
+  return Identity{Role::reader, subject_entry(certificate, NID_commonName), serial_of(certificate),
+                  std::move(globs)};
 }
 
 Result<Identity> identity_in_file(const fs::path& file) {

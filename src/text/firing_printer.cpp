@@ -13,16 +13,19 @@ std::string print_firings(const Dataset& dataset, Notation notation, std::size_t
     if (trigger != dataset.triggers.end() && dataset.find(firing.sensor) != nullptr)
       firings.emplace_back(&firing, &*trigger);
   }
-  std::ranges::stable_sort(firings, std::greater(), [](const auto& each) { return each.first->stamp; });
+  std::ranges::stable_sort(firings, std::greater(),
+                           [](const auto& each) { return each.first->stamp; });
   firings.resize(std::min(firings.size(), most));
 
-  RowPrinter rows(notation, {"trigger", "stamp", "sensor", "channel", "value", "from", "to", "held"});
+  RowPrinter rows(notation,
+                  {"trigger", "stamp", "sensor", "channel", "value", "from", "to", "held"});
   for (const auto& [firing, trigger] : firings) {
     std::string value;
     append_number(value, firing->value, notation);
     const bool is_held = std::ranges::count(dataset.holds, firing->hold, &EventHold::id) > 0;
-    rows.add({rows.text(trigger->name), rows.instant(firing->stamp), rows.text(dataset.find(firing->sensor)->name),
-              rows.text(firing->channel), value, rows.instant(firing->stamp - trigger->before),
+    rows.add({rows.text(trigger->name), rows.instant(firing->stamp),
+              rows.text(dataset.find(firing->sensor)->name), rows.text(firing->channel), value,
+              rows.instant(firing->stamp - trigger->before),
               rows.instant(firing->stamp + trigger->after), is_held ? "true" : "false"});
   }
   return rows.take();

@@ -11,13 +11,18 @@ using Json = nlohmann::ordered_json;
 
 // A console asks for the two that are left out every second, and they have no records.
 bool is_logged(const Request& request) {
-  return request.path.starts_with("/v1/") && request.path != "/v1/status" && request.path != "/v1/extent";
+  return request.path.starts_with("/v1/") && request.path != "/v1/status" &&
+         request.path != "/v1/extent";
 }
 
 bool write_line(const Request& request, std::string_view event, const Json& details) {
   if (!request.client || !is_logged(request)) return true;
-  Json line{{"time", format_instant(wall_now())}, {"level", "info"}, {"event", event},
-            {"who", request.client->name}, {"certificate", request.client->serial}, {"page", request.path}};
+  Json line{{"time", format_instant(wall_now())},
+            {"level", "info"},
+            {"event", event},
+            {"who", request.client->name},
+            {"certificate", request.client->serial},
+            {"page", request.path}};
   line.update(details);
   const std::string text = json_line(line);
   return std::fwrite(text.data(), 1, text.size(), stderr) == text.size();

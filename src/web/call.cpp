@@ -14,7 +14,8 @@ Result<std::string_view> type_of(const std::string& format, Shape shape) {
   if (format == "json") return lines ? "application/x-ndjson" : json_type;
   if (format == "csv") return "text/csv; charset=utf-8";
   if (format == "raw" && has_raw) return "application/octet-stream";
-  if (format == "arrow" && (shape == Shape::picture || shape == Shape::rows || shape == Shape::rejected_rows))
+  if (format == "arrow" &&
+      (shape == Shape::picture || shape == Shape::rows || shape == Shape::rejected_rows))
     return "application/vnd.apache.arrow.stream";
   return fail(ErrorCode::usage,
               "the format must be json or csv, for a picture raw, or for a table that ends arrow");

@@ -20,12 +20,12 @@ struct Read {
 
 // What a read gives, which decides its formats.
 enum class Shape {
-  picture,       // json, csv, arrow or raw.
-  pictures,      // Lines of json, csv or raw.
-  rows,          // Lines of json, csv or arrow.
+  picture,        // json, csv, arrow or raw.
+  pictures,       // Lines of json, csv or raw.
+  rows,           // Lines of json, csv or arrow.
   rejected_rows,  // The same, of a span that need not be stable.
-  endless_rows,  // Lines of json, or csv.
-  object,        // json or csv.
+  endless_rows,   // Lines of json, or csv.
+  object,         // json or csv.
 };
 
 struct Call {

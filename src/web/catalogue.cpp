@@ -18,7 +18,8 @@ Result<Extent> extent_for(const Call& call, const std::string& dataset) {
   return find_extent(*reader, {}, own.wait, call.guest->sensors_in(*reader->dataset()));
 }
 
-Result<std::vector<SensorId>> select_for(const Call& call, const Dataset& dataset, const SensorFilter& filter) {
+Result<std::vector<SensorId>> select_for(const Call& call, const Dataset& dataset,
+                                         const SensorFilter& filter) {
   if (call.guest) return call.guest->select(dataset, filter);
   TRY(reads::check_filter(dataset, filter));
   return dataset.select(filter);
@@ -45,7 +46,9 @@ Result<> serve_sensors(Call& call) {
   }
   const auto rest = std::span(all).subspan(std::min(offset, all.size()));
   // Why a record was rejected may name another sensor.
-  const SensorListing listing = call.guest ? SensorListing(*dataset, {}) : SensorListing(*dataset, TRY(call.site.recent_survey())->reports);
+  const SensorListing listing =
+      call.guest ? SensorListing(*dataset, {})
+                 : SensorListing(*dataset, TRY(call.site.recent_survey())->reports);
   std::string json = listing.json(rest.first(std::min(limit, rest.size())));
 
   // The catalogue is still worth having while the records cannot be read.
@@ -69,10 +72,12 @@ Result<> serve_firings(Call& call) {
   const std::string format = call.query.take("format").value_or("json");
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
-  if (format != "json" && format != "csv") return fail(ErrorCode::usage, "the format must be json or csv");
+  if (format != "json" && format != "csv")
+    return fail(ErrorCode::usage, "the format must be json or csv");
   const auto dataset = TRY(TRY(call.reader_of(name))->catalog_now({.counts = true})).dataset;
   call.response.type = format == "csv" ? "text/csv; charset=utf-8" : "application/x-ndjson";
-  return call.response.write(print_firings(*dataset, format == "csv" ? Notation::csv : Notation::json, limit));
+  return call.response.write(
+      print_firings(*dataset, format == "csv" ? Notation::csv : Notation::json, limit));
 }
 
 Result<> serve_audit(Call& call) {

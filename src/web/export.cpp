@@ -18,7 +18,8 @@ Result<Files> files_of(const Read& read, double line_frequency) {
   const auto check_size = [&](const CatalogView&, const Records& page) -> Result<> {
     bytes += page.values.size() + page.size() * sizeof(SensorTime);
     if (bytes <= record_bytes_max) return {};
-    return fail(ErrorCode::usage, "a download may have {} MiB of records: choose less, or use `freezeframe export`",
+    return fail(ErrorCode::usage,
+                "a download may have {} MiB of records: choose less, or use `freezeframe export`",
                 record_bytes_max >> 20U);
   };
   const Instant to = read.instants[1];
@@ -29,7 +30,8 @@ Result<Files> files_of(const Read& read, double line_frequency) {
   std::string lacks;
   for (const ExportedSensor& sensor : TRY(write_comtrade(excerpt, line_frequency, "", output))) {
     if (sensor.file.empty())
-      lacks += fmt::format("no file for {}: {}\r\n", sensor.part->sensor->name, fmt::join(sensor.notes, "; "));
+      lacks += fmt::format("no file for {}: {}\r\n", sensor.part->sensor->name,
+                           fmt::join(sensor.notes, "; "));
   }
   if (!lacks.empty()) files["missing.txt"] = lacks;
   return files;
@@ -45,7 +47,8 @@ Result<> serve_export(Call& call) {
   std::atomic<std::size_t>& in_progress = call.site.counts.exports_in_progress;
   const absl::Cleanup leave = [&] { --in_progress; };
   if (++in_progress > exports_in_progress_max)
-    return fail(ErrorCode::overloaded, "{} exports are in progress already", exports_in_progress_max);
+    return fail(ErrorCode::overloaded, "{} exports are in progress already",
+                exports_in_progress_max);
   const Files files = TRY(files_of(read, line_frequency));
   call.response.type = "application/zip";
   return write_zip(files, std::bind_front(&Response::write, &call.response));

@@ -19,7 +19,8 @@ std::vector<SensorId> Guest::sensors_in(const Dataset& dataset) const {
   return ids;
 }
 
-Result<std::vector<SensorId>> Guest::select(const Dataset& dataset, const SensorFilter& filter) const {
+Result<std::vector<SensorId>> Guest::select(const Dataset& dataset,
+                                            const SensorFilter& filter) const {
   const std::vector<SensorId> all = sensors_in(dataset);
   Dataset own{static_cast<const DatasetHead&>(dataset)};
   for (const SensorId id : all) {
@@ -42,7 +43,8 @@ Result<ReadOptions> Guest::narrow(const Dataset& dataset, ReadOptions options) c
   return options;
 }
 
-Result<> Guest::check_still_covers(const std::shared_ptr<const Dataset>& dataset, const ReadOptions& options) {
+Result<> Guest::check_still_covers(const std::shared_ptr<const Dataset>& dataset,
+                                   const ReadOptions& options) {
   const auto is_covered = [&](SensorId id) { return covers(*dataset->find(id)); };
   if (dataset != checked_ && !std::ranges::all_of(options.referable.value(), is_covered))
     return fail(ErrorCode::denied, "the credential no longer covers the same sensors");
@@ -51,7 +53,8 @@ Result<> Guest::check_still_covers(const std::shared_ptr<const Dataset>& dataset
 }
 
 tl::unexpected<Error> Guest::nothing_matches() {
-  return fail(ErrorCode::not_found, "no sensor that this credential covers matches; /v1/sensors lists them");
+  return fail(ErrorCode::not_found,
+              "no sensor that this credential covers matches; /v1/sensors lists them");
 }
 
 Error Guest::censor(Error error) {

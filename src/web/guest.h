@@ -21,7 +21,8 @@ class Guest {
   Result<ReadOptions> narrow(const Dataset& dataset, ReadOptions options) const;
 
   // For a stream: fails once one of its sensors has been renamed out of the guest's reach.
-  Result<> check_still_covers(const std::shared_ptr<const Dataset>& dataset, const ReadOptions& options);
+  Result<> check_still_covers(const std::shared_ptr<const Dataset>& dataset,
+                              const ReadOptions& options);
 
   // The one answer to whatever is absent or hidden.
   static tl::unexpected<Error> nothing_matches();

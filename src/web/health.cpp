@@ -44,9 +44,12 @@ Result<> serve_guests_status(Call& call, const Guest& guest) {
     if (is_named || names.empty()) return Guest::nothing_matches();
     name = names.front();
   }
-  return call.response.write(json_line(nlohmann::ordered_json{
-      {"dataset", name}, {"datasets", names}, {"now", format_instant(wall_now())},
-      {"archive", catalog->find(name)->archive}, {"only_sensors", guest.globs()}}));
+  return call.response.write(
+      json_line(nlohmann::ordered_json{{"dataset", name},
+                                       {"datasets", names},
+                                       {"now", format_instant(wall_now())},
+                                       {"archive", catalog->find(name)->archive},
+                                       {"only_sensors", guest.globs()}}));
 }
 
 }  // namespace

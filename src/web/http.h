@@ -26,7 +26,7 @@ struct Request {
   std::multimap<std::string, std::string> query;  // Decoded.
   bool posts = false;
   bool may_be_from_a_page = false;  // A browser may have sent it, at any site's bidding.
-  std::optional<Client> client;  // With TLS.
+  std::optional<Client> client;     // With TLS.
 };
 
 // The one page that takes a POST.

@@ -82,7 +82,8 @@ Result<> route(Site& site, const Request& request, Response& response) {
   ++site.counts.requests;
   TRY(log_request(request));
   Call call{site, Query(request), response};
-  if (request.client && !request.client->sensors.empty()) call.guest.emplace(request.client->sensors);
+  if (request.client && !request.client->sensors.empty())
+    call.guest.emplace(request.client->sensors);
   Result<> outcome = request.posts ? serve_write(request, call) : run(request.path, call);
   // The dataset may have been dropped since its reader connected, and another given its name.
   if (!outcome && outcome.error().code == ErrorCode::lost && response.untouched() &&

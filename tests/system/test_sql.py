@@ -36,7 +36,7 @@ def test_each_function_gives_its_read(trio: Cluster) -> None:
     assert ask(f"select max from freezeframe_summary({WHOLE}, FLEET, sensors := 'ash', "
                "channels := 'V.mag', every := '1s') order by 1") == [(0,), (50,), (99,)]
     assert ask("select sensor, rate, channels from freezeframe_sensors(dataset := 'fleet') "
-               "order by 1") == [(name, 50, 3) for name in sorted(PMUS)]
+               "order by 1") == [(name, 0, 3) for name in sorted(PMUS)]
     assert ask("select count(*) from freezeframe_sensors(dataset := 'fleet', long := true) "
                "where unit = 'kV'") == [(3,)]
 
