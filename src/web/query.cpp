@@ -43,6 +43,7 @@ Result<ReadArguments> Query::take_read_arguments() {
   arguments.channels = take_all("channels");
   arguments.current_names = TRY(take_flag("current_names"));
   arguments.derive = take_all("derive");
+  arguments.aliases = take_all("alias");
   arguments.counts = TRY(take_flag("counts"));
   arguments.with_late = TRY(take_flag("with_late"));
   arguments.revision = take("revision").value_or("");

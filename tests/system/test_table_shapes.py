@@ -111,8 +111,8 @@ def test_an_alias_that_is_in_doubt_or_matches_nothing_is_refused(fleet: Cluster)
 
 def test_a_scaled_channel_keeps_its_scale_under_an_alias(trio: Cluster) -> None:
     load_mixed(trio)
-    read = ("--dataset", "mixed", "--alias", "x=k", "--channels", "x")
-    wanted = {"x": picture(trio, SPAN[1], *read[:2])[0]["values"]["k"]}
+    read = ("--dataset", "mixed", "--alias", "y=k", "--channels", "y")
+    wanted = {"y": picture(trio, SPAN[1], *read[:2])[0]["values"]["k"]}
     assert [row["values"] for row in picture(trio, SPAN[1], *read)] == [wanted]
     assert [row["values"] for row in rows(trio, "range", *SPAN, *read)] == [wanted] * 7
 
