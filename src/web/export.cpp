@@ -1,5 +1,6 @@
 // The page that gives the COMTRADE files of `export`, as one ZIP archive.
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
 #include "export/comtrade_files.h"
 #include "export/zip.h"
