@@ -44,6 +44,7 @@ Result<> write_zip(const Files& files, const Output::Append& append) {
   for (const auto& [name, content] : files) {
     const std::string facts = facts_of(name, content);
     directory.append(numbers<std::uint32_t>({entry_mark}))
+        .append(numbers<std::uint16_t>({version}))
         .append(facts)
         .append(numbers<std::uint16_t>({0, 0, 0}))
         .append(numbers<std::uint32_t>({0, offset}))

@@ -126,7 +126,7 @@ def chromium(*flags: str, home: str | None = None, **preferences: object) -> Ite
 
 
 def chromium_as(who: str, site: TlsSite, home: Path) -> contextlib.AbstractContextManager[Console]:
-    """With that credential, as docs/http.md tells a person to. Downloads go to `home`."""
+    """With that credential, as docs/http.md tells a person to. It saves in `home`/Downloads."""
     certificates = site.cluster.dir / "certs"
     subprocess.run(["bash", "-euc", f"""
         mkdir -p .pki/nssdb && certutil -d sql:.pki/nssdb -N --empty-password
@@ -136,4 +136,4 @@ def chromium_as(who: str, site: TlsSite, home: Path) -> contextlib.AbstractConte
         """], cwd=home, check=True)
     unasked: Any = {f"{site.url.rstrip('/')},*": {"setting": {"filters": [{}]}}}
     settings = {"content_settings": {"exceptions": {"auto_select_certificate": unasked}}}
-    return chromium(home=str(home), profile=settings, download={"default_directory": str(home)})
+    return chromium(home=str(home), profile=settings)

@@ -66,11 +66,11 @@ def test_a_guest_derives_a_channel_sees_phasors_and_downloads_comtrade(
         assert not console.text("#derive-mistake")
 
         console.click("[data-download=comtrade][href*=derive]")
-        eventually(lambda: zipfile.is_zipfile(tmp_path / "bay-comtrade.zip"))
+        eventually(lambda: zipfile.is_zipfile(tmp_path / "Downloads/bay-comtrade.zip"))
         assert_no_faults(console)
     cluster("export", *WINDOW.values(), "--dataset", "bay", "--sensors", "MU", "--channels",
             "[IV][ab]", "--derive", "I0 = abs(zero(Ia, Ib, Ic))", "--out", tmp_path / "out")
-    with zipfile.ZipFile(tmp_path / "bay-comtrade.zip") as archive:
+    with zipfile.ZipFile(tmp_path / "Downloads/bay-comtrade.zip") as archive:
         assert {name: archive.read(name) for name in archive.namelist()} == {
             path.name: path.read_bytes() for path in (tmp_path / "out").iterdir()}
 
