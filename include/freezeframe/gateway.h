@@ -81,6 +81,14 @@ struct GatewayOptions {
   // as `gateway` does. See journal/a-thousand-connections.md.
   bool evenly_spaced = false;
 
+  // A further promise: a rising sensor that has been reporting at whole periods will go on doing
+  // so. In a group of eight or more writers, the gateway then seals up to its sensors' next report,
+  // and sends one batch for each report in place of one for each picture too. Off, since a record
+  // that comes before its period is up would be `late`, and so may one of a sensor that was just
+  // adopted and is not yet ready. Turn it on for such devices, as `gateway` does. See
+  // journal/many-gateways.md for the gain.
+  bool fixed_rates = false;
+
   // For keys that follow from their records' times: the session that a record is offered in. One
   // that is `future` by a trusted clock is then logged in session 0, and leaves its key to the
   // true record of that time. One whose key stands for another record is kept under a key that

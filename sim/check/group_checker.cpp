@@ -23,6 +23,13 @@ void GroupChecker::on_group_message(std::optional<NodeId> sender, const GroupMes
     on_batch(append->batch);
   } else if (const auto* update = std::get_if<RowUpdate>(&message)) {
     const Row& row = update->row;
+    if (sender != row.from && update->only_own) {
+      const std::map<NodeId, Row>& rows = rows_[row.epoch];
+      const Row::Entry& own = row.entries.at(0);
+      REQUIRE(rows.contains(row.from) && rows.at(row.from).held(own.stream) >= own.held,
+              "a count is passed on that {} never sent", show(row.from));
+      return;
+    }
     if (sender != row.from) {
       const auto covers = [](const Row::Entry& sent, const Row::Entry& relayed) {
         return sent.stream == relayed.stream && sent.mark == relayed.mark &&

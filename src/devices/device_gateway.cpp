@@ -158,6 +158,7 @@ Result<> DeviceGateway::connect() {
                      .spool = settings_.spool,
                      .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
                      .evenly_spaced = true,
+                     .fixed_rates = true,
                      .session_of = session_of_frame}));
   explainer_ = gateway_.get();
   had_dataset_ = true;

@@ -14,6 +14,7 @@ constexpr std::uint64_t views_in_flight_max = 4;
 
 void Delivery::on_row(const Row& row) {
   if (row.from == state_.self) return;
+  has_new_rows_ = true;
   state_.rows.add(row);
   agreement_.on_row(row);
 }
@@ -38,7 +39,8 @@ void Delivery::update_row(Now now) {
     entry.held = std::max(entry.held, held);
   }
   if (!changed && !entering) return;
-  row_.sealed = std::max(row_.sealed, sealed_in(config));
+  const Instant sealed = std::max(row_.sealed, sealed_in(config));
+  has_new_rows_ |= std::exchange(row_.sealed, sealed) != sealed;
   note_row_changed();
 }
 
@@ -75,11 +77,14 @@ void Delivery::adopt(const View& view) {
   ++epoch_changes_;
 }
 
+// V6. Between sites, some member is always the furthest from a reader.
+bool Delivery::follows_askers() const {
+  return row() != nullptr && state_.working() && !state_.spans_sites() && !pace_.is_majority_slow();
+}
+
 // It is V1, at another's prompting: any majority would be safe.
 void Delivery::move_to(const Epoch& wanted) {
-  if (row() == nullptr || !state_.working() || wanted.term != row_.epoch.term) return;
-  if (state_.spans_sites()) return;  // V6. Some member is always the furthest from a reader.
-  if (pace_.is_majority_slow()) return;
+  if (!follows_askers() || wanted.term != row_.epoch.term) return;
   const Nodes& members = wanted.view.members;
   const Nodes replicas = state_.current->replicas();
   const bool well_formed =
@@ -103,11 +108,11 @@ Pace::Advice Delivery::advance() {
         state_.vote.accepted->is_majority(latest.view.members)) {
       adopt(latest.view);  // V2
     }
-    if (state_.working()) advice = pace_.review(row_);
+    if (state_.working() && state_.surveys) advice = pace_.review(row_);
     if (advice.members) adopt({row_.epoch.view.number + 1, *advice.members});  // V1
     if (!contains(row_.epoch.view.members, state_.self)) time_as_learner_ += elapsed;
   }
-  if (state_.current) raise_frontier();
+  if (state_.current && (std::exchange(has_new_rows_, false) || state_.surveys)) raise_frontier();
   return advice;
 }
 
@@ -118,12 +123,16 @@ void Delivery::raise_frontier() {
   holds_undelivered_ = false;
   agreement_.advance();
   Instant agreed_seal = end_of_time;
+  auto next = delivered_.begin();
   for (const Stream& stream : config.streams) {
     if (stream.closed && !new_term) continue;
     const std::uint64_t held = state_.store.held(stream.id).count;
+    if (next == delivered_.end() || next->first != stream.id)
+      next = delivered_.try_emplace(stream.id).first;
+    std::uint64_t& delivered = (next++)->second;
+    if (held <= delivered) continue;
     const std::uint64_t shown = stream.closed ? 0 : state_.rows.delivered(stream.id);
     const std::uint64_t counted = std::min(held, std::max(stream.cut.count, shown));
-    std::uint64_t& delivered = delivered_[stream.id];
     const std::uint64_t count = counted <= delivered ? counted : std::min(counted, agreed(stream));
     if (count > delivered) {
       delivered = count;

@@ -20,6 +20,7 @@ class Delivery {
 
   // V5, as in Standing.
   void move_to(const Epoch& wanted);
+  bool follows_askers() const;
 
   // Follows or makes a change of view, and raises `delivered` and the frontier.
   Pace::Advice advance();
@@ -59,6 +60,7 @@ class Delivery {
   Instant frontier_ = beginning_of_time;
   Instant late_frontier_ = beginning_of_time;
   bool holds_undelivered_ = false;
+  bool has_new_rows_ = false;  // Since the frontier was last worked out.
 
   std::uint64_t row_changes_ = 0;
   std::uint64_t deliveries_ = 0;

@@ -32,6 +32,7 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
     return;
   }
   request_.reset();
+  has_fetched_ = true;
   on_a_run_ = fetched.batches.size() > 4;
   if (stored) {
     RARE_PATH("fetch: batches stored");
@@ -85,6 +86,7 @@ Uptime Fetcher::on_turn(Duration patience, Now now) {
     copy_base(source);
     return resting_until_;
   }
+  if (!state_.surveys && !on_a_run_ && !std::exchange(has_fetched_, false)) return never;
   const std::optional<Gap> gap = earliest_gap(*config);
   if (!gap) {
     awaited_ = {};

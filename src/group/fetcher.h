@@ -49,7 +49,8 @@ class Fetcher {
   Uptime resting_until_ = long_ago;
   Fetch awaited_;
   Uptime awaited_since_ = never;
-  bool on_a_run_ = false;  // The last answer was full, so more is surely missing.
+  bool has_fetched_ = false;  // So it looks for the next gap at once.
+  bool on_a_run_ = false;     // The last answer was full, so more is surely missing.
 };
 
 }  // namespace freezeframe::protocol

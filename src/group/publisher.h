@@ -3,6 +3,9 @@
 // Sending each row to both peers would triple the messages of the whole system. So a row goes only
 // to the writer, as its ack, and reaches the peers inside that writer's next batch. Peers trade
 // rows directly when that is too slow: in a new epoch, under suspicion, or for a waiting reader.
+//
+// A row and a config grow with the writers, so sending each to each would cost the square of their
+// number. With many, a writer is told only its own count, and the peers trade rows directly.
 #pragma once
 
 #include "base/few.h"
@@ -17,17 +20,19 @@ class Publisher {
 
   // A writer gets rows, and each new config, until it falls silent or disconnects.
   void follow(Peer writer, Now now) { find_or_add(writer, now); }
-  void follow(Peer writer, const Open& open, Now now);
   void follow(Peer writer, StreamId stream, bool side, Now now);
   void follow(Peer writer, const Append& append, Now now);
   void forget(Peer writer);
+  std::array<StreamId, 2> streams_of(Peer writer) const;
   std::optional<Peer> writer_of(StreamId stream) const;
 
-  void on_poll(Peer from, const Poll& poll);
+  void on_open(Peer writer, const Open& open, Now now);
+  void on_poll(Peer from, const Poll& poll, Now now);
+  void tell_row(Peer writer, StreamId stream, Now now);
   void on_row_wanted(NodeId from, Now now);
 
   // Sends the committed config, unless a later term is under way and will bring another.
-  void tell_config(Peer to) const;
+  void tell_config(Peer to, Now now);
 
   // The least instants that someone here waits for: to be delivered, and to be held at all.
   struct Awaited {
@@ -44,10 +49,19 @@ class Publisher {
     StreamId stream{};
     std::uint64_t told = 0;
     Instant told_awaited = end_of_time;
+    // Of these batches. Those before the first can wait.
+    std::uint64_t first_ack_wanted = 0;
+    std::uint64_t last_ack_wanted = 0;
+
+    bool is_owed_an_ack(const Row& row) const {
+      return told < last_ack_wanted && row.held(stream) >= first_ack_wanted;
+    }
 
     // Returns whether its writer has to be sent the row.
     bool catch_up(const Row& row, Instant awaited, bool new_epoch);
   };
+
+  enum class Need : std::uint8_t { none, some_time, soon };
 
   struct Writer {
     Peer peer{};
@@ -56,27 +70,51 @@ class Publisher {
     Followed side;
     Instant told_next = end_of_time;
     Uptime heard_at;
+    Need needs_config = Need::none;
+    Term config_sent;
+    Uptime config_sent_at = long_ago;
     bool takes_only_own = false;
-    Epoch knows;  // It has had a whole row of this epoch as an ack, with the epoch in force.
+    bool sealed_ahead = false;
+    bool has_its_acks = false;   // As of its last batch, whose own can wait.
+    Uptime asked_at = long_ago;  // For a stream or a sensor.
+    bool lacks_epoch = false;    // It has had no row of the present one that it could count.
   };
 
+  Writer* find(Peer writer);
   Writer* find_or_add(Peer writer, Now now);
+  bool is_told_only_own(const Writer* writer, StreamId stream, Now now) const;
+  RowUpdate update_of(const Row& row, StreamId stream, bool only_own) const;
+  bool is_concerned(const Writer& writer, Now now) const;
+  void owe_config(Peer to, Need need, Now now);
+  Uptime send_configs(Now now);
+  void forget_silent_writers(Now now);
+  void tell_new_config(Now now);
   Instant revision_awaited_of(StreamId side) const;
-  void tell_writers(const Row* row, bool new_epoch, const Awaited& awaited, Now now);
-  RowUpdate update_for(Writer& writer, const Row& row, bool acks, Now now);
+  bool tell_writers(const Row& row, const Awaited& awaited, Now now);
+  bool tell_writer(Writer& writer, const Row& row, const Awaited& awaited, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
   bool has_relay() const;
 
   const ReplicaState& state_;
   const Delivery& delivery_;
-  Few<Writer, 2> writers_;
+  Few<Writer, 2> writers_;  // By peer.
+  std::size_t next_writer_ = 0;
+  bool told_all_ = true;
+  Uptime told_writers_at_ = long_ago;
+  Uptime forget_at_ = long_ago;
+  Uptime configs_due_at_ = never;
+  Uptime leisurely_config_at_ = long_ago;
   Term config_told_;
+  Nodes replicas_told_;
+  std::uint64_t settings_told_ = 0;
   Epoch epoch_told_;
+  bool in_force_ = false;       // That epoch is, and the peers have been sent a row since.
   Uptime relay_at_ = long_ago;  // The next ack from then on has the whole row, for the peers.
 
   std::uint64_t row_changes_told_ = 0;  // To the peers.
   std::uint64_t deliveries_seen_ = 0;
   Nodes owed_an_answer_;
+  Instant seal_told_ = beginning_of_time;
   Uptime told_peers_at_ = long_ago;
   Uptime asked_at_ = long_ago;
   Uptime asked_for_read_at_ = long_ago;

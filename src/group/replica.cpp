@@ -7,6 +7,7 @@
 #include "base/fail.h"
 #include "base/overloaded.h"
 #include "group/clock_stream.h"
+#include "stream/opening.h"
 
 namespace freezeframe::protocol {
 
@@ -38,6 +39,7 @@ std::optional<Pledges> Replica::pledges() const {
     for (const Stream& stream : config->streams) {
       if (!stream.closed) pledges.held.push_back({stream.id, state_.store.held(stream.id).count});
     }
+    if (config->term == state_.latest()->term) break;
   }
   return pledges;
 }
@@ -92,21 +94,19 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
   std::visit(Overloaded{
                  [&](Append& append) { on_append(from, append, now); },
                  [&](Open& open) {
-                   publisher_.follow(from, open, now);
-                   const bool up_to_date = open.known == state_.committed_term();
-                   if (!open.after_silence || !up_to_date) publisher_.tell_config(from);
+                   publisher_.on_open(from, open, now);
                    drop_unlisted(open.claims);
                    proposer_.on_request(std::move(open), now);
                  },
                  [&](Poll& poll) {
                    publisher_.follow(from, poll.stream, poll.side, now);
                    if (poll.side || poll.idle) silence_.on_batch(poll.stream, Silence::Sign::alive);
-                   publisher_.on_poll(from, poll);
+                   publisher_.on_poll(from, poll, now);
                    if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
                  },
                  [&](Finish& finish) {
                    publisher_.follow(from, now);
-                   publisher_.tell_config(from);
+                   publisher_.tell_config(from, now);
                    proposer_.on_request(finish, now);
                  },
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
@@ -146,17 +146,14 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   delivery_.on_ack_times(append.ack_times);
   const StreamId stream = append.batch.stream;
   clock_.on_writer_clock(from, stream, append.sent_at);
-  // It may have missed a change of roster, and be sending to none of the others.
-  if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
   publisher_.follow(from, append, now);
   // C4. A writer that keeps to the ceiling is not to blame: the nodes may have stepped back.
   const bool too_early =
       refuse_if_ahead(from, append.batch, now) &&
       intake_.is_too_far_ahead(append.batch, std::min(clock_.kept(now), append.sent_at));
   // Any other is answered once it is synced. Unanswered, the writer would take itself for deaf.
-  if (append.batch.number != state_.store.appended(stream).count + 1 && row() != nullptr) {
-    state_.send(from, RowUpdate{*row()});
-  }
+  if (append.batch.number != state_.store.appended(stream).count + 1)
+    publisher_.tell_row(from, stream, now);
   // What an old batch says of its writer's hearing is no news of the present.
   const bool deaf = append.deaf && !is_old(append, now);
   resumption_.on_out(next_turn_, now.steady);
@@ -195,12 +192,8 @@ bool Replica::is_old(const Append& append, Now now) const {
   now = clock_.steadied(now);
   if (append.sent_at >= now.wall - timing::patience_min) return false;
   const Stream* own = state_.current ? state_.current->find(append.batch.stream) : nullptr;
-  Duration grace = own != nullptr ? own->grace : 8 * timing::patience_min;
-  if (own != nullptr) {
-    for (const Stream& stream : state_.current->streams) {
-      if (stream.writer_holds_frontier()) grace = std::min(grace, stream.grace);
-    }
-  }
+  const Duration grace =
+      own != nullptr ? std::min(own->grace, least_grace_) : 8 * timing::patience_min;
   const Instant before = now.wall - grace / 8;
   if (append.sent_at >= before) return false;
   const Instant peers = peers_.latest_clock(now);
@@ -221,14 +214,13 @@ void Replica::on_congestion(const Congestion& congestion, Now now) {
   if (congestion.old) peers_.on_client_lagging(congestion.writer, now);
   if (!state_.current || congestion.deaf) return;
   const Stream* heard = congestion.stream;
-  for (const Stream& stream : state_.current->streams) {
-    if (stream.closed) continue;
-    if (publisher_.writer_of(stream.id) == congestion.writer ||
-        (heard != nullptr && congestion.old && stream.slot == heard->slot &&
-         stream.owner == heard->owner)) {
-      silence_.on_batch(stream.id, Silence::Sign::alive);
-    }
-  }
+  for (const StreamId stream : publisher_.streams_of(congestion.writer))
+    silence_.on_batch(stream, Silence::Sign::alive);
+  if (heard == nullptr || !congestion.old) return;
+  const bool is_open_here = !heard->closed && state_.current->find(heard->id) == heard;
+  const Stream* open = is_open_here ? heard : state_.current->latest_in(heard->slot);
+  if (open != nullptr && !open->closed && open->owner == heard->owner)
+    silence_.on_batch(open->id, Silence::Sign::alive);
 }
 
 // L1. A replica of an earlier release gets no name, no config and no promise.
@@ -314,13 +306,37 @@ void Replica::advance(Now now) {
   terms_.advance(now);
   clock_.advance(now);
   now = clock_.steadied(now);
+  note_least_grace();
+  plan_survey(now);
   advice_ = delivery_.advance();
   CHECK(!state_.verified || state_.current, "D7: a verified replica holds a committed config");
   out_since_ = state_.working() && epoch_in_force() ? never : std::min(out_since_, now.steady);
   press_for_room(now);
   state_.peers_lack_room = peers_.lack_room(now);
+  if (!state_.surveys) return;
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
                  now.steady - std::max(peers_.last_heard_a_peer(), now.steady - 1h), now.wall);
+}
+
+void Replica::note_least_grace() {
+  if (!state_.current || std::exchange(graces_of_, state_.current->term) == state_.current->term)
+    return;
+  least_grace_ = Duration::max();
+  for (const Stream& stream : state_.current->streams) {
+    if (stream.writer_holds_frontier()) least_grace_ = std::min(least_grace_, stream.grace);
+  }
+}
+
+// Many writers bring many turns, so looking at each in each would cost the square of their number.
+void Replica::plan_survey(Now now) {
+  if (row() != nullptr) state_.has_many_writers = row()->entries.size() >= 2 * many_writers;
+  const bool is_calm = state_.has_many_writers && out_since_ == never && state_.working() &&
+                       epoch_in_force() && !state_.offered;
+  state_.surveys = !is_calm || now.steady >= survey_at_;
+  if (!is_calm || !state_.surveys) return;
+  survey_at_ =
+      now.steady + std::clamp(std::ssize(row()->entries) * timing::survey_period_per_stream,
+                              timing::survey_period_min, timing::survey_period_max);
 }
 
 Uptime Replica::on_turn(Now now) {
@@ -345,6 +361,7 @@ Uptime Replica::on_turn(Now now) {
       terms_.on_turn(now),
       peers_.on_turn(silence_.witness_needed_in(), now),
       now.steady + advice_.review_in,
+      state_.surveys ? never : survey_at_,
   });
   if (state_.vote.promised != promised) farewells_.on_wedge({state_.vote.promised, peers_.names()});
   next_turn_ = std::max(next, now.steady);

@@ -103,6 +103,7 @@ class Replica final : public Standing {
   }
   bool has_heard_writers(Now now) const override;
   void move_to(const Epoch& wanted) override;
+  bool follows_askers() const override { return !stopped_ && delivery_.follows_askers(); }
   void hurry(Instant at) override;
   void expect(Instant at) override;
 
@@ -114,6 +115,8 @@ class Replica final : public Standing {
   void drop_unlisted(std::vector<SensorId>& claims);
   void on_append(Peer from, Append& append, Now now);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
+  void note_least_grace();
+  void plan_survey(Now now);
   void press_for_room(Now now);
   bool is_back_from_outage(Now now) const;
   bool is_old(const Append& append, Now now) const;
@@ -143,6 +146,9 @@ class Replica final : public Standing {
   Uptime urged_until_ = long_ago;
   Uptime out_since_ = long_ago;  // Or never, while it works.
   Uptime outage_ended_at_ = long_ago;
+  Term graces_of_;
+  Duration least_grace_ = Duration::max();  // Of the writers that hold the frontier.
+  Uptime survey_at_ = long_ago;
   Uptime started_at_;
   Uptime last_turn_;
   Uptime next_turn_;

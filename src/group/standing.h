@@ -53,6 +53,9 @@ class Standing {
   // term, ahead of this view, and has this replica in a majority.
   virtual void move_to(const Epoch& wanted) = 0;
 
+  // Whether it would do so now.
+  virtual bool follows_askers() const = 0;
+
   // Someone waits here for the frontier to reach `at`, so trade rows with the peers as soon as
   // that helps, and keep an idle group's clock stream moving. Call it again on each turn.
   virtual void hurry(Instant at) = 0;

@@ -59,6 +59,9 @@ struct ReplicaState {
   // blames another for them.
   Duration running{};
 
+  bool has_many_writers = false;  // Going by its row, in which each gateway has two streams.
+  bool surveys = true;            // In this turn the policies look at every stream.
+
   Duration round_trip{};  // V6. To its furthest peer in another site, or zero.
   bool spans_sites() const { return round_trip > 0ns; }
 

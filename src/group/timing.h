@@ -19,6 +19,19 @@ constexpr Duration presence = 3 * heartbeat + heartbeat / 2;  // Two may be lost
 // peers directly.
 constexpr Duration relay_overdue = 8ms;
 
+// With many writers, rows go straight to the peers, at most this often.
+constexpr Duration trade_rows_every = 2ms;
+
+// Their configs are large. One that is in no hurry goes out this often, and a writer that asks for
+// the same again gets it after the second span.
+constexpr Duration leisurely_config_every = 4ms;
+constexpr Duration config_repeated_after = heartbeat;
+
+// The policies that look at every stream then do so once in this long for each, within bounds.
+constexpr Duration survey_period_per_stream = 32us;
+constexpr Duration survey_period_min = trade_rows_every;
+constexpr Duration survey_period_max = relay_overdue;
+
 // A member that trails the majority for the group's patience is evicted. That is twice the time in
 // which a majority usually acks a batch, which covers a round trip, a sync and their spread.
 constexpr Duration patience_min = 3ms;

@@ -9,6 +9,9 @@ namespace {
 
 using Batches = std::deque<BatchRef>;
 
+// So few are found sooner in the tree, which touches no other memory.
+constexpr std::size_t few_streams = 4;
+
 Batches::const_iterator first_past(const Batches& batches, Instant instant) {
   // The live path asks about the last few batches, and a search of all would touch cold memory.
   std::ptrdiff_t last_few = 1;
@@ -46,7 +49,7 @@ BatchIndex::BatchIndex(const std::vector<StreamPrefix>& bases,
                        const std::vector<StreamPrefix>& clocks,
                        const std::vector<RecoveredEntry>& entries) {
   raise_base(bases);
-  for (const StreamPrefix& clock : clocks) streams_[clock.stream].appended = clock.prefix;
+  for (const StreamPrefix& clock : clocks) find_or_add(clock.stream).appended = clock.prefix;
 
   // A batch fetched to mend a hole lies after its successors, so the order of the log won't do.
   std::map<std::pair<StreamId, std::uint64_t>, const RecoveredEntry*> batches;
@@ -54,7 +57,7 @@ BatchIndex::BatchIndex(const std::vector<StreamPrefix>& bases,
     if (const auto* entry = std::get_if<BatchEntry>(&recovered.entry)) {
       batches[{entry->batch.stream, entry->batch.number}] = &recovered;
     } else if (const auto* skip = std::get_if<SkipEntry>(&recovered.entry)) {
-      Prefix& appended = streams_[skip->stream].appended;
+      Prefix& appended = find_or_add(skip->stream).appended;
       appended = std::max(appended, skip->prefix);
     } else if (const auto* end = std::get_if<EndEntry>(&recovered.entry); end && end->rewinds) {
       batches.erase(batches.upper_bound({end->stream, end->end.count}),
@@ -75,13 +78,23 @@ BatchIndex::BatchIndex(const std::vector<StreamPrefix>& bases,
 
 const BatchIndex::StreamState& BatchIndex::operator[](StreamId stream) const {
   static const StreamState unknown;
+  if (streams_.size() > few_streams) {
+    const auto found = by_id_.find(raw(stream));
+    return found == by_id_.end() ? unknown : *found->second;
+  }
   const auto found = streams_.find(stream);
   return found == streams_.end() ? unknown : found->second;
 }
 
+BatchIndex::StreamState& BatchIndex::find_or_add(StreamId stream) {
+  const auto [entry, is_new] = streams_.try_emplace(stream);
+  if (is_new) by_id_[raw(stream)] = &entry->second;
+  return entry->second;
+}
+
 BatchRef& BatchIndex::push(const BatchEntry& entry, const EntryPlace& place) {
   const Batch& batch = entry.batch;
-  StreamState& state = streams_[batch.stream];
+  StreamState& state = find_or_add(batch.stream);
   CHECK(batch.number == state.base.count + state.batches.size() + 1, "a stream has a gap");
   BatchRef added{
       batch.stream, batch.number, batch.seal, {batch.least, batch.greatest}, entry.rejected};
@@ -123,7 +136,7 @@ void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place,
 }
 
 void BatchIndex::skip(const SkipEntry& entry, const EntryPlace& place) {
-  StreamState& state = streams_[entry.stream];
+  StreamState& state = find_or_add(entry.stream);
   CHECK(state.batches.empty(), "only a clock stream can skip");
   state.appended = entry.prefix;
   unsynced_.push_back({place.ordinal, {entry.stream, entry.prefix}});
@@ -131,7 +144,7 @@ void BatchIndex::skip(const SkipEntry& entry, const EntryPlace& place) {
 
 void BatchIndex::discard(const EndEntry& entry) {
   if ((*this)[entry.stream].appended.count <= entry.end.count) return;
-  StreamState& state = streams_[entry.stream];
+  StreamState& state = find_or_add(entry.stream);
   CHECK(entry.end.count >= std::max(state.base.count, state.delivered),
         "P2: a delivered batch is being discarded");
   for (; !state.batches.empty() && state.batches.back().number > entry.end.count;
@@ -194,7 +207,7 @@ void BatchIndex::evict(Instant edge, std::size_t final_bytes, std::size_t bytes_
   for (; recent_bytes_ > final_bytes; recent_.pop_front()) {
     const Recent& oldest = recent_.front();
     if (BatchRef* batch = find(oldest.stream, oldest.number)) {
-      if (batch->number > streams_[batch->stream].held.count) return;
+      if (batch->number > find_or_add(batch->stream).held.count) return;
       if (batch->stamps.greatest > edge && recent_bytes_ <= bytes_max) return;
       batch->recent.reset();
     }
@@ -250,20 +263,29 @@ std::size_t BatchIndex::weight_between(Instant after, Instant through) const {
 }
 
 std::optional<Instant> BatchIndex::cut(Instant after, std::size_t weight, bool with_side) const {
-  std::vector<std::pair<Instant, std::size_t>> steps;
+  struct Cursor {
+    Instant reach;
+    Batches::const_iterator batch;
+    const Batches* all = nullptr;
+  };
+  std::vector<Cursor> heap;
   for (const auto& [stream, state] : streams_) {
     if (state.side && !with_side) continue;
-    std::size_t taken = 0;
-    for (auto batch = first_past(state.batches, after);
-         batch != state.batches.end() && taken < weight; ++batch) {
-      steps.emplace_back(batch->reach, batch->weight());
-      taken += batch->weight();
-    }
+    const auto first = first_past(state.batches, after);
+    if (first != state.batches.end()) heap.push_back({first->reach, first, &state.batches});
   }
-  std::ranges::sort(steps);
-  for (const auto& [reach, step] : steps) {
-    if (step >= weight) return reach;
-    weight -= step;
+  std::ranges::make_heap(heap, std::greater(), &Cursor::reach);
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, std::greater(), &Cursor::reach);
+    Cursor& next = heap.back();
+    if (next.batch->weight() >= weight) return next.reach;
+    weight -= next.batch->weight();
+    if (++next.batch == next.all->end()) {
+      heap.pop_back();
+    } else {
+      next.reach = next.batch->reach;
+      std::ranges::push_heap(heap, std::greater(), &Cursor::reach);
+    }
   }
   return {};
 }
@@ -303,7 +325,7 @@ std::vector<StreamPrefix> BatchIndex::clocks() const {
 
 void BatchIndex::raise_base(const std::vector<StreamPrefix>& bases) {
   for (const auto& [stream, prefix, sum] : bases) {
-    StreamState& state = streams_[stream];
+    StreamState& state = find_or_add(stream);
     const RunningSum own = state.sum_at(prefix.count);
     for (; !state.batches.empty() && state.batches.front().number <= prefix.count;
          state.batches.pop_front()) {
@@ -324,6 +346,7 @@ void BatchIndex::raise_base(const std::vector<StreamPrefix>& bases) {
 
 void BatchIndex::forget(StreamId stream) {
   for (const BatchRef& batch : (*this)[stream].batches) weight_ -= batch.weight();
+  by_id_.erase(raw(stream));
   streams_.erase(stream);
 }
 

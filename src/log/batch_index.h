@@ -1,6 +1,7 @@
 // Where each batch above the base is, what instants it covers, and how much of each stream is held.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 
@@ -69,6 +70,8 @@ class BatchIndex {
   // Takes, of each stream, the entries that follow its base with no gap.
   BatchIndex(const std::vector<StreamPrefix>& bases, const std::vector<StreamPrefix>& clocks,
              const std::vector<RecoveredEntry>& entries);
+  BatchIndex(const BatchIndex&) = delete;
+  BatchIndex& operator=(const BatchIndex&) = delete;
 
   const std::map<StreamId, StreamState>& streams() const { return streams_; }
   const StreamState& operator[](StreamId stream) const;
@@ -135,10 +138,13 @@ class BatchIndex {
     std::size_t bytes = 0;
   };
 
+  StreamState& find_or_add(StreamId stream);
   BatchRef& push(const BatchEntry& entry, const EntryPlace& place);
   BatchRef* find(StreamId stream, std::uint64_t number);
 
   std::map<StreamId, StreamState> streams_;
+  // Each turn looks every stream up several times, and a group may have a thousand.
+  boost::unordered_flat_map<std::uint64_t, StreamState*> by_id_;
   std::size_t weight_ = 0;
   std::uint64_t added_weight_ = 0;
   std::uint64_t delivered_weight_ = 0;

@@ -14,6 +14,8 @@ namespace freezeframe {
 namespace storage {
 namespace {
 
+constexpr std::size_t many_streams = 32;
+
 struct Recovered {
   Base base;
   Checkpoint checkpoint;
@@ -278,10 +280,14 @@ class StoredHistory final : public History {
       queries_.do_without_edge();
       return never;
     }
+    // These chores look at every stream, and many streams bring many turns.
+    const bool tidies = holdings_.index.streams().size() < many_streams || now.steady >= tidy_at_ ||
+                        queries_.any_parked();
     // A live checkpoint rides along with a batch, so that it never costs a sync of its own.
-    if (holdings_.log.waiting() || lane_ == Lane::archive) holdings_.save_checkpoint();
+    if ((tidies && holdings_.log.waiting()) || lane_ == Lane::archive) holdings_.save_checkpoint();
     holdings_.log.flush(lane_);
-    const bool behind = holdings_.advance(awaited_);
+    const bool behind = tidies && holdings_.advance(awaited_);
+    if (tidies && !behind && lane_ == Lane::log) tidy_at_ = now.steady + timing::tick / 2;
     const bool answered = queries_.resume();
     source_.on_turn();
     const Uptime due = std::min({tier_.on_turn(now, copying()), copier_.on_turn(now),
@@ -405,6 +411,7 @@ class StoredHistory final : public History {
   bool failed_ = false;
   bool awaited_ = false;
   bool upkeep_is_due_ = false;
+  Uptime tidy_at_ = long_ago;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;
   Uptime next_full_tick_ = long_ago;

@@ -13,6 +13,8 @@ namespace {
 
 // The most of the log that one query may decode on the machine's thread: about 0.15 ms.
 constexpr std::size_t inline_bytes_max = 512 << 10;
+// A picture only glances at most of its batches, and those of a long lateness are many.
+constexpr std::size_t glanced_bytes_max = 4 * inline_bytes_max;
 
 // Each pins some of the log, and a longer queue would outlast any caller's patience.
 constexpr std::size_t jobs_max = 256;
@@ -83,7 +85,10 @@ template <class T, class Work, class Again>
 void Queries::run(Priority priority, Sources sources, Work work, Again again, Done<T> done) {
   const bool large = priority == Priority::large;
   const bool lookup = priority == Priority::lookup || large;
-  holdings_.reader.stay_in_memory(inline_bytes_max, lookup);
+  const bool glances = lookup && std::ranges::all_of(sources.batches, [](const BatchRef& batch) {
+                         return batch.recent != nullptr;
+                       });
+  holdings_.reader.stay_in_memory(glances ? glanced_bytes_max : inline_bytes_max, lookup);
   const bool paced = priority == Priority::paced;
   if (Result<T> result = paced || large ? would_block() : work(sources, holdings_.reader);
       result || result.error().code != ErrorCode::overloaded) {

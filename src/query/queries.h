@@ -29,6 +29,7 @@ class Queries {
 
   // Takes up the queries that were waiting for the edge. Returns whether there were any.
   bool resume();
+  bool any_parked() const { return !parked_.empty(); }
 
   // The edge will move no more, so no query may wait for it.
   void do_without_edge();

@@ -5,6 +5,14 @@
 #include "base/fail.h"
 
 namespace freezeframe {
+namespace {
+
+bool claims(const Stream& stream, SensorId sensor) {
+  return !stream.claims.empty() && sensor >= stream.claims.front() &&
+         sensor <= stream.claims.back() && std::ranges::binary_search(stream.claims, sensor);
+}
+
+}  // namespace
 
 bool closes_if_silent(const Stream& stream, const Config& config) {
   return config.settings.kind == DatasetKind::live || stream.owner.starts_with(script_owner);
@@ -12,7 +20,7 @@ bool closes_if_silent(const Stream& stream, const Config& config) {
 
 const Stream* claimant_of(const Config& config, SensorId sensor) {
   for (const Stream& stream : config.streams) {
-    if (std::ranges::binary_search(stream.claims, sensor)) return &stream;
+    if (claims(stream, sensor)) return &stream;
   }
   return nullptr;
 }
@@ -23,9 +31,8 @@ std::optional<Error> obstacle_to(const Open& open, const Config& config) {
   for (const Stream& stream : config.streams) {
     if (stream.closed || stream.slot == open.slot || stream.side != open.side) continue;
     ++others;
-    const auto taken = std::ranges::find_if(open.claims, [&](SensorId sensor) {
-      return std::ranges::binary_search(stream.claims, sensor);
-    });
+    const auto taken =
+        std::ranges::find_if(open.claims, [&](SensorId sensor) { return claims(stream, sensor); });
     if (taken != open.claims.end()) {
       return Error{ErrorCode::denied,
                    fmt::format("sensor {} is being written by {}", raw(*taken), stream.owner)};

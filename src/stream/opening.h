@@ -8,7 +8,10 @@ namespace freezeframe {
 
 // Bounds the size of a row. Past it, a writer is refused as `overloaded`. A group may have as many
 // side streams again.
-constexpr std::size_t open_streams_max = 256;
+constexpr std::size_t open_streams_max = 512;
+
+// With this many, what each writer costs its group matters more than how soon it gets an ack.
+constexpr std::size_t many_writers = 8;
 
 // A script's `owner` begins with this.
 constexpr std::string_view script_owner = "a script";

@@ -25,6 +25,14 @@ void merge(Row& into, const Row& row) {
 
 }  // namespace
 
+Row only_entry_of(const Row& row, StreamId stream) {
+  Row part{row.from, row.epoch, {}, row.sealed, row.clock, row.any_two, {}, row.has_sums};
+  const auto own = std::ranges::lower_bound(row.entries, stream, {}, &Row::Entry::stream);
+  if (own != row.entries.end() && own->stream == stream)
+    part.entries.push_back({stream, 0, own->held, own->sum});
+  return part;
+}
+
 const Row* RowTable::Page::find(NodeId node) const {
   const auto found = std::ranges::find(rows, node, &Row::from);
   return found != rows.end() ? &*found : nullptr;
@@ -46,14 +54,18 @@ bool RowTable::Page::members_cover_marks() const {
   return !epoch.view.members.empty();
 }
 
-void RowTable::Page::sum_up(std::size_t first_entry, std::size_t end) {
+void RowTable::Page::sum_up() {
   if (!in_force) return;
   Few<const Row*, 4> members;
   for (const NodeId member : epoch.view.members) members.push_back(find(member));
-  sealed = std::min(end_of_time, std::ranges::min(members, {}, &Row::sealed)->sealed);
-  for (std::size_t place = first_entry; place < end; ++place) {
+  sealed = end_of_time;
+  for (const Row* row : members) sealed = std::min(sealed, row->sealed);
+  auto next = held.begin();
+  for (std::size_t place = 0; place < rows.front().entries.size(); ++place, ++next) {
     const auto count = [place](const Row* row) { return row->entries[place].held; };
-    held[rows.front().entries[place].stream] = count(std::ranges::min(members, {}, count));
+    const StreamId stream = rows.front().entries[place].stream;
+    if (next == held.end() || next->first != stream) next = held.try_emplace(stream).first;
+    next->second = count(std::ranges::min(members, {}, count));
   }
 }
 
@@ -75,25 +87,8 @@ void RowTable::add(const Row& row) {
   }
   page->any_two = page->any_two || row.any_two;
   page->in_force = page->in_force || page->members_cover_marks();
-  page->sum_up(0, row.entries.size());
+  page->sum_up();
   if (pages_.size() > pages_max) pages_.erase(pages_.begin());
-}
-
-void RowTable::add_counts(const Row& part) {
-  const auto page = std::ranges::find(pages_, part.epoch, &Page::epoch);
-  if (page == pages_.end()) return;
-  const auto known = std::ranges::find(page->rows, part.from, &Row::from);
-  if (known == page->rows.end()) return;
-  for (const Row::Entry& entry : part.entries) {
-    const auto own =
-        std::ranges::lower_bound(known->entries, entry.stream, {}, &Row::Entry::stream);
-    if (own == known->entries.end() || own->stream != entry.stream || own->held >= entry.held)
-      continue;
-    own->held = entry.held;
-    own->sum = entry.sum;
-    const auto place = static_cast<std::size_t>(own - known->entries.begin());
-    page->sum_up(place, place + 1);
-  }
 }
 
 // The most that two replicas have shown in a committed term that allows D8. Their views do not

@@ -7,14 +7,15 @@
 
 namespace freezeframe {
 
+// The row as that of a group with no other stream, and with no mark. Such rows belong in a table of
+// their own, and only once their epoch is known to be in force.
+Row only_entry_of(const Row& row, StreamId stream);
+
 // Keeps each replica's latest row of each recent epoch of one group. Rows may come in any order
 // and by any route. Rows of different epochs are never combined (D5).
 class RowTable {
  public:
   void add(const Row& row);
-
-  // Takes a row that has only some of its entries, if it has a whole one of that sender and epoch.
-  void add_counts(const Row& part);
 
   // How many batches of the stream are delivered, as far as these rows show.
   std::uint64_t delivered(StreamId stream) const;
@@ -51,7 +52,7 @@ class RowTable {
 
     const Row* find(NodeId node) const;
     bool members_cover_marks() const;
-    void sum_up(std::size_t first_entry, std::size_t end);
+    void sum_up();
   };
 
   template <class Value, class Measure>

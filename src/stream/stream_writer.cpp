@@ -62,7 +62,9 @@ Uptime StreamWriter::on_turn(Now now) {
   if (state_ == State::open && !finishing_ && seal_wanted_ > sent_.seal) log({}, now);
   Uptime next = never;
   if (has_request() || idles()) {
-    if (now.steady >= ask_at_ || (may_finish() && !finish_asked_)) {
+    // A sign of life goes a little early if there is a turn anyway, mostly in a batch's packet.
+    const Duration slack = idles() && !has_request() ? request_period() / 5 : 0ns;
+    if (now.steady + slack >= ask_at_ || (may_finish() && !finish_asked_)) {
       finish_asked_ = may_finish();
       // A stream that opened for a writer who cannot hear of it would only hold the frontier.
       polled_instead_ =
@@ -78,7 +80,7 @@ Uptime StreamWriter::on_turn(Now now) {
   }
   if (state_ == State::open) next = std::min(next, release(now));
   for (Follower& follower : followers_) {
-    if (acked_ == sent_.count) follower.resend_at = never;
+    if (acked_ >= ack_wanted_) follower.resend_at = never;
     if (now.steady >= follower.resend_at) resend_to(follower, now);
     next = std::min(next, follower.resend_at);
   }
@@ -132,13 +134,20 @@ Open StreamWriter::opening() const {
 
 void StreamWriter::send(Instant seal, Body body, Now now, Duration age) {
   CHECK(state_ == State::open && !finishing_, "a batch needs an open stream");
-  if (!rows_.all_read_sheets(replicas_)) body = with_a_table(std::move(body));
+  if (!all_read_sheets()) body = with_a_table(std::move(body));
   const Batch& batch = unacked_.emplace_back(
       make_batch(stream_, sent_.count + 1, seal, std::move(body), open_.side));
   dropped_.push_back(false);
   CHECK(seal >= sent_.seal, "a seal fell");
   CHECK(batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
   sent_ = batch.prefix();
+  if (sealed_ahead_ && acked_ >= ack_wanted_ &&
+      now.steady < ack_wanted_at_ + timing::ack_wanted_every) {
+    last_unhurried_ = sent_.count;
+  } else {
+    ack_wanted_ = sent_.count;
+    ack_wanted_at_ = now.steady;
+  }
   sums_.push_back(sum_after(sums_.back(), batch.checksum));
   while (sums_.size() > sent_.count - acked_ + 1) sums_.pop_front();
   unacked_bytes_ += batch.body.size();
@@ -158,11 +167,11 @@ Uptime StreamWriter::release(Now now) {
 
 void StreamWriter::transmit(const Batch& batch, Now now) {
   Append append = wrap(last_released_ = batch, now);
-  if (acked_ == window_.released()) waits_since_ = sent_at_;
+  if (std::max(acked_, last_unhurried_) >= window_.released()) waits_since_ = sent_at_;
   sent_at_ = now.steady;
   window_.release(now.steady);
   ack_timer_.on_sent(now.steady);
-  if (heard_at_ >= spoke_at_) spoke_at_ = now.steady + 1ns;
+  if (heard_at_ >= spoke_at_ && !append.ack_can_wait) spoke_at_ = now.steady + 1ns;
   append.rows.reserve(followers_.size());
   for (Follower& follower : followers_) {
     if (follower.row_to_relay) append.rows.push_back(std::move(*follower.row_to_relay));
@@ -176,15 +185,24 @@ void StreamWriter::transmit(const Batch& batch, Now now) {
 }
 
 Append StreamWriter::wrap(Batch batch, Now now) const {
+  const bool ack_can_wait = batch.number > ack_wanted_;
   return {.batch = std::move(batch),
           .sent_at = now.wall,
           .deaf = is_deaf(now.steady),
-          .takes_only_own = true};
+          .takes_only_own = true,
+          .sealed_ahead = sealed_ahead_,
+          .ack_can_wait = ack_can_wait};
+}
+
+// A replica takes a while to get round hundreds of writers, and their polls would add to that.
+Duration StreamWriter::resend_after() const {
+  return std::max(timing::resend_after,
+                  std::ssize(config_->streams) * timing::resend_after_per_stream);
 }
 
 Uptime StreamWriter::next_poll(Now now) const {
   const Duration to_the_end = std::chrono::abs(waits_since_ + open_.grace - now.steady);
-  return now.steady + std::clamp(to_the_end / 2, timing::last_polls_every, timing::resend_after);
+  return now.steady + std::clamp(to_the_end / 2, timing::last_polls_every, resend_after());
 }
 
 void StreamWriter::log(const BatchContent& content, Now now) {
@@ -258,8 +276,9 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   }
   if (idles()) return;  // These are the rows of its owner's other stream.
   const Row& row = update.row;
-  if (is_as_sent(row)) update.only_own ? rows_.add_counts(row) : rows_.add(row);
-  const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), window_.released());
+  if (update.only_own && (row.entries.size() != 1 || row.entries.front().stream != stream_)) return;
+  if (is_as_sent(row)) keep_row(update);
+  const std::uint64_t delivered = std::min(held_by_members(), window_.released());
   if (delivered > acked_) {
     raise_acked(delivered);
     waits_since_ = now.steady;
@@ -270,16 +289,41 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   const std::uint64_t held = row.held(stream_);
   if (held > follower->held) {
     // If no ack follows, a member's rows may not reach this writer. A poll brings them from others.
-    if (now.steady < waits_since_ + timing::resend_after)
-      follower->resend_at = now.steady + timing::resend_after;
-    follower->slowest_ack =
-        std::max(follower->slowest_ack, ack_timer_.age_of(follower->held + 1, now.steady));
+    if (now.steady < waits_since_ + resend_after())
+      follower->resend_at = now.steady + resend_after();
+    const std::uint64_t timed = std::clamp(last_unhurried_ + 1, follower->held + 1, held);
+    follower->slowest_ack = std::max(follower->slowest_ack, ack_timer_.age_of(timed, now.steady));
   }
   // One that is making progress is only slow, and a second copy would slow it further.
   follower->answered = held <= follower->held;
   follower->held = held;  // It falls if the replica lost its disk.
-  if (!update.only_own) follower->row_to_relay = row;
+  // The replicas of many writers trade their rows directly.
+  if (!update.only_own && row.entries.size() < 2 * many_writers) follower->row_to_relay = row;
   follower->awaited = {update.awaited, update.awaited_next};
+}
+
+void StreamWriter::keep_row(const RowUpdate& update) {
+  if (!update.only_own) rows_.add(update.row);
+  if (!update.in_force) return;
+  const Row own = only_entry_of(update.row, stream_);
+  if (own.entries.empty()) return;
+  if (!own_counts_) own_counts_ = std::make_unique<RowTable>();
+  own_counts_->add(own);
+}
+
+std::uint64_t StreamWriter::held_by_members() const {
+  const std::uint64_t held = rows_.held_by_members(stream_);
+  return own_counts_ ? std::max(held, own_counts_->held_by_members(stream_)) : held;
+}
+
+Instant StreamWriter::stable() const {
+  const Instant stable = rows_.stable(config_->term);
+  return own_counts_ ? std::max(stable, own_counts_->stable(config_->term)) : stable;
+}
+
+bool StreamWriter::all_read_sheets() const {
+  return rows_.all_read_sheets(replicas_) ||
+         (own_counts_ && own_counts_->all_read_sheets(replicas_));
 }
 
 // W2. A count that is acked already proves nothing new.

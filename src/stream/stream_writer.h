@@ -132,7 +132,10 @@ class StreamWriter {
   std::uint64_t delivered(StreamId stream) const { return rows_.delivered(stream); }
 
   // The group's frontier, likewise. It needs a config.
-  Instant stable() const { return rows_.stable(config_->term); }
+  Instant stable() const;
+
+  // For the batches from now on: the owner will send the next one unasked.
+  void set_sealed_ahead(bool ahead) { sealed_ahead_ = ahead; }
 
   // Closes the stream once every batch is acked. Send nothing more.
   void finish() { finishing_ = true; }
@@ -155,6 +158,9 @@ class StreamWriter {
   };
 
   void on_row(NodeId from, const RowUpdate& update, Now now);
+  void keep_row(const RowUpdate& update);
+  std::uint64_t held_by_members() const;
+  bool all_read_sheets() const;
   bool is_as_sent(std::uint64_t count, RunningSum sum) const;
   bool is_as_sent(const Row& row) const;
   void on_committed(NodeId from, const Config& config);
@@ -168,6 +174,7 @@ class StreamWriter {
   Duration request_period() const;
   bool idles() const;
   Poll poll() const;
+  Duration resend_after() const;
   Uptime next_poll(Now now) const;
   Append wrap(Batch batch, Now now) const;
   void send_missing(Follower& follower, Now now);
@@ -191,6 +198,7 @@ class StreamWriter {
   Nodes replicas_;
   std::vector<Follower> followers_;
   RowTable rows_;
+  std::unique_ptr<RowTable> own_counts_;  // In a group of many streams: see `only_entry_of`.
   AckTimer ack_timer_;
   SendWindow window_;
 
@@ -214,6 +222,10 @@ class StreamWriter {
   Uptime ask_at_ = long_ago;
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.
   Nodes witnesses_;               // Have shown `config_` since the last claim.
+  std::uint64_t ack_wanted_ = 0;  // Of this batch. Those after it can wait.
+  Uptime ack_wanted_at_ = long_ago;
+  std::uint64_t last_unhurried_ = 0;
+  bool sealed_ahead_ = false;
   bool finishing_ = false;
   bool finish_asked_ = false;
 };

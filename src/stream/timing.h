@@ -9,6 +9,7 @@ namespace freezeframe::timing {
 // need not be tight. They must stay well under the shortest grace.
 constexpr Duration ask_every = 20ms;
 constexpr Duration resend_after = 15ms;
+constexpr Duration resend_after_per_stream = 80us;
 constexpr Duration patience_min = 4 * resend_after;
 constexpr Duration patience_max = 4 * patience_min;
 
@@ -17,6 +18,9 @@ constexpr Duration paced_apart_max = 5 * ask_every;
 
 // A writer that is cut off polls this often as its grace runs out, so that it can use all of it.
 constexpr Duration last_polls_every = ask_every / 10;
+
+// Batches that are sealed ahead share their acks. Their records must not have to be spooled.
+constexpr Duration ack_wanted_every = 2 * ask_every;
 
 // A side stream waits for its group to be upgraded, which is in no hurry.
 constexpr Duration upgrade_asked_every = 5 * ask_every;

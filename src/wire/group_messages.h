@@ -51,6 +51,8 @@ struct Append {
   bool deaf = false;            // It has heard none of the roster for `deaf_after`.
   WriterId writer{};            // The node fills it in.
   bool takes_only_own = false;  // Its writer understands a RowUpdate with `only_own`.
+  bool sealed_ahead = false;    // Until its next batch, it need not be told what is awaited.
+  bool ack_can_wait = false;    // That of a later batch will do.
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.
@@ -186,8 +188,8 @@ struct RowUpdate {
   Instant awaited = end_of_time;  // For a writer: someone waits for a seal that reaches this.
   Instant revision_awaited = end_of_time;  // For a side stream's: for a seal that is past this.
   Instant awaited_next = end_of_time;      // The least after `awaited`.
-  // The row has only the entries of this writer's streams. It has had a whole one of this epoch.
-  bool only_own = false;
+  bool only_own = false;  // The row is from `only_entry_of`, for this writer's stream.
+  bool in_force = false;  // The sender has seen that the row's epoch is (D4). It need not say so.
 };
 
 struct Fetch {

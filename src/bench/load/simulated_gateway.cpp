@@ -97,6 +97,7 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   // The `gateway` command promises this of its devices too.
   options.evenly_spaced = std::ranges::all_of(
       fleet.sensors_of(index), [&](SensorIndex sensor) { return fleet[sensor].evenly_spaced(); });
+  options.fixed_rates = options.evenly_spaced;
   options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
   self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
 

@@ -17,6 +17,8 @@ namespace {
 
 constexpr std::uint64_t reports_per_histogram = 25;  // It is larger than the verdicts.
 
+constexpr std::uint32_t prompt_gateways_max = 20;
+
 // Long enough for a batch or two to be written and never synced.
 constexpr Duration brownout = 3ms;
 
@@ -67,25 +69,25 @@ class Reporter {
  public:
   // `switches` is null if the run did not start this process.
   Reporter(CoordinatorLink& link, const TrueClock& clock, Instant origin, Switches* switches,
-           std::uint64_t unreported_before)
+           std::uint64_t unreported_before, Duration period)
       : link_(link),
         clock_(clock),
         origin_(origin),
         switches_(switches),
-        unreported_before_(unreported_before) {}
+        unreported_before_(unreported_before),
+        period_(period) {}
 
   // Only a sleep that overran while no other thread worked is a freeze. A gateway that is too busy
   // to answer has no excuse.
   void rest() {
     const Uptime start = steady_now();
     const Duration worked = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID);
-    std::this_thread::sleep_for(switches_ != nullptr ? report_period : remote_report_period);
+    std::this_thread::sleep_for(period_);
     const bool idle = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - worked < 4 * report_period;
     if (idle) frozen_for_ = steady_now() - start;
   }
 
-  Result<> report(SimulatedGateway& gateway, bool last) {
-    const GatewayStatus status = gateway.gateway().status();
+  Result<> report(SimulatedGateway& gateway, const GatewayStatus& status, bool last) {
     const Elapsed now = clock_.now() - origin_;
     if (switches_ != nullptr) switches_->writing = status.groups_writing > 0;
     SimulatedGateway::News news = gateway.take_news();
@@ -119,6 +121,7 @@ class Reporter {
   Instant origin_;
   Switches* switches_;
   std::uint64_t unreported_before_;
+  Duration period_;
   Duration frozen_for_{};
   Histogram acks_;
   std::uint64_t reports_ = 0;
@@ -129,12 +132,13 @@ class Reporter {
 Result<> serve(Reporter reporter, SimulatedGateway& gateway) {
   while (!gateway.exhausted() || gateway.gateway().status().pending > 0) {
     reporter.rest();
-    TRY(reporter.report(gateway, false));
-    if (const GatewayStatus status = gateway.gateway().status(); status.stopped) {
+    const GatewayStatus status = gateway.gateway().status();
+    TRY(reporter.report(gateway, status, false));
+    if (status.stopped) {
       return fail(status.trouble.value_or(Error{ErrorCode::failed, "the gateway has stopped"}));
     }
   }
-  TRY(reporter.report(gateway, true));
+  TRY(reporter.report(gateway, gateway.gateway().status(), true));
   return gateway.gateway().finish();
 }
 
@@ -203,7 +207,11 @@ Result<> run_bench_gateway(const GatewayPart& part) {
   const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
   const Instant origin = TRY(TRY(link->report_ready()).get());
   TRY(gateway->start(origin, fleet.scenario().end() + run_on));
-  return serve({*link, clock, origin, switches, unreported_before}, *gateway);
+  // Reports count as the gateways' CPU, and many light ones would spend most of theirs on them.
+  const bool in_no_hurry = switches == nullptr || (fleet.gateways() > prompt_gateways_max &&
+                                                   fleet.scenario().events.empty());
+  const Duration period = in_no_hurry ? remote_report_period : report_period;
+  return serve({*link, clock, origin, switches, unreported_before, period}, *gateway);
 }
 
 }  // namespace freezeframe::bench

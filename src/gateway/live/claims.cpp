@@ -1,6 +1,7 @@
 #include "gateway/live/claims.h"
 
 #include "base/check.h"
+#include "gateway/live/seal_ahead.h"
 #include "stream/opening.h"
 
 namespace freezeframe::gateway {
@@ -204,6 +205,13 @@ void Claims::ask(StreamWriter& writer, bool standing_by) {
     claim_at_ = context_.now.steady + (standing_by ? standby_asks_every : ask_every);
     const std::vector<SensorId> wanted = to_claim(writer);
     if (!wanted.empty()) writer.claim(wanted);
+  }
+  // A sensor is ready only once the present is above the seal, which may have been put ahead.
+  const Duration lead = std::max(writer.sent().seal, context_.clock) - context_.clock;
+  if (lead > 0ns && lead <= SealAhead::lead_max &&
+      writer.config()->streams.size() >= many_writers) {
+    claim_at_ = std::min(claim_at_, context_.now.steady + lead);
+    return;
   }
   if (!loading_ && open_) start_loading(writer, true);
   if (!loading_ && (open_ || standing_by)) start_loading(writer, false);

@@ -1,7 +1,9 @@
 #include "gateway/live/sealer.h"
 
+#include "base/check.h"
 #include "gateway/live/notes.h"
 #include "gateway/spool/spool.h"
+#include "stream/opening.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -18,6 +20,10 @@ constexpr std::uint32_t notes_at_once = 256;
 
 // A sensor whose times fell is taken for rising again after this long.
 constexpr Duration distrust_for = 10s;
+
+// Hundreds of writers share 8,000 unawaited batches a second, which takes a third of a replica's
+// thread.
+constexpr Duration rest_per_writer = 125us;
 
 // A seal that may be this far past the frontier keeps up with any writer that is alive.
 constexpr Duration lead_over_rivals = 100ms;
@@ -48,6 +54,10 @@ bool may_be_starting(const Context& context, Duration within) {
          context.now.steady < context.started_at + within;
 }
 
+bool is_waited_for(const Pacer::State& state) {
+  return state.prompt || state.urgent || state.wanted;
+}
+
 bool any_released(const Sensors& sensors) {
   for (std::uint32_t index = 0; index < sensors.size(); ++index) {
     if (sensors[index].released && sensors[index].is_here()) return true;
@@ -66,6 +76,7 @@ void Sealer::on_opened() {
   guard_.reset();
   guard_seal();
   pacer_.on_opened();
+  quiet_until_.reset();
   // The last stream may have ended before its notes.
   for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
     group_.sensors[index].noted_at = long_ago;
@@ -130,9 +141,11 @@ Pacer::State Sealer::pace(bool prompt) {
 
 Uptime Sealer::cut_if_due(bool prompt) {
   const Config& config = *group_.stream.writer()->config();
-  if (std::exchange(counted_in_, config.term) != config.term)
+  if (std::exchange(counted_in_, config.term) != config.term) {
+    ahead_.on_config(config, group_.stream.writer()->stream());
     writers_ =
         static_cast<int>(std::ranges::count_if(config.streams, &Stream::writer_holds_frontier));
+  }
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
@@ -145,11 +158,33 @@ Uptime Sealer::cut_if_due(bool prompt) {
       group_.stream.writer()->is_deaf(context_.now.steady - context_.grace())) {
     return context_.now.steady + context_.setup.options.batch_period;
   }
+  if (const std::optional<Uptime> next = seal_ahead(state, reachable)) return *next;
   // A backlog can fill batch after batch, and none would ever be due.
   const bool owes_a_seal = std::exchange(cut_unsealed_, false) && reachable > seal();
-  if (!owes_a_seal && !pacer_.is_due(state, reachable)) return pacer_.next(state);
+  const Uptime rested_at = cut_at_ + std::min(writers_ * rest_per_writer, context_.grace() / 8);
+  if (writers_ >= static_cast<int>(many_writers) && context_.now.steady < rested_at &&
+      !owes_a_seal && !quiet_until_ && !context_.policy.shares_slot && !is_waited_for(state) &&
+      !state.held && state.awaited == end_of_time) {
+    return rested_at;
+  }
+  // The replicas tell it of no awaited instant until it has sent an ordinary batch.
+  if (!owes_a_seal && !quiet_until_ && !pacer_.is_due(state, reachable)) return pacer_.next(state);
   cut(reachable);
   return pacer_.next(pace(prompt));
+}
+
+// Gives when the next batch is due, if this or an earlier turn has sealed ahead.
+std::optional<Uptime> Sealer::seal_ahead(const Pacer::State& state, Instant reachable) {
+  const std::optional<SealAhead::Plan> plan = ahead_.plan();
+  if (is_waited_for(state) || guard_ || pin_ != end_of_time) return std::nullopt;
+  if (plan) {
+    RARE_PATH("gateway: sealed ahead");
+    cut(plan->seal, plan->quiet_until);
+  }
+  if (quiet_until_ <= context_.now.steady || reachable > seal() + SealAhead::margin)
+    return std::nullopt;
+  context_.records_awaited_at = context_.now.steady;
+  return quiet_until_;
 }
 
 void Sealer::cut_unsealed() {
@@ -157,7 +192,10 @@ void Sealer::cut_unsealed() {
   cut_unsealed_ = true;
 }
 
-void Sealer::cut(Instant seal) {
+void Sealer::cut(Instant seal, std::optional<Uptime> quiet_until) {
+  cut_at_ = context_.now.steady;
+  quiet_until_ = quiet_until;
+  group_.stream.writer()->set_sealed_ahead(quiet_until.has_value());
   tend_some_sensors();
   // Replicas take a batch that seals nothing at all for an archive's, whose records have no order.
   if (!group_.drafts.open().empty()) seal = std::max(seal, beginning_of_time + 1ns);

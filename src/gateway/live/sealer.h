@@ -4,6 +4,7 @@
 #include "gateway/live/company.h"
 #include "gateway/live/pacer.h"
 #include "gateway/live/questions.h"
+#include "gateway/live/seal_ahead.h"
 
 namespace freezeframe::gateway {
 
@@ -53,7 +54,8 @@ class Sealer {
   Instant least_reported();
   Instant furthest_seal();
   Pacer::State pace(bool prompt);
-  void cut(Instant seal);
+  std::optional<Uptime> seal_ahead(const Pacer::State& state, Instant reachable);
+  void cut(Instant seal, std::optional<Uptime> quiet_until = {});
   void tend_some_sensors();
   void note_corrections_from(std::uint32_t first);
 
@@ -61,10 +63,13 @@ class Sealer {
   GroupState& group_;
   const Questions& questions_;
   Pacer pacer_;
+  SealAhead ahead_{group_};
+  std::optional<Uptime> quiet_until_;  // If the last batch was sealed ahead.
   mutable Company company_;
   Instant pin_ = end_of_time;
   std::optional<Instant> guard_;
   Uptime guard_ends_at_;
+  Uptime cut_at_ = long_ago;
   std::uint32_t tend_next_ = 0;
   int writers_ = 1;  // That hold the frontier.
   Term counted_in_;

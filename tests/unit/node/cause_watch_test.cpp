@@ -64,6 +64,7 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
   bool has_heard_writers(Now /*now*/) const override { return true; }
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
   void move_to(const Epoch& /*wanted*/) override {}
+  bool follows_askers() const override { return true; }
   Instant late_frontier() const override { return frontier(); }
   Instant sides_sealed() const override { return end_of_time; }
   void await_revision(Instant /*revision*/) override {}

@@ -31,22 +31,21 @@ TEST(RowTable, DeliversOnlyWhatEveryMemberHolds) {
   EXPECT_EQ(rows.stable(Term{2}), beginning_of_time);
 }
 
-TEST(RowTable, TakesACountOnlyIntoAWholeRowOfItsEpoch) {
-  const auto whole = [](NodeId from) {
-    Row two = row(from, without_c, 0, 1);
+TEST(RowTable, OneStreamsCountsDeliverOnlyWithinAnEpoch) {
+  const auto own = [](NodeId from, const View& view, std::uint64_t held) {
+    Row two = row(from, view, 0, held);
     two.entries.push_back({StreamId{2}, 0, 7});
-    return two;
+    return only_entry_of(two, stream);
   };
   RowTable rows;
-  rows.add(whole(a));
-  for (const NodeId from : {a, b}) rows.add_counts(row(from, without_c, 0, 3));
+  rows.add(own(a, without_c, 3));
   EXPECT_EQ(rows.held_by_members(stream), 0);
-  rows.add(whole(b));
-  rows.add_counts(row(b, all, 0, 3));
+  rows.add(own(b, without_c, 1));
+  rows.add(own(b, all, 3));
   EXPECT_EQ(rows.held_by_members(stream), 1);
-  rows.add_counts(row(b, without_c, 0, 4));
+  rows.add(own(b, without_c, 4));
   EXPECT_EQ(rows.held_by_members(stream), 3);
-  EXPECT_EQ(rows.held_by_members(StreamId{2}), 7);
+  EXPECT_EQ(rows.held_by_members(StreamId{2}), 0);
 }
 
 TEST(RowTable, IgnoresARowThatWasOvertaken) {
