@@ -22,6 +22,7 @@ struct Options {
   std::optional<std::string> frontier;
   std::optional<std::string> tier;
   std::optional<std::string> local_retention;
+  std::optional<std::string> sensor_class;
   bool archive = false;
   bool yes = false;
   std::size_t groups = 1;
@@ -69,6 +70,30 @@ Json tier_folders_of(const Dataset& dataset) {
   return folders;
 }
 
+std::size_t count_sensors(const Dataset& dataset, const LatenessClass& of) {
+  return std::count_if(dataset.sensors.begin(), dataset.sensors.end(), [&](const Sensor& sensor) {
+    return dataset.class_of(sensor.group) == of.name;
+  });
+}
+
+Json classes_of(const Dataset& dataset) {
+  Json classes = Json::array();
+  if (dataset.archive) return classes;
+  for (const LatenessClass& each : dataset.all_classes()) {
+    classes.push_back({{"name", each.name},
+                       {"lateness", format_duration(each.lateness)},
+                       {"groups", dataset.groups_in(each.name)},
+                       {"sensors", count_sensors(dataset, each)}});
+  }
+  return classes;
+}
+
+Json needs_of(const Dataset& dataset) {
+  Json needs = Json::object();
+  for (const auto& [gateway, need] : dataset.lateness_needs) needs[gateway] = format_duration(need);
+  return needs;
+}
+
 Json json_of(const Dataset& dataset) {
   Json lost = Json::array();
   for (const auto& [after, through] : dataset.lost)
@@ -77,6 +102,8 @@ Json json_of(const Dataset& dataset) {
           {"kind", dataset.archive ? "archive" : "live"},
           {"state", state_of(dataset)},
           {"lateness", dataset.archive ? Json() : Json(format_duration(dataset.lateness))},
+          {"lateness_needs", needs_of(dataset)},
+          {"classes", classes_of(dataset)},
           {"max_skew", dataset.archive ? Json() : Json(format_duration(dataset.max_skew))},
           {"retention", retention_of(dataset)},
           {"frontier", dataset.archive ? Json() : Json(frontier_of(dataset))},
@@ -87,6 +114,20 @@ Json json_of(const Dataset& dataset) {
           {"local_retention", dataset.tier.empty() ? Json() : Json(local_retention_of(dataset))},
           {"tier_folders", tier_folders_of(dataset)},
           {"lost", lost}};
+}
+
+std::string table_of_classes(const std::vector<const Dataset*>& datasets) {
+  Table table({"DATASET", "CLASS", "LATENESS", "GROUPS", "SENSORS"});
+  bool any = false;
+  for (const Dataset* dataset : datasets) {
+    if (dataset->classes.empty()) continue;
+    any = true;
+    for (const LatenessClass& each : dataset->all_classes()) {
+      table.add({printable(dataset->name), printable(each.name), format_duration(each.lateness),
+                 std::to_string(dataset->groups_in(each.name).size()), std::to_string(count_sensors(*dataset, each))});
+    }
+  }
+  return any ? "\n" + table.take() : "";
 }
 
 std::string table_of(const std::vector<const Dataset*>& datasets) {
@@ -103,7 +144,7 @@ std::string table_of(const std::vector<const Dataset*>& datasets) {
                         printable(dataset->name), printable(dataset->tier),
                         local_retention_of(*dataset));
   }
-  return text;
+  return text + table_of_classes(datasets);
 }
 
 Result<> show(const Options& options, const Admin& admin) {
@@ -213,10 +254,14 @@ Result<> set(const Options& options) {
         ErrorCode::usage,
         "give --lateness, --max-skew, --retention, --tier, --local-retention or --frontier");
   }
-  const DatasetOptions settings = TRY(settings_in(options));
+  DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   if (!options.yes && settings.retention && *settings.retention) {
     TRY(confirm_retention(options, *admin, **settings.retention));
+  }
+  if (options.sensor_class) {
+    const Duration lateness = *std::exchange(settings.lateness, std::nullopt);
+    TRY(admin->set_class(options.name, {*options.sensor_class, lateness}, options.groups));
   }
   TRY(admin->set_dataset(options.name, settings));
   return show(options, *admin);
@@ -294,9 +339,14 @@ Action define(CLI::App& app) {
   creating.add_option("--groups", options->groups, "How many groups store it")
       ->capture_default_str();
   CLI::App& setting = verbs.add("set", "Change a live dataset's settings",
-                                "freezeframe dataset set live --lateness 30ms",
+                                "freezeframe dataset set live --lateness 30ms\n"
+"  freezeframe dataset set live --class slow --lateness 2s",
                                 [options] { return set(*options); });
   add_settings(setting, *options);
+  CLI::Option* of_class = setting.add_option("--class", options->sensor_class, "The class whose lateness this is, which is made if it is new [default]")
+      ->type_name("CLASS")->needs("--lateness");
+  setting.add_option("--groups", options->groups, "With --class: give it at least this many groups")
+      ->capture_default_str()->needs(of_class);
   setting.add_flag("--yes", options->yes,
                    "Do not ask, even if --retention deletes history at once");
   CLI::App& dropping =

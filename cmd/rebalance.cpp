@@ -15,6 +15,7 @@ constexpr Duration sample_span = 2s;
 struct Options {
   OperatorOptions common;
   std::string dataset;
+  std::optional<std::string> sensor_class;
   unsigned add_groups = 0;
   unsigned remove_groups = 0;
   bool dry_run = false;
@@ -71,19 +72,23 @@ Result<std::map<SensorId, double>> measure_rates(const Options& options, const D
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   if (!options.dry_run) TRY(admin->learn_nodes());
+  const std::string resized = options.sensor_class.value_or(std::string(default_class));
   for (unsigned i = 0; i < options.add_groups; ++i) {
-    fmt::print(stderr, "Added {}.\n", describe_group(TRY(admin->add_group(options.dataset))));
+    fmt::print(stderr, "Added {}.\n", describe_group(TRY(admin->add_group(options.dataset, resized))));
   }
   if (options.remove_groups > 0 && !options.dry_run)
-    TRY(remove_groups(*admin, options.dataset, options.remove_groups));
+    TRY(remove_groups(*admin, options.dataset, options.remove_groups, resized));
   Catalog catalog = *TRY(fetch_catalog(*admin));
   Dataset dataset = *TRY(catalog.dataset(options.dataset));
+  TRY(dataset.lateness_of_class(resized));
   if (options.dry_run)
     catalog =
-        without_groups(catalog, TRY(groups_to_remove(catalog, dataset, options.remove_groups)));
+        without_groups(catalog, TRY(groups_to_remove(catalog, dataset, options.remove_groups, resized)));
   if (!dataset.archive)
     dataset = directory::with_rates(dataset, TRY(measure_rates(options, dataset)));
-  const std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(catalog, dataset));
+  std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(catalog, dataset));
+  if (options.sensor_class)
+    std::erase_if(moves, [&](const auto& move) { return dataset.class_of(move.to) != resized; });
   if (!options.dry_run) TRY(admin->move_sensors(options.dataset, moves));
   // This also completes a removal that was interrupted.
   const std::set<NodeId> freed = nodes_to_free(catalog, dataset);
@@ -108,6 +113,8 @@ Action define(CLI::App& app) {
                  "Move all sensors out of this many groups, and free their nodes")
       ->type_name("N")
       ->excludes(add);
+  app.add_option("--class", options->sensor_class, "Only this class. Without it each is evened out, and `default` gains or loses the groups")
+      ->type_name("CLASS");
   app.add_flag("--dry-run", options->dry_run, "Only say what would move")->excludes(add);
   return [options] { return run(*options); };
 }

@@ -1,4 +1,5 @@
 #include "admin/sensor_listing.h"
+#include "directory/placement.h"
 #include "operator.h"
 #include "text/cells.h"
 #include "web/read_arguments.h"
@@ -20,8 +21,10 @@ struct Options {
   bool retire = false;
   bool restore = false;
   std::optional<std::uint32_t> move_to;
+  std::optional<std::string> move_to_class;
+  std::vector<std::string> classes;
 
-  bool changes_some() const { return rename || retire || restore || move_to; }
+  bool changes_some() const { return rename || retire || restore || move_to || move_to_class; }
 };
 
 Result<Channel> parse_channel(const std::string& given) {
@@ -48,6 +51,8 @@ Result<std::vector<SensorId>> add(const Options& options, Admin& admin) {
   SensorSpec spec{.tags = TRY(parse_tags(options.tags)),
                   .timing{.rate = options.rate,
                           .clock = options.free_running ? ClockKind::tracked : ClockKind::trusted}};
+  if (options.classes.size() > 1) return fail(ErrorCode::usage, "--add takes one --class");
+  if (!options.classes.empty()) spec.sensor_class = options.classes.front();
   for (const std::string& text : options.add) spec.channels.push_back(TRY(parse_channel(text)));
   std::vector<SensorSpec> specs;
   for (const std::string& name : options.globs) {
@@ -69,11 +74,16 @@ Change change_of(const Options& options, std::span<const SensorId> ids) {
 Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& admin) {
   const SensorFilter filter{options.globs, TRY(parse_tags(options.tags))};
   const CatalogPtr catalog = TRY(fetch_catalog(admin));
-  std::vector<SensorId> ids = TRY(catalog->dataset(options.dataset))->select(filter);
+  const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
+  std::vector<SensorId> ids = TRY(select_in_classes(dataset, filter, options.classes));
   if (!options.changes_some()) return ids;
   if (ids.empty()) return fail(ErrorCode::not_found, "no sensor of '{}' matches", options.dataset);
   if (options.rename && ids.size() > 1) {
     return fail(ErrorCode::usage, "--rename takes one sensor, and {} match", ids.size());
+  }
+  if (options.move_to_class) {
+    TRY(admin.move_sensors(options.dataset, TRY(directory::plan_class_change(*catalog, dataset, ids, *options.move_to_class))));
+    return ids;
   }
   for (std::span<const SensorId> rest = ids; !rest.empty();) {
     const std::size_t count = std::min(rest.size(), sensors_per_request);
@@ -118,6 +128,8 @@ Action define(CLI::App& app) {
   app.add_option("--tag", options->tags, "Only those with this tag; with --add, a tag to give them")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+  app.add_option("--class", options->classes, "Only those of this class; with --add, the class to put them in")
+      ->type_name("CLASS")->allow_extra_args(false);
   CLI::App* change = app.add_option_group("Changes")->require_option(0, 1);
   CLI::Option* add = change->add_option("--add", options->add, "Register them, with these channels")
                          ->type_name("NAME[:TYPE[*SCALE[+OFFSET]]],...")
@@ -128,6 +140,8 @@ Action define(CLI::App& app) {
   change->add_flag("--restore", options->restore, "Undo --retire");
   change->add_option("--move-to", options->move_to, "Have their new records go to this group")
       ->type_name("GROUP");
+  change->add_option("--move-to-class", options->move_to_class, "Have their new records go to this class")
+      ->type_name("CLASS");
   app.add_option("--rate", options->rate, "With --add: records a second")->needs(add);
   app.add_flag("--free-running", options->free_running, "With --add: always correct their clocks")
       ->needs(add);

@@ -27,9 +27,9 @@ std::string describe_frontier(const Diagnosis& diagnosis) {
   if (diagnosis.frontier == end_of_time) {
     text = fmt::format("Archive '{}' is finished, so every instant is stable.\n", name);
   } else if (diagnosis.lag && diagnosis.lateness) {
-    text = fmt::format("'{}' is stable up to {}, {} ago. Its lateness is {}.\n", name,
+    text = fmt::format("'{}' is stable up to {}, {} ago. Its {}lateness is {}.\n", name,
                        format_instant(diagnosis.frontier), describe_duration(*diagnosis.lag),
-                       format_duration(*diagnosis.lateness));
+diagnosis.classes.size() > 1 ? "longest " : "", format_duration(*diagnosis.lateness));
   }
   if (diagnosis.behind) text += describe(*diagnosis.behind) + "\n";
   if (!diagnosis.held_by) return text + "Nothing holds the frontier back.\n";
@@ -92,12 +92,24 @@ std::string describe_rejections(const std::vector<Rejections>& all, bool in_full
   return text;
 }
 
+std::string describe_classes(const std::vector<ClassDiagnosis>& classes) {
+  if (classes.size() < 2) return {};
+  Table table({"CLASS", "LATENESS", "GROUPS", "SENSORS", "LAG", "HELD BACK"});
+  for (const ClassDiagnosis& each : classes) {
+    table.add({printable(each.name), format_duration(each.lateness), std::to_string(each.groups.size()),
+               std::to_string(each.sensors), each.lag ? describe_duration(*each.lag) : "-",
+               each.held_by ? printable(each.held_by->why) : "-"});
+  }
+  return "\n" + table.take();
+}
+
 std::string describe(const Diagnosis& diagnosis, bool all) {
   std::string text = describe_frontier(diagnosis) + describe_survival(diagnosis.survival) + ".\n";
   for (const std::string& warning : diagnosis.warnings) {
     text += fmt::format("Warning: {}.\n", printable(warning));
   }
   text += describe_rejections(diagnosis.rejections, all);
+  text += describe_classes(diagnosis.classes);
   std::vector<GroupDiagnosis> groups = diagnosis.groups;
   groups.push_back(diagnosis.directory);
   text += tabulate(Table({"GROUP", "EPOCH", "MEMBERS", "LEARNERS", "SENSORS", "LAG"}), groups,

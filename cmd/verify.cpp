@@ -8,7 +8,7 @@ namespace {
 Result<> verify(Reading& reading, const CLI::Option& given) {
   const std::string expected = given.empty() ? "" : TRY(parse_hash(given.results().front()));
   const Instant at = TRY(reading.open()).front();
-  const Digests digests = reading.reader().verify(at, reading.options().wait);
+  const Digests digests = reading.reader().verify(at, reading.options().wait, reading.options().classes);
   Result<> verdict = compare_digests(digests, expected);
   if (verdict || verdict.error().code == ErrorCode::mismatch) {
     TRY(emit(print_comparison(at, digests, verdict.has_value(), reading.notation())));
@@ -27,6 +27,7 @@ Result<> run(Reading& reading, const CLI::App& app, BundleCheck check) {
   TRY(reading.check());
   if (reading.notation() == Notation::csv || given("--dataset"))
     return fail(ErrorCode::usage, "--bundle takes neither --dataset nor --format csv");
+  if (given("--class")) return fail(ErrorCode::usage, "a bundle names its own classes");
   check.insists = std::ranges::count(app.parse_order(), app.get_option("--cluster")) > 0;
   check.wait = reading.options().wait;
   check.json = reading.notation() == Notation::json;

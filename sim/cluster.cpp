@@ -45,7 +45,12 @@ Cluster::Cluster(World& world, const Plan& plan)
   for (std::uint32_t group = 0; group < plan.groups; ++group) {
     Nodes roster;
     for (std::uint32_t i = 0; i < 3; ++i) roster.push_back(NodeId{(group + i) % plan.nodes});
-    create(plan.directory ? directory_group : GroupId{group}, first_config(roster, plan.settings));
+    Settings settings = plan.settings;
+    if (plan.class_lateness && group + 1 == plan.groups) {
+      settings.sensor_class = "other";
+      settings.lateness = *plan.class_lateness;
+    }
+    create(plan.directory ? directory_group : GroupId{group}, first_config(roster, settings));
   }
   has_tier_ = !plan.settings.tier.url.empty();
   if (has_tier_) keep_making_cuts();
@@ -232,6 +237,12 @@ void Cluster::watch_status(GroupId group, std::function<bool()> done) {
   if (done()) return;
   ask_status(group);
   world_.after(100ms, [this, group, done = std::move(done)] { watch_status(group, done); });
+}
+
+Duration Cluster::longest_lateness() const {
+  Duration longest{};
+  for (const auto& each : checkers_) longest = std::max(longest, each.second.latest().settings.lateness);
+  return longest;
 }
 
 void Cluster::change_settings(GroupId group, Settings settings) {

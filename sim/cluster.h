@@ -18,6 +18,7 @@ class Cluster {
     std::uint32_t collectors = 0;
     bool directory = false;  // Start only the directory's group, which then makes the others.
     Settings settings;
+    std::optional<Duration> class_lateness;  // With one, the last group is a class of its own.
     HistoryShape shape;
     std::uint64_t spot_check_odds = 16;  // For each turn of a replica.
   };
@@ -37,6 +38,8 @@ class Cluster {
   StoreChecker& store_checker() { return store_checker_; }
   std::map<GroupId, GroupChecker>& checkers() { return checkers_; }
   GroupChecker& checker(GroupId group) { return checkers_.at(group); }
+
+  Duration longest_lateness() const;
 
   std::vector<Process*>& nodes() { return nodes_; }
   std::vector<Process*>& clients() { return clients_; }  // With the collectors.

@@ -44,6 +44,8 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, bool always_tiered)
     plan.settings.tier = {
         std::string(TierChecker::url), random.any_scale(1ms, 200ms), {}, TierChecker::life};
   }
+  if (plan.settings.kind == DatasetKind::live && plan.groups > 1 && random.one_in(2))
+    plan.class_lateness = random.pick<Duration>({2ms, 30ms, 80ms});
   return plan;
 }
 

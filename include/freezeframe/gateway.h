@@ -86,6 +86,9 @@ struct GatewayOptions {
   // true record of that time. One whose key stands for another record is kept under a key that
   // follows from its time and values, and is logged as a `conflict` if it has that one's instant.
   std::function<std::uint32_t(const Offer&, const Timing&)> session_of;
+
+  // The class of the new sensors that it declares without one. If empty, the default class.
+  std::string sensor_class;
 };
 
 struct GatewayStatus {

@@ -58,6 +58,10 @@ struct ReadOptions {
   // gets those that it has the channels for. docs/derived.md has the language.
   std::vector<std::string> derive;
 
+  // Only the records of these classes, and only their groups are waited for. With none, all of them.
+  // A record is for ever of the class in which it was saved; see docs/classes.md.
+  std::vector<std::string> classes;
+
   bool is_with_late() const { return with_late || revision; }
 };
 
@@ -181,7 +185,7 @@ class EventStream {
 //   unavailable   no replica of some group answered in time; or the catalogue is too old for the
 //                 filter, and the directory gave no newer one
 //   overloaded    too many reads are in flight
-//   not_found     the filter matches no sensor, or a glob or condition no channel
+//   not_found     the filter matches no sensor, a glob or condition no channel, or a name no class
 class Reader {
  public:
   // Fetches the catalogue. `threads` is chosen from the number of groups unless given.
@@ -231,11 +235,11 @@ class Reader {
   Result<std::vector<SensorId>> late_sensors(Instant from, Instant to,
                                              const ReadOptions& options = {});
 
-  // Always of all sensors, and of the final view.
+  // Always of whole classes, and of the final view.
   Result<Digest> digest(Instant at, const ReadOptions& options = {});
 
   // The digest from each roster position.
-  std::vector<Result<ReplicaDigest>> verify(Instant at, Duration wait = std::chrono::seconds(1));
+  std::vector<Result<ReplicaDigest>> verify(Instant at, Duration wait = std::chrono::seconds(1), const std::vector<std::string>& classes = {});
 
   // An instant that is stable now: the least frontier of the groups concerned.
   Result<Instant> stable(const ReadOptions& options = {});

@@ -40,8 +40,8 @@ class Catalog:
         self.schemas = [dtype_of(channels) for channels, _ in schemas]
         self.units = [{channel[0]: unit for channel, unit in zip(*schema)} for schema in schemas]
 
-    def select(self, globs: list[str], tags: dict[str, str]) -> Array:
-        return as_array(self.dataset.select(globs, tags), np.uint32)
+    def select(self, globs: list[str], tags: dict[str, str], *classes: str) -> Array:
+        return as_array(self.dataset.select(globs, tags, list(classes)), np.uint32)
 
     def schemas_among(self, sensors: Array) -> list[int]:
         if len(self.schemas) == 1 and len(sensors) > 0:

@@ -24,6 +24,7 @@ from .table import Path, Table
 from .writer import Writer
 
 Sensors = Union[str, Sequence[str], None]
+Classes = Union[str, Sequence[str]]
 Tags = Optional[Mapping[str, str]]
 _Read = TypeVar("_Read", bound=Callable[..., Any])
 
@@ -60,11 +61,14 @@ def _globs(sensors: Sensors) -> list[str]:
 
 
 def _options(
-    wait: Duration, replica: int | None, sensors: Sensors = None, tags: Tags = None,
+    classes: Classes, wait: Duration, replica: int | None,
+    sensors: Sensors = None, tags: Tags = None,
     channels: Sensors = None, current_names: bool = False, counts: bool = False, derive: Derive = ()
 ) -> _native.ReadOptions:
-    return _native.ReadOptions(_globs(sensors), dict(tags or {}), duration_to_nanos(wait), replica,
-                               _globs(channels), current_names, counts, _definitions(derive))
+    return _native.ReadOptions(
+        _globs(sensors), dict(tags or {}), duration_to_nanos(wait), replica, _globs(channels),
+        current_names, counts, _definitions(derive)
+    ).of_classes(_texts(classes))
 
 
 def _following_the_name(read: _Read) -> _Read:
@@ -91,6 +95,7 @@ class Store:
     unless `current_names`. `with_late` adds the records that came too late, and `revision` only
     those that had been logged by then. `counts` gives scaled channels as they are stored.
     `derive` adds channels, as {"V": "rms(Va)"} or "V = rms(Va)".
+    `classes` reads, and waits for, only a class of sensors, or a list of them.
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
@@ -105,12 +110,13 @@ class Store:
         self, instant: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
-        derive: Derive = (),
+        derive: Derive = (), classes: Classes = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Picture:
         """What each sensor showed at an instant."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
+                           derive)
         at = self._nanos(instant, source, options)
         options = self._view(source, at, options, with_late, revision)
         return Picture(source, options, at, source.reader.at(at, options))
@@ -120,7 +126,7 @@ class Store:
         self, rate: float, *, after: Instant | None = None, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        counts: bool = False, derive: Derive = ()
+        counts: bool = False, derive: Derive = (), classes: Classes = ()
     ) -> Subscription:
         """One picture for each report of devices that report `rate` times a second, on the second.
 
@@ -128,7 +134,7 @@ class Store:
         `time`. It waits out any stall, unless `wait` says how overdue a picture may be.
         """
         source = self._source(dataset)
-        options = _options("1s" if wait is None else wait, replica, sensors, tags, channels,
+        options = _options(classes, "1s" if wait is None else wait, replica, sensors, tags, channels,
                            current_names, counts, derive)
         start = None if after is None else self._nanos(after, source, options)
         stream = source.reader.subscribe(rate, start, options, wait is not None)
@@ -139,12 +145,13 @@ class Store:
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
-        derive: Derive = (),
+        derive: Derive = (), classes: Classes = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
+                           derive)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         by_present_names = current_names and (_globs(sensors) or tags)
@@ -156,7 +163,7 @@ class Store:
         self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        counts: bool = False, derive: Derive = (),
+        counts: bool = False, derive: Derive = (), classes: Classes = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
@@ -166,7 +173,8 @@ class Store:
         if not 0 < points < 2**32:
             raise Invalid(f"a summary cannot have {points} points")
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
+                           derive)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         return read_summary(source, span, points, options)
@@ -176,12 +184,13 @@ class Store:
         self, start: Instant, end: Instant, *, where: str | Sequence[str] = (),
         dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        counts: bool = False, derive: Derive = (),
+        counts: bool = False, derive: Derive = (), classes: Classes = (),
         with_late: bool = False, revision: Instant | None = None
     ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names, counts, derive)
+        options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
+                           derive)
         conditions = _texts(where)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
@@ -191,44 +200,45 @@ class Store:
     def rank(
         self, start: Instant, end: Instant, *, where: str, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s", derive: Derive = (),
-        with_late: bool = False, revision: Instant | None = None
+        classes: Classes = (), with_late: bool = False, revision: Instant | None = None
     ) -> Table:
         """The sensors that met a condition such as "v? < 200", by how far each went past it."""
         source = self._source(dataset)
-        options = _options(wait, None, sensors, tags, derive=derive)
+        options = _options(classes, wait, None, sensors, tags, derive=derive)
         span = self._span(start, end, source, options)
         return read_ranking(source, span, where,
                             self._view(source, span[1], options, with_late, revision))
 
     def follow_events(
         self, *, where: str | Sequence[str] = (), after: Instant = "now", dataset: str = "live",
-        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None, derive: Derive = ()
+        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None, derive: Derive = (),
+        classes: Classes = ()
     ) -> Iterator[Events]:
         """As `events`, some at a time as they happen, for ever. It waits out any stall."""
         source = self._source(dataset)
-        options = _options("1s", None, sensors, tags, channels, derive=derive)
+        options = _options(classes, "1s", None, sensors, tags, channels, derive=derive)
         return follow_events(source, self._nanos(after, source, options), _texts(where), options)
 
     @_following_the_name
     def gaps(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
-        channels: Sensors = None, current_names: bool = False
+        channels: Sensors = None, current_names: bool = False, classes: Classes = ()
     ) -> Table:
         """Where sensors missed reports, or their gateway was away."""
         source = self._source(dataset)
-        options = _options(wait, replica, sensors, tags, channels, current_names)
+        options = _options(classes, wait, replica, sensors, tags, channels, current_names)
         return read_gaps(source, self._span(start, end, source, options), options)
 
     @_following_the_name
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, channels: Sensors = None,
-        current_names: bool = False, counts: bool = False
+        current_names: bool = False, counts: bool = False, classes: Classes = ()
     ) -> Table:
         """The late log: records that were rejected, each with its reason."""
         source = self._source(dataset)
-        options = _options("1s", None, sensors, tags, channels, current_names, counts)
+        options = _options(classes, "1s", None, sensors, tags, channels, current_names, counts)
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
         return read_rejected(source, (first, last), options)
@@ -236,41 +246,45 @@ class Store:
     @_following_the_name
     def digest(
         self, instant: Instant, *, dataset: str = "live", wait: Duration = "1s",
-        replica: int | None = None
+        replica: int | None = None, classes: Classes = ()
     ) -> str:
         """A hash of the whole snapshot at an instant, to cite in a report."""
-        source, options = self._source(dataset), _options(wait, replica)
+        source, options = self._source(dataset), _options(classes, wait, replica)
         return source.reader.digest(self._nanos(instant, source, options), options)
 
     @_following_the_name
     def verify(
         self, instant: Instant, digest: str | None = None, *, dataset: str = "live",
-        wait: Duration = "1s"
+        wait: Duration = "1s", classes: Classes = ()
     ) -> str:
         """The digest, from every replica. Raises Mismatch unless all agree, and with `digest`."""
-        source = self._source(dataset)
-        at = self._nanos(instant, source, _options(wait, None))
-        return source.reader.verify(at, duration_to_nanos(wait), digest or None)
+        source, options = self._source(dataset), _options(classes, wait, None)
+        return source.reader.verify(self._nanos(instant, source, options), options, digest or None)
 
     @_following_the_name
     def sensors(
-        self, sensors: Sensors = None, *, dataset: str = "live", tags: Tags = None
+        self, sensors: Sensors = None, *, dataset: str = "live", tags: Tags = None,
+        classes: Classes = ()
     ) -> SensorList:
         """The names of the sensors that match. Each also has its channels, units and tags."""
         catalog = self._source(dataset).fresh_catalog()
-        return SensorList(catalog, catalog.select(_globs(sensors), dict(tags or {})))
+        ids = catalog.select(_globs(sensors), dict(tags or {}), *_texts(classes))
+        return SensorList(catalog, ids)
 
     @_following_the_name
-    def extent(self, *, dataset: str = "live", wait: Duration = "1s") -> Extent:
+    def extent(
+        self, *, dataset: str = "live", wait: Duration = "1s", classes: Classes = ()
+    ) -> Extent:
         """The instants of a dataset's first and last records."""
-        return Extent.of(*self._source(dataset).reader.extent(duration_to_nanos(wait)))
+        return Extent.of(*self._source(dataset).reader.extent(_options(classes, wait, None)))
 
     def audit(self, *, dataset: str | None = None) -> Table:
         """Who changed a name, a rate, a retention or a hold, or forced a recovery, and when."""
         return read_audit(self._cluster, dataset)
 
-    def writer(self, *, dataset: str = "live") -> Writer:
-        return Writer(self._cluster, dataset, self._zone)
+    def writer(self, *, dataset: str = "live", sensor_class: str | None = None) -> Writer:
+        """The sensors that it registers are put in `sensor_class`, or else in the default class."""
+        return Writer(self._cluster, dataset, self._zone, sensor_class or "")
 
     def import_table(
         self, table: Any, *, dataset: str, time: str = "time", sensor: str | None = None,

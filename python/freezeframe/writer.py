@@ -75,8 +75,8 @@ class Writer:
     Use it in a `with` block, which closes it.
     """
 
-    def __init__(self, cluster: str, dataset: str, zone: str) -> None:
-        self._own = OfThisProcess(_native.Writer(cluster, dataset))
+    def __init__(self, cluster: str, dataset: str, zone: str, sensor_class: str = "") -> None:
+        self._own = OfThisProcess(_native.Writer(cluster, dataset, sensor_class))
         self._zone = zone
         self._sensors: dict[str, tuple[int, np.dtype[np.void]]] = {}
         self._last_rows: tuple[list[str], Array, np.dtype[np.void]] | None = None

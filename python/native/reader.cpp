@@ -211,17 +211,17 @@ auto dataset_of(Reader& reader, std::int64_t at, const py::buffer& sensors,
   return expose(without_gil([&] { return reader.dataset_of({instant(at), records}, options); }));
 }
 
-std::string verify(Reader& reader, std::int64_t at, std::int64_t wait,
-                   const std::optional<std::string>& expected) {
+std::string verify(Reader& reader, std::int64_t at, const ReadOptions& options,
+ const std::optional<std::string>& expected) {
   return without_gil([&]() -> Result<std::string> {
-    const Digests digests = reader.verify(instant(at), Duration(wait));
+    const Digests digests = reader.verify(instant(at), options.wait, options.classes);
     TRY(compare_digests(digests, expected.value_or("")));
     return digests.front()->digest.hash;
   });
 }
 
-auto read_extent(Reader& reader, std::int64_t wait) {
-  const Extent extent = without_gil([&] { return find_extent(reader, {}, Duration(wait)); });
+auto read_extent(Reader& reader, const ReadOptions& options) {
+  const Extent extent = without_gil([&] { return find_extent(reader, {}, options.wait, options.classes); });
   const auto maybe = [](std::optional<Instant> at) {
     return at ? std::optional(nanos(*at)) : std::nullopt;
   };
@@ -269,6 +269,10 @@ void bind_reader(py::module_& module) {
                                return options.revision ? std::optional(nanos(*options.revision))
                                                        : std::nullopt;
                              })
+      .def("of_classes", [](ReadOptions options, std::vector<std::string> classes) {
+             options.classes = std::move(classes);
+             return options;
+           })
       .def("without_channels",
            [](ReadOptions options) {
              options.channels.clear();

@@ -31,8 +31,8 @@ std::vector<Token> parse_tokens(const std::vector<std::string>& texts) {
 // a busy interpreter cannot hold back a seal.
 class Writer {
  public:
-  Writer(const std::string& cluster, const std::string& dataset) : dataset_(dataset) {
-    GatewayOptions options{.dataset = dataset};
+  Writer(const std::string& cluster, const std::string& dataset, const std::string& sensor_class) : dataset_(dataset) {
+    GatewayOptions options{.dataset = dataset, .sensor_class = sensor_class};
     options.on_verdicts = [this](const Verdicts& verdicts) { note(verdicts); };
     gateway_ = without_gil([&] { return Gateway::open(cluster, std::move(options)); });
   }
@@ -218,7 +218,7 @@ void bind_writer(py::module_& module) {
     return format_token(receipt.token);
   });
   py::class_<Writer>(module, "Writer")
-      .def(py::init<const std::string&, const std::string&>())
+      .def(py::init<const std::string&, const std::string&, const std::string&>())
       .def("dataset", &Writer::dataset)
       .def("catalog_version", &Writer::catalog_version)
       .def("fetch_catalog", &Writer::fetch_catalog)

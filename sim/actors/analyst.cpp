@@ -14,6 +14,11 @@ reads::MessageSaving saving_of(std::uint64_t seed) {
   return seed % 3 == 0 ? reads::MessageSaving{3ms, true} : reads::MessageSaving{};
 }
 
+std::string class_of(const GroupChecker& checker) {
+  const std::string& name = checker.latest().settings.sensor_class;
+  return name.empty() ? std::string(default_class) : name;
+}
+
 }  // namespace
 
 Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, Duration period,
@@ -35,7 +40,7 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
 
 void Analyst::learn_rosters(reads::Placement& placement) {
   for (const auto& [group, checker] : cluster_.checkers()) {
-    placement.add_group(group, checker.latest().roster);
+    placement.add_group(group, checker.latest().roster, class_of(checker));
   }
 }
 
@@ -66,6 +71,9 @@ void Analyst::read(Now now) {
                          random.pick<Duration>({0ms, 10ms, 10ms, stall_max_.value_or(200ms)})};
   if (random.one_in(8)) terms.replica = random.below(3);
   if (!terms.replica && terms.deadline - now.steady == stall_max_) patient_.insert(terms.deadline);
+  const auto& checkers = cluster_.checkers();
+  if (class_of(checkers.rbegin()->second) != default_class && !cluster_.has_directory() && random.one_in(2))
+    terms.classes = {class_of(cluster_.checker(GroupId(random.below(checkers.size()))))};
   ++reading_;
   if (random.one_in(5)) {
     read_range({at - random.any_scale(1ms, 100ms), at, store_checker.draw_filter(), {}, 16}, terms);
@@ -77,8 +85,8 @@ void Analyst::read(Now now) {
 void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& terms) {
   reader_.pictures().read(query, terms, [=, this](const auto& picture) {
     if (!picture) return check_refusal(query.at, query.at, terms, picture.error());
-    accept(query.at, query.sensors, [&truth = cluster_.truth(), query, records = **picture] {
-      require_same(records, truth.picture({}, query.at, query.sensors),
+    accept(query.at, query.sensors, terms, [&truth = cluster_.truth(), query, groups = groups_in(terms), records = **picture] {
+      require_same(records, groups.empty() ? truth.picture({}, query.at, query.sensors) : truth.picture_of_class(groups, query.at, query.sensors),
                    "the reader's picture at " + show(query.at));
     });
   });
@@ -88,20 +96,31 @@ void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms)
   const auto scan = reads::Scan::start(reader_.gatherer(), query, [terms] { return terms; });
   scan->collect([=, this](const Result<Records>& range) {
     if (!range) return check_refusal(query.from, query.to, terms, range.error());
-    accept(query.to, query.sensors, [&truth = cluster_.truth(), query, records = *range] {
-      require_same(records, truth.range({}, query.from, query.to, query.sensors),
+    accept(query.to, query.sensors, terms, [&truth = cluster_.truth(), query, groups = groups_in(terms), records = *range] {
+      require_same(records, groups.empty() ? truth.range({}, query.from, query.to, query.sensors) : truth.range_of_class(groups, query.from, query.to, query.sensors),
                    "the reader's range up to " + show(query.to));
     });
   });
 }
 
+// None for a read of every class.
+std::set<GroupId> Analyst::groups_in(const reads::ReadTerms& terms) {
+  std::set<GroupId> groups;
+  for (const auto& [group, checker] : cluster_.checkers()) {
+    if (std::ranges::count(terms.classes, class_of(checker)) > 0) groups.insert(group);
+  }
+  return groups;
+}
+
 // A read of some sensors may pass over some groups, so it binds none. It is checked again instead.
-void Analyst::accept(Instant at, const Selection& sensors, std::function<void()> check) {
+void Analyst::accept(Instant at, const Selection& sensors, const reads::ReadTerms& terms, std::function<void()> check) {
   --reading_;
   ++answers_;
   check();
   if (sensors) return cluster_.world().after(100ms, std::move(check));
-  for (auto& [group, checker] : cluster_.checkers()) checker.on_answered(at);
+  for (auto& [group, checker] : cluster_.checkers()) {
+ if (terms.classes.empty() || groups_in(terms).contains(group)) checker.on_answered(at);
+ }
 }
 
 void Analyst::check_refusal(Instant from, Instant at, const reads::ReadTerms& terms,

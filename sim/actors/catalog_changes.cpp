@@ -91,7 +91,7 @@ CatalogChanges::Request CatalogChanges::next_request(const Catalog& catalog) {
   if (catalog.replace_after > 1s) return {SetReplaceAfter{random_.pick<Duration>({100ms, 1s})}};
   if (catalog.datasets.empty()) return {CreateDataset{"live", false, {}, {draw_roster()}}};
   if (growing_ && catalog.groups.size() < groups_max && random_.one_in(30))
-    return {AddGroup{"live", draw_roster()}};
+    return {AddGroup{"live", draw_roster(), 0, random_.one_in(2) ? "slow" : "default", 1min}};
   if (growing_ && random_.one_in(10)) {
     const auto& [node, rack] = random_.pick(catalog.racks);
     return {PutNodes{{{node, rack, {}, !catalog.drained.contains(node)}}}};
@@ -100,7 +100,14 @@ CatalogChanges::Request CatalogChanges::next_request(const Catalog& catalog) {
 
   const std::string name = fmt::format("request-{}", ++requests_);
   if (random_.one_in(8)) return {AddHold{"live", start_of_run, start_of_run + 1ms, name}, name};
-  const SensorSpec sensor{name, {{"value", field_of(ChannelType::float64)}}};
+  SensorSpec sensor{name, {{"value", field_of(ChannelType::float64)}}};
+  sensor.sensor_class = random_.one_in(4) ? "slow" : "default";
+  const std::size_t sensors = catalog.datasets.begin()->second.sensors.size();
+  if (growing_ && sensors > 0 && random_.one_in(8)) {
+    sensor.name = catalog.datasets.begin()->second.sensors[random_.below(sensors)].name;
+    sensor.tags = {{"changed_by", name}};
+    return {RegisterSensors{"live", {sensor}}};
+  }
   return {RegisterSensors{"live", {sensor}}, name};
 }
 
@@ -147,6 +154,12 @@ std::string CatalogChanges::unsettled() const {
     if (group.state != Group::State::ready || group.replacement ||
         !std::ranges::equal(group.roster, cluster_.checker(id).latest().replicas())) {
       return fmt::format("group {} to be as the catalogue says", raw(id));
+    }
+    if (const Dataset* dataset = latest_.find(group.dataset); dataset != nullptr &&
+        std::ranges::none_of(group.roster, stopped)) {
+      const Settings& held = cluster_.checker(id).latest().settings;
+      if (held.idle != group.removed || held.lateness != dataset->lateness_of(id))
+        return fmt::format("group {} to have its class's settings", raw(id));
     }
     const auto can_join = [&](NodeId node) {
       return !stopped(node) && std::ranges::count(group.roster, node) == 0;

@@ -42,7 +42,7 @@ Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach)
       world_(cluster.world()),
       random_(world_.random()),
       reach_(reach),
-      lateness_(cluster.checker(GroupId{0}).latest().settings.lateness),
+      lateness_(cluster.longest_lateness()),
       batch_period_max_(random_.any_scale(2ms, 32ms)),
       stall_max_(2 * lateness_ + 30ms + batch_period_max_),
       samples_(cluster.truth(),
@@ -61,6 +61,11 @@ Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach)
     dataset().retention = checker.latest().settings.retention;
     dataset().groups.push_back(group);
     catalog_.groups[group] = {group, "live", Group::State::ready};
+    const Settings& settings = checker.latest().settings;
+    if (settings.sensor_class.empty()) continue;
+    dataset().lateness = cluster.checker(GroupId{0}).latest().settings.lateness;
+    dataset().classes = {{settings.sensor_class, settings.lateness}};
+    dataset().group_classes[group] = settings.sensor_class;
   }
   world_.note("lateness {}, and no stall past {}", show(start_of_run + lateness_),
               show(start_of_run + stall_max_));
@@ -69,7 +74,8 @@ Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach)
   for (Device& device : devices_) {
     world_.after(device.in_step ? 5ms : random_.between(0ms, 10ms), [&] { report(device); });
   }
-  if (dataset().groups.size() > 1 && !dataset().archive && random_.one_in(2)) move_a_sensor();
+  moves_sensors_ = dataset().groups.size() > 1 && !dataset().archive && random_.one_in(2);
+  if (moves_sensors_) move_a_sensor();
   if (reach == Faults::Reach::gateways_only || reach == Faults::Reach::both) watch_gateways();
   // The first must keep its sensors, or it would rightly refuse their records.
   if (reach == Faults::Reach::storage_only && !dataset().archive && random_.one_in(4)) {
@@ -285,8 +291,17 @@ void Grid::send(Device& device, Sample& sample) {
       device.timing.clock == ClockKind::tracked || device.flags == flag::unlocked;
   sample.outages = &site.outages();
   sample.arrival = now + delay;
-  sample.on_time = !may_be_overtaken && delay < lateness_ - (corrected ? tracking_error : 0ns) &&
+  sample.lateness = lateness_assured(sample.key.sensor);
+  sample.on_time = !may_be_overtaken && delay < sample.lateness - (corrected ? tracking_error : 0ns) &&
                    (!corrected || device.spell > first_spell);
+}
+
+// A sensor may have moved to the quickest class by the time that its record arrives.
+Duration Grid::lateness_assured(SensorId sensor) {
+  if (!moves_sensors_) return cluster_.checker(dataset().find(sensor)->group).latest().settings.lateness;
+  Duration shortest = lateness_;
+  for (const auto& each : cluster_.checkers()) shortest = std::min(shortest, each.second.latest().settings.lateness);
+  return shortest;
 }
 
 // P12, and the bound on stalls: no traffic and no gateway that comes back holds the frontier.
@@ -320,7 +335,10 @@ void Grid::check_stalls(Instant held_until) {
     // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.
     if (checker.sealed() == end_of_time) no_writer_at_[group] = world_.now();
     const Instant since = std::max({checker.sealed(), held_until, no_writer_at_[group]});
-    const Instant least = world_.now() - *stall_max();
+    // Only a cause or a move lets one class wait for another.
+    const bool is_apart = cause_odds_ == 0 && !moves_sensors_;
+    const Duration quicker_by = is_apart ? lateness_ - checker.latest().settings.lateness : 0ns;
+    const Instant least = world_.now() - *stall_max() + 2 * quicker_by;
     REQUIRE(
         since >= least || held_until + samples_.links_pending_at(held_until) * link_time >= least,
         "P12: at {}, group {} is sealed only to {}, and outages account for it up to {}\n{}",

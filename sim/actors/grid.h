@@ -52,6 +52,7 @@ class Grid final : public Workload {
   std::vector<Token> draw_causes();
   void watch_gateways();
   void check_stalls(Instant held_until);
+  Duration lateness_assured(SensorId sensor);
   void move_a_sensor();
   CatalogPtr catalog();
   Dataset& dataset() { return catalog_.datasets["live"]; }
@@ -60,7 +61,7 @@ class Grid final : public Workload {
   World& world_;
   Random& random_;
   Faults::Reach reach_;
-  Duration lateness_;
+  Duration lateness_;  // The longest of any class.
   Duration batch_period_max_;
   Duration stall_max_;
   Samples samples_;
@@ -72,6 +73,7 @@ class Grid final : public Workload {
   std::uint64_t cause_odds_;
   std::uint64_t mishap_odds_;                     // Of each thing that can go wrong with a record.
   bool names_later_records_ = random_.one_in(8);  // As causes, which may then form cycles.
+  bool moves_sensors_ = false;
   bool checks_stalls_ = reach_ == Faults::Reach::gateways_only;
   std::map<std::pair<SensorId, GroupId>, StreamId> claimants_;
   std::map<GroupId, Instant> no_writer_at_;  // The last time.

@@ -176,7 +176,7 @@ bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
   const Truth::Entry* entry = truth_.find(*cause.key);
   if (entry == nullptr || entry->verdict != Verdict::saved) return false;
   const Sample& sample = at(*cause.key);
-  return sample.arrival < effect.first_heard + rules_.lateness && sample.outages != nullptr;
+  return sample.arrival < effect.first_heard + sample.lateness && sample.outages != nullptr;
 }
 
 // Within a session that is by number, and otherwise by arrival, where that is known.

@@ -23,6 +23,7 @@ struct Sample {
   const Outages* outages = nullptr;
   Instant first_heard;  // By either of a pair.
   Instant arrival;
+  Duration lateness{};  // Of its class.
   bool on_time = false;  // It arrived within `lateness`.
 
   // Whether some gateway, with a nearly right clock, could have found it so as it came.
@@ -39,7 +40,7 @@ std::string describe(const Sample& sample);
 class Samples {
  public:
   struct Rules {
-    Duration lateness{};
+    Duration lateness{};  // The longest of any class.
     bool live = true;
     std::function<bool(Instant, Instant)> may_have_expired;  // Anything between the two.
     std::function<bool()> had_several_wild_clocks;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "wire/query.h"
 
@@ -36,7 +37,18 @@ class Truth {
   Records range(std::optional<GroupId> group, Instant from, Instant to, const Selection& sensors,
                 Revision revision = {}) const;
 
+  // The same for the groups of a class. Its pictures leave out the sensors that have left it.
+  Records picture_of_class(const std::set<GroupId>& groups, Instant at, const Selection& sensors) const;
+  Records range_of_class(const std::set<GroupId>& groups, Instant from, Instant to, const Selection& sensors) const;
+
  private:
+  struct Move {
+    SensorId sensor{};
+    GroupId from{};
+    GroupId to{};
+    Instant through;  // Its instant, or the sensor's greatest stamp before it.
+  };
+
   struct Logged {
     Instant at;
     StreamId stream{};
@@ -44,6 +56,7 @@ class Truth {
   };
 
   Records records_;
+  std::vector<Move> moves_;
   std::map<Key, Entry> verdicts_;
   std::map<RangePosition, Entry> saved_;
   std::map<std::pair<Key, GroupId>, Logged> first_logged_;

@@ -163,6 +163,26 @@ Error Admin::explain_silence(Error error) {
   return error;
 }
 
+// Any node may get a replica, or become the directory's writer.
+Result<> Admin::check_nodes_run(std::pair<int, int> release) {
+  Nodes nodes;
+  for (const NodeEntry& node : cluster().nodes) nodes.push_back(node.id);
+  return check_upgraded_to(release, link_->poll({{directory_group, nodes}}, AskStatus{}, directory::timing::brief_wait));
+}
+
+// A node of 0.6.0 would pass over a class, and refuse the records of an int16 or int32 channel.
+Result<> Admin::check_can_register(const Dataset& dataset, const std::vector<SensorSpec>& sensors) {
+  const auto counts = [](const Channel& channel) { return is_counts(channel.field.type); };
+  const SensorSpec* with_counts = nullptr;
+  for (const SensorSpec& spec : sensors) {
+    TRY(directory::check_class(dataset, spec));
+    if (std::ranges::any_of(spec.channels, counts) && dataset.find(spec.name) == nullptr) with_counts = &spec;
+  }
+  const Result<> upgraded = with_counts != nullptr ? check_nodes_run({0, 7}) : Result<>();
+  if (upgraded) return {};
+  return fail(upgraded.error().code, "sensor '{}' has an int16 or int32 channel, but {}", with_counts->name, upgraded.error().message);
+}
+
 Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset,
                                                       const std::vector<SensorSpec>& sensors,
                                                       double dataset_rate,
@@ -170,7 +190,11 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   const std::scoped_lock lock(registering_);
   if (cached()->find(dataset) == nullptr) TRY(catalog());
   if (cached()->find(dataset) == nullptr && stale()) TRY(catalog(patience_));
-  const CatalogPtr before = cached();
+  CatalogPtr before = cached();
+  const Dataset& as_cached = *TRY(before->dataset(dataset));
+  if (std::ranges::any_of(sensors, [&](const SensorSpec& spec) { return !directory::check_class(as_cached, spec); }))
+    before = TRY(catalog());
+  TRY(check_can_register(*TRY(before->dataset(dataset)), sensors));
   std::vector<GroupId>& used = groups_used_[dataset];
   for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
     const std::string last = specs.back().name;
@@ -222,9 +246,11 @@ Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   }
 }
 
-Result<> Admin::raise_lateness(const std::string& dataset, Duration lateness) {
-  TRY(change(RaiseLateness{dataset, lateness}));
-  return await_settings(dataset);
+Result<> Admin::raise_lateness(const RaiseLateness& request) {
+  TRY(change(request));
+  const CatalogPtr known = cached();
+  const std::vector<GroupId> groups = TRY(known->dataset(request.dataset))->groups_in(default_class);
+  return await_settings(request.dataset, std::set(groups.begin(), groups.end()));
 }
 
 Result<> Admin::finish_dataset(const std::string& name) {

@@ -75,11 +75,15 @@ class Admin {
   // The same, without asking the replicas about their tier.
   Result<> set_options(const std::string& name, const DatasetOptions& options);
 
+  // Makes a class with so many groups, beside the dataset's others; or sets the lateness of one.
+  // Returns once it takes sensors.
+  Result<> set_class(const std::string& dataset, const LatenessClass& wanted, std::size_t groups = 1);
+
   // Returns once it is out of the catalogue, and the replicas that answer have deleted its files.
   Result<> drop_dataset(const DatasetHead& dataset);
 
   // For gateways. Fails with `unsafe`, and says why, if an operator chose less.
-  Result<> raise_lateness(const std::string& dataset, Duration lateness);
+  Result<> raise_lateness(const RaiseLateness& request);
 
   // Makes an archive final and readable. Harmless if repeated.
   Result<> finish_dataset(const std::string& name);
@@ -88,7 +92,8 @@ class Admin {
   Result<> learn_nodes();
 
   // Forms a group from three spares. It takes new sensors; `rebalance` moves old ones to it.
-  Result<GroupId> add_group(const std::string& dataset);
+  // Any class but the default one shares the nodes in use, if there are too few spares.
+  Result<GroupId> add_group(const std::string& dataset, const std::string& sensor_class = std::string(default_class));
 
   // Evens out the groups' loads, and gives the moves. Gateways carry them out when they next
   // fetch the catalogue, which they do about once a second. It goes by nominal rates.
@@ -146,6 +151,9 @@ class Admin {
   Error explain_no_catalog(Error error);
   Result<PutNodes> nodes_unknown_to(const Catalog& known);
   Result<std::vector<Nodes>> pick_rosters(std::size_t count, const std::set<NodeId>& preferred);
+  Result<GroupId> form_group(AddGroup request, const std::set<NodeId>& preferred);
+  Result<> check_can_register(const Dataset& dataset, const std::vector<SensorSpec>& sensors);
+  Result<> check_nodes_run(std::pair<int, int> release);
   Result<> await_catalog(const std::string& what, const std::function<bool(const Catalog&)>& done);
   Result<> await_state(const std::string& dataset, Dataset::State state);
   Result<> await_settings(const std::string& dataset,
@@ -154,6 +162,7 @@ class Admin {
   Result<std::vector<Hold>> await_keeping(const std::string& dataset);
   Result<> check_none_keeps_less(const Dataset& dataset, Duration retention);
   Result<> try_tier(const std::string& dataset);
+  Result<> await_ready(GroupId group);
   Result<> await_made(const std::string& name);
   // Gives whether all the replicas that answer have a frontier.
   bool show_clock_to(const Catalog& catalog, const std::vector<GroupId>& groups);

@@ -354,19 +354,16 @@ void warn_of_absences(const Survey& survey, const Dataset& dataset, Diagnosis& d
       format_instant(since)));
 }
 
-// It counts only if every group that has sensors is well within the lateness.
-std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const GroupDiagnosis& last) {
+// It counts only if every group of its class that has sensors is well within the lateness.
+std::optional<Holdup> held_by_empty_group(const Dataset& dataset, const std::vector<GroupDiagnosis>& groups) {
+  const GroupDiagnosis& last = *std::ranges::min_element(groups, {}, &GroupDiagnosis::frontier);
   std::optional<Duration> lag;
-  for (const GroupDiagnosis& group : diagnosis.groups) {
-    if (group.sensors > 0) lag = std::max(lag, std::optional(group.lag.value_or(24h)));
+  for (const GroupDiagnosis& group : groups) {
+    if (group.sensors > 0 && group.sensor_class == last.sensor_class)
+      lag = std::max(lag, std::optional(group.lag.value_or(24h)));
   }
-  if (last.sensors > 0 || !lag || *lag + lag_allowed >= diagnosis.lateness) return std::nullopt;
-  if (last.removed) {
-    return Holdup{
-        .group = last.id,
-        .kind = Holdup::Kind::empty,
-        .why = fmt::format("{} was removed, and waits out the lateness", describe_group(last.id))};
-  }
+  if (last.sensors > 0 || last.removed || !lag || *lag + lag_allowed >= dataset.lateness_of(last.id))
+    return std::nullopt;
   return Holdup{.group = last.id,
                 .kind = Holdup::Kind::empty,
                 .why = fmt::format("{} has no sensors, so it waits out the lateness. Move one "
@@ -374,10 +371,30 @@ std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const Grou
                                    describe_group(last.id), raw(last.id))};
 }
 
-std::optional<Behind> behind_of(const std::vector<GroupDiagnosis>& groups, Duration lateness) {
+std::optional<Holdup> worst_holdup(const Dataset& dataset, const std::vector<GroupDiagnosis>& groups) {
+  const GroupDiagnosis* held = nullptr;
+  for (const GroupDiagnosis& group : groups) {
+    if (group.holdup && (held == nullptr || group.frontier < held->frontier)) held = &group;
+  }
+  return held != nullptr ? held->holdup : held_by_empty_group(dataset, groups);
+}
+
+ClassDiagnosis diagnose_class(const Dataset& dataset, const LatenessClass& of, std::vector<GroupDiagnosis> groups) {
+  ClassDiagnosis found{.name = of.name, .lateness = of.lateness, .groups = dataset.groups_in(of.name)};
+  std::erase_if(groups, [&](const GroupDiagnosis& group) { return group.sensor_class != of.name; });
+  if (groups.empty()) return found;
+  const GroupDiagnosis& last = *std::ranges::min_element(groups, {}, &GroupDiagnosis::frontier);
+  found.frontier = last.frontier;
+  found.lag = last.lag;
+  found.held_by = worst_holdup(dataset, groups);
+  for (const GroupDiagnosis& group : groups) found.sensors += group.sensors;
+  return found;
+}
+
+std::optional<Behind> behind_of(const Dataset& dataset, const std::vector<GroupDiagnosis>& groups) {
   Behind behind{.caught_up_in = 0ns};
   for (const GroupDiagnosis& group : groups) {
-    const Duration by = group.lag.value_or(0ns) - lateness;
+    const Duration by = group.lag.value_or(0ns) - dataset.lateness_of(group.id);
     if (by < behind_from) continue;
     behind.by = std::max(behind.by, by);
     if (group.speed) behind.speed = std::min(*group.speed, behind.speed.value_or(*group.speed));
@@ -396,20 +413,19 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
   for (const GroupId id : dataset.groups) {
     diagnosis.groups.push_back(diagnose_group(survey, *survey.catalog->find(id)));
     diagnosis.groups.back().sensors = sensors[id];
+    diagnosis.groups.back().sensor_class = dataset.class_of(id);
   }
   const GroupDiagnosis& last =
       *std::ranges::min_element(diagnosis.groups, {}, &GroupDiagnosis::frontier);
   diagnosis.frontier = last.frontier;
   diagnosis.lag = last.lag;
-  if (!dataset.archive) diagnosis.lateness = dataset.lateness;
-  diagnosis.behind = behind_of(diagnosis.groups, dataset.lateness);
-  Instant held_at = Instant::max();
-  for (const GroupDiagnosis& group : diagnosis.groups) {
-    if (!group.holdup || group.frontier >= held_at) continue;
-    held_at = group.frontier;
-    diagnosis.held_by = group.holdup;
+  if (!dataset.archive) {
+    diagnosis.lateness = dataset.longest_lateness();
+    for (const LatenessClass& each : dataset.all_classes())
+      diagnosis.classes.push_back(diagnose_class(dataset, each, diagnosis.groups));
   }
-  if (!diagnosis.held_by) diagnosis.held_by = held_by_empty_group(diagnosis, last);
+  diagnosis.behind = behind_of(dataset, diagnosis.groups);
+  diagnosis.held_by = worst_holdup(dataset, diagnosis.groups);
   warn_of_absences(survey, dataset, diagnosis);
   take_reports(survey, dataset, diagnosis);
   take_clocks(survey, dataset, diagnosis);

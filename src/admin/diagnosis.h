@@ -20,6 +20,17 @@ struct GroupDiagnosis {
   std::optional<Group::Replacement> replacement;
   bool removed = false;
   std::size_t sensors = 0;
+  std::string sensor_class;  // Empty for the directory.
+};
+
+struct ClassDiagnosis {
+  std::string name;
+  Duration lateness{};
+  Instant frontier = beginning_of_time;
+  std::optional<Duration> lag;
+  std::optional<Holdup> held_by;
+  std::vector<GroupId> groups;
+  std::size_t sensors = 0;
 };
 
 struct NodeDiagnosis {
@@ -57,7 +68,8 @@ struct Diagnosis {
   Instant taken_at;
   Instant frontier = beginning_of_time;
   std::optional<Duration> lag;
-  std::optional<Duration> lateness;  // Of a live dataset.
+  std::optional<Duration> lateness;  // Of a live dataset: that of its slowest class.
+  std::vector<ClassDiagnosis> classes;  // Likewise. The default one is first.
   std::optional<Holdup> held_by;
   std::optional<Behind> behind;
   std::vector<GroupDiagnosis> groups;

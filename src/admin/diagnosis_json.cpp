@@ -64,9 +64,20 @@ Json group_json(const GroupDiagnosis& group) {
           {"view", epoch.view.number},
           {"lag_ms", count_json<std::milli>(group.lag)},
           {"sensors", group.sensors},
+          {"class", group.sensor_class.empty() ? Json() : Json(group.sensor_class)},
           {"removed", group.removed},
           {"held_by", holdup_json(group.holdup)},
           {"replacing", replacing}};
+}
+
+Json class_json(const ClassDiagnosis& each) {
+  return {{"name", each.name},
+          {"lateness_ms", count_json<std::milli>(std::optional(each.lateness))},
+          {"frontier", instant_json(each.frontier)},
+          {"lag_ms", count_json<std::milli>(each.lag)},
+          {"held_by", holdup_json(each.held_by)},
+          {"groups", each.groups},
+          {"sensors", each.sensors}};
 }
 
 Json crowded_json(const CrowdedGroup& crowded) {
@@ -140,6 +151,7 @@ Json to_json(const Diagnosis& diagnosis) {
           {"lag_ms", count_json<std::milli>(diagnosis.lag)},
           {"behind", behind_json(diagnosis.behind)},
           {"lateness_ms", count_json<std::milli>(diagnosis.lateness)},
+          {"classes", list_json(diagnosis.classes, class_json)},
           {"directory", group_json(diagnosis.directory)},
           {"rejections", list_json(diagnosis.rejections, rejections_json)},
           {"clocks",

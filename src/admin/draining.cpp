@@ -98,8 +98,9 @@ Result<> await_drain(Admin& admin, const std::set<NodeId>& nodes, const Progress
 }
 
 Result<std::vector<GroupId>> groups_to_remove(const Catalog& catalog, const Dataset& dataset,
-                                              std::size_t count) {
-  std::vector<GroupId> groups = dataset.groups;
+                                              std::size_t count, std::string_view sensor_class) {
+  TRY(directory::check_takes_sensors(catalog, dataset, sensor_class));
+  std::vector<GroupId> groups = dataset.groups_in(sensor_class);
   std::erase_if(groups, [&](GroupId id) { return catalog.groups.at(id).removed; });
   if (count >= groups.size()) {
     return fail(ErrorCode::unsafe, "'{}' must keep its first group, so at most {} can be removed",
@@ -124,10 +125,10 @@ std::set<NodeId> nodes_to_free(const Catalog& catalog, const Dataset& dataset) {
   return nodes;
 }
 
-Result<> remove_groups(Admin& admin, const std::string& dataset, std::size_t count) {
+Result<> remove_groups(Admin& admin, const std::string& dataset, std::size_t count, std::string_view sensor_class) {
   const Survey survey = TRY(survey_upgraded(admin));
   const Dataset& shrinking = *TRY(survey.catalog->dataset(dataset));
-  const std::vector<GroupId> groups = TRY(groups_to_remove(*survey.catalog, shrinking, count));
+  const std::vector<GroupId> groups = TRY(groups_to_remove(*survey.catalog, shrinking, count, sensor_class));
   TRY(check_can_drain(survey, nodes_to_free(without_groups(*survey.catalog, groups), shrinking)));
   for (const GroupId id : groups) TRY(admin.change(RemoveGroup{id}));
   return {};

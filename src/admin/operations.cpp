@@ -131,9 +131,12 @@ bool Admin::show_clock_to(const Catalog& catalog, const std::vector<GroupId>& gr
   });
 }
 
-Result<GroupId> Admin::add_group(const std::string& dataset) {
+Result<GroupId> Admin::add_group(const std::string& dataset, const std::string& sensor_class) {
   TRY(learn_nodes());
   const std::set<NodeId> spares = running(spares_of(*cached()), timing::answer_wait);
+  const AddGroup request{.dataset = dataset, .sensor_class = sensor_class};
+  if (spares.size() < roster_size && sensor_class != default_class)
+    return form_group(request, directory::nodes_in_use(*cached()));
   if (spares.size() < roster_size) {
     return fail(ErrorCode::unavailable,
                 "a new group needs three running spares; add nodes to the cluster file and start "
@@ -141,22 +144,55 @@ Result<GroupId> Admin::add_group(const std::string& dataset) {
   }
   // Where the spares are close together, it borrows nodes in use. The directory then moves their
   // other groups to the spares that are left, if those can take them.
-  const Nodes roster = TRY(pick_rosters(1, spares)).front();
-  TRY(change(AddGroup{dataset, roster, free_group_id(*this)}));
+  return form_group(request, spares);
+}
+
+Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wanted, std::size_t groups) {
+  const CatalogPtr known = TRY(catalog(patience_));
+  if (groups == 0 || groups > known->racks.size()) {
+    return fail(ErrorCode::usage, "this cluster can give a class from 1 to {} groups", known->racks.size());
+  }
+  std::size_t count = 0;
+  if (TRY(known->dataset(dataset))->lateness_of_class(wanted.name)) {
+    TRY(change(SetDataset{dataset, {.lateness = wanted.lateness, .sensor_class = wanted.name}}));
+    // The command that made it may have been interrupted.
+    for (const auto& [id, group] : known->groups) {
+      if (group.dataset != dataset || group.sensor_class != wanted.name || group.removed) continue;
+      TRY(await_ready(id));
+      ++count;
+    }
+  } else {
+    TRY(check_nodes_run({0, 7}));
+  }
+  for (; count < groups; ++count) {
+    TRY(form_group({.dataset = dataset, .sensor_class = wanted.name, .lateness = wanted.lateness}, directory::nodes_in_use(*known)));
+  }
+  return await_settings(dataset);
+}
+
+Result<GroupId> Admin::form_group(AddGroup request, const std::set<NodeId>& preferred) {
+  const std::string& dataset = request.dataset;
+  const Nodes& roster = request.roster = TRY(pick_rosters(1, preferred)).front();
+  request.least_group_id = free_group_id(*this);
+  TRY(change(request));
   GroupId added{};
   const CatalogPtr catalog = cached();
   for (const auto& [id, group] : catalog->groups) {
     if (group.dataset == dataset && std::ranges::equal(group.roster, roster)) added = id;
   }
-  TRY(await_catalog("adding " + describe_group(added), [&](const Catalog& latest) {
-    if (latest.find(added) == nullptr) return true;
-    show_clock_to(latest, {added});
-    return latest.find(added)->state == Group::State::ready;
-  }));
+  TRY(await_ready(added));
   if (cached()->find(added) == nullptr) {
     return fail(ErrorCode::not_found, "dataset '{}' was dropped", dataset);
   }
   return added;
+}
+
+Result<> Admin::await_ready(GroupId group) {
+  return await_catalog("adding " + describe_group(group), [&](const Catalog& latest) {
+    if (latest.find(group) == nullptr || latest.find(group)->state == Group::State::ready) return true;
+    show_clock_to(latest, {group});
+    return false;
+  });
 }
 
 Result<std::vector<MoveSensors::Move>> Admin::rebalance(const std::string& dataset) {

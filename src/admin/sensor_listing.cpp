@@ -37,10 +37,11 @@ std::string channel_names(const std::vector<Channel>& channels) {
   return written(text, Notation::table);
 }
 
-std::string notes_on(const Sensor& sensor, const RejectionReport* rejections) {
+std::string notes_on(const Sensor& sensor, std::string_view its_class, const RejectionReport* rejections) {
   std::vector<std::string> notes;
   notes.reserve(sensor.tags.size());
   for (const Tag& tag : sensor.tags) notes.push_back(tag.key + "=" + tag.value);
+  if (its_class != default_class) notes.push_back(fmt::format("(class {})", its_class));
   if (sensor.retired) notes.emplace_back("(retired)");
   if (rejections != nullptr) {
     notes.push_back(fmt::format("({} rejected: {})", rejections->count, rejections->message));
@@ -129,7 +130,7 @@ std::string SensorListing::table(std::span<const SensorId> ids) const {
                clock != nullptr ? describe_duration(clock->offset) : "-",
                clock != nullptr ? fmt::format("{:.1f} ppm", clock->drift_ppm) : "-",
                clock != nullptr ? span_cell(clock->uncertainty) : "-",
-               channel_names(sensor.schema->channels), notes_on(sensor, rejections_of(id))});
+               channel_names(sensor.schema->channels), notes_on(sensor, dataset_.class_of(sensor.group), rejections_of(id))});
   }
   return table.take();
 }
@@ -146,6 +147,7 @@ void SensorListing::append_json(std::string& out, const Sensor& sensor) const {
   out += R"(},"channels":[)";
   append_channels(out, sensor.schema->channels);
   out += ']';
+  append_if_known(out, "class", std::string(dataset_.class_of(sensor.group)));
   append_if_known(out, "station", sensor.installation.station);
   if (const double hertz = sensor.installation.nominal_hertz; hertz > 0)
     fmt::format_to(to, R"(,"nominal_hz":{})", hertz);
@@ -166,6 +168,13 @@ std::string SensorListing::json(std::span<const SensorId> ids) const {
     append_json(out, *dataset_.find(id));
   }
   return out + "]}\n";
+}
+
+Result<std::vector<SensorId>> select_in_classes(const Dataset& dataset, const SensorFilter& filter, const std::vector<std::string>& classes) {
+  for (const std::string& name : classes) TRY(dataset.lateness_of_class(name));
+  std::vector<SensorId> ids = dataset.select(filter);
+  std::erase_if(ids, [&](SensorId id) { return !dataset.is_in(classes, dataset.find(id)->group); });
+  return ids;
 }
 
 }  // namespace freezeframe

@@ -28,4 +28,7 @@ class SensorListing {
   std::map<SensorId, RejectionReport> rejections_;
 };
 
+// The sensors that match, and are now in one of these classes; or in any, if none is given.
+Result<std::vector<SensorId>> select_in_classes(const Dataset& dataset, const SensorFilter& filter, const std::vector<std::string>& classes);
+
 }  // namespace freezeframe

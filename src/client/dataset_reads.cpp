@@ -197,7 +197,7 @@ void DatasetReads::read_at(Instant at, const ReadOptions& options, bool with_ret
 
 void DatasetReads::collect_range(Instant from, Instant to, const ReadOptions& options,
                                  Done<Records> done) {
-  const ReadOptions pace{.wait = options.wait, .replica = options.replica};
+  const ReadOptions pace{.wait = options.wait, .replica = options.replica, .classes = options.classes};
   cover(to, options, terms_of(options),
         [this, from, to, pace, done = std::move(done)](Result<Covered> covered) mutable {
           if (!covered) return done(fail(std::move(covered.error())));
@@ -217,6 +217,9 @@ Error DatasetReads::explain(Error error, Instant at) const {
       remedy = fmt::format("an archive is readable after `dataset finish {}`", name_);
     } else if (const Duration ahead = at - wall_now(); !known->archive && ahead > 1s) {
       remedy = fmt::format("it is still {} in the future", describe_duration(ahead));
+    } else if (!known->classes.empty() && -ahead < known->longest_lateness()) {
+      const LatenessClass slowest = std::ranges::max(known->all_classes(), {}, &LatenessClass::lateness);
+      remedy += fmt::format(". Class '{}' has a lateness of {}, and a read of only other classes does not wait for it", slowest.name, format_duration(slowest.lateness));
     }
     error.message =
         fmt::format("{} is not stable yet: {}; {}", format_instant(at), error.message, remedy);
@@ -234,8 +237,8 @@ std::future<Result<Parts>> DatasetReads::gather(Query query, const ReadTerms& te
 }
 
 std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options) {
-  return Scan::start(gatherer, std::move(query), [wait = options.wait, replica = options.replica] {
-    return terms_of(wait, replica);
+  return Scan::start(gatherer, std::move(query), [wait = options.wait, replica = options.replica, classes = options.classes] {
+    return terms_of(wait, replica, classes);
   });
 }
 

@@ -9,10 +9,10 @@ namespace {
 
 using Found = std::optional<Instant>;
 
-Result<Found> first_in_whole(Reader& reader, Duration wait, Instant from, Instant to) {
+Result<Found> first_in_whole(Reader& reader, const ReadOptions& options, Instant from, Instant to) {
   Found first;
   const Result<> read =
-      reader.range(from, to, {.wait = wait}, [&](const Records& page) -> Result<> {
+      reader.range(from, to, options, [&](const Records& page) -> Result<> {
         if (page.empty()) return {};
         first = page.stamp.front();
         return fail(ErrorCode::failed, "one record is enough");
@@ -22,46 +22,47 @@ Result<Found> first_in_whole(Reader& reader, Duration wait, Instant from, Instan
 }
 
 // A span that a restore has left out has no record, and cannot be read.
-Result<Found> first_in(Reader& reader, Duration wait, Instant from, Instant to) {
+Result<Found> first_in(Reader& reader, const ReadOptions& options, Instant from, Instant to) {
   const auto dataset = reader.dataset();
   for (const auto& [after, through] : dataset->lost) {
     if (through < from || to <= after) continue;
-    const Found first = TRY(first_in_whole(reader, wait, std::min(from, after), after));
+    const Found first = TRY(first_in_whole(reader, options, std::min(from, after), after));
     if (first || to <= through) return first;
     from = through;
   }
-  return first_in_whole(reader, wait, from, to);
+  return first_in_whole(reader, options, from, to);
 }
 
 // A picture of all sensors leaves out those that were retired long enough ago.
-Result<Found> last_record(Reader& reader, Instant stable, Duration wait) {
+Result<Found> last_record(Reader& reader, Instant stable, ReadOptions options) {
   Found last;
-  const auto take = [&](const ReadOptions& options) -> Result<> {
+  const auto take = [&]() -> Result<> {
     const Picture picture = TRY(reader.at(stable, options));
     if (!picture.records->empty())
       last = std::max(last, Found(std::ranges::max(picture.records->stamp)));
     return {};
   };
-  TRY(take({.wait = wait}));
+  TRY(take());
   std::vector<SensorId> left_out;
   const auto dataset = reader.dataset();
   for (const Sensor& sensor : dataset->sensors) {
     if (sensor.pictured_until) left_out.push_back(sensor.id);
   }
-  if (!left_out.empty()) TRY(take({.sensors = std::move(left_out), .wait = wait}));
+  options.sensors = std::move(left_out);
+  if (!options.sensors->empty()) TRY(take());
   return last;
 }
 
 }  // namespace
 
-Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait) {
-  const ReadOptions options{.wait = wait};
+Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait, const std::vector<std::string>& classes) {
+  const ReadOptions options{.wait = wait, .classes = classes};
   Extent extent;
   extent.stable = std::min(TRY(reader.stable(options)), end_of_time - 1ns);
-  extent.last = TRY(last_record(reader, extent.stable, wait));
+  extent.last = TRY(last_record(reader, extent.stable, options));
   if (!extent.last) return extent;
   reads::FirstRecordSearch search(
-      std::bind_front(first_in, std::ref(reader), wait),
+      std::bind_front(first_in, std::ref(reader), options),
       [&] { return reader.fetch_dataset()->holds; }, extent.stable);
   extent.first = TRY(search.run(earlier.first));
   return extent;

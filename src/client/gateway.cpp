@@ -124,6 +124,7 @@ class Gateway::Impl {
         copy_(std::move(copy)),
         cluster_(std::move(cluster)),
         dataset_(options.dataset),
+        class_of_new_(options.sensor_class),
         is_script_(options.slot.empty()),
         thread_(std::move(loop), setup_of(std::move(options)), admin_->cached(), cluster_.id) {}
 
@@ -143,7 +144,14 @@ class Gateway::Impl {
   Result<CatalogPtr> fetch_catalog() { return admin_->catalog(); }
   const Dataset& dataset_in(const CatalogPtr& catalog) const { return *catalog->find(dataset_); }
 
-  Result<std::vector<SensorId>> declare(const std::vector<SensorSpec>& sensors, double rate) {
+  Result<std::vector<SensorId>> declare(std::vector<SensorSpec> sensors, double rate) {
+    if (!class_of_new_.empty()) {
+      const CatalogPtr known = TRY(fetch_catalog());
+      for (SensorSpec& spec : sensors) {
+        if (spec.sensor_class.empty() && dataset_in(known).find(spec.name) == nullptr)
+          spec.sensor_class = class_of_new_;
+      }
+    }
     std::vector<SensorId> ids = TRY(admin_->register_sensors(dataset_, sensors, rate));
     TRY(adopt(ids));
     return ids;
@@ -279,6 +287,7 @@ class Gateway::Impl {
   gateway::CatalogCopy copy_;
   ClusterFile cluster_;
   std::string dataset_;
+  std::string class_of_new_;
   bool is_script_;
   Load load_;
   // On the core's thread: the sensors that the next wait is about, or that the last was.

@@ -12,8 +12,11 @@ namespace {
 constexpr std::size_t sensors_max = 1 << 16;
 
 std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) {
+  const Sensor* sensor = dataset.find(rejection.key.sensor);
+  const std::string_view its_class = sensor != nullptr ? dataset.class_of(sensor->group) : default_class;
+  const Duration lateness = dataset.lateness_of_class(its_class).value_or(Duration());
   const Duration behind = rejection.seal - rejection.base;
-  if (rejection.path_delay && *rejection.path_delay <= dataset.lateness) {
+  if (rejection.path_delay && *rejection.path_delay <= lateness) {
     return "it is in the late log. Its path is within the lateness, so no setting needs a change: "
            "its gateway was starting, or was held up";
   }
@@ -21,7 +24,7 @@ std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) 
     return "its clock is unlocked, and is corrected only after a spell of steady arrivals and if "
            "it is off by less than the gateway's limit; if this goes on, set the clock";
   }
-  if (!rejection.path_delay && rejection.base + dataset.lateness > rejection.now) {
+  if (!rejection.path_delay && rejection.base + lateness > rejection.now) {
     return "it is within the lateness, but the frontier waits only for a writer that is running: "
            "keep one open, or leave the time out";
   }
@@ -30,9 +33,10 @@ std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) 
            "`import`";
   }
   const auto needed = std::chrono::ceil<std::chrono::milliseconds>(
-      rejection.path_delay.value_or(dataset.lateness + behind) * 3 / 2);
+      rejection.path_delay.value_or(lateness + behind) * 3 / 2);
   return fmt::format(
-      "if its path is that slow, run `dataset set {} --lateness {}`{}{}", dataset.name,
+      "if its path is that slow, run `dataset set {}{} --lateness {}`{}{}", dataset.name,
+      its_class == default_class ? "" : fmt::format(" --class {}", its_class),
       format_duration(needed),
       (rejection.flags & flag::corrected) != 0
           ? ""

@@ -58,6 +58,26 @@ Result<> confirm_first_gaps(Reader& reader, Instant from, Instant to, ReadOption
   return {};
 }
 
+// The gaps of a class are those of the sensors that are in it at `to`. Those of one that has changed
+// class are sought in all its groups, except for a notice, which must not wait for another class.
+Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to, bool is_notice, ReadOptions& options) {
+  if (options.classes.empty()) return {};
+  const auto is_inside = [&](GroupId group) { return dataset.is_in(options.classes, group); };
+  const auto has_stayed = [&](SensorId id) {
+    const Sensor& sensor = *dataset.find(id);
+    return is_inside(sensor.group) && std::ranges::all_of(sensor.former_groups, is_inside);
+  };
+  ReadOptions changed = options;
+  std::erase_if(*changed.sensors, has_stayed);
+  if (changed.sensors->empty()) return {};
+  const Picture present = TRY(reader.at(to, changed));
+  std::erase_if(*options.sensors, [&](SensorId id) {
+    return !has_stayed(id) && !std::ranges::binary_search(present.records->sensor, id);
+  });
+  if (!is_notice && !present.records->empty()) options.classes.clear();
+  return {};
+}
+
 }  // namespace
 
 class Reader::Impl : public DatasetReads {
@@ -202,10 +222,12 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
   Gaps found{.dataset = effort.rates_of ? effort.rates_of : choice->dataset};
   if (choice->sensors.empty() || from == to) return found;
   ReadOptions plain{
-      .sensors = choice->sensors, .wait = options.wait, .replica = options.replica, .counts = true};
+      .sensors = choice->sensors, .wait = options.wait, .replica = options.replica, .counts = true, .classes = options.classes};
   if (found.dataset->find(choice->sensors.back()) == nullptr)
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
-  GapFinder finder(*found.dataset, choice->sensors, from, to);
+  TRY(follow_class_changes(*this, *choice->dataset, to, effort.budget.has_value(), plain));
+  if (plain.sensors->empty()) return found;
+  GapFinder finder(*found.dataset, *plain.sensors, from, to);
   TRY(impl_->find_stretches(finder, plain, deadline));
   if (from > beginning_of_time) finder.add_start(*TRY(at(from, plain)).records);
   Instant end = end_of_time;
@@ -237,13 +259,13 @@ Result<Digest> Reader::digest(Instant at, const ReadOptions& options) {
   return launch<Digest>([&](auto done) { async_digest(at, options, done); }).get();
 }
 
-std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait) {
+std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait, const std::vector<std::string>& classes) {
   constexpr unsigned roster_size = 3;
   if (const Result<> valid = check_instant(at); !valid) return {roster_size, fail(valid.error())};
   std::vector<std::future<Result<Parts>>> reads;
   reads.reserve(roster_size);
   for (unsigned position = 0; position < roster_size; ++position) {
-    reads.push_back(impl_->gather(DigestQuery{at}, terms_of(wait, position)));
+    reads.push_back(impl_->gather(DigestQuery{at}, terms_of(wait, position, classes)));
   }
   std::vector<Result<ReplicaDigest>> digests;
   for (auto& read : reads) {
@@ -264,7 +286,7 @@ Result<Instant> Reader::stable(const ReadOptions& options) {
   const bool may_wake = began > impl_->woke_groups_at.load() + wake_every;
   for (;; std::this_thread::sleep_for(first_seal_pause)) {
     Result<Instant> frontier = least_frontier(TRY(impl_->gather(query, terms).get()));
-    if (frontier && may_wake && *frontier < wall_now() - dataset()->lateness - stale_after &&
+    if (frontier && may_wake && *frontier < wall_now() - dataset()->longest_lateness(options.classes) - stale_after &&
         steady_now() < std::min(began + wake_wait, terms.deadline)) {
       impl_->woke_groups_at = began;
       continue;
@@ -319,11 +341,14 @@ Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
   if (!impl_->refresh()) {
     // The groups show whether it lacks a sensor or a change. An open archive has no frontier.
     TRY(impl_->check_not_dropped());
-    const ReadOptions all{.wait = options.wait};
+    const ReadOptions all{.wait = options.wait, .classes = options.classes};
     TRY(impl_->choose(dataset()->archive ? beginning_of_time : TRY(stable(all)), all));
   }
   const ChoicePtr choice = TRY(impl_->choose_known(options));
-  return impl_->derived.view_of(choice, options);
+  CatalogView view = TRY(impl_->derived.view_of(choice, options));
+  const Dataset& present = *choice->dataset;
+  std::erase_if(view.sensors, [&](SensorId id) { return !present.is_in(options.classes, present.find(id)->group); });
+  return view;
 }
 
 Result<CatalogView> Reader::catalog_of_rejected(Instant to, const ReadOptions& options) {

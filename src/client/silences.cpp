@@ -89,7 +89,7 @@ Result<> find_starts(DatasetReads& reads, const Dataset& dataset, Instant from, 
 
 Result<> start_after_records(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
                              ReadOptions options, Uptime deadline, std::vector<Silence>& silences) {
-  const Duration records_ahead = dataset.lateness + dataset.max_skew;
+  const Duration records_ahead = dataset.longest_lateness(options.classes) + dataset.max_skew;
   options.wait = std::min<Duration>(options.wait, for_ever) + records_ahead;
   if (deadline != never)
     options.wait = std::clamp<Duration>(deadline - steady_now(), 0ns, options.wait);

@@ -1,9 +1,9 @@
 #include "devices/admission.h"
 
 #include "devices/timing.h"
+#include "directory/registration.h"
 #include "runtime/log.h"
 #include "stream/opening.h"
-#include "text/time_text.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -17,42 +17,6 @@ bool is_registered_as(const SensorSpec& spec, const Sensor& sensor) {
 
 bool has_slot(const Stream& stream, const std::string& slot) {
   return stream.owner.starts_with(slot + " (");
-}
-
-bool is_wild(const Measurement& measured, const Dataset& dataset) {
-  return measured.wild() || measured.delay(0.5) < -dataset.max_skew;
-}
-
-std::string describe_slowness(const Measurement& measured) {
-  return fmt::format("it sends up to {} after its stamps",
-                     describe_duration(measured.lateness_needed()));
-}
-
-std::string explain_pinned(const Measurement& measured, const Dataset& dataset) {
-  return fmt::format(
-      "{0}, but an operator set the lateness of '{1}' to {2}, so its records go to the late log: "
-      "run `freezeframe dataset set {1} --lateness {3}`",
-      describe_slowness(measured), dataset.name, format_duration(dataset.lateness),
-      format_duration(measured.lateness_advised()));
-}
-
-void log_wild_clock(const std::string& device, const Measurement& measured) {
-  const Duration middle = measured.delay(0.5);
-  log_event(Level::warning, "clock_wild",
-            {{"device", device},
-             {"why", fmt::format("its clock is {} {}, so its records will be rejected: mend it, or "
-                                 "set clock = \"tracked\" and correction_max",
-                                 describe_duration(std::chrono::abs(middle)),
-                                 middle > 0s ? "behind" : "ahead")}});
-}
-
-void note_slowness(Feed::State& state, const std::map<std::uint64_t, std::string>& slowness) {
-  for (Heard* heard : state.all_heard()) {
-    const auto why = slowness.find(heard->number);
-    if (why != slowness.end() && std::exchange(heard->too_slow, why->second).empty() &&
-        !why->second.empty())
-      log_event(Level::error, "device_too_slow", {{"device", heard->label}, {"why", why->second}});
-  }
 }
 
 }  // namespace
@@ -80,9 +44,10 @@ void Admission::step() {
   // A sensor may have been retired or restored, or the lateness set.
   const std::uint64_t version = gateway_.catalog()->version;
   if (std::exchange(catalog_version_, version) == version && !news &&
-      steady_now() < std::min(retry_at_, tell_at_))
+      steady_now() < std::min({retry_at_, tell_at_, review_at_}))
     return;
   retry_at_ = never;
+  review_at_ = steady_now() + timing::review_lateness_every;
   reconcile();
   tell_at_ = doubts_.any() ? steady_now() + timing::tell_of_doubts_every : never;
 }
@@ -102,11 +67,12 @@ void Admission::reconcile() {
   // Sensors that it knows do not wait for a silent directory to raise the lateness.
   const bool fits_first = !admin_.stale();
   if (fits_first) fit_lateness(**dataset, requests);
-  adopt_known(requests);
+  adopt_known(**dataset, requests);
   if (!fits_first) fit_lateness(**dataset, requests);
   register_new(**dataset, requests);
   // Until now an old sensor has held the seal, so that the first records of a new one are on time.
   release_unused(**dataset);
+  review_at_ = std::min(review_at_, fit_.restate());
 }
 
 // Gives the catalogue that has them.
@@ -250,72 +216,22 @@ void Admission::shut(const RoutePtr& route, State state, const std::string& why)
             {{"device", route->pmu.device}, {"sensor", route->pmu.spec.name}, {"why", why}});
 }
 
-// It goes by a device's first frames, so that few are late, and again by its first second.
 void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>& requests) {
-  struct Measured {
-    std::uint64_t device = 0;
-    std::string label;
-    Fit fit{};
-    Measurement measurement;
-  };
-  std::set<const Route*> requested;
-  for (const Request& request : requests) requested.insert(request.route.get());
-  const auto is_wanted = [&](const RoutePtr& route) {
-    return route->state == State::admitted || requested.contains(route.get());
-  };
-  std::vector<Measured> all;
-  feed_.visit([&](Feed::State& state) {
-    for (const Heard* heard : state.all_heard()) {
-      const Heard& device = *heard;
-      const Fit fit = device.measured() ? Fit::whole : Fit::first_frames;
-      if ((fit > fits_[device.number] || !device.too_slow.empty()) &&
-          device.measurement.frames() > 0 && std::ranges::any_of(device.routes(), is_wanted)) {
-        all.push_back({device.number, device.label, fit, device.measurement});
-      }
-    }
-  });
-
-  const Measured* slowest = nullptr;
-  std::map<std::uint64_t, std::string> slowness;
-  Duration wanted = dataset.lateness;
-  for (const Measured& each : all) {
-    const Measurement& measured = each.measurement;
-    const std::string& label = each.label;
-    // One bad clock must not hold everyone's frontier back.
-    if (!settings_.correction_max && is_wild(measured, dataset)) {
-      if (each.fit == Fit::whole) log_wild_clock(label, measured);
-      continue;
-    }
-    const Duration needed = measured.lateness_needed();
-    const Duration advised = measured.lateness_advised();
-    slowness[each.device] = dataset.lateness_pinned && needed > dataset.lateness
-                                ? explain_pinned(measured, dataset)
-                                : "";
-    // After a restart the first frames should not have to wait for a little more room.
-    const bool will_do =
-        each.fit == Fit::first_frames && (needed + advised) / 2 <= dataset.lateness;
-    if (!dataset.lateness_pinned && !will_do && advised > wanted) {
-      wanted = advised;
-      slowest = &each;
+  LatenessFit::Coming coming;
+  for (const auto& [route, choice] : requests) {
+    if (dataset.lateness_of_class(choice.spec.sensor_class)) {
+      coming[route.get()] = choice.spec.sensor_class;
+    } else if (choice.known != nullptr) {
+      coming[route.get()] = dataset.class_of(choice.known->group);
+    } else if (choice.spec.sensor_class.empty()) {
+      coming[route.get()] = default_class;
     }
   }
-  feed_.visit([&](Feed::State& state) { note_slowness(state, slowness); });
-  if (slowest != nullptr) {
-    const Result<> raised = admin_.raise_lateness(dataset.name, wanted);
-    if (!raised) return try_again(raised.error());
-    on_time_from_ = std::max(on_time_from_, steady_now() + wanted);
-    log_event(Level::info, "lateness_raised",
-              {{"dataset", dataset.name},
-               {"from", format_duration(dataset.lateness)},
-               {"to", format_duration(wanted)},
-               {"device", slowest->label},
-               {"why", describe_slowness(slowest->measurement)}});
-  }
-  for (const Measured& each : all) fits_[each.device] = each.fit;
+  if (const Result<> raised = fit_.raise(dataset, coming); !raised) try_again(raised.error());
 }
 
 // These need no directory. Leaves in `requests` those that have something to register.
-void Admission::adopt_known(std::vector<Request>& requests) {
+void Admission::adopt_known(const Dataset& dataset, std::vector<Request>& requests) {
   std::vector<Request> known;
   std::vector<SensorId> sensors;
   std::erase_if(requests, [&](const Request& request) {
@@ -324,7 +240,7 @@ void Admission::adopt_known(std::vector<Request>& requests) {
       return false;
     known.push_back(request);
     sensors.push_back(sensor->id);
-    return is_registered_as(request.choice.spec, *sensor);
+    return is_registered_as(request.choice.spec, *sensor) && !directory::changes_class(dataset, *sensor, request.choice.spec);
   });
   admit(known, sensors);
 }

@@ -6,6 +6,7 @@
 #include "devices/comparison.h"
 #include "devices/doubted_values.h"
 #include "devices/feed.h"
+#include "devices/lateness_fit.h"
 #include "devices/sensor_choice.h"
 #include "freezeframe/gateway.h"
 
@@ -25,7 +26,7 @@ class Admission {
   bool settled() const { return retry_at_ == never; }
 
   // Frames that arrive from then on are stamped after the frontier that its sensors began with.
-  Uptime on_time_from() const { return on_time_from_; }
+  Uptime on_time_from() const { return fit_.on_time_from(); }
 
   // Notes sensors that the gateway has taken on for records in its spool.
   void note_inherited(std::span<const SensorId> sensors);
@@ -51,9 +52,6 @@ class Admission {
     SensorChooser::Choice choice;
   };
 
-  // How much of a device the lateness has been fitted to.
-  enum class Fit { nothing, first_frames, whole };
-
   void reconcile();
   CatalogPtr tell_of_doubts(CatalogPtr catalog);
   std::vector<Seen> survey(const Dataset& dataset);
@@ -65,7 +63,7 @@ class Admission {
   bool awaits_former_sender(const Request& request);
   void shut(const RoutePtr& route, Route::State state, const std::string& why);
   void fit_lateness(const Dataset& dataset, const std::vector<Request>& requests);
-  void adopt_known(std::vector<Request>& requests);
+  void adopt_known(const Dataset& dataset, std::vector<Request>& requests);
   void register_new(const Dataset& dataset, std::span<const Request> requests);
   void admit(std::span<const Request> requests, std::span<const SensorId> sensors);
   void release_unused(const Dataset& dataset);
@@ -79,6 +77,7 @@ class Admission {
   SensorDelays& delays_;
   DoubtedValues& doubts_;
   Comparison comparison_;
+  LatenessFit fit_{settings_, feed_, admin_};
   std::map<RoutePtr, std::set<SensorId>>
       others_;                   // Sensors that a comparison showed not to be its.
   std::set<SensorId> partners_;  // That the other of this pair was seen to write.
@@ -87,12 +86,11 @@ class Admission {
   std::set<SensorId> idle_;      // The gateway has them, but no route does.
   std::set<SensorId> released_;  // Those that a route of this run had.
   bool holds_departed_ = false;
-  std::map<std::uint64_t, Fit> fits_;                    // By `Heard::number`.
   std::map<std::string, Uptime> awaiting_sender_since_;  // By device.
   std::uint64_t catalog_version_ = 0;
   Uptime retry_at_ = never;
   Uptime tell_at_ = never;  // Of the doubts that are left.
-  Uptime on_time_from_ = long_ago;
+  Uptime review_at_ = never;  // Of the lateness.
 };
 
 }  // namespace freezeframe::devices

@@ -22,6 +22,7 @@ SensorSpec Device::spec_of(const c37::StreamConfig& told, std::size_t place) con
   add_tags(spec, settings.tags, settings.label_from(link.sender()));
   spec.timing.clock = settings.clock;
   spec.timing.path_delay = settings.path_delay;
+  spec.sensor_class = settings.sensor_class;
   return spec;
 }
 
@@ -140,7 +141,7 @@ void Device::on_unannounced_change(Instant from, Instant to) {
 
 Pace Device::take_pace() {
   usual_delay_ = std::exchange(least_delay_, Duration::max());
-  Pace pace{.delay = usual_delay_};
+  Pace pace{.delay = usual_delay_, .lateness = class_lateness};
   if (usual_delay_ == Duration::max()) usual_delay_ = 0s;
   bool steady = !measuring_ && settings.clock == ClockKind::trusted;
   for (const RoutePtr& route : routes_) {

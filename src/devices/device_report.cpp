@@ -15,6 +15,7 @@ void add_troubles(DeviceReport& report, const Heard& device, const std::string& 
   }
   if (!trouble.empty() && !retired) report.troubles.push_back(trouble);
   if (!device.too_slow.empty()) report.troubles.push_back(device.too_slow);
+  if (!device.delays_others.empty()) report.troubles.push_back(device.delays_others);
 }
 
 DeviceReport report_of(const Device& device) {

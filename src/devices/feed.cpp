@@ -149,7 +149,7 @@ void Feed::plan() {
   for (const auto& device : state_.devices) paces.push_back(device->take_pace());
   const std::vector<Duration> plan = plan_reads(paces, state_.lateness);
   for (std::size_t index = 0; index < plan.size(); ++index)
-    state_.devices[index]->gather_for(plan[index], state_.lateness);
+    state_.devices[index]->gather_for(plan[index], paces[index].lateness.value_or(state_.lateness));
 }
 
 ArrivalClock Feed::clock() {

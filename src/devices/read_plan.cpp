@@ -13,10 +13,11 @@ constexpr double rate_for_allowance_max = 1e6;
 
 }  // namespace
 
-std::vector<Duration> plan_reads(std::span<const Pace> devices, Duration lateness) {
+std::vector<Duration> plan_reads(std::span<const Pace> devices, Duration default_lateness) {
   std::map<GroupId, Duration> slowest;
   double rate = 0;
   for (const Pace& device : devices) {
+    const Duration lateness = device.lateness.value_or(default_lateness);
     if (device.delay > lateness) continue;  // Its records are late, and no seal follows them.
     for (const GroupId group : device.groups)
       slowest[group] = std::max(slowest[group], device.delay);
@@ -26,6 +27,7 @@ std::vector<Duration> plan_reads(std::span<const Pace> devices, Duration latenes
                                                       std::min(rate / rate_for_allowance_max, 1.0));
   std::vector<Duration> plan;
   for (const Pace& device : devices) {
+    const Duration lateness = device.lateness.value_or(default_lateness);
     if (device.delay > lateness || device.period == 0s) {
       plan.emplace_back();
       continue;

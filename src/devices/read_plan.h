@@ -5,6 +5,7 @@
 // arrive, since the seal follows that one.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,9 +18,10 @@ struct Pace {
   std::vector<GroupId> groups;  // Of its sensors.
   Duration delay{};             // From its stamps to their arrival, at the least.
   Duration period{};            // Zero unless it reports steadily, by a clock that is trusted.
+  std::optional<Duration> lateness;  // Of its class, unless that is the default one.
 };
 
 // For each device; zero if it is to be read as its frames come.
-std::vector<Duration> plan_reads(std::span<const Pace> devices, Duration lateness);
+std::vector<Duration> plan_reads(std::span<const Pace> devices, Duration default_lateness);
 
 }  // namespace freezeframe::devices

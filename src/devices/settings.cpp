@@ -118,7 +118,7 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
     return fail_at(entry.source(), "a device is an address in quotes, or a table");
   const toml::table& table = *entry.as_table();
   TRY(check_keys(table, {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding",
-                         "tags", "clock", "path_delay", "formerly", "protocol"}));
+                         "tags", "clock", "path_delay", "formerly", "class", "protocol"}));
   DeviceSettings device =
       TRY(parsed<DeviceSettings>(table, "address", parse_device)).value_or(DeviceSettings());
   device.listen = TRY(parsed<Address>(
@@ -143,6 +143,7 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   device.name = TRY(field<std::string>(table, "name", ""));
   device.encoding = TRY(parsed<std::string>(table, "encoding", parse_encoding)).value_or("");
   device.tags = TRY(parse_tags(table));
+  device.sensor_class = TRY(field<std::string>(table, "class", ""));
   device.clock = TRY(parsed<ClockKind>(table, "clock", parse_clock)).value_or(ClockKind::trusted);
   device.path_delay = TRY(parsed<Duration>(table, "path_delay", parse_span));
   device.formerly = TRY(field<std::string>(table, "formerly", ""));
@@ -201,7 +202,7 @@ Result<TapSettings> parse_tap(const toml::table& table, const std::string& inter
   if (protocol != name_of(sv) && protocol != name_of(goose))
     return fail_at(table.get("protocol")->source(), R"(a protocol is "c37118", "sv" or "goose")");
   TRY(check_keys(table, {"protocol", "interface", "scl", "streams", "rate", "nominal_hz", "name",
-                         "tags", "path_delay"}));
+                         "tags", "path_delay", "class"}));
   TapSettings tap{protocol == name_of(sv) ? sv : goose};
   tap.interface = TRY(field<std::string>(table, "interface", interface));
   if (tap.interface.empty())
@@ -209,6 +210,7 @@ Result<TapSettings> parse_tap(const toml::table& table, const std::string& inter
   tap.options = TRY(parse_port_options(table, files));
   tap.name = TRY(field<std::string>(table, "name", ""));
   tap.tags = TRY(parse_tags(table));
+  tap.sensor_class = TRY(field<std::string>(table, "class", ""));
   tap.path_delay = TRY(parsed<Duration>(table, "path_delay", parse_span));
   return tap;
 }

@@ -29,6 +29,7 @@ struct DeviceSettings {
   ClockKind clock = ClockKind::trusted;
   std::optional<Duration> path_delay;
   std::string formerly;  // Its label before a move to both another address and another gateway.
+  std::string sensor_class;  // As in a SensorSpec.
 
   bool hears_any_host() const { return !address && !from; }
 
@@ -50,6 +51,7 @@ struct TapSettings {
   std::string name;  // A prefix for its sensors.
   std::vector<Tag> tags;
   std::optional<Duration> path_delay;
+  std::string sensor_class;
 
   std::string label() const;  // Such as "sv://eth1".
 };

@@ -118,6 +118,15 @@ constexpr Duration trial_wait = 1s;
 // At the least. It is as long as `status` shows a rejection.
 constexpr Duration delays_kept_for = 1min;
 
+// A device that takes this long delays every reader of its class by far more than PMUs usually do.
+constexpr Duration slow_device_from = 200ms;
+
+// A lateness comes down once it has not been needed for this long, in which a sensor that changes
+// class has moved; or for the second, while a device that is listed has yet to be heard.
+constexpr Duration lower_lateness_after = 3s;
+constexpr Duration unheard_device_awaited = 1min;
+constexpr Duration review_lateness_every = 10s;
+
 // --- route.cpp
 
 // The gateway judges a record by the clock that it read before the turn. If the process is paused

@@ -95,6 +95,55 @@ std::uint64_t DatasetHead::labels_version(GroupId group) const {
   return place < labels_versions.size() ? labels_versions[place] : 0;
 }
 
+std::vector<LatenessClass> DatasetHead::all_classes() const {
+  std::vector<LatenessClass> all{{std::string(default_class), lateness}};
+  all.insert(all.end(), classes.begin(), classes.end());
+  return all;
+}
+
+Result<Duration> DatasetHead::lateness_of_class(std::string_view sensor_class) const {
+  if (sensor_class == default_class) return lateness;
+  const auto found = std::ranges::find(classes, sensor_class, &LatenessClass::name);
+  if (found != classes.end()) return found->lateness;
+  std::string known(default_class);
+  for (const LatenessClass& each : classes) known += ", " + each.name;
+  return fail(ErrorCode::not_found, "there is no class '{}'; dataset '{}' has: {}", sensor_class,
+              name, known);
+}
+
+Duration DatasetHead::longest_lateness(std::span<const std::string> among) const {
+  Duration longest{};
+  for (const LatenessClass& each : all_classes()) {
+    if (among.empty() || std::ranges::count(among, each.name) > 0)
+      longest = std::max(longest, each.lateness);
+  }
+  return longest;
+}
+
+std::string_view Dataset::class_of(GroupId group) const {
+  const auto found = group_classes.find(group);
+  return found == group_classes.end() ? default_class : found->second;
+}
+
+Duration Dataset::lateness_of(GroupId group) const {
+  return classes.empty() ? lateness : lateness_of_class(class_of(group)).value_or(lateness);
+}
+
+std::vector<GroupId> Dataset::groups_in(std::string_view sensor_class) const {
+  std::vector<GroupId> found = groups;
+  std::erase_if(found, [&](GroupId group) { return class_of(group) != sensor_class; });
+  return found;
+}
+
+bool Dataset::is_in(std::span<const std::string> among, GroupId group) const {
+  return among.empty() || std::ranges::count(among, class_of(group)) > 0;
+}
+
+bool Dataset::was_in(std::span<const std::string> among, const Sensor& sensor) const {
+  const auto is_among = [&](GroupId group) { return is_in(among, group); };
+  return is_among(sensor.group) || std::ranges::any_of(sensor.former_groups, is_among);
+}
+
 const Sensor* Dataset::find(SensorId id) const {
   return raw(id) < sensors.size() ? &sensors[raw(id)] : nullptr;
 }

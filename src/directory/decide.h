@@ -11,7 +11,7 @@ Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now =
 
 // The settings that one of the dataset's groups should hold.
 Settings settings_for(const Dataset& dataset, GroupId group);
-// The same but for the life of the tier, so no group may be given these.
+// The same but for the life of the tier and the class, so no group may be given these.
 Settings settings_for(const DatasetHead& dataset, GroupId group);
 
 // Whether a group that holds `held` needs no term to learn `wanted`. Versions do not count, so

@@ -48,7 +48,22 @@ void fix(Dataset& dataset, LabelChange& change, Instant after) {
   dataset.labels_changed = std::max(dataset.labels_changed, after);
 }
 
+void announce_to(GroupId group, DatasetHead& head) {
+  head.labels_versions.resize(head.groups.size());
+  head.labels_versions[std::ranges::find(head.groups, group) - head.groups.begin()] = head.settings_version;
+}
+
 }  // namespace
+
+std::vector<GroupId> class_anchors(const Dataset& dataset) {
+  std::vector<GroupId> anchors;
+  if (dataset.classes.empty()) return anchors;
+  std::set<std::string_view> seen;
+  for (const GroupId group : dataset.groups) {
+    if (seen.insert(dataset.class_of(group)).second) anchors.push_back(group);
+  }
+  return anchors;
+}
 
 Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
   std::optional<DatasetHead> head;
@@ -57,11 +72,15 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     if (put == nullptr) continue;
     const Dataset& dataset = *catalog.find(put->dataset);
     const Sensor& sensor = *dataset.find(put->id);
-    if (labels_in(facts_of(sensor)) == labels_in(put->facts)) continue;
+    const bool relabelled = labels_in(facts_of(sensor)) != labels_in(put->facts);
+    const bool changes_class = dataset.class_of(sensor.group) != dataset.class_of(put->facts.group);
+    if (!relabelled && !changes_class) continue;
     if (!head) ++head.emplace(dataset).settings_version;
-    head->labels_versions.resize(head->groups.size());
-    const auto home = std::ranges::find(head->groups, sensor.home()) - head->groups.begin();
-    head->labels_versions[home] = head->settings_version;
+    // A reader that selects by its catalogue must know that the sensor is now in this class.
+    if (changes_class) announce_to(put->facts.group, *head);
+    if (!relabelled) continue;
+    announce_to(sensor.home(), *head);
+    for (const GroupId anchor : class_anchors(dataset)) announce_to(anchor, *head);
     if (sensor.pictured_until != put->facts.pictured_until) {
       head->omissions_version = head->settings_version;
     }
@@ -114,12 +133,19 @@ void note_reused_name(Dataset& dataset, SensorId sensor, Instant after) {
 }
 
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group,
-                               const ReplicaStatus& replica) {
+                               const ReplicaStatus& replica, const std::map<GroupId, const Config*>& anchors) {
   // Its bound may be from before an outage, and the next client will give it the time.
   if (replica.awaits_time && !replica.clocks_in_doubt) return std::nullopt;
   const Instant bound = replica.config->bound;
-  const LabelsKnown known{group, replica.config->settings.labels_version, bound,
+  LabelsKnown known{group, replica.config->settings.labels_version, bound,
                           replica.awaits_time ? bound : replica.clock};
+  for (const GroupId anchor : class_anchors(dataset)) {
+    const auto shown = anchors.find(anchor);
+    if (shown == anchors.end()) return std::nullopt;
+    const std::uint64_t heard = shown->second->settings.labels_version;
+    if (heard < dataset.labels_version(anchor)) known.version = std::min(known.version, heard);
+    known.bound = std::max(known.bound, shown->second->bound);
+  }
   const bool any = std::ranges::any_of(dataset.unfixed_changes, [&](std::size_t place) {
     return is_known(dataset, dataset.label_changes[place], known);
   });

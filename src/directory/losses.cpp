@@ -56,7 +56,7 @@ void Losses::on_status(NodeId from, GroupId group, const ReplicaStatus& status) 
 
 void Losses::on_stray(GroupId group, const ReplicaStatus& status) {
   if (is_verified(status))
-    strays_[group] = {status.life, status.config->term, status.config->roster};
+    strays_[group] = {status.life, status.config->term, status.config->roster, {status.config->settings.sensor_class, status.config->settings.lateness}};
 }
 
 const Losses::Shown& Losses::shown_by(GroupId group) const {
@@ -106,11 +106,15 @@ Edits Losses::take_back_group(const Catalog& catalog, const Dataset& dataset) co
       catalog.find(*id) != nullptr || catalog.dropped_groups.contains(*id)) {
     return {};
   }
-  const auto& [life, term, roster] = stray->second;
-  const Group group{
+  const auto& [life, term, roster, its_class] = stray->second;
+  Group group{
       *id, dataset.name, Group::State::joining, {roster.begin(), roster.end()}, term.counter};
   DatasetHead head = dataset;
   head.groups.push_back(*id);
+  if (!its_class.name.empty()) {
+    group.sensor_class = its_class.name;
+    if (!head.lateness_of_class(its_class.name)) head.classes.push_back(its_class);
+  }
   ++head.settings_version;
   return {PutGroup{group}, PutDataset{std::move(head)}};
 }
@@ -132,7 +136,10 @@ std::optional<DatasetHead> Losses::take_back_settings(const DatasetHead& dataset
     const bool is_later = lost.version >= dataset.settings_version;
     if (!keep_all_of(lost, head) && !is_later) continue;
     if (is_later) {
-      head.lateness = lost.lateness;
+      if (lost.sensor_class.empty()) head.lateness = lost.lateness;
+      for (LatenessClass& each : head.classes) {
+        if (each.name == lost.sensor_class) each.lateness = lost.lateness;
+      }
       head.max_skew = lost.max_skew;
       head.majority_frontier = lost.majority_frontier;
       if (std::exchange(head.tier, lost.tier.url) != lost.tier.url) head.tier_sources.clear();

@@ -44,6 +44,7 @@ class Losses {
     Life life{};
     Term term;
     Nodes roster;
+    LatenessClass its_class;  // With no name, if it is the default one.
   };
 
   const Shown& shown_by(GroupId group) const;

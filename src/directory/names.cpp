@@ -40,7 +40,7 @@ Result<> check_channel_list(const std::vector<Channel>& channels) {
     if (!is_known(field.type) || field != field_of(field.type, field.size)) {
       return fail(ErrorCode::invalid, "channel '{}' has no known type", name);
     }
-    if (const auto [scale, offset] = channel.scaling;
+    if (const auto [scale, offset, of_a_file] = channel.scaling;
         channel.is_scaled() && (!is_counts(field.type) || !std::isnormal(scale) ||
                                 !std::isfinite(std::abs(scale) * 0x1p31 + std::abs(offset)))) {
       return fail(ErrorCode::invalid,

@@ -14,15 +14,14 @@ using Loads = std::map<GroupId, std::uint64_t>;
 using ReplicaCounts = std::map<NodeId, std::size_t>;
 
 // Of the groups that may take sensors.
-Loads loads_of(const Catalog& catalog, const Dataset& dataset) {
+Loads loads_of(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class) {
   Loads loads;
-  for (const GroupId id : dataset.groups) {
+  for (const GroupId id : dataset.groups_in(sensor_class)) {
     const Group* group = catalog.find(id);
     if (group == nullptr || group->state != Group::State::ready || group->removed) continue;
     const auto load = dataset.loads.find(id);
     loads[id] = load == dataset.loads.end() ? 0 : load->second;
   }
-  CHECK(!loads.empty(), "an open dataset has a ready group");
   return loads;
 }
 
@@ -52,7 +51,7 @@ std::uint64_t fill_level(const Loads& loads, std::uint64_t total, double dataset
 std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled,
                                      std::span<const std::uint64_t> loads, std::uint64_t total) {
   const auto steady = static_cast<std::size_t>(std::ranges::count_if(loads, is_steady));
-  if (steady == 0 || dataset.lateness <= DatasetHead().lateness || total >= group_load_default) {
+  if (steady == 0 || dataset.lateness_of(filled.begin()->first) <= DatasetHead().lateness || total >= group_load_default) {
     return {};
   }
   Loads idle = filled;
@@ -68,13 +67,15 @@ std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled
 
 // Each group is filled to the mean before the next is begun, so that neighbours stay together.
 std::vector<MoveSensors::Move> empty_removed_groups(const Catalog& catalog, const Dataset& dataset,
-                                                    Loads& loads) {
-  const std::uint64_t mean = total_of(dataset.loads) / loads.size();
+                                                    std::string_view sensor_class, Loads& loads) {
+  Loads all = dataset.loads;
+  std::erase_if(all, [&](const auto& each) { return dataset.class_of(each.first) != sensor_class; });
+  const std::uint64_t mean = total_of(all) / loads.size();
   std::vector<MoveSensors::Move> moves;
   GroupId taker = lightest_of(loads);
   for (const Sensor& sensor : dataset.sensors) {
     const Group* group = catalog.find(sensor.group);
-    if (group == nullptr || !group->removed) continue;
+    if (group == nullptr || !group->removed || group->sensor_class != sensor_class) continue;
     const std::uint64_t load = sensor.retired ? 0 : sensor.timing.load();
     if (loads[taker] + load / 2 >= mean) taker = lightest_of(loads);
     loads[taker] += load;
@@ -142,8 +143,9 @@ std::optional<NodeId> best_to_join(const Catalog& catalog, const Topology& topol
 
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
-                                   const std::vector<GroupId>& beside) {
-  Loads filled = loads_of(catalog, dataset);
+                                   const std::vector<GroupId>& beside, std::string_view sensor_class) {
+  Loads filled = loads_of(catalog, dataset, sensor_class);
+  CHECK(!filled.empty(), "sensors are placed only in a class that has a ready group");
   const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
   const std::vector<GroupId> to_start =
       dataset_rate < 1 ? groups_to_start(dataset, filled, loads, total) : std::vector<GroupId>();
@@ -170,6 +172,24 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
   return placed;
 }
 
+Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class) {
+  TRY(dataset.lateness_of_class(sensor_class));
+  if (!loads_of(catalog, dataset, sensor_class).empty()) return {};
+  return fail(ErrorCode::unavailable, "class '{}' is still being made; see `status`", sensor_class);
+}
+
+Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog, const Dataset& dataset, std::vector<SensorId> sensors, std::string_view sensor_class) {
+  TRY(check_takes_sensors(catalog, dataset, sensor_class));
+  std::erase_if(sensors, [&](SensorId id) { return dataset.class_of(dataset.find(id)->group) == sensor_class; });
+  std::vector<std::uint64_t> loads;
+  loads.reserve(sensors.size());
+  for (const SensorId id : sensors) loads.push_back(dataset.find(id)->timing.load());
+  std::vector<MoveSensors::Move> moves;
+  for (const GroupId group : place_sensors(catalog, dataset, loads, 0, {}, sensor_class))
+    moves.push_back({sensors[moves.size()], group});
+  return moves;
+}
+
 Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured) {
   dataset.loads.clear();
   for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
@@ -182,13 +202,12 @@ Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured) 
   return dataset;
 }
 
-Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
-                                                      const Dataset& dataset) {
-  if (dataset.archive || dataset.state != Dataset::State::open) {
-    return fail(ErrorCode::invalid, "'{}' is not an open live dataset", dataset.name);
-  }
-  Loads loads = loads_of(catalog, dataset);
-  std::vector<MoveSensors::Move> moves = empty_removed_groups(catalog, dataset, loads);
+namespace {
+
+std::vector<MoveSensors::Move> even_out(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class) {
+  Loads loads = loads_of(catalog, dataset, sensor_class);
+  if (loads.empty()) return {};  // The class is still being made.
+  std::vector<MoveSensors::Move> moves = empty_removed_groups(catalog, dataset, sensor_class, loads);
   const std::uint64_t mean = total_of(loads) / loads.size();
   // Each move may cost a gateway one more stream, so a group that is nearly even gives nothing.
   std::map<GroupId, std::uint64_t> givers;  // With the load that each keeps.
@@ -222,6 +241,19 @@ Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
     loads[taker] += load;
     moves.push_back({sensor->id, taker});
   }
+  return moves;
+}
+
+}  // namespace
+
+Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
+                                                      const Dataset& dataset) {
+  if (dataset.archive || dataset.state != Dataset::State::open) {
+    return fail(ErrorCode::invalid, "'{}' is not an open live dataset", dataset.name);
+  }
+  std::vector<MoveSensors::Move> moves;
+  for (const LatenessClass& each : dataset.all_classes())
+    std::ranges::copy(even_out(catalog, dataset, each.name), std::back_inserter(moves));
   return moves;
 }
 

@@ -15,16 +15,22 @@ constexpr std::uint64_t group_load_default = 400'000;
 
 // A group for each of one writer's new sensors, given their loads. Each group is filled before the
 // next is begun, so ids are contiguous, and streams number about groups plus writers.
-// `dataset_rate` and `beside` are as in RegisterSensors. The dataset must be open.
+// `dataset_rate` and `beside` are as in RegisterSensors. The class must take sensors.
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
-                                   const std::vector<GroupId>& beside);
+                                   const std::vector<GroupId>& beside, std::string_view sensor_class = default_class);
+
+// Fails unless the dataset has that class, and one of its groups is ready.
+Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class);
+
+// The moves that take these sensors to that class. Those that are in it stay where they are.
+Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog, const Dataset& dataset, std::vector<SensorId> sensors, std::string_view sensor_class);
 
 // The dataset as if each sensor's nominal rate were at least the one measured.
 Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured);
 
-// Few moves that bring the groups' loads as close to even as whole sensors allow. They leave
-// no sensor in a removed group.
+// Few moves that bring the loads of each class's groups as close to even as whole sensors allow.
+// They leave no sensor in a removed group.
 Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
                                                       const Dataset& dataset);
 

@@ -259,12 +259,20 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
       DatasetHead head = *dataset;
       head.groups.push_back(group.id);
       ++head.settings_version;
+      if (!head.classes.empty() && !head.labels_versions.empty()) {
+        const std::uint64_t newest = std::ranges::max(head.labels_versions);
+        head.labels_versions.resize(head.groups.size());
+        head.labels_versions.back() = newest;
+      }
       return {in_state(group, Group::State::joining), PutDataset{std::move(head)}};
     }
     if (group.state == Group::State::joining && has_joined(*dataset, group, watch)) {
-      return {in_state(group, Group::State::ready)};
+      if (!dataset->idle_groups.contains(group.id)) return {in_state(group, Group::State::ready)};
+      DatasetHead head = *dataset;
+      ++head.settings_version;
+      return {in_state(group, Group::State::ready), PutDataset{std::move(head)}};
     }
-    if (auto fixed = fix_labels(*dataset, group.id, *best_informed(watch.status))) return {*fixed};
+    if (Edits edits = review_labels(*dataset, group.id); !edits.empty()) return edits;
   }
   return replace_the_dead(catalog, group, watch, now);
 }
@@ -276,15 +284,39 @@ Edits Reconciler::review_losses(const Catalog& catalog, const Group& group, cons
   return losses_.take_back_group(catalog, *dataset);
 }
 
-// A reader with the old list may have been answered up to the bound of the anchor's term that
-// lists the group. So the group takes no sensor until it can take no record beneath that bound.
-bool Reconciler::has_joined(const Dataset& dataset, const Group& group, Watch& watch) {
-  const Config* anchor = config_of(watches_[dataset.groups.front()].status);
-  if (!watch.listed_at && anchor != nullptr &&
-      std::ranges::count(anchor->settings.groups, group.id) != 0) {
-    watch.listed_at = anchor->bound;
+Edits Reconciler::review_labels(const Dataset& dataset, GroupId group) {
+  if (dataset.unfixed_changes.empty()) return {};
+  std::map<GroupId, const Config*> anchors;
+  for (const GroupId anchor : class_anchors(dataset)) {
+    if (const Config* config = config_of(watches_[anchor].status)) anchors[anchor] = config;
   }
-  return watch.listed_at && frontier_of(watch.status) >= *watch.listed_at;
+  std::set<GroupId> homes{group};
+  if (anchors.contains(group)) {
+    for (const std::size_t place : dataset.unfixed_changes)
+      homes.insert(dataset.find(dataset.label_changes[place].sensor)->home());
+  }
+  for (const GroupId home : homes) {
+    const ReplicaStatus* replica = best_informed(watches_[home].status);
+    if (replica == nullptr) continue;
+    if (auto fixed = fix_labels(dataset, home, *replica, anchors)) return {*fixed};
+  }
+  return {};
+}
+
+// A reader with the old list may have been answered up to the bound of the anchor's term that
+// lists the group: the dataset's anchor, or its class's. So the group takes no sensor until it can
+// take no record beneath those bounds.
+bool Reconciler::has_joined(const Dataset& dataset, const Group& group, Watch& watch) {
+  if (!watch.listed_at) {
+    Instant bound = beginning_of_time;
+    for (const GroupId id : {dataset.groups.front(), dataset.groups_in(dataset.class_of(group.id)).front()}) {
+      const Config* anchor = config_of(watches_[id].status);
+      if (anchor == nullptr || std::ranges::count(anchor->settings.groups, group.id) == 0) return false;
+      bound = std::max(bound, anchor->bound);
+    }
+    watch.listed_at = bound;
+  }
+  return frontier_of(watch.status) >= *watch.listed_at;
 }
 
 Edits Reconciler::review_dataset(const Catalog& catalog, const Dataset& dataset) {

@@ -47,7 +47,7 @@ class Reconciler {
     // A replica that is about to be replaced, and for how long it has been asked since.
     std::optional<std::pair<NodeId, Duration>> last_call;
     std::optional<NodeId> joining;
-    std::optional<Instant> listed_at;  // A bound of the anchor, once it lists this group.
+    std::optional<Instant> listed_at;  // A bound of its anchors, once they list this group.
     std::optional<Config> elsewhere;   // Of a replica on a node that the catalogue lacks.
     Uptime seek_at = never;            // When to ask every node for such a one.
     Duration seek_interval{};
@@ -62,6 +62,7 @@ class Reconciler {
   std::set<GroupId> take_awake(const Catalog& catalog, Now now);
   Edits review(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   Edits review_losses(const Catalog& catalog, const Group& group, const Watch& watch);
+  Edits review_labels(const Dataset& dataset, GroupId group);
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
   Edits replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch, Now now);

@@ -29,6 +29,23 @@ Result<> add_sensors(const std::string& dataset, const std::vector<const SensorS
   return {};
 }
 
+// A group of its class for each.
+Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& dataset, const std::vector<const SensorSpec*>& specs, const RegisterSensors& change) {
+  std::map<std::string_view, std::vector<std::size_t>> by_class;
+  for (std::size_t i = 0; i < specs.size(); ++i)
+    by_class[specs[i]->sensor_class.empty() ? default_class : specs[i]->sensor_class].push_back(i);
+  std::vector<GroupId> groups(specs.size());
+  for (const auto& [sensor_class, places] : by_class) {
+    TRY(check_takes_sensors(catalog, dataset, sensor_class));
+    std::vector<std::uint64_t> loads;
+    for (const std::size_t i : places) loads.push_back(specs[i]->timing.load());
+    auto next = places.begin();
+    for (const GroupId group : place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside, sensor_class))
+      groups[*next++] = group;
+  }
+  return groups;
+}
+
 bool has_tag(const std::vector<Tag>& tags, std::string_view key) {
   return std::ranges::count(tags, key, &Tag::key) > 0;
 }
@@ -88,6 +105,18 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
   return facts;
 }
 
+bool changes_class(const Dataset& dataset, const Sensor& sensor, const SensorSpec& spec) {
+  return !spec.sensor_class.empty() && spec.sensor_class != dataset.class_of(sensor.group);
+}
+
+Result<> check_class(const Dataset& dataset, const SensorSpec& spec) {
+  if (spec.sensor_class.empty() || dataset.lateness_of_class(spec.sensor_class)) return {};
+  return fail(ErrorCode::invalid,
+              "there is no class '{0}' for sensor '{1}'; make it with `freezeframe dataset set {2} "
+              "--class {0} --lateness D`",
+              spec.sensor_class, spec.name, dataset.name);
+}
+
 std::string stand_in_name(std::uint64_t id) { return fmt::format("lost-{}", id); }
 
 Result<> check_ids_are_new(const Dataset& dataset, const Edits& edits, std::uint64_t claimed) {
@@ -117,29 +146,37 @@ Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset
   Edits edits;
   std::unordered_set<std::string_view> seen;
   std::vector<const SensorSpec*> fresh;
-  std::vector<std::uint64_t> loads;
+  std::vector<const SensorSpec*> moving;
   for (const SensorSpec& spec : change.sensors) {
     TRY(check_sensor(spec));
+    TRY(check_class(dataset, spec));
     if (!seen.insert(spec.name).second) {
       return fail(ErrorCode::invalid, "sensor '{}' is listed twice", spec.name);
     }
     if (const Sensor* sensor = dataset.find(spec.name)) {
       if (change.known && raw(sensor->id) >= *change.known) continue;
       const SensorFacts facts = TRY(facts_after_registering(*sensor, spec));
-      if (facts != facts_of(*sensor))
+      if (changes_class(dataset, *sensor, spec)) {
+        moving.push_back(&spec);
+      } else if (facts != facts_of(*sensor)) {
         edits.emplace_back(PutSensor{dataset.name, sensor->id, facts});
+      }
     } else {
       fresh.push_back(&spec);
-      loads.push_back(spec.timing.load());
     }
   }
   if (dataset.sensors.size() + fresh.size() > sensors_max) {
     return fail(ErrorCode::invalid, "dataset '{}' would pass the limit of {} sensors", dataset.name,
                 sensors_max);
   }
-  const std::vector<GroupId> groups =
-      place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside);
-  TRY(add_sensors(dataset.name, fresh, groups, edits));
+  const std::vector<GroupId> destinations = TRY(place(catalog, dataset, moving, change));
+  for (std::size_t i = 0; i < moving.size(); ++i) {
+    const Sensor& sensor = *dataset.find(moving[i]->name);
+    SensorFacts facts = TRY(facts_after_registering(sensor, *moving[i]));
+    facts.group = destinations[i];
+    edits.emplace_back(PutSensor{dataset.name, sensor.id, std::move(facts)});
+  }
+  TRY(add_sensors(dataset.name, fresh, TRY(place(catalog, dataset, fresh, change)), edits));
   TRY(date_reused_names(dataset, edits));
   return edits;
 }

@@ -18,4 +18,10 @@ std::string stand_in_name(std::uint64_t id);
 // Fails with `unsafe` if these edits give an id that is `claimed` already to any but its stand-in.
 Result<> check_ids_are_new(const Dataset& dataset, const Edits& edits, std::uint64_t claimed);
 
+// Whether the spec gives the sensor another class than it has.
+bool changes_class(const Dataset& dataset, const Sensor& sensor, const SensorSpec& spec);
+
+// `invalid` if the spec names a class that the dataset lacks.
+Result<> check_class(const Dataset& dataset, const SensorSpec& spec);
+
 }  // namespace freezeframe::directory

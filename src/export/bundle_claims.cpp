@@ -111,7 +111,7 @@ class GapClaims {
       return false;
     // The group has it from the gateway's last seal, which its last records may be ahead of. So
     // has a bundle of an earlier release.
-    const Duration unsealed = excerpt_.dataset->lateness + excerpt_.dataset->max_skew;
+    const Duration unsealed = excerpt_.dataset->longest_lateness() + excerpt_.dataset->max_skew;
     const Instant silent_from = gap.from + unsealed;
     const formats::Recording recording = TRY(part.load());
     for (std::size_t row = 0; row < part.size(); ++row) {

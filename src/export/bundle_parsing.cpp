@@ -60,6 +60,7 @@ std::string print_head(const Head& head) {
              {"files", head.files},
              {"signer", head.signer.empty() ? Json() : Json(head.signer)}});
   if (!options.derive.empty()) json["derive"] = options.derive;
+  if (!options.classes.empty()) json["classes"] = options.classes;
   if (!head.guards_apostrophes) json.erase("guards_apostrophes");
   return pretty(json);
 }
@@ -79,6 +80,7 @@ Result<Head> parse_head(std::string_view text) {
       head.options.filter.tags.push_back({tag.at(0), tag.at(1)});
     json.at("channels").get_to(head.options.channels);
     if (json.contains("derive")) json.at("derive").get_to(head.options.derive);
+    if (json.contains("classes")) json.at("classes").get_to(head.options.classes);
     head.options.current_names = json.at("current_names");
     if (!json.at("revision").is_null())
       head.options.revision = TRY(instant_in(json.at("revision"), head_file));

@@ -20,6 +20,7 @@ struct Wanted {
   // Globs of the filter that count as patterns although each is a sensor's name.
   std::vector<std::string> also_patterns;
   bool counts = false;
+  std::vector<std::string> classes;  // Only the sensors that are in one of these, or ever were.
   bool operator==(const Wanted&) const = default;
 };
 

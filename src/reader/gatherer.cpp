@@ -57,12 +57,11 @@ void Gatherer::attempt(Request request) {
   }
   Result<Parts> parts = update([&](Placement& known) {
     request.version = known.version();
-    return known.plan(request.query);
+    return known.plan(request.query, request.terms.classes);
   });
   if (!parts) {
     RARE_PATH("read: a group that the catalogue lacks");
-    const std::string why = parts.error().message + ", and the directory has not said where it is";
-    return refresh_and_retry(std::move(request), {ErrorCode::unavailable, why});
+    return refresh_and_retry(std::move(request), std::move(parts.error()));
   }
   request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
   request.receiver->begin(*parts);
@@ -128,7 +127,7 @@ void Gatherer::conclude(Attempt& last) {
   if (last.unanswered) {
     // Perhaps the whole roster has been replaced since the reader last heard from it.
     refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
-  } else if (update([&](Placement& known) { return known.confirm(last.parts); })) {
+  } else if (update([&](Placement& known) { return known.confirm(last.parts, last.request.terms.classes); })) {
     finish_or_seek_rivals(std::move(last.request), std::move(last.parts));
   } else {
     RARE_PATH("read: repeated with a newer placement");

@@ -1,5 +1,7 @@
 #include "reader/placement.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -41,7 +43,8 @@ std::vector<SensorId> take_whole(std::vector<SensorId>& share, const ChannelPlan
 
 }  // namespace
 
-void Placement::add_group(GroupId group, const Nodes& roster) {
+void Placement::add_group(GroupId group, const Nodes& roster, std::string_view sensor_class) {
+  classes_[group] = sensor_class;
   if (std::exchange(rosters_[group], roster) != roster) ++version_;
 }
 
@@ -62,7 +65,7 @@ void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
   life_ = dataset.life;
   for (const GroupId id : dataset.groups) {
     if (const Group* group = catalog.find(id)) {
-      add_group(id, Nodes(group->roster.begin(), group->roster.end()));
+      add_group(id, Nodes(group->roster.begin(), group->roster.end()), dataset.class_of(id));
     }
   }
 }
@@ -73,7 +76,26 @@ const Placement::Groups* Placement::groups_of(SensorId sensor) const {
   return placed ? &groups_by_sensor_[raw(sensor)] : nullptr;
 }
 
-Result<Parts> Placement::plan(Query query) const {
+// A group that is known only by hearsay may be of any class.
+bool Placement::is_outside(GroupId group, const Classes& classes) const {
+  if (classes.empty()) return false;
+  const auto known = classes_.find(group);
+  return known != classes_.end() && std::ranges::count(classes, known->second) == 0;
+}
+
+Result<> Placement::check_known(const Classes& classes) const {
+  for (const std::string& name : classes) {
+    if (std::ranges::any_of(classes_, [&](const auto& each) { return each.second == name; })) continue;
+    std::set<std::string_view> known;
+    for (const auto& each : classes_) known.insert(each.second);
+    return fail(ErrorCode::not_found, "there is no class '{}'; the dataset has: {}", name, fmt::join(known, ", "));
+  }
+  return {};
+}
+
+Result<Parts> Placement::plan(Query query, const Classes& classes) const {
+  TRY(check_known(classes));
+  const auto is_left_out = [&](GroupId group) { return is_outside(group, classes); };
   Selection* selection = selection_of(query);
   const Selection wanted = selection != nullptr ? std::exchange(*selection, {}) : Selection();
 
@@ -81,9 +103,10 @@ Result<Parts> Placement::plan(Query query) const {
   const ChannelPlan whole_plan = plan != nullptr ? std::move(*plan) : ChannelPlan();
 
   std::map<GroupId, std::vector<SensorId>> shares;
-  bool everywhere = !wanted;
+  bool everywhere = !wanted || !classes.empty();
   for (const SensorId sensor : wanted ? std::span(*wanted) : std::span<const SensorId>()) {
-    if (const Groups* groups = groups_of(sensor)) {
+    // Only a group that is not asked could say where the sensor went from there.
+    if (const Groups* groups = groups_of(sensor); groups != nullptr && std::ranges::none_of(*groups, is_left_out)) {
       for (const GroupId group : *groups) shares[group].push_back(sensor);
     } else {
       for (const auto& [group, roster] : rosters_) shares[group].push_back(sensor);
@@ -99,16 +122,24 @@ Result<Parts> Placement::plan(Query query) const {
     for (const GroupId group : *groups) omissions[group].push_back(each);
   }
 
+  const auto departures = departures_.find(classes);
+  const bool has_departures = picture != nullptr && departures != departures_.end();
+
   Parts parts;
   parts.reserve(wanted ? shares.size() : rosters_.size());
   for (const auto& [group, roster] : rosters_) {
-    if (wanted && !shares.contains(group)) continue;
-    if (roster.empty()) return fail(ErrorCode::not_found, "group {} is new", raw(group));
-    if (!omissions.empty()) picture->omissions = omissions[group];
+    if ((wanted && !shares.contains(group)) || is_left_out(group)) continue;
+    if (roster.empty()) {
+      return fail(ErrorCode::unavailable, "group {} is new, and the directory has not said where it is", raw(group));
+    }
+    if (!omissions.empty() || has_departures) picture->omissions = omissions[group];
+    if (has_departures) departures->second.omit(group, *picture);
+    const auto listed = listed_.find(group);
+    const std::uint32_t groups_known = listed != listed_.end() ? listed->second : 0;
     const auto add = [&, &group = group, &roster = roster](std::vector<SensorId> share) {
       if (plan != nullptr) *plan = plan_for(whole_plan, share);
       if (wanted) *selection = std::move(share);
-      parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX, life_}});
+      parts.push_back({{group, roster, query, everywhere ? groups_known : UINT32_MAX, life_}});
     };
     std::vector<SensorId> share = wanted ? std::move(shares[group]) : std::vector<SensorId>();
     if (auto whole = take_whole(share, whole_plan); !whole.empty()) add(std::move(whole));
@@ -125,26 +156,43 @@ std::vector<SensorId> Placement::moved_among(const Selection& sensors) const {
   return found;
 }
 
-bool Placement::confirm(const Parts& parts) {
+// A sensor that has left the classes may have come back to any of their groups.
+bool Placement::follows(const MovedSensor& move, const Parts& parts, const Classes& classes) const {
+  const auto is_asked = [&](GroupId group) {
+    return std::ranges::any_of(parts_of(parts, group), [&](const Part& there) { return asks_for(there, move.sensor); });
+  };
+  if (!is_outside(move.group, classes)) return is_asked(move.group);
+  const Selection* selection = selection_of(parts.front().question.query);
+  return selection == nullptr || !*selection || std::ranges::all_of(rosters_, [&](const auto& each) {
+    return is_outside(each.first, classes) || is_asked(each.first);
+  });
+}
+
+bool Placement::confirm(const Parts& parts, const Classes& classes) {
   bool whole = true;
   for (const Part& part : parts) {
     for (const GroupId group : part.answer.groups) {
       rosters_.try_emplace(group);
-      whole = whole && !parts_of(parts, group).empty();
+      whole = whole && (is_outside(group, classes) || !parts_of(parts, group).empty());
     }
-    listed_by_anchor_ = std::max<std::uint32_t>(listed_by_anchor_, part.answer.groups.size());
+    if (!part.answer.groups.empty()) {
+      std::uint32_t& listed = listed_[part.question.group];
+      listed = std::max<std::uint32_t>(listed, part.answer.groups.size());
+    }
     labels_version_ = std::max(labels_version_, part.answer.content.labels_version);
     omissions_version_ = std::max(omissions_version_, part.answer.content.omissions_version);
     for (const MovedSensor& move : part.answer.content.moves) {
       if (revision_of(part.question.query)) moved_.insert(move.sensor);
-      const auto has_it = [&](const Part& there) { return asks_for(there, move.sensor); };
-      if (std::ranges::any_of(parts_of(parts, move.group), has_it)) continue;
+      if (follows(move, parts, classes)) continue;
       whole = false;
       rosters_.try_emplace(move.group);
       if (groups_of(move.sensor) != nullptr) place(move.sensor, move.group);
     }
   }
-  return whole;
+  if (!whole || classes.empty()) return whole;
+  const std::vector<Departure> missed = missed_departures(parts, [&](GroupId group) { return is_outside(group, classes); });
+  for (const Departure& departure : missed) departures_[classes].add(departure);
+  return missed.empty();
 }
 
 }  // namespace freezeframe::reads

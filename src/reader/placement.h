@@ -1,11 +1,12 @@
 // Which groups a read must ask. It may be out of date, so every set of answers is checked against
-// it: the anchor lists any group that was added, and a group lists any sensor that left.
+// it: an anchor lists any group that was added, and a group lists any sensor that left.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "freezeframe/catalog.h"
+#include "reader/departures.h"
 #include "reader/question.h"
 
 namespace freezeframe::reads {
@@ -20,8 +21,10 @@ using Parts = std::vector<Part>;
 // It only ever grows: asking one group too many changes no answer.
 class Placement {
  public:
+  using Classes = std::vector<std::string>;  // None stands for all.
+
   // For a known group, this replaces the roster.
-  void add_group(GroupId group, const Nodes& roster);
+  void add_group(GroupId group, const Nodes& roster, std::string_view sensor_class = default_class);
 
   // The sensor has, or may have, records in the group. One that was never placed may be anywhere.
   void place(SensorId sensor, GroupId group);
@@ -35,27 +38,33 @@ class Placement {
   std::uint64_t labels_version() const { return labels_version_; }
   std::uint64_t omissions_version() const { return omissions_version_; }
 
-  // The query's selection is sorted. Fails with `not_found` if a group's roster is not known. A
-  // group has two parts if only some of its sensors have thresholds.
-  Result<Parts> plan(Query query) const;
+  // The query's selection is sorted. Fails with `unavailable` if a group's roster is not known, and
+  // with `not_found` if a class is not. A group has two parts if only some of its sensors have
+  // thresholds.
+  Result<Parts> plan(Query query, const Classes& classes = {}) const;
 
   // Those of the selection that may have records in more than one group. Rising.
   std::vector<SensorId> moved_among(const Selection& sensors) const;
 
   // Learns from the answers, and returns whether every group that matters was asked.
-  bool confirm(const Parts& parts);
+  bool confirm(const Parts& parts, const Classes& classes = {});
 
  private:
   using Groups = boost::container::small_vector<GroupId, 2>;
 
   const Groups* groups_of(SensorId sensor) const;
+  bool is_outside(GroupId group, const Classes& classes) const;
+  Result<> check_known(const Classes& classes) const;
+  bool follows(const MovedSensor& move, const Parts& parts, const Classes& classes) const;
 
   std::map<GroupId, Nodes> rosters_;  // Empty for a group that is known only by hearsay.
   Life life_{};
   std::uint64_t version_ = 0;
   std::uint64_t labels_version_ = 0;
   std::uint64_t omissions_version_ = 0;
-  std::uint32_t listed_by_anchor_ = 0;
+  std::map<GroupId, std::string> classes_;   // Of those that have a roster.
+  std::map<GroupId, std::uint32_t> listed_;  // How many groups each anchor has listed.
+  std::map<Classes, Departures> departures_;
   std::vector<Groups> groups_by_sensor_;
   std::set<SensorId> moved_;
   SharedVector<Sensor> absorbed_;

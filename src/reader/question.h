@@ -16,6 +16,7 @@ struct ReadTerms {
   Duration wait{};         // If the caller chose the deadline, and so wants to hear soon after it.
   bool collected = false;  // The group has answered this reader before, by way of a collector.
   bool relayed = false;    // By a collector, whose clock is as likely to be wrong as the nodes'.
+  std::vector<std::string> classes;  // Ask only the groups of these, if any are given.
 };
 
 }  // namespace freezeframe::reads

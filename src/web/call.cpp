@@ -30,6 +30,7 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   ReadArguments arguments;
   arguments.globs = query.take_all("sensors");
   arguments.tags = query.take_all("tag");
+  arguments.classes = query.take_all("class");
   arguments.channels = query.take_all("channels");
   arguments.current_names = TRY(query.take_flag("current_names"));
   arguments.derive = query.take_all("derive");

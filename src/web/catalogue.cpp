@@ -11,6 +11,7 @@ namespace freezeframe::web {
 Result<> serve_sensors(Call& call) {
   SensorFilter filter{.globs = call.query.take_all("sensors")};
   filter.tags = TRY(parse_tags(call.query.take_all("tag")));
+  const std::vector<std::string> classes = call.query.take_all("class");
   const std::size_t offset = TRY(call.query.take_number("offset")).value_or(0);
   const std::size_t limit = TRY(call.query.take_number("limit")).value_or(UINT_MAX);
   const std::string name = call.take_dataset();
@@ -19,7 +20,7 @@ Result<> serve_sensors(Call& call) {
   const std::shared_ptr<const Dataset> dataset =
       TRY(TRY(call.site.reader_of(name))->catalog_now({.counts = true})).dataset;
   TRY(reads::check_filter(*dataset, filter));
-  const std::vector<SensorId> all = dataset->select(filter);
+  const std::vector<SensorId> all = TRY(select_in_classes(*dataset, filter, classes));
   const auto rest = std::span(all).subspan(std::min(offset, all.size()));
   const SensorListing listing(*dataset, TRY(call.site.recent_survey())->reports);
   std::string json = listing.json(rest.first(std::min(limit, rest.size())));
@@ -36,8 +37,10 @@ Result<> serve_sensors(Call& call) {
 
 Result<> serve_extent(Call& call) {
   const std::string name = call.take_dataset();
+  const ReadOptions options{.classes = call.query.take_all("class")};
   TRY(call.query.finish());
-  return call.response.write(print_extent(TRY(call.site.extent_of(name)), Notation::json));
+  const Extent extent = TRY(options.classes.empty() ? call.site.extent_of(name) : find_extent(*TRY(call.site.reader_of(name)), {}, options.wait, options.classes));
+  return call.response.write(print_extent(extent, Notation::json));
 }
 
 Result<> serve_audit(Call& call) {

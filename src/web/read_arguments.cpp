@@ -37,6 +37,7 @@ Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
                       .with_late = with_late,
                       .counts = counts};
   options.derive = derive;
+  options.classes = classes;
   for (const std::string& text : derive) TRY(derive::parse_definition(text));
   if (!revision.empty()) {
     const Zone in_zone = TRY(as_usage(parse_zone(zone)));

@@ -20,6 +20,7 @@ struct ReadArguments {
   std::string revision;
   bool counts = false;
   std::vector<std::string> derive;
+  std::vector<std::string> classes;
 
   // `zone` is as for Moments.
   Result<ReadOptions> parse(const std::string& zone = {}) const;

@@ -45,6 +45,7 @@ struct SensorNote {
   struct Move {
     GroupId group{};
     Instant after;
+    Instant last = beginning_of_time;  // If it changes class: its greatest stamp so far.
   };
 
   SensorId sensor{};

@@ -75,7 +75,8 @@ struct Settings {
   Duration max_skew = std::chrono::milliseconds(100);
   std::optional<Duration> retention;  // For ever if empty.
   std::vector<Hold> holds;
-  std::vector<GroupId> groups;  // In the anchor: all the dataset's groups. It only grows.
+  // In the dataset's anchor: all its groups. In another class's: those of the class. It only grows.
+  std::vector<GroupId> groups;
   // The `version` at which a sensor that began in this group last got new labels.
   std::uint64_t labels_version = 0;
   bool majority_frontier = false;  // D8
@@ -83,6 +84,10 @@ struct Settings {
   std::uint64_t omissions_version = 0;
   TierSettings tier;
   std::vector<Hold> lost;  // A restore has left out the instants in (from, to].
+  std::string sensor_class;  // Empty for the default one.
+  bool idle = false;         // It takes no sensor, so its clock stream need not wait out `lateness`.
+  std::optional<Duration> rollup;  // The step of the totals that outlive the records. None if empty.
+  std::optional<Duration> rollup_retention;  // For ever if empty.
 };
 
 struct Stream {

@@ -224,6 +224,7 @@ struct MovedSensor {
   SensorId sensor{};
   GroupId group{};
   Instant after;
+  Instant last = beginning_of_time;  // As in its note.
   auto operator<=>(const MovedSensor&) const = default;
 };
 

@@ -262,7 +262,8 @@ class Restore {
                .dataset = group.dataset,
                .state = group.state,
                .roster{roster.begin(), roster.end()},
-               .removed = group.removed};
+               .removed = group.removed,
+.sensor_class = group.sensor_class};
     } else if (auto* dataset = std::get_if<directory::PutDataset>(&edit)) {
       translate(dataset->head);
       if (auto& known = dataset->labels_known) known->group = renumber_(known->group);

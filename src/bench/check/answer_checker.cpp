@@ -201,7 +201,7 @@ Duration AnswerChecker::delay_of(const Entry& entry, Number number) const {
 }
 
 bool AnswerChecker::is_on_time(const Entry& entry, Number number) const {
-  return delay_of(entry, number) <= fleet_.scenario().cluster.lateness;
+  return delay_of(entry, number) <= fleet_.scenario().lateness_of(fleet_[entry.sensor].kind());
 }
 
 bool AnswerChecker::in_outage(const Entry& entry, Number number) const {
@@ -222,7 +222,7 @@ bool AnswerChecker::clocks_excuse(const Entry& entry, Number number, Verdict ver
   const Duration step = sensor.clock_error(arrival_of(entry, number)) - sensor.clock_error(taken);
   if (verdict == Verdict::out_of_order) error += std::max(-step, 0ns);
   if (verdict == Verdict::future) return delay_of(entry, number) - error < -correction_max;
-  return delay_of(entry, number) + error > fleet_.scenario().cluster.lateness;
+  return delay_of(entry, number) + error > fleet_.scenario().lateness_of(fleet_[entry.sensor].kind());
 }
 
 void AnswerChecker::check_timeliness(const Entry& entry, Number number, Verdict verdict) {

@@ -45,7 +45,7 @@ void Links::post(const Fleet& fleet, SensorIndex cause_sensor, Number cause_numb
   ++findings.links_checked;
   // P12: an effect cannot wait for a gateway that is past its grace, whatever that saves on return.
   if (effect.cause_rejected && cause.stamp && !cause.in_outage &&
-      cause.arrival <= effect.arrival + fleet.scenario().cluster.lateness &&
+      cause.arrival <= effect.arrival + fleet.scenario().lateness_of(fleet[cause_sensor].kind()) &&
       ++findings.effects_wrongly_rejected == 1) {
     findings.note(fmt::format(
         "record {} of {} came in time, at {}, and is saved, but its effect is cause_rejected",

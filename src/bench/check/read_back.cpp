@@ -179,6 +179,7 @@ void ReadBack::send(Task task) {
                       .purpose = ReadPurpose::read_back};
   ReadOptions options = context_.options_for(answer.sensors);
   options.replica = task.replica;
+  options.wait += context_.fleet[answer.sensors->front()].kind().lateness.value_or(0ns);
   const Instant from = context_.ids.origin() + task.slot.from;
   // A first try that comes only after the records may have expired says nothing of the replica.
   task.asked |= context_.now() - task.slot.from < retention();

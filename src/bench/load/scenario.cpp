@@ -13,6 +13,20 @@ double Scenario::records_per_second() const {
   return total;
 }
 
+double Scenario::records_per_second(std::string_view dataset_class) const {
+  double total = 0;
+  for (const SensorClass& kind : sensors) {
+    if (kind.dataset_class() == dataset_class) total += kind.count * kind.rate;
+  }
+  return total;
+}
+
+Duration Scenario::class_lateness_max() const {
+  Duration longest{};
+  for (const SensorClass& kind : sensors) longest = std::max(longest, kind.lateness.value_or(0ns));
+  return longest;
+}
+
 bool Scenario::has(Fault fault) const {
   return std::ranges::find(events, fault, &Event::fault) != events.end();
 }

@@ -63,7 +63,9 @@ struct SensorClass {
   bool delay_known = false;  // The gateway is configured with each sensor's path delay.
   double loss = 0;
   double duplicates = 0;
+  std::optional<Duration> lateness;  // With one, they are a class of the dataset, by their name.
 
+  std::string dataset_class() const { return lateness ? name : "default"; }
   std::size_t values_size() const { return channels * sizeof(float) + blob; }
   std::size_t record_size() const { return values_size() + 14; }  // With id, time and flags.
 };
@@ -92,6 +94,7 @@ struct ReaderClass {
 
   bool with_late = false;
   bool subscribe = false;  // At its rate, in place of asking for instants of its own.
+  std::string dataset_class;  // The only one that it reads, if any.
 
   bool live() const { return age.most == 0ns && !with_late; }
   bool watches_all() const { return kind == ReadKind::picture && subset == 0 && sensors == "*"; }
@@ -174,6 +177,9 @@ struct Scenario {
   Elapsed first_read() const { return warmup / 2; }  // Gateways first get over their start.
   bool measures(Elapsed time) const { return time >= warmup && time < end(); }
   double records_per_second() const;
+  double records_per_second(std::string_view dataset_class) const;
+  Duration lateness_of(const SensorClass& kind) const { return kind.lateness.value_or(cluster.lateness); }
+  Duration class_lateness_max() const;  // Zero if all the sensors are in the default class.
   bool has(Fault fault) const;
 
   // Fails if it asks for more than the simulator can count.

@@ -194,6 +194,9 @@ void read_sensors(Keys& keys, SensorClass& kind) {
   keys.get("delay_known", kind.delay_known);
   keys.get("loss", kind.loss, share);
   keys.get("duplicates", kind.duplicates, share);
+  keys.get("lateness", kind.lateness, not_negative);
+  if (kind.lateness && kind.name == "default")
+    keys.refuse("lateness", "that of the default class is set in [cluster]");
   if (kind.values_size() == 0) keys.refuse("channels", "a sensor needs a channel or a blob");
   if (kind.values_size() > values_size_max) {
     keys.refuse("blob", fmt::format("a record holds at most {} bytes", values_size_max));
@@ -222,6 +225,9 @@ void read_readers(Keys& keys, ReaderClass& kind) {
   keys.get("with_late", kind.with_late);
   if (kind.with_late && kind.kind == ReadKind::digest)
     keys.refuse("with_late", "a digest is of the final view");
+  keys.get("class", kind.dataset_class);
+  if (!kind.dataset_class.empty() && kind.kind == ReadKind::digest)
+    keys.refuse("class", "only the digest of all classes is checked");
   keys.get("subscribe", kind.subscribe);
   if (kind.subscribe && (kind.kind != ReadKind::picture || !kind.live() || kind.subset > 0)) {
     keys.refuse("subscribe", "it is for live pictures, with no `age`, `subset` or `with_late`");
@@ -311,6 +317,12 @@ void read_scenario(Keys& keys, Scenario& scenario) {
     keys.refuse("sensors", fmt::format("two classes have the name \"{}\"", kind.name));
   }
   if (names.empty()) keys.refuse("sensors", "there must be at least one class");
+  for (const ReaderClass& kind : scenario.readers) {
+    if (kind.dataset_class.empty() || scenario.records_per_second(kind.dataset_class) > 0) continue;
+    keys.refuse("readers", fmt::format("no sensor is in the class \"{}\"; only those with a `lateness` have a class of their name", kind.dataset_class));
+  }
+  // An instant must outlast the slowest class's wait for it.
+  if (scenario.cluster.retention) *scenario.cluster.retention += scenario.class_lateness_max();
 }
 
 }  // namespace

@@ -55,7 +55,7 @@ SensorSpec spec_of(const Fleet& fleet, SensorIndex index) {
   const SensorClass& kind = sensor.kind();
   Timing timing{.rate = kind.rate, .rising = sensor.times_rise()};
   if (kind.delay_known) timing.path_delay = sensor.delay() + kind.jitter.least;
-  return {fleet.name(index), channels_of(kind), {{"class", kind.name}}, timing};
+  return {.name = fleet.name(index), .channels = channels_of(kind), .tags = {{"class", kind.name}}, .timing = timing, .sensor_class = kind.dataset_class()};
 }
 
 }  // namespace
@@ -64,13 +64,17 @@ Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& da
                                              const Fleet& fleet) {
   std::vector<SensorId> ids(fleet.size());
   for (std::uint32_t gateway = 0; gateway < fleet.gateways(); ++gateway) {
-    const std::vector<SensorIndex>& sensors = fleet.sensors_of(gateway);
-    std::vector<SensorSpec> specs;
-    specs.reserve(sensors.size());
-    for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
-    const std::vector<SensorId> given =
-        TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second()));
-    for (std::size_t index = 0; index < sensors.size(); ++index) ids[sensors[index]] = given[index];
+    std::map<std::string, std::vector<SensorIndex>> by_class;
+    for (const SensorIndex sensor : fleet.sensors_of(gateway))
+      by_class[fleet[sensor].kind().dataset_class()].push_back(sensor);
+    for (const auto& [name, sensors] : by_class) {
+      std::vector<SensorSpec> specs;
+      specs.reserve(sensors.size());
+      for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
+      const std::vector<SensorId> given =
+          TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second(name)));
+      for (std::size_t index = 0; index < sensors.size(); ++index) ids[sensors[index]] = given[index];
+    }
   }
   return ids;
 }

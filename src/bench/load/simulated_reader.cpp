@@ -16,6 +16,14 @@ constexpr Duration recheck_wait = 200ms;
 constexpr Duration longest_sleep = 20ms;
 constexpr unsigned roster_size = 3;
 
+Selection sensors_of(const ReaderClass& kind, const Fleet& fleet) {
+  std::vector<SensorIndex> sensors = fleet.matching(kind.kind == ReadKind::digest ? "*" : kind.sensors);
+  std::erase_if(sensors, [&](SensorIndex sensor) {
+    return !kind.dataset_class.empty() && fleet[sensor].kind().dataset_class() != kind.dataset_class;
+  });
+  return std::make_shared<std::vector<SensorIndex>>(std::move(sensors));
+}
+
 }  // namespace
 
 Elapsed ReadContext::now() const { return wall_now() - ids.origin(); }
@@ -49,8 +57,7 @@ SimulatedReader::SimulatedReader(std::unique_ptr<Reader> reader, const ReaderCla
       dice_(dice),
       context_(context),
       lags_(lags),
-      matching_(std::make_shared<std::vector<SensorIndex>>(
-          context.fleet.matching(kind.kind == ReadKind::digest ? "*" : kind.sensors))),
+      matching_(sensors_of(kind, context.fleet)),
       popularity_(kind.subset > 0 ? matching_->size() : 0, kind.subset_skew),
       reader_(std::move(reader)),
       thread_(std::bind_front(&SimulatedReader::run, this)) {}
@@ -58,6 +65,14 @@ SimulatedReader::SimulatedReader(std::unique_ptr<Reader> reader, const ReaderCla
 SimulatedReader::~SimulatedReader() {
   thread_ = {};
   reader_.reset();
+}
+
+ReadOptions SimulatedReader::options_for(const Selection& sensors) const {
+  if (kind_.dataset_class.empty()) return context_.options_for(sensors);
+  const bool takes_all = sensors == matching_ && kind_.sensors == "*";
+  ReadOptions options = takes_all ? ReadOptions() : context_.options_for(sensors);
+  options.classes = {kind_.dataset_class};
+  return options;
 }
 
 bool SimulatedReader::done() const { return oldest_wanted() > forever / 2; }
@@ -92,7 +107,7 @@ void SimulatedReader::subscribe(const std::stop_token& stop) {
   runtime::LivePriority priority;
   const Scenario& scenario = context_.fleet.scenario();
   const Instant origin = context_.ids.origin();
-  ReadOptions options = context_.options_for(matching_);
+  ReadOptions options = options_for(matching_);
   options.wait = kind_.wait;
   const auto subscription = reader_->subscribe(kind_.rate, origin + scenario.first_read(), options);
   if (!subscription) return lags_.on_refusal(true, 0s, 0s, subscription.error());
@@ -172,7 +187,7 @@ bool SimulatedReader::send_next_recheck(Elapsed by) {
 }
 
 void SimulatedReader::send(Read read) {
-  ReadOptions options = context_.options_for(read.wanted.sensors);
+  ReadOptions options = options_for(read.wanted.sensors);
   options.replica = read.replica;
   options.wait = std::max(read.due - context_.now(), 0ns) + kind_.wait;
   if (read.replica) options.wait = recheck_wait;

@@ -51,6 +51,7 @@ class SimulatedReader {
   void run(const std::stop_token& stop);
   void ask(const std::stop_token& stop);
   void subscribe(const std::stop_token& stop);
+  ReadOptions options_for(const Selection& sensors) const;
   Read draw(Elapsed due);
   Selection draw_sensors();
   void open(const Read& read);

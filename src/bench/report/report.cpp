@@ -313,11 +313,15 @@ std::string as_text(const Report& report) {
   const Scenario& scenario = report.scenario;
   std::uint64_t sensors = 0;
   for (const SensorClass& kind : scenario.sensors) sensors += kind.count;
+  std::string lateness = format_duration(scenario.cluster.lateness);
+  for (const SensorClass& kind : scenario.sensors) {
+    if (kind.lateness) lateness += fmt::format(", {} in class {}", format_duration(*kind.lateness), kind.name);
+  }
   std::string text = fmt::format(
       "Run      {} nodes, {} gateways, {} sensors, {}, seed {}\n"
       "         lateness {}; storage {}; scheduling {}{}\n",
       report.scenario.cluster.nodes(), report.gateways, sensors, format_duration(scenario.duration),
-      scenario.seed, format_duration(scenario.cluster.lateness), report.storage, report.scheduling,
+      scenario.seed, lateness, report.storage, report.scheduling,
       scenario.cluster.tls ? "; mutual TLS" : "");
   text += describe_writes(report) + describe_reads(report);
   text += describe_costs(report) + describe_checks(report);

@@ -160,6 +160,12 @@ class Coordinator {
                   "on empty folders");
     }
     if (processes_ == nullptr) TRY(admin_->set_dataset(dataset, options));
+    for (const SensorClass& kind : scenario_.sensors) {
+      if (!kind.lateness) continue;
+      const double share = scenario_.records_per_second(kind.name) / scenario_.records_per_second();
+      const auto groups = static_cast<std::size_t>(std::ceil(share * scenario_.cluster.groups));
+      TRY(admin_->set_class(dataset, {kind.name, *kind.lateness}, groups));
+    }
     std::vector<SensorId> ids = TRY(register_fleet(*admin_, dataset, fleet_));
     admin_->set_patience(Admin::default_patience);
     return ids;
@@ -224,7 +230,7 @@ class Coordinator {
 
   Result<> housekeeping() {
     const Elapsed now = schedule_->now();
-    Elapsed oldest_wanted = std::min(read_back_->oldest_wanted(), now - 1s);
+    Elapsed oldest_wanted = std::min(read_back_->oldest_wanted(), now - 1s - scenario_.class_lateness_max());
     for (const SimulatedReader& reader : readers_) {
       oldest_wanted = std::min(oldest_wanted, reader.oldest_wanted());
     }
@@ -260,7 +266,7 @@ class Coordinator {
 
   // Waits for the last verdicts and answers. A gateway that is paused for good never ends.
   Result<> drain() {
-    const Elapsed deadline = scenario_.end() + drain_patience;
+    const Elapsed deadline = scenario_.end() + drain_patience + scenario_.class_lateness_max();
     while (!std::ranges::all_of(readers_, &SimulatedReader::done) || !read_back_->done() ||
            !receiver_->all_done()) {
       if (schedule_->now() > deadline) break;

@@ -33,6 +33,7 @@ void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
            fmt::format("{}://{}/{:04x}", name_of(identity.protocol),
                        iec61850::format_mac(identity.sender), identity.app_id));
   spec.timing.path_delay = settings.path_delay;
+  spec.sensor_class = settings.sensor_class;
   if (!routes_.empty() && is_same(routes_.front()->pmu.spec, spec)) return;
   leave_route();
   missing.restart();

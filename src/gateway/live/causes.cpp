@@ -37,6 +37,15 @@ bool closes_a_cycle(const Key& effect, std::span<const Key> chain) {
          std::all_of(chain.begin(), again, [&](const Key& key) { return key < effect; });
 }
 
+// A missing cause is awaited for the lateness of its own class.
+Duration lateness_of_cause(const Token& token, const GroupState& of_effect) {
+  const Dataset& dataset = *of_effect.context.dataset;
+  const Sensor* sensor = token.key ? dataset.find(token.key->sensor) : nullptr;
+  if (sensor == nullptr || dataset.class_of(sensor->group) == dataset.class_of(of_effect.id))
+    return of_effect.stream.lateness();
+  return dataset.lateness_of(sensor->group);
+}
+
 }  // namespace
 
 Causes::Causes(Context& context) : context_(context), post_(context, step, ask_every_max) {}
@@ -53,7 +62,7 @@ Causes::Outcome Causes::outcome_of(std::span<const Token> causes, GroupState& gr
   Outcome all{State::delivered};
   for (const Token& token : causes) {
     if (context_.is_foreign(token)) return {State::failed};
-    effect.lateness = group.stream.lateness();
+    effect.lateness = lateness_of_cause(token, group);
     const auto neighbour = token.key ? group.sensors.find(token.key->sensor) : std::nullopt;
     // This very gateway may have the cause. Until it holds that sensor, the replicas know of no
     // writer, and an early inquiry would give the cause up.

@@ -23,8 +23,8 @@ class Sealer {
   void write_note(std::uint32_t index, std::optional<SensorNote::Move> move);
 
   // No on-time record of the sensor is still to come, or to be judged, with a base time at or
-  // before this.
-  Instant safe_through(std::uint32_t index) const;
+  // before this. None counts as on time that takes longer than `lateness_max`.
+  Instant safe_through(std::uint32_t index, Duration lateness_max) const;
 
   // The sensor that is keeping the seal furthest back, and why.
   std::optional<LaggardReport> laggard() const;
