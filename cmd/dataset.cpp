@@ -124,7 +124,8 @@ std::string table_of_classes(const std::vector<const Dataset*>& datasets) {
     any = true;
     for (const LatenessClass& each : dataset->all_classes()) {
       table.add({printable(dataset->name), printable(each.name), format_duration(each.lateness),
-                 std::to_string(dataset->groups_in(each.name).size()), std::to_string(count_sensors(*dataset, each))});
+                 std::to_string(dataset->groups_in(each.name).size()),
+                 std::to_string(count_sensors(*dataset, each))});
     }
   }
   return any ? "\n" + table.take() : "";
@@ -340,13 +341,19 @@ Action define(CLI::App& app) {
       ->capture_default_str();
   CLI::App& setting = verbs.add("set", "Change a live dataset's settings",
                                 "freezeframe dataset set live --lateness 30ms\n"
-"  freezeframe dataset set live --class slow --lateness 2s",
+                                "  freezeframe dataset set live --class slow --lateness 2s",
                                 [options] { return set(*options); });
   add_settings(setting, *options);
-  CLI::Option* of_class = setting.add_option("--class", options->sensor_class, "The class whose lateness this is, which is made if it is new [default]")
-      ->type_name("CLASS")->needs("--lateness");
-  setting.add_option("--groups", options->groups, "With --class: give it at least this many groups")
-      ->capture_default_str()->needs(of_class);
+  CLI::Option* of_class =
+      setting
+          .add_option("--class", options->sensor_class,
+                      "The class whose lateness this is, which is made if it is new [default]")
+          ->type_name("CLASS")
+          ->needs("--lateness");
+  setting
+      .add_option("--groups", options->groups, "With --class: give it at least this many groups")
+      ->capture_default_str()
+      ->needs(of_class);
   setting.add_flag("--yes", options->yes,
                    "Do not ask, even if --retention deletes history at once");
   CLI::App& dropping =

@@ -6,7 +6,8 @@ namespace {
 
 Result<> show_extent(Reading& reading) {
   TRY(reading.open());
-  const Extent extent = TRY(find_extent(reading.reader(), {}, reading.options().wait, reading.options().classes));
+  const Extent extent =
+      TRY(find_extent(reading.reader(), {}, reading.options().wait, reading.options().classes));
   return emit(print_extent(extent, reading.notation()));
 }
 

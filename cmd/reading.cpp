@@ -59,8 +59,10 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
     app.add_flag("--current-names", reading->arguments_.current_names,
                  "Select and print by the present names, tags and rates, not those of the instant");
   }
-  app.add_option("--class", reading->arguments_.classes, "Read, and wait for, only this class of sensors; may be repeated")
-      ->type_name("CLASS")->allow_extra_args(false);
+  app.add_option("--class", reading->arguments_.classes,
+                 "Read, and wait for, only this class of sensors; may be repeated")
+      ->type_name("CLASS")
+      ->allow_extra_args(false);
   app.add_option("--wait", reading->arguments_.wait,
                  "How long to wait for stability; 0 refuses at once")
       ->type_name("DURATION")

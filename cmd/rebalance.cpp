@@ -74,7 +74,8 @@ Result<> run(const Options& options) {
   if (!options.dry_run) TRY(admin->learn_nodes());
   const std::string resized = options.sensor_class.value_or(std::string(default_class));
   for (unsigned i = 0; i < options.add_groups; ++i) {
-    fmt::print(stderr, "Added {}.\n", describe_group(TRY(admin->add_group(options.dataset, resized))));
+    fmt::print(stderr, "Added {}.\n",
+               describe_group(TRY(admin->add_group(options.dataset, resized))));
   }
   if (options.remove_groups > 0 && !options.dry_run)
     TRY(remove_groups(*admin, options.dataset, options.remove_groups, resized));
@@ -82,8 +83,8 @@ Result<> run(const Options& options) {
   Dataset dataset = *TRY(catalog.dataset(options.dataset));
   TRY(dataset.lateness_of_class(resized));
   if (options.dry_run)
-    catalog =
-        without_groups(catalog, TRY(groups_to_remove(catalog, dataset, options.remove_groups, resized)));
+    catalog = without_groups(
+        catalog, TRY(groups_to_remove(catalog, dataset, options.remove_groups, resized)));
   if (!dataset.archive)
     dataset = directory::with_rates(dataset, TRY(measure_rates(options, dataset)));
   std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(catalog, dataset));
@@ -113,7 +114,9 @@ Action define(CLI::App& app) {
                  "Move all sensors out of this many groups, and free their nodes")
       ->type_name("N")
       ->excludes(add);
-  app.add_option("--class", options->sensor_class, "Only this class. Without it each is evened out, and `default` gains or loses the groups")
+  app.add_option(
+         "--class", options->sensor_class,
+         "Only this class. Without it each is evened out, and `default` gains or loses the groups")
       ->type_name("CLASS");
   app.add_flag("--dry-run", options->dry_run, "Only say what would move")->excludes(add);
   return [options] { return run(*options); };

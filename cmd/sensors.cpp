@@ -82,7 +82,8 @@ Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& a
     return fail(ErrorCode::usage, "--rename takes one sensor, and {} match", ids.size());
   }
   if (options.move_to_class) {
-    TRY(admin.move_sensors(options.dataset, TRY(directory::plan_class_change(*catalog, dataset, ids, *options.move_to_class))));
+    TRY(admin.move_sensors(options.dataset, TRY(directory::plan_class_change(
+                                                *catalog, dataset, ids, *options.move_to_class))));
     return ids;
   }
   for (std::span<const SensorId> rest = ids; !rest.empty();) {
@@ -128,8 +129,10 @@ Action define(CLI::App& app) {
   app.add_option("--tag", options->tags, "Only those with this tag; with --add, a tag to give them")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
-  app.add_option("--class", options->classes, "Only those of this class; with --add, the class to put them in")
-      ->type_name("CLASS")->allow_extra_args(false);
+  app.add_option("--class", options->classes,
+                 "Only those of this class; with --add, the class to put them in")
+      ->type_name("CLASS")
+      ->allow_extra_args(false);
   CLI::App* change = app.add_option_group("Changes")->require_option(0, 1);
   CLI::Option* add = change->add_option("--add", options->add, "Register them, with these channels")
                          ->type_name("NAME[:TYPE[*SCALE[+OFFSET]]],...")
@@ -140,7 +143,9 @@ Action define(CLI::App& app) {
   change->add_flag("--restore", options->restore, "Undo --retire");
   change->add_option("--move-to", options->move_to, "Have their new records go to this group")
       ->type_name("GROUP");
-  change->add_option("--move-to-class", options->move_to_class, "Have their new records go to this class")
+  change
+      ->add_option("--move-to-class", options->move_to_class,
+                   "Have their new records go to this class")
       ->type_name("CLASS");
   app.add_option("--rate", options->rate, "With --add: records a second")->needs(add);
   app.add_flag("--free-running", options->free_running, "With --add: always correct their clocks")

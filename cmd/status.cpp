@@ -29,7 +29,8 @@ std::string describe_frontier(const Diagnosis& diagnosis) {
   } else if (diagnosis.lag && diagnosis.lateness) {
     text = fmt::format("'{}' is stable up to {}, {} ago. Its {}lateness is {}.\n", name,
                        format_instant(diagnosis.frontier), describe_duration(*diagnosis.lag),
-diagnosis.classes.size() > 1 ? "longest " : "", format_duration(*diagnosis.lateness));
+                       diagnosis.classes.size() > 1 ? "longest " : "",
+                       format_duration(*diagnosis.lateness));
   }
   if (diagnosis.behind) text += describe(*diagnosis.behind) + "\n";
   if (!diagnosis.held_by) return text + "Nothing holds the frontier back.\n";
@@ -96,8 +97,9 @@ std::string describe_classes(const std::vector<ClassDiagnosis>& classes) {
   if (classes.size() < 2) return {};
   Table table({"CLASS", "LATENESS", "GROUPS", "SENSORS", "LAG", "HELD BACK"});
   for (const ClassDiagnosis& each : classes) {
-    table.add({printable(each.name), format_duration(each.lateness), std::to_string(each.groups.size()),
-               std::to_string(each.sensors), each.lag ? describe_duration(*each.lag) : "-",
+    table.add({printable(each.name), format_duration(each.lateness),
+               std::to_string(each.groups.size()), std::to_string(each.sensors),
+               each.lag ? describe_duration(*each.lag) : "-",
                each.held_by ? printable(each.held_by->why) : "-"});
   }
   return "\n" + table.take();

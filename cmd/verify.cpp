@@ -8,7 +8,8 @@ namespace {
 Result<> verify(Reading& reading, const CLI::Option& given) {
   const std::string expected = given.empty() ? "" : TRY(parse_hash(given.results().front()));
   const Instant at = TRY(reading.open()).front();
-  const Digests digests = reading.reader().verify(at, reading.options().wait, reading.options().classes);
+  const Digests digests =
+      reading.reader().verify(at, reading.options().wait, reading.options().classes);
   Result<> verdict = compare_digests(digests, expected);
   if (verdict || verdict.error().code == ErrorCode::mismatch) {
     TRY(emit(print_comparison(at, digests, verdict.has_value(), reading.notation())));

@@ -16,7 +16,8 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   add_cluster_option(app, options->cluster);
   add_dataset_option(app, options->gateway.dataset);
-  app.add_option("--class", options->gateway.sensor_class, "The class of any sensor that is new [default]")
+  app.add_option("--class", options->gateway.sensor_class,
+                 "The class of any sensor that is new [default]")
       ->type_name("CLASS");
   app.add_option("--wait", options->wait, "Give up once the cluster has not answered for this long")
       ->capture_default_str();

@@ -241,7 +241,8 @@ void Cluster::watch_status(GroupId group, std::function<bool()> done) {
 
 Duration Cluster::longest_lateness() const {
   Duration longest{};
-  for (const auto& each : checkers_) longest = std::max(longest, each.second.latest().settings.lateness);
+  for (const auto& each : checkers_)
+    longest = std::max(longest, each.second.latest().settings.lateness);
   return longest;
 }
 

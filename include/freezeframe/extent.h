@@ -19,6 +19,7 @@ struct Extent {
 // Fails as a read does. A caller that asks again and again saves a search by giving the last
 // answer.
 Result<Extent> find_extent(Reader& reader, const Extent& earlier = {},
-                           Duration wait = std::chrono::seconds(1), const std::vector<std::string>& classes = {});
+                           Duration wait = std::chrono::seconds(1),
+                           const std::vector<std::string>& classes = {});
 
 }  // namespace freezeframe

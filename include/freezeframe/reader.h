@@ -58,8 +58,8 @@ struct ReadOptions {
   // gets those that it has the channels for. docs/derived.md has the language.
   std::vector<std::string> derive;
 
-  // Only the records of these classes, and only their groups are waited for. With none, all of them.
-  // A record is for ever of the class in which it was saved; see docs/classes.md.
+  // Only the records of these classes, and only their groups are waited for. With none, all of
+  // them. A record is for ever of the class in which it was saved; see docs/classes.md.
   std::vector<std::string> classes;
 
   bool is_with_late() const { return with_late || revision; }
@@ -239,7 +239,8 @@ class Reader {
   Result<Digest> digest(Instant at, const ReadOptions& options = {});
 
   // The digest from each roster position.
-  std::vector<Result<ReplicaDigest>> verify(Instant at, Duration wait = std::chrono::seconds(1), const std::vector<std::string>& classes = {});
+  std::vector<Result<ReplicaDigest>> verify(Instant at, Duration wait = std::chrono::seconds(1),
+                                            const std::vector<std::string>& classes = {});
 
   // An instant that is stable now: the least frontier of the groups concerned.
   Result<Instant> stable(const ReadOptions& options = {});

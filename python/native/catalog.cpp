@@ -74,8 +74,10 @@ void bind_catalog(py::module_& module) {
              return py::bytes(SensorListing(dataset, {}).json(std::array{SensorId{sensor}}));
            })
       .def("select",
-           [](const Dataset& dataset, std::vector<std::string> globs, const Tags& tags, const std::vector<std::string>& classes) {
-             return Buffer::of(unwrap(select_in_classes(dataset, {std::move(globs), tags_of(tags)}, classes)));
+           [](const Dataset& dataset, std::vector<std::string> globs, const Tags& tags,
+              const std::vector<std::string>& classes) {
+             return Buffer::of(
+                 unwrap(select_in_classes(dataset, {std::move(globs), tags_of(tags)}, classes)));
            })
       .def("find", [](const Dataset& dataset, const std::string& name) {
         const Sensor* sensor = dataset.find(name);

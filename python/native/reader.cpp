@@ -212,7 +212,7 @@ auto dataset_of(Reader& reader, std::int64_t at, const py::buffer& sensors,
 }
 
 std::string verify(Reader& reader, std::int64_t at, const ReadOptions& options,
- const std::optional<std::string>& expected) {
+                   const std::optional<std::string>& expected) {
   return without_gil([&]() -> Result<std::string> {
     const Digests digests = reader.verify(instant(at), options.wait, options.classes);
     TRY(compare_digests(digests, expected.value_or("")));
@@ -221,7 +221,8 @@ std::string verify(Reader& reader, std::int64_t at, const ReadOptions& options,
 }
 
 auto read_extent(Reader& reader, const ReadOptions& options) {
-  const Extent extent = without_gil([&] { return find_extent(reader, {}, options.wait, options.classes); });
+  const Extent extent =
+      without_gil([&] { return find_extent(reader, {}, options.wait, options.classes); });
   const auto maybe = [](std::optional<Instant> at) {
     return at ? std::optional(nanos(*at)) : std::nullopt;
   };
@@ -269,7 +270,8 @@ void bind_reader(py::module_& module) {
                                return options.revision ? std::optional(nanos(*options.revision))
                                                        : std::nullopt;
                              })
-      .def("of_classes", [](ReadOptions options, std::vector<std::string> classes) {
+      .def("of_classes",
+           [](ReadOptions options, std::vector<std::string> classes) {
              options.classes = std::move(classes);
              return options;
            })

@@ -31,7 +31,8 @@ std::vector<Token> parse_tokens(const std::vector<std::string>& texts) {
 // a busy interpreter cannot hold back a seal.
 class Writer {
  public:
-  Writer(const std::string& cluster, const std::string& dataset, const std::string& sensor_class) : dataset_(dataset) {
+  Writer(const std::string& cluster, const std::string& dataset, const std::string& sensor_class)
+      : dataset_(dataset) {
     GatewayOptions options{.dataset = dataset, .sensor_class = sensor_class};
     options.on_verdicts = [this](const Verdicts& verdicts) { note(verdicts); };
     gateway_ = without_gil([&] { return Gateway::open(cluster, std::move(options)); });

@@ -72,7 +72,8 @@ void Analyst::read(Now now) {
   if (random.one_in(8)) terms.replica = random.below(3);
   if (!terms.replica && terms.deadline - now.steady == stall_max_) patient_.insert(terms.deadline);
   const auto& checkers = cluster_.checkers();
-  if (class_of(checkers.rbegin()->second) != default_class && !cluster_.has_directory() && random.one_in(2))
+  if (class_of(checkers.rbegin()->second) != default_class && !cluster_.has_directory() &&
+      random.one_in(2))
     terms.classes = {class_of(cluster_.checker(GroupId(random.below(checkers.size()))))};
   ++reading_;
   if (random.one_in(5)) {
@@ -85,10 +86,13 @@ void Analyst::read(Now now) {
 void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& terms) {
   reader_.pictures().read(query, terms, [=, this](const auto& picture) {
     if (!picture) return check_refusal(query.at, query.at, terms, picture.error());
-    accept(query.at, query.sensors, terms, [&truth = cluster_.truth(), query, groups = groups_in(terms), records = **picture] {
-      require_same(records, groups.empty() ? truth.picture({}, query.at, query.sensors) : truth.picture_of_class(groups, query.at, query.sensors),
-                   "the reader's picture at " + show(query.at));
-    });
+    accept(query.at, query.sensors, terms,
+           [&truth = cluster_.truth(), query, groups = groups_in(terms), records = **picture] {
+             require_same(records,
+                          groups.empty() ? truth.picture({}, query.at, query.sensors)
+                                         : truth.picture_of_class(groups, query.at, query.sensors),
+                          "the reader's picture at " + show(query.at));
+           });
   });
 }
 
@@ -96,10 +100,14 @@ void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms)
   const auto scan = reads::Scan::start(reader_.gatherer(), query, [terms] { return terms; });
   scan->collect([=, this](const Result<Records>& range) {
     if (!range) return check_refusal(query.from, query.to, terms, range.error());
-    accept(query.to, query.sensors, terms, [&truth = cluster_.truth(), query, groups = groups_in(terms), records = *range] {
-      require_same(records, groups.empty() ? truth.range({}, query.from, query.to, query.sensors) : truth.range_of_class(groups, query.from, query.to, query.sensors),
-                   "the reader's range up to " + show(query.to));
-    });
+    accept(query.to, query.sensors, terms,
+           [&truth = cluster_.truth(), query, groups = groups_in(terms), records = *range] {
+             require_same(records,
+                          groups.empty()
+                              ? truth.range({}, query.from, query.to, query.sensors)
+                              : truth.range_of_class(groups, query.from, query.to, query.sensors),
+                          "the reader's range up to " + show(query.to));
+           });
   });
 }
 
@@ -113,14 +121,15 @@ std::set<GroupId> Analyst::groups_in(const reads::ReadTerms& terms) {
 }
 
 // A read of some sensors may pass over some groups, so it binds none. It is checked again instead.
-void Analyst::accept(Instant at, const Selection& sensors, const reads::ReadTerms& terms, std::function<void()> check) {
+void Analyst::accept(Instant at, const Selection& sensors, const reads::ReadTerms& terms,
+                     std::function<void()> check) {
   --reading_;
   ++answers_;
   check();
   if (sensors) return cluster_.world().after(100ms, std::move(check));
   for (auto& [group, checker] : cluster_.checkers()) {
- if (terms.classes.empty() || groups_in(terms).contains(group)) checker.on_answered(at);
- }
+    if (terms.classes.empty() || groups_in(terms).contains(group)) checker.on_answered(at);
+  }
 }
 
 void Analyst::check_refusal(Instant from, Instant at, const reads::ReadTerms& terms,

@@ -26,7 +26,8 @@ class Analyst final : public Machine {
   void read_picture(const PictureQuery& query, const reads::ReadTerms& terms);
   void read_range(const RangeQuery& query, const reads::ReadTerms& terms);
   std::set<GroupId> groups_in(const reads::ReadTerms& terms);
-  void accept(Instant at, const Selection& sensors, const reads::ReadTerms& terms, std::function<void()> check);
+  void accept(Instant at, const Selection& sensors, const reads::ReadTerms& terms,
+              std::function<void()> check);
   void check_refusal(Instant from, Instant at, const reads::ReadTerms& terms, const Error& error);
 
   Cluster& cluster_;

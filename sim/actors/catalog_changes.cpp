@@ -155,8 +155,8 @@ std::string CatalogChanges::unsettled() const {
         !std::ranges::equal(group.roster, cluster_.checker(id).latest().replicas())) {
       return fmt::format("group {} to be as the catalogue says", raw(id));
     }
-    if (const Dataset* dataset = latest_.find(group.dataset); dataset != nullptr &&
-        std::ranges::none_of(group.roster, stopped)) {
+    if (const Dataset* dataset = latest_.find(group.dataset);
+        dataset != nullptr && std::ranges::none_of(group.roster, stopped)) {
       const Settings& held = cluster_.checker(id).latest().settings;
       if (held.idle != group.removed || held.lateness != dataset->lateness_of(id))
         return fmt::format("group {} to have its class's settings", raw(id));

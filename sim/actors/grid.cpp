@@ -292,15 +292,18 @@ void Grid::send(Device& device, Sample& sample) {
   sample.outages = &site.outages();
   sample.arrival = now + delay;
   sample.lateness = lateness_assured(sample.key.sensor);
-  sample.on_time = !may_be_overtaken && delay < sample.lateness - (corrected ? tracking_error : 0ns) &&
+  sample.on_time = !may_be_overtaken &&
+                   delay < sample.lateness - (corrected ? tracking_error : 0ns) &&
                    (!corrected || device.spell > first_spell);
 }
 
 // A sensor may have moved to the quickest class by the time that its record arrives.
 Duration Grid::lateness_assured(SensorId sensor) {
-  if (!moves_sensors_) return cluster_.checker(dataset().find(sensor)->group).latest().settings.lateness;
+  if (!moves_sensors_)
+    return cluster_.checker(dataset().find(sensor)->group).latest().settings.lateness;
   Duration shortest = lateness_;
-  for (const auto& each : cluster_.checkers()) shortest = std::min(shortest, each.second.latest().settings.lateness);
+  for (const auto& each : cluster_.checkers())
+    shortest = std::min(shortest, each.second.latest().settings.lateness);
   return shortest;
 }
 

@@ -202,8 +202,7 @@ Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)
       may_start_(!setup.starts_later),
       catalog_(std::move(setup.catalog)),
       outages_({options_.standby ? 2U : 1U, options_.slot.empty(), *options_.grace,
-                options_.unawaited_period, options_.takeover_after,
-                cluster.longest_lateness()}) {
+                options_.unawaited_period, options_.takeover_after, cluster.longest_lateness()}) {
   cluster.world().note(
       "a site: slot '{}'{}{}{}, grace {}, periods {} and {}, buffer {}, sensors from {}",
       options_.slot, is_pair() ? ", a pair" : "", options_.spool.empty() ? "" : ", a spool",

@@ -23,7 +23,7 @@ struct Sample {
   const Outages* outages = nullptr;
   Instant first_heard;  // By either of a pair.
   Instant arrival;
-  Duration lateness{};  // Of its class.
+  Duration lateness{};   // Of its class.
   bool on_time = false;  // It arrived within `lateness`.
 
   // Whether some gateway, with a nearly right clock, could have found it so as it came.

@@ -51,7 +51,9 @@ void Truth::add(GroupId group, StreamId stream, Instant logged, const BatchConte
   for (const SensorNote& note : delivered.notes) {
     if (!note.move) continue;
     const Records latest = picture({}, end_of_time, std::vector{note.sensor});
-    moves_.push_back({note.sensor, group, note.move->group, std::max(note.move->after, latest.empty() ? beginning_of_time : latest.stamp[0])});
+    moves_.push_back(
+        {note.sensor, group, note.move->group,
+         std::max(note.move->after, latest.empty() ? beginning_of_time : latest.stamp[0])});
   }
   if (on_added) on_added(delivered);
 }
@@ -91,7 +93,8 @@ Records Truth::picture(std::optional<GroupId> group, Instant at, const Selection
   return latest_of_each_sensor(range(group, beginning_of_time, at, sensors, revision));
 }
 
-Records Truth::range_of_class(const std::set<GroupId>& groups, Instant from, Instant to, const Selection& sensors) const {
+Records Truth::range_of_class(const std::set<GroupId>& groups, Instant from, Instant to,
+                              const Selection& sensors) const {
   const Records all = range({}, from, to, sensors);
   Records found;
   for (std::size_t row = 0; row < all.size(); ++row) {
@@ -100,13 +103,15 @@ Records Truth::range_of_class(const std::set<GroupId>& groups, Instant from, Ins
   return found;
 }
 
-Records Truth::picture_of_class(const std::set<GroupId>& groups, Instant at, const Selection& sensors) const {
-  const Records latest = latest_of_each_sensor(range_of_class(groups, beginning_of_time, at, sensors));
+Records Truth::picture_of_class(const std::set<GroupId>& groups, Instant at,
+                                const Selection& sensors) const {
+  const Records latest =
+      latest_of_each_sensor(range_of_class(groups, beginning_of_time, at, sensors));
   Records found;
   for (std::size_t row = 0; row < latest.size(); ++row) {
     const auto has_taken_it = [&](const Move& move) {
-      return move.sensor == latest.sensor[row] && groups.contains(move.from) && !groups.contains(move.to) &&
-             latest.stamp[row] <= move.through && move.through < at;
+      return move.sensor == latest.sensor[row] && groups.contains(move.from) &&
+             !groups.contains(move.to) && latest.stamp[row] <= move.through && move.through < at;
     };
     if (std::ranges::none_of(moves_, has_taken_it)) found.push_back(latest[row]);
   }

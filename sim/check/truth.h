@@ -38,8 +38,10 @@ class Truth {
                 Revision revision = {}) const;
 
   // The same for the groups of a class. Its pictures leave out the sensors that have left it.
-  Records picture_of_class(const std::set<GroupId>& groups, Instant at, const Selection& sensors) const;
-  Records range_of_class(const std::set<GroupId>& groups, Instant from, Instant to, const Selection& sensors) const;
+  Records picture_of_class(const std::set<GroupId>& groups, Instant at,
+                           const Selection& sensors) const;
+  Records range_of_class(const std::set<GroupId>& groups, Instant from, Instant to,
+                         const Selection& sensors) const;
 
  private:
   struct Move {

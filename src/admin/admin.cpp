@@ -167,7 +167,8 @@ Error Admin::explain_silence(Error error) {
 Result<> Admin::check_nodes_run(std::pair<int, int> release) {
   Nodes nodes;
   for (const NodeEntry& node : cluster().nodes) nodes.push_back(node.id);
-  return check_upgraded_to(release, link_->poll({{directory_group, nodes}}, AskStatus{}, directory::timing::brief_wait));
+  return check_upgraded_to(
+      release, link_->poll({{directory_group, nodes}}, AskStatus{}, directory::timing::brief_wait));
 }
 
 // A node of 0.6.0 would pass over a class, and refuse the records of an int16 or int32 channel.
@@ -176,11 +177,13 @@ Result<> Admin::check_can_register(const Dataset& dataset, const std::vector<Sen
   const SensorSpec* with_counts = nullptr;
   for (const SensorSpec& spec : sensors) {
     TRY(directory::check_class(dataset, spec));
-    if (std::ranges::any_of(spec.channels, counts) && dataset.find(spec.name) == nullptr) with_counts = &spec;
+    if (std::ranges::any_of(spec.channels, counts) && dataset.find(spec.name) == nullptr)
+      with_counts = &spec;
   }
   const Result<> upgraded = with_counts != nullptr ? check_nodes_run({0, 7}) : Result<>();
   if (upgraded) return {};
-  return fail(upgraded.error().code, "sensor '{}' has an int16 or int32 channel, but {}", with_counts->name, upgraded.error().message);
+  return fail(upgraded.error().code, "sensor '{}' has an int16 or int32 channel, but {}",
+              with_counts->name, upgraded.error().message);
 }
 
 Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset,
@@ -192,7 +195,9 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   if (cached()->find(dataset) == nullptr && stale()) TRY(catalog(patience_));
   CatalogPtr before = cached();
   const Dataset& as_cached = *TRY(before->dataset(dataset));
-  if (std::ranges::any_of(sensors, [&](const SensorSpec& spec) { return !directory::check_class(as_cached, spec); }))
+  if (std::ranges::any_of(sensors, [&](const SensorSpec& spec) {
+        return !directory::check_class(as_cached, spec);
+      }))
     before = TRY(catalog());
   TRY(check_can_register(*TRY(before->dataset(dataset)), sensors));
   std::vector<GroupId>& used = groups_used_[dataset];
@@ -249,7 +254,8 @@ Result<> Admin::drop_dataset(const DatasetHead& dataset) {
 Result<> Admin::raise_lateness(const RaiseLateness& request) {
   TRY(change(request));
   const CatalogPtr known = cached();
-  const std::vector<GroupId> groups = TRY(known->dataset(request.dataset))->groups_in(default_class);
+  const std::vector<GroupId> groups =
+      TRY(known->dataset(request.dataset))->groups_in(default_class);
   return await_settings(request.dataset, std::set(groups.begin(), groups.end()));
 }
 

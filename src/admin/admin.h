@@ -77,7 +77,8 @@ class Admin {
 
   // Makes a class with so many groups, beside the dataset's others; or sets the lateness of one.
   // Returns once it takes sensors.
-  Result<> set_class(const std::string& dataset, const LatenessClass& wanted, std::size_t groups = 1);
+  Result<> set_class(const std::string& dataset, const LatenessClass& wanted,
+                     std::size_t groups = 1);
 
   // Returns once it is out of the catalogue, and the replicas that answer have deleted its files.
   Result<> drop_dataset(const DatasetHead& dataset);
@@ -93,7 +94,8 @@ class Admin {
 
   // Forms a group from three spares. It takes new sensors; `rebalance` moves old ones to it.
   // Any class but the default one shares the nodes in use, if there are too few spares.
-  Result<GroupId> add_group(const std::string& dataset, const std::string& sensor_class = std::string(default_class));
+  Result<GroupId> add_group(const std::string& dataset,
+                            const std::string& sensor_class = std::string(default_class));
 
   // Evens out the groups' loads, and gives the moves. Gateways carry them out when they next
   // fetch the catalogue, which they do about once a second. It goes by nominal rates.

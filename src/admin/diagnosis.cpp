@@ -6,6 +6,7 @@
 
 #include "admin/clock_report.h"
 #include "admin/draining.h"
+#include "admin/releases.h"
 #include "admin/sensor_listing.h"
 #include "admin/timing.h"
 #include "base/fail.h"
@@ -292,6 +293,17 @@ void warn_of_versions(Diagnosis& diagnosis) {
     text += fmt::format("{}{} on {}", text.empty() ? "" : ", ", version, count);
   }
   diagnosis.warnings.push_back("the nodes run different versions: " + text);
+  for (const GroupDiagnosis& group : diagnosis.groups) {
+    if (!group.replacement) continue;
+    const auto node =
+        std::ranges::find(diagnosis.nodes, group.replacement->joining, &NodeDiagnosis::id);
+    if (node == diagnosis.nodes.end() || !node->machine.running ||
+        is_at_least({0, 7}, node->machine.version))
+      continue;
+    diagnosis.warnings.push_back(fmt::format(
+        "node {} runs {}, so it cannot finish joining {} if that has records of 0.7.0: upgrade it",
+        raw(node->id), node->machine.version, describe_group(group.id)));
+  }
 }
 
 void take_reports(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
@@ -355,14 +367,16 @@ void warn_of_absences(const Survey& survey, const Dataset& dataset, Diagnosis& d
 }
 
 // It counts only if every group of its class that has sensors is well within the lateness.
-std::optional<Holdup> held_by_empty_group(const Dataset& dataset, const std::vector<GroupDiagnosis>& groups) {
+std::optional<Holdup> held_by_empty_group(const Dataset& dataset,
+                                          const std::vector<GroupDiagnosis>& groups) {
   const GroupDiagnosis& last = *std::ranges::min_element(groups, {}, &GroupDiagnosis::frontier);
   std::optional<Duration> lag;
   for (const GroupDiagnosis& group : groups) {
     if (group.sensors > 0 && group.sensor_class == last.sensor_class)
       lag = std::max(lag, std::optional(group.lag.value_or(24h)));
   }
-  if (last.sensors > 0 || last.removed || !lag || *lag + lag_allowed >= dataset.lateness_of(last.id))
+  if (last.sensors > 0 || last.removed || !lag ||
+      *lag + lag_allowed >= dataset.lateness_of(last.id))
     return std::nullopt;
   return Holdup{.group = last.id,
                 .kind = Holdup::Kind::empty,
@@ -371,7 +385,8 @@ std::optional<Holdup> held_by_empty_group(const Dataset& dataset, const std::vec
                                    describe_group(last.id), raw(last.id))};
 }
 
-std::optional<Holdup> worst_holdup(const Dataset& dataset, const std::vector<GroupDiagnosis>& groups) {
+std::optional<Holdup> worst_holdup(const Dataset& dataset,
+                                   const std::vector<GroupDiagnosis>& groups) {
   const GroupDiagnosis* held = nullptr;
   for (const GroupDiagnosis& group : groups) {
     if (group.holdup && (held == nullptr || group.frontier < held->frontier)) held = &group;
@@ -379,8 +394,10 @@ std::optional<Holdup> worst_holdup(const Dataset& dataset, const std::vector<Gro
   return held != nullptr ? held->holdup : held_by_empty_group(dataset, groups);
 }
 
-ClassDiagnosis diagnose_class(const Dataset& dataset, const LatenessClass& of, std::vector<GroupDiagnosis> groups) {
-  ClassDiagnosis found{.name = of.name, .lateness = of.lateness, .groups = dataset.groups_in(of.name)};
+ClassDiagnosis diagnose_class(const Dataset& dataset, const LatenessClass& of,
+                              std::vector<GroupDiagnosis> groups) {
+  ClassDiagnosis found{
+      .name = of.name, .lateness = of.lateness, .groups = dataset.groups_in(of.name)};
   std::erase_if(groups, [&](const GroupDiagnosis& group) { return group.sensor_class != of.name; });
   if (groups.empty()) return found;
   const GroupDiagnosis& last = *std::ranges::min_element(groups, {}, &GroupDiagnosis::frontier);

@@ -68,7 +68,7 @@ struct Diagnosis {
   Instant taken_at;
   Instant frontier = beginning_of_time;
   std::optional<Duration> lag;
-  std::optional<Duration> lateness;  // Of a live dataset: that of its slowest class.
+  std::optional<Duration> lateness;     // Of a live dataset: that of its slowest class.
   std::vector<ClassDiagnosis> classes;  // Likewise. The default one is first.
   std::optional<Holdup> held_by;
   std::optional<Behind> behind;

@@ -20,7 +20,8 @@ Result<> undo_drain(Admin& admin, const std::set<NodeId>& nodes);
 
 // The dataset's last groups that are not removed yet.
 Result<std::vector<GroupId>> groups_to_remove(const Catalog& catalog, const Dataset& dataset,
-                                              std::size_t count, std::string_view sensor_class = default_class);
+                                              std::size_t count,
+                                              std::string_view sensor_class = default_class);
 
 // The catalogue as if they were removed.
 Catalog without_groups(Catalog catalog, const std::vector<GroupId>& groups);
@@ -29,6 +30,7 @@ Catalog without_groups(Catalog catalog, const std::vector<GroupId>& groups);
 std::set<NodeId> nodes_to_free(const Catalog& catalog, const Dataset& dataset);
 
 // Changes nothing unless their nodes can then be emptied.
-Result<> remove_groups(Admin& admin, const std::string& dataset, std::size_t count, std::string_view sensor_class = default_class);
+Result<> remove_groups(Admin& admin, const std::string& dataset, std::size_t count,
+                       std::string_view sensor_class = default_class);
 
 }  // namespace freezeframe

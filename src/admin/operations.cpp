@@ -147,10 +147,12 @@ Result<GroupId> Admin::add_group(const std::string& dataset, const std::string& 
   return form_group(request, spares);
 }
 
-Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wanted, std::size_t groups) {
+Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wanted,
+                          std::size_t groups) {
   const CatalogPtr known = TRY(catalog(patience_));
   if (groups == 0 || groups > known->racks.size()) {
-    return fail(ErrorCode::usage, "this cluster can give a class from 1 to {} groups", known->racks.size());
+    return fail(ErrorCode::usage, "this cluster can give a class from 1 to {} groups",
+                known->racks.size());
   }
   std::size_t count = 0;
   if (TRY(known->dataset(dataset))->lateness_of_class(wanted.name)) {
@@ -165,7 +167,8 @@ Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wante
     TRY(check_nodes_run({0, 7}));
   }
   for (; count < groups; ++count) {
-    TRY(form_group({.dataset = dataset, .sensor_class = wanted.name, .lateness = wanted.lateness}, directory::nodes_in_use(*known)));
+    TRY(form_group({.dataset = dataset, .sensor_class = wanted.name, .lateness = wanted.lateness},
+                   directory::nodes_in_use(*known)));
   }
   return await_settings(dataset);
 }
@@ -189,7 +192,8 @@ Result<GroupId> Admin::form_group(AddGroup request, const std::set<NodeId>& pref
 
 Result<> Admin::await_ready(GroupId group) {
   return await_catalog("adding " + describe_group(group), [&](const Catalog& latest) {
-    if (latest.find(group) == nullptr || latest.find(group)->state == Group::State::ready) return true;
+    if (latest.find(group) == nullptr || latest.find(group)->state == Group::State::ready)
+      return true;
     show_clock_to(latest, {group});
     return false;
   });

@@ -8,13 +8,17 @@
 
 namespace freezeframe {
 
+bool is_at_least(std::pair<int, int> release, const std::string& version) {
+  std::pair<int, int> runs;
+  char point = 0;
+  std::istringstream(version) >> runs.first >> point >> runs.second;
+  return runs >= release;
+}
+
 Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& status) {
   for (const auto& [group, replicas] : status) {
     for (const auto& [node, replica] : replicas) {
-      std::pair<int, int> runs;
-      char point = 0;
-      std::istringstream(version_of(replica)) >> runs.first >> point >> runs.second;
-      if (runs >= release) continue;
+      if (is_at_least(release, version_of(replica))) continue;
       return fail(ErrorCode::unsafe, "node {} runs {}; upgrade the nodes first", raw(node),
                   version_of(replica));
     }

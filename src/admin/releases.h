@@ -5,6 +5,9 @@
 
 namespace freezeframe {
 
+// Whether a version such as "0.6.0" is of this major and minor release, or of a later one.
+bool is_at_least(std::pair<int, int> release, const std::string& version);
+
 // `unsafe` if any node that has answered runs an earlier release than this major and minor one.
 Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& status);
 

@@ -37,7 +37,8 @@ std::string channel_names(const std::vector<Channel>& channels) {
   return written(text, Notation::table);
 }
 
-std::string notes_on(const Sensor& sensor, std::string_view its_class, const RejectionReport* rejections) {
+std::string notes_on(const Sensor& sensor, std::string_view its_class,
+                     const RejectionReport* rejections) {
   std::vector<std::string> notes;
   notes.reserve(sensor.tags.size());
   for (const Tag& tag : sensor.tags) notes.push_back(tag.key + "=" + tag.value);
@@ -130,7 +131,8 @@ std::string SensorListing::table(std::span<const SensorId> ids) const {
                clock != nullptr ? describe_duration(clock->offset) : "-",
                clock != nullptr ? fmt::format("{:.1f} ppm", clock->drift_ppm) : "-",
                clock != nullptr ? span_cell(clock->uncertainty) : "-",
-               channel_names(sensor.schema->channels), notes_on(sensor, dataset_.class_of(sensor.group), rejections_of(id))});
+               channel_names(sensor.schema->channels),
+               notes_on(sensor, dataset_.class_of(sensor.group), rejections_of(id))});
   }
   return table.take();
 }
@@ -170,7 +172,8 @@ std::string SensorListing::json(std::span<const SensorId> ids) const {
   return out + "]}\n";
 }
 
-Result<std::vector<SensorId>> select_in_classes(const Dataset& dataset, const SensorFilter& filter, const std::vector<std::string>& classes) {
+Result<std::vector<SensorId>> select_in_classes(const Dataset& dataset, const SensorFilter& filter,
+                                                const std::vector<std::string>& classes) {
   for (const std::string& name : classes) TRY(dataset.lateness_of_class(name));
   std::vector<SensorId> ids = dataset.select(filter);
   std::erase_if(ids, [&](SensorId id) { return !dataset.is_in(classes, dataset.find(id)->group); });

@@ -29,6 +29,7 @@ class SensorListing {
 };
 
 // The sensors that match, and are now in one of these classes; or in any, if none is given.
-Result<std::vector<SensorId>> select_in_classes(const Dataset& dataset, const SensorFilter& filter, const std::vector<std::string>& classes);
+Result<std::vector<SensorId>> select_in_classes(const Dataset& dataset, const SensorFilter& filter,
+                                                const std::vector<std::string>& classes);
 
 }  // namespace freezeframe

@@ -197,7 +197,8 @@ void DatasetReads::read_at(Instant at, const ReadOptions& options, bool with_ret
 
 void DatasetReads::collect_range(Instant from, Instant to, const ReadOptions& options,
                                  Done<Records> done) {
-  const ReadOptions pace{.wait = options.wait, .replica = options.replica, .classes = options.classes};
+  const ReadOptions pace{
+      .wait = options.wait, .replica = options.replica, .classes = options.classes};
   cover(to, options, terms_of(options),
         [this, from, to, pace, done = std::move(done)](Result<Covered> covered) mutable {
           if (!covered) return done(fail(std::move(covered.error())));
@@ -218,8 +219,12 @@ Error DatasetReads::explain(Error error, Instant at) const {
     } else if (const Duration ahead = at - wall_now(); !known->archive && ahead > 1s) {
       remedy = fmt::format("it is still {} in the future", describe_duration(ahead));
     } else if (!known->classes.empty() && -ahead < known->longest_lateness()) {
-      const LatenessClass slowest = std::ranges::max(known->all_classes(), {}, &LatenessClass::lateness);
-      remedy += fmt::format(". Class '{}' has a lateness of {}, and a read of only other classes does not wait for it", slowest.name, format_duration(slowest.lateness));
+      const LatenessClass slowest =
+          std::ranges::max(known->all_classes(), {}, &LatenessClass::lateness);
+      remedy += fmt::format(
+          ". Class '{}' has a lateness of {}, and a read of only other classes does not wait for "
+          "it",
+          slowest.name, format_duration(slowest.lateness));
     }
     error.message =
         fmt::format("{} is not stable yet: {}; {}", format_instant(at), error.message, remedy);
@@ -237,9 +242,10 @@ std::future<Result<Parts>> DatasetReads::gather(Query query, const ReadTerms& te
 }
 
 std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options) {
-  return Scan::start(gatherer, std::move(query), [wait = options.wait, replica = options.replica, classes = options.classes] {
-    return terms_of(wait, replica, classes);
-  });
+  return Scan::start(gatherer, std::move(query),
+                     [wait = options.wait, replica = options.replica, classes = options.classes] {
+                       return terms_of(wait, replica, classes);
+                     });
 }
 
 std::future<Result<Answer>> DatasetReads::ask(const Question& question,

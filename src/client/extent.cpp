@@ -11,12 +11,11 @@ using Found = std::optional<Instant>;
 
 Result<Found> first_in_whole(Reader& reader, const ReadOptions& options, Instant from, Instant to) {
   Found first;
-  const Result<> read =
-      reader.range(from, to, options, [&](const Records& page) -> Result<> {
-        if (page.empty()) return {};
-        first = page.stamp.front();
-        return fail(ErrorCode::failed, "one record is enough");
-      });
+  const Result<> read = reader.range(from, to, options, [&](const Records& page) -> Result<> {
+    if (page.empty()) return {};
+    first = page.stamp.front();
+    return fail(ErrorCode::failed, "one record is enough");
+  });
   if (!first && !read) return fail(read.error());
   return first;
 }
@@ -55,7 +54,8 @@ Result<Found> last_record(Reader& reader, Instant stable, ReadOptions options) {
 
 }  // namespace
 
-Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait, const std::vector<std::string>& classes) {
+Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait,
+                           const std::vector<std::string>& classes) {
   const ReadOptions options{.wait = wait, .classes = classes};
   Extent extent;
   extent.stable = std::min(TRY(reader.stable(options)), end_of_time - 1ns);

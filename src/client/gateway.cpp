@@ -334,6 +334,7 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
                 "archive later",
                 dataset->name);
   }
+  if (!options.sensor_class.empty()) TRY(dataset->lateness_of_class(options.sensor_class));
   const std::string metrics_address = options.metrics_address;
   auto impl = std::make_unique<Impl>(std::move(admin), std::move(copy), std::move(loop),
                                      std::move(cluster), std::move(options));

@@ -13,7 +13,8 @@ constexpr std::size_t sensors_max = 1 << 16;
 
 std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) {
   const Sensor* sensor = dataset.find(rejection.key.sensor);
-  const std::string_view its_class = sensor != nullptr ? dataset.class_of(sensor->group) : default_class;
+  const std::string_view its_class =
+      sensor != nullptr ? dataset.class_of(sensor->group) : default_class;
   const Duration lateness = dataset.lateness_of_class(its_class).value_or(Duration());
   const Duration behind = rejection.seal - rejection.base;
   if (rejection.path_delay && *rejection.path_delay <= lateness) {

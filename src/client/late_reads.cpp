@@ -36,8 +36,8 @@ class GuessedPicture : public std::enable_shared_from_this<GuessedPicture> {
 
 // The newest late records take the dataset's lateness to become final.
 ReadOptions with_time_to_settle(ReadOptions options, const Dataset& dataset) {
-  options.wait = std::min<Duration>(options.wait, for_ever) + dataset.longest_lateness(options.classes) +
-                 freezeframe::timing::revision_slack;
+  options.wait = std::min<Duration>(options.wait, for_ever) +
+                 dataset.longest_lateness(options.classes) + freezeframe::timing::revision_slack;
   return options;
 }
 

@@ -58,9 +58,11 @@ Result<> confirm_first_gaps(Reader& reader, Instant from, Instant to, ReadOption
   return {};
 }
 
-// The gaps of a class are those of the sensors that are in it at `to`. Those of one that has changed
-// class are sought in all its groups, except for a notice, which must not wait for another class.
-Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to, bool is_notice, ReadOptions& options) {
+// The gaps of a class are those of the sensors that are in it at `to`. Those of one that has
+// changed class are sought in all its groups, except for a notice, which must not wait for another
+// class.
+Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to, bool is_notice,
+                              ReadOptions& options) {
   if (options.classes.empty()) return {};
   const auto is_inside = [&](GroupId group) { return dataset.is_in(options.classes, group); };
   const auto has_stayed = [&](SensorId id) {
@@ -221,8 +223,11 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
   const ChoicePtr choice = TRY(impl_->choose(to, of_final_view(options)));
   Gaps found{.dataset = effort.rates_of ? effort.rates_of : choice->dataset};
   if (choice->sensors.empty() || from == to) return found;
-  ReadOptions plain{
-      .sensors = choice->sensors, .wait = options.wait, .replica = options.replica, .counts = true, .classes = options.classes};
+  ReadOptions plain{.sensors = choice->sensors,
+                    .wait = options.wait,
+                    .replica = options.replica,
+                    .counts = true,
+                    .classes = options.classes};
   if (found.dataset->find(choice->sensors.back()) == nullptr)
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
   TRY(follow_class_changes(*this, *choice->dataset, to, effort.budget.has_value(), plain));
@@ -259,7 +264,8 @@ Result<Digest> Reader::digest(Instant at, const ReadOptions& options) {
   return launch<Digest>([&](auto done) { async_digest(at, options, done); }).get();
 }
 
-std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait, const std::vector<std::string>& classes) {
+std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait,
+                                                  const std::vector<std::string>& classes) {
   constexpr unsigned roster_size = 3;
   if (const Result<> valid = check_instant(at); !valid) return {roster_size, fail(valid.error())};
   std::vector<std::future<Result<Parts>>> reads;
@@ -286,7 +292,8 @@ Result<Instant> Reader::stable(const ReadOptions& options) {
   const bool may_wake = began > impl_->woke_groups_at.load() + wake_every;
   for (;; std::this_thread::sleep_for(first_seal_pause)) {
     Result<Instant> frontier = least_frontier(TRY(impl_->gather(query, terms).get()));
-    if (frontier && may_wake && *frontier < wall_now() - dataset()->longest_lateness(options.classes) - stale_after &&
+    if (frontier && may_wake &&
+        *frontier < wall_now() - dataset()->longest_lateness(options.classes) - stale_after &&
         steady_now() < std::min(began + wake_wait, terms.deadline)) {
       impl_->woke_groups_at = began;
       continue;
@@ -347,7 +354,9 @@ Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
   const ChoicePtr choice = TRY(impl_->choose_known(options));
   CatalogView view = TRY(impl_->derived.view_of(choice, options));
   const Dataset& present = *choice->dataset;
-  std::erase_if(view.sensors, [&](SensorId id) { return !present.is_in(options.classes, present.find(id)->group); });
+  std::erase_if(view.sensors, [&](SensorId id) {
+    return !present.is_in(options.classes, present.find(id)->group);
+  });
   return view;
 }
 

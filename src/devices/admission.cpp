@@ -240,7 +240,8 @@ void Admission::adopt_known(const Dataset& dataset, std::vector<Request>& reques
       return false;
     known.push_back(request);
     sensors.push_back(sensor->id);
-    return is_registered_as(request.choice.spec, *sensor) && !directory::changes_class(dataset, *sensor, request.choice.spec);
+    return is_registered_as(request.choice.spec, *sensor) &&
+           !directory::changes_class(dataset, *sensor, request.choice.spec);
   });
   admit(known, sensors);
 }

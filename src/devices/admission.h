@@ -89,7 +89,7 @@ class Admission {
   std::map<std::string, Uptime> awaiting_sender_since_;  // By device.
   std::uint64_t catalog_version_ = 0;
   Uptime retry_at_ = never;
-  Uptime tell_at_ = never;  // Of the doubts that are left.
+  Uptime tell_at_ = never;    // Of the doubts that are left.
   Uptime review_at_ = never;  // Of the lateness.
 };
 

@@ -15,7 +15,8 @@ void add_tags(SensorSpec& spec, const std::vector<Tag>& tags, std::string origin
 
 bool is_same(const SensorSpec& one, const SensorSpec& other) {
   return one.name == other.name && one.channels == other.channels && one.tags == other.tags &&
-         one.timing == other.timing && one.installation == other.installation && one.sensor_class == other.sensor_class;
+         one.timing == other.timing && one.installation == other.installation &&
+         one.sensor_class == other.sensor_class;
 }
 
 Heard::Heard(std::string name) : number(numbered++), label(std::move(name)) {}

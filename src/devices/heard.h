@@ -29,9 +29,9 @@ class Heard {
   const std::string label;
   Measurement measurement;  // Of its first frames.
   MissingFrames missing;
-  Duration last_delay{};  // Arrival minus the frame's time.
-  bool locked = false;    // As all of the last frame said.
-  std::string too_slow;   // Why the lateness cannot take its records, with the remedy.
+  Duration last_delay{};      // Arrival minus the frame's time.
+  bool locked = false;        // As all of the last frame said.
+  std::string too_slow;       // Why the lateness cannot take its records, with the remedy.
   std::string delays_others;  // Why it belongs in a slower class.
   std::optional<Duration> class_lateness;  // Unless it is in the default class.
 

@@ -2,8 +2,8 @@
 
 #include "devices/timing.h"
 #include "runtime/clock.h"
-#include "runtime/user.h"
 #include "runtime/log.h"
+#include "runtime/user.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
@@ -16,11 +16,13 @@ std::string describe_slowness(Duration delay) {
 std::string advise_a_class(const Dataset& dataset, Duration needed, Duration advised) {
   const LatenessClass* best = nullptr;
   for (const LatenessClass& each : dataset.classes) {
-    if (each.lateness >= needed && (best == nullptr || each.lateness < best->lateness)) best = &each;
+    if (each.lateness >= needed && (best == nullptr || each.lateness < best->lateness))
+      best = &each;
   }
   if (best != nullptr) return fmt::format(R"(give the device `class = "{}"`)", best->name);
   std::string name = "slow";
-  for (int number = 2; dataset.lateness_of_class(name); ++number) name = fmt::format("slow-{}", number);
+  for (int number = 2; dataset.lateness_of_class(name); ++number)
+    name = fmt::format("slow-{}", number);
   return fmt::format(
       R"(run `freezeframe dataset set {0} --class {1} --lateness {2}`, and give the device `class = "{1}"`)",
       dataset.name, name, format_duration(advised));
@@ -47,14 +49,17 @@ Duration lateness_of(const Dataset& dataset, std::string_view sensor_class) {
 }
 
 // The default class comes first, since only its lateness follows the devices.
-std::string_view class_of(const Heard& device, const Dataset& dataset, const LatenessFit::Coming& coming) {
+std::string_view class_of(const Heard& device, const Dataset& dataset,
+                          const LatenessFit::Coming& coming) {
   std::string_view quickest;
   for (const RoutePtr& route : device.routes()) {
     const auto requested = coming.find(route.get());
     if (requested == coming.end() && route->state != Route::State::admitted) continue;
-    const std::string_view name = requested != coming.end() ? requested->second : dataset.class_of(route->group);
+    const std::string_view name =
+        requested != coming.end() ? requested->second : dataset.class_of(route->group);
     if (name == default_class) return name;
-    if (quickest.empty() || lateness_of(dataset, name) < lateness_of(dataset, quickest)) quickest = name;
+    if (quickest.empty() || lateness_of(dataset, name) < lateness_of(dataset, quickest))
+      quickest = name;
   }
   return quickest;
 }
@@ -66,7 +71,8 @@ LatenessFit::LatenessFit(const GatewaySettings& settings, Feed& feed, Admin& adm
     : settings_(settings),
       feed_(feed),
       admin_(admin),
-      gateway_(settings.standby ? fmt::format("{} ({})", settings.slot, user_at_host()) : settings.slot) {}
+      gateway_(settings.standby ? fmt::format("{} ({})", settings.slot, user_at_host())
+                                : settings.slot) {}
 
 void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
   std::map<std::uint64_t, Path> former = std::exchange(paths_, {});
@@ -84,7 +90,8 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
         awaits_a_device_ = awaits_a_device_ || route->state == Route::State::waiting;
       }
       const Measured measured = device->measured() ? Measured::whole : Measured::first_frames;
-      if (measured <= path.measured || path.sensor_class.empty() || device->measurement.frames() == 0)
+      if (measured <= path.measured || path.sensor_class.empty() ||
+          device->measurement.frames() == 0)
         continue;
       path.measured = measured;
       fresh.emplace_back(&path, device->measurement);
@@ -101,9 +108,11 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
 void LatenessFit::take(Path& path, const Measurement& measurement, const Dataset& dataset) const {
   // One bad clock must not hold everyone's frontier back.
   const Duration middle = measurement.delay(0.5);
-  const bool fits_its_class = path.sensor_class != default_class && middle > 0s && middle <= lateness_of(dataset, path.sensor_class);
+  const bool fits_its_class = path.sensor_class != default_class && middle > 0s &&
+                              middle <= lateness_of(dataset, path.sensor_class);
   path.is_wild = !settings_.correction_max && (measurement.wild() || middle < -dataset.max_skew);
-  if (path.is_wild && !fits_its_class && path.measured == Measured::whole) log_wild_clock(path.label, measurement);
+  if (path.is_wild && !fits_its_class && path.measured == Measured::whole)
+    log_wild_clock(path.label, measurement);
   path.is_steady = path.measured == Measured::whole && !measurement.wild() && middle >= 0s;
   path.usual = middle;
   path.greatest = measurement.lateness_needed();
@@ -114,7 +123,8 @@ void LatenessFit::take(Path& path, const Measurement& measurement, const Dataset
 Duration LatenessFit::least_need(const Dataset& dataset) const {
   Duration least = Measurement::delay_max * 2;
   for (const auto& [number, path] : paths_) {
-    if (path.sets_lateness() && path.measured == Measured::whole) least = std::min(least, path.need);
+    if (path.sets_lateness() && path.measured == Measured::whole)
+      least = std::min(least, path.need);
   }
   for (const auto& [gateway, need] : dataset.lateness_needs) {
     if (gateway != gateway_) least = std::min(least, need);
@@ -143,12 +153,15 @@ void LatenessFit::report(const Dataset& dataset) {
           "{0}, but an operator set the lateness of '{1}' to {2}, so its records go to the late "
           "log: run `freezeframe dataset set {3}{4} --lateness {5}`. Or, so that it delays no "
           "other sensor, put it in a slower class: {6}",
-          describe_slowness(delay), is_default ? dataset.name : path.sensor_class, format_duration(lateness),
-          dataset.name, is_default ? "" : " --class " + path.sensor_class, format_duration(path.need),
+          describe_slowness(delay), is_default ? dataset.name : path.sensor_class,
+          format_duration(lateness), dataset.name,
+          is_default ? "" : " --class " + path.sensor_class, format_duration(path.need),
           advise_a_class(dataset, delay, path.need));
-    } else if (is_default && path.measured == Measured::whole && path.usual >= timing::slow_device_from && delay >= path.usual) {
+    } else if (is_default && path.measured == Measured::whole &&
+               path.usual >= timing::slow_device_from && delay >= path.usual) {
       const std::string why = fmt::format(
-          "{}, and every reader of the default class waits for it. It belongs in a slower class: {}",
+          "{}, and every reader of the default class waits for it. It belongs in a slower class: "
+          "{}",
           describe_slowness(delay), advise_a_class(dataset, delay, path.need));
       if (!std::exchange(path.was_called_slow, true))
         log_event(Level::warning, "device_delays_readers", {{"device", path.label}, {"why", why}});
@@ -159,7 +172,8 @@ void LatenessFit::report(const Dataset& dataset) {
     for (Heard* device : state.all_heard()) {
       Findings& findings = all[device->number];
       if (device->too_slow.empty() && !findings.too_slow.empty())
-        log_event(Level::error, "device_too_slow", {{"device", device->label}, {"why", findings.too_slow}});
+        log_event(Level::error, "device_too_slow",
+                  {{"device", device->label}, {"why", findings.too_slow}});
       device->too_slow = std::move(findings.too_slow);
       device->delays_others = std::move(findings.delays_others);
       device->class_lateness = findings.class_lateness;
@@ -173,8 +187,10 @@ Result<> LatenessFit::raise(const Dataset& dataset, const Coming& coming) {
   const Path* slowest = nullptr;
   for (const auto& [number, path] : paths_) {
     // After a restart the first frames should not have to wait for a little more room.
-    const bool will_do = path.measured == Measured::first_frames && (path.greatest + path.need) / 2 <= dataset.lateness;
-    if (path.sets_lateness() && !will_do && path.need > (slowest != nullptr ? slowest->need : dataset.lateness))
+    const bool will_do = path.measured == Measured::first_frames &&
+                         (path.greatest + path.need) / 2 <= dataset.lateness;
+    if (path.sets_lateness() && !will_do &&
+        path.need > (slowest != nullptr ? slowest->need : dataset.lateness))
       slowest = &path;
   }
   if (slowest == nullptr || dataset.lateness_pinned) return {};
@@ -208,12 +224,14 @@ Uptime LatenessFit::restate() {
     needed_less_since_ = std::min(since, steady_now());
     const Uptime soonest = needed_less_since_ + timing::lower_lateness_after;
     if (steady_now() < soonest) return soonest;
-    if (awaits_a_device_ && steady_now() < needed_less_since_ + timing::unheard_device_awaited) return never;
+    if (awaits_a_device_ && steady_now() < needed_less_since_ + timing::unheard_device_awaited)
+      return never;
   }
   if (!admin_.change(RaiseLateness{dataset->name, need, gateway_})) return never;
   stated_ = need;
   const CatalogPtr changed = admin_.cached();
-  if (const Dataset* after = changed->find(dataset->name); after != nullptr && after->lateness < dataset->lateness) {
+  if (const Dataset* after = changed->find(dataset->name);
+      after != nullptr && after->lateness < dataset->lateness) {
     log_event(Level::info, "lateness_lowered",
               {{"dataset", dataset->name},
                {"from", format_duration(dataset->lateness)},

@@ -35,11 +35,11 @@ class LatenessFit {
     std::string sensor_class;  // The quickest of its sensors'. Empty if it has none.
     bool is_wild = false;      // Its clock is, so its records are rejected whatever the lateness.
     bool is_steady = false;    // Its later delays can be compared with its first.
-    Duration usual{};  // The median of its first delays.
-    Duration greatest{};  // Of those.
-    Duration recent{};  // The greatest of the last minute or two.
-    Duration advised{};  // By its first second.
-    Duration need{};     // That, or less while its path is much quicker.
+    Duration usual{};          // The median of its first delays.
+    Duration greatest{};       // Of those.
+    Duration recent{};         // The greatest of the last minute or two.
+    Duration advised{};        // By its first second.
+    Duration need{};           // That, or less while its path is much quicker.
     bool was_called_slow = false;
 
     bool sets_lateness() const { return sensor_class == default_class && !is_wild; }

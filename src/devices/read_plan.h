@@ -15,9 +15,9 @@
 namespace freezeframe::devices {
 
 struct Pace {
-  std::vector<GroupId> groups;  // Of its sensors.
-  Duration delay{};             // From its stamps to their arrival, at the least.
-  Duration period{};            // Zero unless it reports steadily, by a clock that is trusted.
+  std::vector<GroupId> groups;       // Of its sensors.
+  Duration delay{};                  // From its stamps to their arrival, at the least.
+  Duration period{};                 // Zero unless it reports steadily, by a clock that is trusted.
   std::optional<Duration> lateness;  // Of its class, unless that is the default one.
 };
 

@@ -28,7 +28,7 @@ struct DeviceSettings {
   std::vector<Tag> tags;
   ClockKind clock = ClockKind::trusted;
   std::optional<Duration> path_delay;
-  std::string formerly;  // Its label before a move to both another address and another gateway.
+  std::string formerly;      // Its label before a move to both another address and another gateway.
   std::string sensor_class;  // As in a SensorSpec.
 
   bool hears_any_host() const { return !address && !from; }

@@ -50,7 +50,8 @@ void fix(Dataset& dataset, LabelChange& change, Instant after) {
 
 void announce_to(GroupId group, DatasetHead& head) {
   head.labels_versions.resize(head.groups.size());
-  head.labels_versions[std::ranges::find(head.groups, group) - head.groups.begin()] = head.settings_version;
+  head.labels_versions[std::ranges::find(head.groups, group) - head.groups.begin()] =
+      head.settings_version;
 }
 
 }  // namespace
@@ -132,13 +133,13 @@ void note_reused_name(Dataset& dataset, SensorId sensor, Instant after) {
       after);
 }
 
-std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group,
-                               const ReplicaStatus& replica, const std::map<GroupId, const Config*>& anchors) {
+std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica,
+                               const std::map<GroupId, const Config*>& anchors) {
   // Its bound may be from before an outage, and the next client will give it the time.
   if (replica.awaits_time && !replica.clocks_in_doubt) return std::nullopt;
   const Instant bound = replica.config->bound;
   LabelsKnown known{group, replica.config->settings.labels_version, bound,
-                          replica.awaits_time ? bound : replica.clock};
+                    replica.awaits_time ? bound : replica.clock};
   for (const GroupId anchor : class_anchors(dataset)) {
     const auto shown = anchors.find(anchor);
     if (shown == anchors.end()) return std::nullopt;

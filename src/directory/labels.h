@@ -21,7 +21,8 @@ bool awaits_a_name(const Catalog& catalog, const Change& change);
 Result<> date_reused_names(const Dataset& dataset, Edits& edits);
 
 // The edit that fixes the changes which this verified replica has been told of, if any wait.
-std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica, const std::map<GroupId, const Config*>& anchors = {});
+std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica,
+                               const std::map<GroupId, const Config*>& anchors = {});
 
 // A read of one class may not ask a sensor's home group. So if the dataset has classes, their
 // anchors hear of each change too, and `fix_labels` needs the committed config of each.

@@ -56,7 +56,10 @@ void Losses::on_status(NodeId from, GroupId group, const ReplicaStatus& status) 
 
 void Losses::on_stray(GroupId group, const ReplicaStatus& status) {
   if (is_verified(status))
-    strays_[group] = {status.life, status.config->term, status.config->roster, {status.config->settings.sensor_class, status.config->settings.lateness}};
+    strays_[group] = {status.life,
+                      status.config->term,
+                      status.config->roster,
+                      {status.config->settings.sensor_class, status.config->settings.lateness}};
 }
 
 const Losses::Shown& Losses::shown_by(GroupId group) const {

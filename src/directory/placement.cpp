@@ -51,7 +51,8 @@ std::uint64_t fill_level(const Loads& loads, std::uint64_t total, double dataset
 std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled,
                                      std::span<const std::uint64_t> loads, std::uint64_t total) {
   const auto steady = static_cast<std::size_t>(std::ranges::count_if(loads, is_steady));
-  if (steady == 0 || dataset.lateness_of(filled.begin()->first) <= DatasetHead().lateness || total >= group_load_default) {
+  if (steady == 0 || dataset.lateness_of(filled.begin()->first) <= DatasetHead().lateness ||
+      total >= group_load_default) {
     return {};
   }
   Loads idle = filled;
@@ -69,7 +70,8 @@ std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled
 std::vector<MoveSensors::Move> empty_removed_groups(const Catalog& catalog, const Dataset& dataset,
                                                     std::string_view sensor_class, Loads& loads) {
   Loads all = dataset.loads;
-  std::erase_if(all, [&](const auto& each) { return dataset.class_of(each.first) != sensor_class; });
+  std::erase_if(all,
+                [&](const auto& each) { return dataset.class_of(each.first) != sensor_class; });
   const std::uint64_t mean = total_of(all) / loads.size();
   std::vector<MoveSensors::Move> moves;
   GroupId taker = lightest_of(loads);
@@ -143,7 +145,8 @@ std::optional<NodeId> best_to_join(const Catalog& catalog, const Topology& topol
 
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
-                                   const std::vector<GroupId>& beside, std::string_view sensor_class) {
+                                   const std::vector<GroupId>& beside,
+                                   std::string_view sensor_class) {
   Loads filled = loads_of(catalog, dataset, sensor_class);
   CHECK(!filled.empty(), "sensors are placed only in a class that has a ready group");
   const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
@@ -172,15 +175,21 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
   return placed;
 }
 
-Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class) {
+Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset,
+                             std::string_view sensor_class) {
   TRY(dataset.lateness_of_class(sensor_class));
   if (!loads_of(catalog, dataset, sensor_class).empty()) return {};
   return fail(ErrorCode::unavailable, "class '{}' is still being made; see `status`", sensor_class);
 }
 
-Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog, const Dataset& dataset, std::vector<SensorId> sensors, std::string_view sensor_class) {
+Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog,
+                                                         const Dataset& dataset,
+                                                         std::vector<SensorId> sensors,
+                                                         std::string_view sensor_class) {
   TRY(check_takes_sensors(catalog, dataset, sensor_class));
-  std::erase_if(sensors, [&](SensorId id) { return dataset.class_of(dataset.find(id)->group) == sensor_class; });
+  std::erase_if(sensors, [&](SensorId id) {
+    return dataset.class_of(dataset.find(id)->group) == sensor_class;
+  });
   std::vector<std::uint64_t> loads;
   loads.reserve(sensors.size());
   for (const SensorId id : sensors) loads.push_back(dataset.find(id)->timing.load());
@@ -204,10 +213,12 @@ Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured) 
 
 namespace {
 
-std::vector<MoveSensors::Move> even_out(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class) {
+std::vector<MoveSensors::Move> even_out(const Catalog& catalog, const Dataset& dataset,
+                                        std::string_view sensor_class) {
   Loads loads = loads_of(catalog, dataset, sensor_class);
   if (loads.empty()) return {};  // The class is still being made.
-  std::vector<MoveSensors::Move> moves = empty_removed_groups(catalog, dataset, sensor_class, loads);
+  std::vector<MoveSensors::Move> moves =
+      empty_removed_groups(catalog, dataset, sensor_class, loads);
   const std::uint64_t mean = total_of(loads) / loads.size();
   // Each move may cost a gateway one more stream, so a group that is nearly even gives nothing.
   std::map<GroupId, std::uint64_t> givers;  // With the load that each keeps.

@@ -18,13 +18,18 @@ constexpr std::uint64_t group_load_default = 400'000;
 // `dataset_rate` and `beside` are as in RegisterSensors. The class must take sensors.
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
-                                   const std::vector<GroupId>& beside, std::string_view sensor_class = default_class);
+                                   const std::vector<GroupId>& beside,
+                                   std::string_view sensor_class = default_class);
 
 // Fails unless the dataset has that class, and one of its groups is ready.
-Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class);
+Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset,
+                             std::string_view sensor_class);
 
 // The moves that take these sensors to that class. Those that are in it stay where they are.
-Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog, const Dataset& dataset, std::vector<SensorId> sensors, std::string_view sensor_class);
+Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog,
+                                                         const Dataset& dataset,
+                                                         std::vector<SensorId> sensors,
+                                                         std::string_view sensor_class);
 
 // The dataset as if each sensor's nominal rate were at least the one measured.
 Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured);

@@ -309,9 +309,11 @@ Edits Reconciler::review_labels(const Dataset& dataset, GroupId group) {
 bool Reconciler::has_joined(const Dataset& dataset, const Group& group, Watch& watch) {
   if (!watch.listed_at) {
     Instant bound = beginning_of_time;
-    for (const GroupId id : {dataset.groups.front(), dataset.groups_in(dataset.class_of(group.id)).front()}) {
+    for (const GroupId id :
+         {dataset.groups.front(), dataset.groups_in(dataset.class_of(group.id)).front()}) {
       const Config* anchor = config_of(watches_[id].status);
-      if (anchor == nullptr || std::ranges::count(anchor->settings.groups, group.id) == 0) return false;
+      if (anchor == nullptr || std::ranges::count(anchor->settings.groups, group.id) == 0)
+        return false;
       bound = std::max(bound, anchor->bound);
     }
     watch.listed_at = bound;

@@ -30,7 +30,9 @@ Result<> add_sensors(const std::string& dataset, const std::vector<const SensorS
 }
 
 // A group of its class for each.
-Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& dataset, const std::vector<const SensorSpec*>& specs, const RegisterSensors& change) {
+Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& dataset,
+                                   const std::vector<const SensorSpec*>& specs,
+                                   const RegisterSensors& change) {
   std::map<std::string_view, std::vector<std::size_t>> by_class;
   for (std::size_t i = 0; i < specs.size(); ++i)
     by_class[specs[i]->sensor_class.empty() ? default_class : specs[i]->sensor_class].push_back(i);
@@ -40,7 +42,8 @@ Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& datase
     std::vector<std::uint64_t> loads;
     for (const std::size_t i : places) loads.push_back(specs[i]->timing.load());
     auto next = places.begin();
-    for (const GroupId group : place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside, sensor_class))
+    for (const GroupId group :
+         place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside, sensor_class))
       groups[*next++] = group;
   }
   return groups;

@@ -82,6 +82,13 @@ bool tells_the_time(const Offer& offer) {
           (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) == 0;
 }
 
+// A caller that was pushed back holds all its groups, so it must not hold a quick class for long.
+Duration shortest_lateness(const Dataset& dataset) {
+  Duration shortest = dataset.lateness;
+  for (const LatenessClass& each : dataset.classes) shortest = std::min(shortest, each.lateness);
+  return shortest;
+}
+
 }  // namespace
 
 Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
@@ -211,8 +218,10 @@ void Core::offer(std::span<const Offer> offers, Now now) {
 void Core::offer(std::span<const Offer> offers) {
   if (offers.empty()) return;
   context_.counts.offered += offers.size();
-  if (pushed_back_ != nullptr) [[unlikely]]
-    pushed_back_->on_offers(offers, context_.clock, context_.limits.lateness);
+  if (pushed_back_ != nullptr) [[unlikely]] {
+    for (const LatenessClass& each : context_.dataset->all_classes())
+      pushed_back_->on_offers(offers, context_.clock, each.lateness);
+  }
   if (pressure() > buffer_limit_ + buffer_limit_ / 2) [[unlikely]] {
     RARE_PATH("gateway: overloaded");
     for (const Offer& each : offers) {
@@ -492,7 +501,7 @@ Uptime Core::poll_sources() {
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
       const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
       if (PushBack* caller = std::exchange(pushed_back_, nullptr))
-        caller->on_polled(progress.backlog, context_.limits.lateness, now);
+        caller->on_polled(progress.backlog, shortest_lateness(*context_.dataset), now);
       // It may fall, as when a sensor is taken on whose records have waited for that.
       if (progress.offered_through != beginning_of_time) polled.drained = progress.offered_through;
       polled.drained = behind ? std::min(polled.drained, context_.clock) : context_.clock;

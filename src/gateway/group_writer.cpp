@@ -41,7 +41,8 @@ void GroupWriter::take(std::vector<Parcel> parcels) {
 
 void GroupWriter::note_time(const Offer& offer) {
   if (group_.had_recent) return;
-  const Duration age_max = context_.limits.lateness + context_.limits.correction_max + old_beyond;
+  const Duration age_max =
+      context_.dataset->lateness_of(group_.id) + context_.limits.correction_max + old_beyond;
   const bool old = instant_of(offer.time) < context_.clock - offer.waited - age_max;
   (is_untimed(offer.flags) ? group_.had_untimed : old ? group_.had_old : group_.had_recent) = true;
 }

@@ -129,12 +129,15 @@ bool Core::advance(SensorId sensor, Move& move) {
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
   const bool ended = finish_asked_at_ != never && from.writer->oldest_pending() == never;
   // The seal of a quicker class waits for it no longer than for any other sensor.
-  const bool safe = ended || after <= from.live().sealer().safe_through(from.index, to.stream().lateness());
+  const bool safe =
+      ended || after <= from.live().sealer().safe_through(from.index, to.stream().lateness());
   if (!to.sensors().holds(move.to.index) || !safe) return false;
   // The new class must first be able to tell its readers that their catalogue is too old.
   const Dataset& dataset = *context_.dataset;
-  const bool changes_class = dataset.class_of(from.writer->group()) != dataset.class_of(listed.group);
-  if (changes_class && to.stream().writer()->config()->settings.labels_version < dataset.labels_version(listed.group))
+  const bool changes_class =
+      dataset.class_of(from.writer->group()) != dataset.class_of(listed.group);
+  if (changes_class && to.stream().writer()->config()->settings.labels_version <
+                           dataset.labels_version(listed.group))
     return false;
   // The new seal stands still until the note is acked, which then may be never.
   if (from.writer->drafts().unacked_for(context_.grace() / 2)) return false;

@@ -20,8 +20,8 @@ Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Ins
   // One wild clock seals nothing: some peer's clock must agree. Whatever one replica holds may
   // become the next writer's floor, and make its first records late.
   const Settings& settings = state.current->settings;
-  const Instant limit = std::min(now.wall, peers.latest_clock(now)) -
-                        (settings.idle ? 0ns : settings.lateness);
+  const Instant limit =
+      std::min(now.wall, peers.latest_clock(now)) - (settings.idle ? 0ns : settings.lateness);
   const std::uint64_t allowed = count_by(limit);
   const std::uint64_t have = state.store.appended(stream->id).count;
   std::uint64_t due = have + timing::idle_clock_step / timing::clock_step;

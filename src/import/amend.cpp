@@ -133,7 +133,7 @@ class Amendment {
       : sources_(sources), options_(options), admin_(admin), reader_(reader), row_keys_(row_keys) {}
 
   Result<ImportReport> run() {
-    Duration longest_delay = TRY(greatest_ever("lateness", dataset().lateness));
+    Duration longest_delay = TRY(greatest_ever("lateness", dataset().longest_lateness()));
     longest_delay += TRY(greatest_ever("max_skew", dataset().max_skew));
     finder_ = std::make_unique<StoredRowFinder>(reader_, dataset(), longest_delay, patient());
     TRY(finder_->catch_up());
@@ -353,7 +353,7 @@ class Amendment {
   }
 
   ReadOptions patient() const {
-    return {.wait = Admin::default_patience + dataset().lateness + dataset().max_skew,
+    return {.wait = Admin::default_patience + dataset().longest_lateness() + dataset().max_skew,
             .counts = true};
   }
 

@@ -76,7 +76,8 @@ BatchEntry entry_for(const BatchView& batch) {
   BatchEntry entry{batch.batch(), static_cast<std::uint32_t>(batch.saved())};
   for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
   for (const SensorNote& note : content.notes) {
-    if (note.move) entry.moves.push_back({note.sensor, note.move->group, note.move->after});
+    if (note.move)
+      entry.moves.push_back({note.sensor, note.move->group, note.move->after, note.move->last});
   }
   return entry;
 }

@@ -96,13 +96,16 @@ Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& 
               dataset.name);
 }
 
-Result<std::vector<SensorId>> sensors_of_classes(const Dataset& dataset, const Dataset& latest, const Wanted& wanted) {
+Result<std::vector<SensorId>> sensors_of_classes(const Dataset& dataset, const Dataset& latest,
+                                                 const Wanted& wanted) {
   for (const std::string& name : wanted.classes) TRY(dataset.lateness_of_class(name));
   std::vector<SensorId> ids = TRY(sensors_in(dataset, latest, wanted));
   if (wanted.classes.empty()) return ids;
-  std::erase_if(ids, [&](SensorId id) { return !dataset.was_in(wanted.classes, *dataset.find(id)); });
+  std::erase_if(ids,
+                [&](SensorId id) { return !dataset.was_in(wanted.classes, *dataset.find(id)); });
   if (!ids.empty() || wanted.filter.takes_all()) return ids;
-  return fail(ErrorCode::not_found, "no sensor of class '{}' matches; `sensors` lists them", fmt::join(wanted.classes, "' or '"));
+  return fail(ErrorCode::not_found, "no sensor of class '{}' matches; `sensors` lists them",
+              fmt::join(wanted.classes, "' or '"));
 }
 
 // Adds the sensors and the plan.

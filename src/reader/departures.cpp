@@ -53,7 +53,8 @@ std::vector<Departure> missed_departures(const std::vector<Part>& parts,
           omitted_through(asked, move.sensor) >= gone->second)
         continue;
       RARE_PATH("read: a sensor has left the class");
-      missed.push_back({question.group, move.sensor, gone->second, std::max(gone->second, move.after)});
+      missed.push_back(
+          {question.group, move.sensor, gone->second, std::max(gone->second, move.after)});
     }
   }
   return missed;
@@ -61,7 +62,8 @@ std::vector<Departure> missed_departures(const std::vector<Part>& parts,
 
 void Departures::omit(GroupId group, PictureQuery& query) const {
   if (query.last_only) return;
-  for (auto each = known_.lower_bound({group, {}, Instant::min()}); each != known_.end() && each->group == group; ++each) {
+  for (auto each = known_.lower_bound({group, {}, Instant::min()});
+       each != known_.end() && each->group == group; ++each) {
     if (each->from < query.at) add_omission(query.omissions, each->sensor, each->through);
   }
 }

@@ -127,7 +127,9 @@ void Gatherer::conclude(Attempt& last) {
   if (last.unanswered) {
     // Perhaps the whole roster has been replaced since the reader last heard from it.
     refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
-  } else if (update([&](Placement& known) { return known.confirm(last.parts, last.request.terms.classes); })) {
+  } else if (update([&](Placement& known) {
+               return known.confirm(last.parts, last.request.terms.classes);
+             })) {
     finish_or_seek_rivals(std::move(last.request), std::move(last.parts));
   } else {
     RARE_PATH("read: repeated with a newer placement");

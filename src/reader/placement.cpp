@@ -85,10 +85,12 @@ bool Placement::is_outside(GroupId group, const Classes& classes) const {
 
 Result<> Placement::check_known(const Classes& classes) const {
   for (const std::string& name : classes) {
-    if (std::ranges::any_of(classes_, [&](const auto& each) { return each.second == name; })) continue;
+    if (std::ranges::any_of(classes_, [&](const auto& each) { return each.second == name; }))
+      continue;
     std::set<std::string_view> known;
     for (const auto& each : classes_) known.insert(each.second);
-    return fail(ErrorCode::not_found, "there is no class '{}'; the dataset has: {}", name, fmt::join(known, ", "));
+    return fail(ErrorCode::not_found, "there is no class '{}'; the dataset has: {}", name,
+                fmt::join(known, ", "));
   }
   return {};
 }
@@ -106,7 +108,8 @@ Result<Parts> Placement::plan(Query query, const Classes& classes) const {
   bool everywhere = !wanted || !classes.empty();
   for (const SensorId sensor : wanted ? std::span(*wanted) : std::span<const SensorId>()) {
     // Only a group that is not asked could say where the sensor went from there.
-    if (const Groups* groups = groups_of(sensor); groups != nullptr && std::ranges::none_of(*groups, is_left_out)) {
+    if (const Groups* groups = groups_of(sensor);
+        groups != nullptr && std::ranges::none_of(*groups, is_left_out)) {
       for (const GroupId group : *groups) shares[group].push_back(sensor);
     } else {
       for (const auto& [group, roster] : rosters_) shares[group].push_back(sensor);
@@ -130,7 +133,8 @@ Result<Parts> Placement::plan(Query query, const Classes& classes) const {
   for (const auto& [group, roster] : rosters_) {
     if ((wanted && !shares.contains(group)) || is_left_out(group)) continue;
     if (roster.empty()) {
-      return fail(ErrorCode::unavailable, "group {} is new, and the directory has not said where it is", raw(group));
+      return fail(ErrorCode::unavailable,
+                  "group {} is new, and the directory has not said where it is", raw(group));
     }
     if (!omissions.empty() || has_departures) picture->omissions = omissions[group];
     if (has_departures) departures->second.omit(group, *picture);
@@ -159,13 +163,15 @@ std::vector<SensorId> Placement::moved_among(const Selection& sensors) const {
 // A sensor that has left the classes may have come back to any of their groups.
 bool Placement::follows(const MovedSensor& move, const Parts& parts, const Classes& classes) const {
   const auto is_asked = [&](GroupId group) {
-    return std::ranges::any_of(parts_of(parts, group), [&](const Part& there) { return asks_for(there, move.sensor); });
+    return std::ranges::any_of(parts_of(parts, group),
+                               [&](const Part& there) { return asks_for(there, move.sensor); });
   };
   if (!is_outside(move.group, classes)) return is_asked(move.group);
   const Selection* selection = selection_of(parts.front().question.query);
-  return selection == nullptr || !*selection || std::ranges::all_of(rosters_, [&](const auto& each) {
-    return is_outside(each.first, classes) || is_asked(each.first);
-  });
+  return selection == nullptr || !*selection ||
+         std::ranges::all_of(rosters_, [&](const auto& each) {
+           return is_outside(each.first, classes) || is_asked(each.first);
+         });
 }
 
 bool Placement::confirm(const Parts& parts, const Classes& classes) {
@@ -190,7 +196,8 @@ bool Placement::confirm(const Parts& parts, const Classes& classes) {
     }
   }
   if (!whole || classes.empty()) return whole;
-  const std::vector<Departure> missed = missed_departures(parts, [&](GroupId group) { return is_outside(group, classes); });
+  const std::vector<Departure> missed =
+      missed_departures(parts, [&](GroupId group) { return is_outside(group, classes); });
   for (const Departure& departure : missed) departures_[classes].add(departure);
   return missed.empty();
 }

@@ -39,7 +39,10 @@ Result<> serve_extent(Call& call) {
   const std::string name = call.take_dataset();
   const ReadOptions options{.classes = call.query.take_all("class")};
   TRY(call.query.finish());
-  const Extent extent = TRY(options.classes.empty() ? call.site.extent_of(name) : find_extent(*TRY(call.site.reader_of(name)), {}, options.wait, options.classes));
+  const Extent extent =
+      TRY(options.classes.empty()
+              ? call.site.extent_of(name)
+              : find_extent(*TRY(call.site.reader_of(name)), {}, options.wait, options.classes));
   return call.response.write(print_extent(extent, Notation::json));
 }
 

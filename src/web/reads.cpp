@@ -167,7 +167,8 @@ Result<> serve_verify(Call& call) {
       read.options.is_with_late()) {
     return fail(ErrorCode::usage, "this compares the final view of every sensor on every replica");
   }
-  const Digests digests = read.reader->verify(read.instants[0], read.options.wait, read.options.classes);
+  const Digests digests =
+      read.reader->verify(read.instants[0], read.options.wait, read.options.classes);
   TRY(compare_digests(digests, expected));
   return call.response.write(print_comparison(read.instants[0], digests, true, read.notation));
 }

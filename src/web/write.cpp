@@ -36,6 +36,7 @@ Result<Descriptor> as_file(const std::string& text) {
 
 Result<GatewayOptions> take_options(Call& call) {
   GatewayOptions options{.dataset = call.take_dataset()};
+  options.sensor_class = call.query.take("class").value_or("");
   if (const auto wait = call.query.take("wait"))
     options.patience = parse_duration(*wait).value_or(Duration());
   TRY(call.query.finish());

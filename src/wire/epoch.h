@@ -83,10 +83,11 @@ struct Settings {
   // The `version` of the last such change that bears on which sensors a picture leaves out.
   std::uint64_t omissions_version = 0;
   TierSettings tier;
-  std::vector<Hold> lost;  // A restore has left out the instants in (from, to].
+  std::vector<Hold> lost;    // A restore has left out the instants in (from, to].
   std::string sensor_class;  // Empty for the default one.
-  bool idle = false;         // It takes no sensor, so its clock stream need not wait out `lateness`.
-  std::optional<Duration> rollup;  // The step of the totals that outlive the records. None if empty.
+  bool idle = false;  // It takes no sensor, so its clock stream need not wait out `lateness`.
+  std::optional<Duration>
+      rollup;  // The step of the totals that outlive the records. None if empty.
   std::optional<Duration> rollup_retention;  // For ever if empty.
 };
 

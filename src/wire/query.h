@@ -84,6 +84,8 @@ struct PictureQuery {
   std::vector<GivenWay> given_way;
   // With any, the answer has no picture, and says only which of them this group has a rival of.
   std::vector<FileRow> doubted;
+  // The asker has the picture of this instant, so rows stamped at or before it may be left out.
+  std::optional<Instant> since;
 };
 
 // One page of the saved records stamped in (from, to].

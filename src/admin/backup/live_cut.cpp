@@ -142,7 +142,8 @@ Result<DatasetCut> copy_live(const Dataset& dataset, const Copiers& copiers,
                              const DatasetCut& last) {
   const Instant start = std::max(choose_sources(copiers, timing::source_slack), last.reach());
   TRY(for_each(copiers, [](GroupCopier& copier) { return copier.catch_up(true); }));
-  const bool whole = TRY(follow(copiers, start, timing::frontier_patience + dataset.longest_lateness()));
+  const bool whole =
+      TRY(follow(copiers, start, timing::frontier_patience + dataset.longest_lateness()));
   DatasetCut cut = whole ? DatasetCut{dataset.name, least(copiers, revised_to)}
                          : TRY(cut_stalled(dataset, copiers, start, last.reach()));
   if (cut.at < last.at || cut.reach() < last.reach()) {

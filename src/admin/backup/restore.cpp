@@ -263,7 +263,7 @@ class Restore {
                .state = group.state,
                .roster{roster.begin(), roster.end()},
                .removed = group.removed,
-.sensor_class = group.sensor_class};
+               .sensor_class = group.sensor_class};
     } else if (auto* dataset = std::get_if<directory::PutDataset>(&edit)) {
       translate(dataset->head);
       if (auto& known = dataset->labels_known) known->group = renumber_(known->group);

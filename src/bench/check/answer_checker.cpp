@@ -222,7 +222,8 @@ bool AnswerChecker::clocks_excuse(const Entry& entry, Number number, Verdict ver
   const Duration step = sensor.clock_error(arrival_of(entry, number)) - sensor.clock_error(taken);
   if (verdict == Verdict::out_of_order) error += std::max(-step, 0ns);
   if (verdict == Verdict::future) return delay_of(entry, number) - error < -correction_max;
-  return delay_of(entry, number) + error > fleet_.scenario().lateness_of(fleet_[entry.sensor].kind());
+  return delay_of(entry, number) + error >
+         fleet_.scenario().lateness_of(fleet_[entry.sensor].kind());
 }
 
 void AnswerChecker::check_timeliness(const Entry& entry, Number number, Verdict verdict) {

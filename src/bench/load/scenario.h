@@ -93,7 +93,7 @@ struct ReaderClass {
   Duration ahead = 3ms;  // How long before T a live read is sent.
 
   bool with_late = false;
-  bool subscribe = false;  // At its rate, in place of asking for instants of its own.
+  bool subscribe = false;     // At its rate, in place of asking for instants of its own.
   std::string dataset_class;  // The only one that it reads, if any.
 
   bool live() const { return age.most == 0ns && !with_late; }
@@ -178,7 +178,9 @@ struct Scenario {
   bool measures(Elapsed time) const { return time >= warmup && time < end(); }
   double records_per_second() const;
   double records_per_second(std::string_view dataset_class) const;
-  Duration lateness_of(const SensorClass& kind) const { return kind.lateness.value_or(cluster.lateness); }
+  Duration lateness_of(const SensorClass& kind) const {
+    return kind.lateness.value_or(cluster.lateness);
+  }
   Duration class_lateness_max() const;  // Zero if all the sensors are in the default class.
   bool has(Fault fault) const;
 

@@ -319,7 +319,9 @@ void read_scenario(Keys& keys, Scenario& scenario) {
   if (names.empty()) keys.refuse("sensors", "there must be at least one class");
   for (const ReaderClass& kind : scenario.readers) {
     if (kind.dataset_class.empty() || scenario.records_per_second(kind.dataset_class) > 0) continue;
-    keys.refuse("readers", fmt::format("no sensor is in the class \"{}\"; only those with a `lateness` have a class of their name", kind.dataset_class));
+    keys.refuse("readers", fmt::format("no sensor is in the class \"{}\"; only those with a "
+                                       "`lateness` have a class of their name",
+                                       kind.dataset_class));
   }
   // An instant must outlast the slowest class's wait for it.
   if (scenario.cluster.retention) *scenario.cluster.retention += scenario.class_lateness_max();

@@ -55,7 +55,11 @@ SensorSpec spec_of(const Fleet& fleet, SensorIndex index) {
   const SensorClass& kind = sensor.kind();
   Timing timing{.rate = kind.rate, .rising = sensor.times_rise()};
   if (kind.delay_known) timing.path_delay = sensor.delay() + kind.jitter.least;
-  return {.name = fleet.name(index), .channels = channels_of(kind), .tags = {{"class", kind.name}}, .timing = timing, .sensor_class = kind.dataset_class()};
+  return {.name = fleet.name(index),
+          .channels = channels_of(kind),
+          .tags = {{"class", kind.name}},
+          .timing = timing,
+          .sensor_class = kind.dataset_class()};
 }
 
 }  // namespace
@@ -73,7 +77,8 @@ Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& da
       for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
       const std::vector<SensorId> given =
           TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second(name)));
-      for (std::size_t index = 0; index < sensors.size(); ++index) ids[sensors[index]] = given[index];
+      for (std::size_t index = 0; index < sensors.size(); ++index)
+        ids[sensors[index]] = given[index];
     }
   }
   return ids;

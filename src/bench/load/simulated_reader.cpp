@@ -17,9 +17,11 @@ constexpr Duration longest_sleep = 20ms;
 constexpr unsigned roster_size = 3;
 
 Selection sensors_of(const ReaderClass& kind, const Fleet& fleet) {
-  std::vector<SensorIndex> sensors = fleet.matching(kind.kind == ReadKind::digest ? "*" : kind.sensors);
+  std::vector<SensorIndex> sensors =
+      fleet.matching(kind.kind == ReadKind::digest ? "*" : kind.sensors);
   std::erase_if(sensors, [&](SensorIndex sensor) {
-    return !kind.dataset_class.empty() && fleet[sensor].kind().dataset_class() != kind.dataset_class;
+    return !kind.dataset_class.empty() &&
+           fleet[sensor].kind().dataset_class() != kind.dataset_class;
   });
   return std::make_shared<std::vector<SensorIndex>>(std::move(sensors));
 }

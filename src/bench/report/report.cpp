@@ -315,7 +315,8 @@ std::string as_text(const Report& report) {
   for (const SensorClass& kind : scenario.sensors) sensors += kind.count;
   std::string lateness = format_duration(scenario.cluster.lateness);
   for (const SensorClass& kind : scenario.sensors) {
-    if (kind.lateness) lateness += fmt::format(", {} in class {}", format_duration(*kind.lateness), kind.name);
+    if (kind.lateness)
+      lateness += fmt::format(", {} in class {}", format_duration(*kind.lateness), kind.name);
   }
   std::string text = fmt::format(
       "Run      {} nodes, {} gateways, {} sensors, {}, seed {}\n"

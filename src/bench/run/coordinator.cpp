@@ -230,7 +230,8 @@ class Coordinator {
 
   Result<> housekeeping() {
     const Elapsed now = schedule_->now();
-    Elapsed oldest_wanted = std::min(read_back_->oldest_wanted(), now - 1s - scenario_.class_lateness_max());
+    Elapsed oldest_wanted =
+        std::min(read_back_->oldest_wanted(), now - 1s - scenario_.class_lateness_max());
     for (const SimulatedReader& reader : readers_) {
       oldest_wanted = std::min(oldest_wanted, reader.oldest_wanted());
     }

@@ -79,7 +79,8 @@ Result<Selection> select_all_patiently(Selector& selector) {
   const auto dataset = selector.reader().dataset();
   if (selection || selection.error().code != ErrorCode::usage || dataset->archive) return selection;
   const std::vector<std::string>& classes = selector.publication().options.classes;
-  const ReadOptions patient{.wait = dataset->longest_lateness(classes) + timing::trial_wait, .classes = classes};
+  const ReadOptions patient{.wait = dataset->longest_lateness(classes) + timing::trial_wait,
+                            .classes = classes};
   return selector.reader().at(wall_now(), patient) ? select_all(selector) : std::move(selection);
 }
 

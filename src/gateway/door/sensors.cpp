@@ -156,8 +156,11 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
   std::optional<std::uint32_t> content;
   if (context_.setup.options.session_of && (clock.corrects() || !clock.steady()))
     content = static_cast<std::uint32_t>(checksum(offer.values));
+  ClockLimits limits = context_.limits;
+  if (const Dataset& dataset = *context_.dataset; !dataset.classes.empty())
+    limits.lateness = dataset.lateness_of(dataset.find(offer.key.sensor)->group);
   const Instant base = clock.observe(offer.time, offer.key.seq, ClockClaim(flags),
-                                     context_.clock - offer.waited, context_.limits, content);
+                                     context_.clock - offer.waited, limits, content);
   Hot& hot = hot_[index];
   const bool trusted = !unlocked && !clock.corrects() && clock.steady() && !hot.apart;
   hot.spell = spell_of(index, offer.time);

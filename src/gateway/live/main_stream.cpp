@@ -162,7 +162,8 @@ bool MainStream::has_company() const {
 Duration MainStream::lateness() const {
   // A change reaches the catalogue and the group at different times, and the longer is safe.
   const Config* config = writer_ ? writer_->config() : nullptr;
-  return std::max(context_.dataset->lateness_of(group_), config != nullptr ? config->settings.lateness : 0ns);
+  return std::max(context_.dataset->lateness_of(group_),
+                  config != nullptr ? config->settings.lateness : 0ns);
 }
 
 std::optional<Error> MainStream::trouble() const {

@@ -74,7 +74,8 @@ void Sealer::on_opened() {
 
 Instant Sealer::safe_through(std::uint32_t index, Duration lateness_max) const {
   if (!group_.backlog.empty()) return seal();
-  const Instant reached = std::max({group_.sensors.reported(index), waited_out(), group_.backlog.timed_drained() - lateness_max});
+  const Instant reached = std::max({group_.sensors.reported(index), waited_out(),
+                                    group_.backlog.timed_drained() - lateness_max});
   return std::max(seal(),
                   std::min(reached, group_.waiting.seal_limit_of(group_.waiting.line_of(index))));
 }

@@ -80,7 +80,8 @@ TEST_F(Classes, ARenameAppliesOnlyPastWhatEveryClassMayHaveAnswered) {
   const Config home{.bound = Instant(10s), .settings = settings_for(live(), GroupId{0})};
   const Config aware{.bound = Instant(12s), .settings = settings_for(live(), GroupId{2})};
   const auto fixed_with = [&](const Config& slow) {
-    return fix_labels(live(), GroupId{0}, {.config = home}, {{GroupId{0}, &home}, {GroupId{2}, &slow}});
+    return fix_labels(live(), GroupId{0}, {.config = home},
+                      {{GroupId{0}, &home}, {GroupId{2}, &slow}});
   };
   EXPECT_FALSE(fixed_with(unaware));
   ASSERT_TRUE(apply_entry({.edits{fixed_with(aware).value()}}, catalog));
@@ -96,7 +97,8 @@ TEST_F(Classes, TheDefaultLatenessIsTheMostThatAnyGatewayStillNeeds) {
   EXPECT_EQ(after("near", 120ms), 1600ms);
   EXPECT_EQ(after("far", 0ms), 120ms);
   EXPECT_EQ(after("near", 0ms), 2ms);
-  EXPECT_EQ(after("", 300ms), 300ms);  // Of an earlier release, which never says that it needs less.
+  EXPECT_EQ(after("", 300ms),
+            300ms);  // Of an earlier release, which never says that it needs less.
   EXPECT_EQ(after("near", 120ms), 300ms);
   ASSERT_TRUE(change(SetDataset{"live", {.lateness = 5s}}));
   EXPECT_EQ(after("near", 110ms), 5s);
@@ -105,7 +107,8 @@ TEST_F(Classes, TheDefaultLatenessIsTheMostThatAnyGatewayStillNeeds) {
 TEST(ClassGroups, JoinWithoutWaitingOutTheirLatenessButNotBeforeTheirAnchorListsThem) {
   SimulatedDirectory directory(1, 2, 0);
   const auto reaches = [&](GroupId group, Group::State state) {
-    return directory.run_until_catalog([&](const Catalog& now) { return now.find(group)->state >= state; });
+    return directory.run_until_catalog(
+        [&](const Catalog& now) { return now.find(group)->state >= state; });
   };
   const auto add = [&](std::uint32_t first) {
     EXPECT_TRUE(directory.change(slow_group(first)));

@@ -15,7 +15,8 @@ struct ClassReads : testing::Test {
 
   ClassReads() {
     placement.add_group(GroupId{0}, {NodeId{0}});
-    for (const std::uint32_t group : {1, 2}) placement.add_group(GroupId{group}, {NodeId{0}}, "slow");
+    for (const std::uint32_t group : {1, 2})
+      placement.add_group(GroupId{group}, {NodeId{0}}, "slow");
   }
 
   static std::vector<std::uint32_t> asked(const Parts& parts) {
