@@ -40,6 +40,9 @@ class HostedGroup final : private Store::Listener {
   // For the directory's service, which is a writer and an operator as well.
   void overhear(NodeId from, GroupId group, const GroupMessage& message, Now now);
 
+  // Those that this replica has delivered, if it is the directory's.
+  std::span<const SharedBytes> directory_entries() const;
+
   ReplicaStatus status(Now now) const;
 
   // It has had a term here, or its files cannot be read to tell.

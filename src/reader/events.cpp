@@ -169,6 +169,12 @@ EventFinder::Watch EventFinder::watch_for(const Schema& schema,
   return watch;
 }
 
+void EventFinder::set_derived(SensorId sensor, std::size_t count) {
+  const Schema& schema = *dataset_->find(sensor)->schema;
+  for (Threshold& threshold : watches_.at(&schema).thresholds)
+    threshold.is_derived = threshold.channel + count >= schema.channels.size();
+}
+
 RangeQuery EventFinder::query(Instant from, Instant to) const {
   RangeQuery query{from, to, sensors_};
   for (const SensorId id : sensors_) {
