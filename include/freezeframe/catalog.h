@@ -32,6 +32,8 @@ enum class AngleUnit : std::uint8_t { none, radians, degrees };
 struct Scaling {
   double scale = 1;
   double offset = 0;
+  bool of_a_file =
+      false;  // The values are exactly those of the formula, even for a scale of 1 or 0.001.
   auto operator<=>(const Scaling&) const = default;
 };
 
@@ -114,6 +116,9 @@ struct RecordingFacts {
   bool operator==(const RecordingFacts&) const = default;
 };
 
+// The class of every sensor that is not given another. docs/classes.md explains classes.
+inline constexpr std::string_view default_class = "default";
+
 // What a writer says of a sensor in order to register it.
 struct SensorSpec {
   std::string name;
@@ -122,6 +127,8 @@ struct SensorSpec {
   Timing timing;
   Installation installation;
   std::vector<RecordingFacts> recordings;  // They are added to those that it has.
+  // A sensor that is in another class moves. If empty, it stays, or is new in the default class.
+  std::string sensor_class;
 };
 
 // Shared by sensors that were registered together with the same channels.
@@ -237,6 +244,12 @@ struct ImportedRows {
   std::optional<std::uint64_t> last_hash;  // Of the latest alone.
 };
 
+// Sensors that have groups of their own, and so a frontier and a lateness of their own.
+struct LatenessClass {
+  std::string name;
+  Duration lateness{};
+};
+
 // All of a dataset but its sensors.
 struct DatasetHead {
   enum class State : std::uint8_t {
@@ -250,7 +263,7 @@ struct DatasetHead {
   std::string name;
   bool archive = false;
   State state = State::forming;
-  Duration lateness = std::chrono::milliseconds(2);
+  Duration lateness = std::chrono::milliseconds(2);  // Of the default class.
   bool lateness_pinned = false;  // An operator chose it, so a gateway may not raise it.
   Duration max_skew = std::chrono::milliseconds(100);
   std::optional<Duration> retention;  // For ever if empty.
@@ -276,8 +289,20 @@ struct DatasetHead {
   std::uint64_t restoring = 0;  // Names a restore of this dataset alone that has not ended.
   std::vector<Trigger> triggers;
   std::uint32_t triggers_made = 0;
+  std::vector<LatenessClass> classes;  // All but the default one, oldest first.
+  std::optional<Duration>
+      rollup;  // The step of the totals that outlive the records. None if empty.
+  std::optional<Duration> rollup_retention;  // For ever if empty.
 
   std::uint64_t labels_version(GroupId group) const;
+
+  std::vector<LatenessClass> all_classes() const;  // The default one first.
+
+  // Fails with `not_found`, and a message that lists the classes.
+  Result<Duration> lateness_of_class(std::string_view sensor_class) const;
+
+  // Of these classes; or of all, if none is given.
+  Duration longest_lateness(std::span<const std::string> among = {}) const;
 };
 
 // Finds sensors by name. It holds only their ids, so it must be given the sensors that it indexes.
@@ -311,6 +336,20 @@ struct Dataset : DatasetHead {
   // Nodes that took a second group of it, or more, for want of a spare in the right place; and how
   // many such each has.
   std::map<NodeId, std::uint32_t> doubled_up;
+  std::map<GroupId, std::string> group_classes;  // Of those that are not in the default class.
+  // Those that take no sensor, yet or any more. Their frontiers wait for no writer to come.
+  std::set<GroupId> idle_groups;
+  // What each gateway's devices need of the default class. One of 0.6.0 or before has no name here.
+  std::map<std::string, Duration> lateness_needs;
+
+  std::string_view class_of(GroupId group) const;
+  Duration lateness_of(GroupId group) const;
+  std::vector<GroupId> groups_in(std::string_view sensor_class) const;  // Its anchor first.
+
+  // Whether the group is in one of these classes. With none given, every group is.
+  bool is_in(std::span<const std::string> among, GroupId group) const;
+  // Whether the sensor is in one of them, or ever was.
+  bool was_in(std::span<const std::string> among, const Sensor& sensor) const;
 
   // With each sensor's labels as they were at that instant. To be final, the catalogue must know of
   // every change that a read of the instant tells of; `Reader::catalog_at` sees to that.
@@ -360,6 +399,7 @@ struct Group {
   std::uint64_t roster_term = 0;  // The group's term from which `roster` was taken.
   std::optional<Replacement> replacement;
   bool removed = false;  // It takes no sensor any more, and only keeps its history.
+  std::string sensor_class{default_class};
 };
 
 struct Catalog {

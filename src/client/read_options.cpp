@@ -16,14 +16,18 @@ std::atomic<bool> shows_no_clock = false;
 
 void show_no_clock() { shows_no_clock = true; }
 
-ReadTerms terms_of(Duration wait, std::optional<unsigned> replica) {
+ReadTerms terms_of(Duration wait, std::optional<unsigned> replica,
+                   std::vector<std::string> classes) {
   return {.deadline = steady_now() + std::clamp(wait, Duration{}, for_ever),
           .replica = replica,
           .wait = std::max(wait, Duration{}),
-          .relayed = shows_no_clock};
+          .relayed = shows_no_clock,
+          .classes = std::move(classes)};
 }
 
-ReadTerms terms_of(const ReadOptions& options) { return terms_of(options.wait, options.replica); }
+ReadTerms terms_of(const ReadOptions& options) {
+  return terms_of(options.wait, options.replica, options.classes);
+}
 
 bool is_filtered(const ReadOptions& options) {
   return !options.sensors && !options.filter.takes_all();
@@ -34,6 +38,7 @@ Wanted wanted_by(const ReadOptions& options) {
                 options.channels, options.current_names};
   if (!options.derive.empty()) wanted.channels.clear();  // They are chosen once all are there.
   wanted.counts = options.counts;
+  wanted.classes = options.classes;
   if (Selection& ids = wanted.ids) {
     std::ranges::sort(*ids);
     ids->erase(std::unique(ids->begin(), ids->end()), ids->end());

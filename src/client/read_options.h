@@ -13,7 +13,8 @@ constexpr Duration for_ever = 24h * 365 * 100;
 // none.
 void show_no_clock();
 
-ReadTerms terms_of(Duration wait, std::optional<unsigned> replica);
+ReadTerms terms_of(Duration wait, std::optional<unsigned> replica,
+                   std::vector<std::string> classes);
 ReadTerms terms_of(const ReadOptions& options);
 
 bool is_filtered(const ReadOptions& options);

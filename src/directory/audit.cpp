@@ -123,6 +123,8 @@ class Auditor {
     if (sensor == nullptr) return;
     made_.dataset = put.dataset;
     made_.subject = sensor->name;
+    add("class", std::string(dataset->class_of(sensor->group)),
+        std::string(dataset->class_of(put.facts.group)));
     const std::size_t first = events_.size();
     const auto state = [](bool retired) { return retired ? "retired" : "in service"; };
     add("name", sensor->name, put.facts.name);
@@ -168,6 +170,7 @@ class Auditor {
     for (const Trigger& trigger : head.triggers) {
       if (trigger.id > old->triggers_made) note(trigger, true);
     }
+    for (const LatenessClass& each : head.classes) note(each, *old);
     for (const EventHold& hold : old->holds) {
       if (std::ranges::count(head.holds, hold.id, &EventHold::id) == 0) note(hold, false);
     }
@@ -179,6 +182,16 @@ class Auditor {
   void note(const Trigger& trigger, bool added) {
     made_.subject = trigger.name;
     add("trigger", added ? "" : trigger.condition, added ? trigger.condition : "");
+  }
+
+  void note(const LatenessClass& now, const DatasetHead& old) {
+    made_.subject = "class " + now.name;
+    if (const Result<Duration> before = old.lateness_of_class(now.name)) {
+      add("lateness", show_.duration(*before), show_.duration(now.lateness));
+    } else {
+      add("class", "", "created, with a lateness of " + show_.duration(now.lateness));
+    }
+    made_.subject.clear();
   }
 
   void note(const EventHold& hold, bool added) {

@@ -18,6 +18,8 @@ namespace {
 // Each hold travels in every config of the dataset's groups.
 constexpr std::size_t holds_max = 1000;
 constexpr std::size_t groups_max = 10'000;
+constexpr std::size_t classes_max = 16;
+constexpr std::size_t lateness_needs_max = 10'000;
 constexpr std::uint32_t ids_skipped_max = 100'000;  // So that no request can use up the ids.
 constexpr Duration lateness_max = std::chrono::hours(1);
 
@@ -77,6 +79,19 @@ Result<> take_tier(const DatasetOptions& options, DatasetHead& head) {
   return {};
 }
 
+Result<> take_lateness(const std::string& sensor_class, Duration lateness, DatasetHead& head) {
+  TRY(head.lateness_of_class(sensor_class));
+  if (lateness < Duration::zero() || lateness > lateness_max)
+    return fail(ErrorCode::usage, "lateness must be from 0 to 1h");
+  if (sensor_class == default_class) {
+    head.lateness = lateness;
+    head.lateness_pinned = true;
+  } else {
+    std::ranges::find(head.classes, sensor_class, &LatenessClass::name)->lateness = lateness;
+  }
+  return {};
+}
+
 Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   if (head.archive && (options.lateness || options.max_skew || options.retention)) {
     return fail(ErrorCode::usage, "an archive has no lateness, skew or retention");
@@ -86,13 +101,9 @@ Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   }
   TRY(take_tier(options, head));
   head.majority_frontier = options.majority_frontier.value_or(head.majority_frontier);
-  head.lateness = options.lateness.value_or(head.lateness);
-  head.lateness_pinned = head.lateness_pinned || options.lateness;
+  if (options.lateness) TRY(take_lateness(options.sensor_class, *options.lateness, head));
   head.max_skew = options.max_skew.value_or(head.max_skew);
   head.retention = options.retention.value_or(head.retention);
-  if (head.lateness < Duration::zero() || head.lateness > lateness_max) {
-    return fail(ErrorCode::usage, "lateness must be from 0 to 1h");
-  }
   if (head.max_skew <= Duration::zero() || head.max_skew > lateness_max) {
     return fail(ErrorCode::usage, "the maximum skew must be above 0, and at most 1h");
   }
@@ -182,17 +193,30 @@ Result<Edits> edits_for(const Catalog& catalog, const SetDataset& change) {
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const RaiseLateness& change) {
-  DatasetHead head = *TRY(live_dataset(catalog, change.dataset));
-  if (change.lateness <= head.lateness) return Edits();
+  const Dataset& dataset = *TRY(live_dataset(catalog, change.dataset));
+  DatasetHead head = dataset;
+  if (change.lateness <= head.lateness && (head.lateness_pinned || change.gateway.empty()))
+    return Edits();
   if (head.lateness_pinned) {
     return fail(ErrorCode::unsafe,
                 "an operator set the lateness of '{0}' to {1} ms, but {2} ms is needed; run "
                 "`freezeframe dataset set {0} --lateness {2}ms`",
                 head.name, in_milliseconds(head.lateness), in_milliseconds(change.lateness));
   }
-  TRY(take_options({.lateness = change.lateness}, head));
+  if (!change.gateway.empty()) TRY(check_text("a gateway's name", change.gateway));
+  const auto& needs = dataset.lateness_needs;
+  if (needs.size() >= lateness_needs_max && !change.gateway.empty() &&
+      !needs.contains(change.gateway))
+    return edits_for(catalog, RaiseLateness{change.dataset, change.lateness});
+  Duration most = std::max(change.lateness, DatasetHead().lateness);
+  for (const auto& [gateway, need] : needs) {
+    if (gateway != change.gateway) most = std::max(most, need);
+  }
+  TRY(take_options({.lateness = most}, head));
   head.lateness_pinned = false;
-  return with_new_settings(std::move(head));
+  if (most != dataset.lateness) ++head.settings_version;
+  return Edits{
+      PutDataset{.head = std::move(head), .need = LatenessNeed{change.gateway, change.lateness}}};
 }
 
 Result<> check_imports_ended(const Dataset& dataset) {
@@ -302,19 +326,37 @@ Result<Edits> edits_for(const Catalog& catalog, const MoveSensors& change) {
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change, std::uint32_t least_id) {
-  TRY(live_dataset(catalog, change.dataset));
-  return Edits{PutGroup{TRY(new_group(catalog, change.dataset, change.roster, least_id, 0))}};
+  DatasetHead head = *TRY(live_dataset(catalog, change.dataset));
+  Edits edits;
+  if (const Result<Duration> known = head.lateness_of_class(change.sensor_class); !known) {
+    if (!change.lateness) return fail(known.error());
+    TRY(check_text("a class's name", change.sensor_class));
+    if (head.all_classes().size() >= classes_max)
+      return fail(ErrorCode::invalid, "a dataset has at most {} classes", classes_max);
+    head.classes.push_back({change.sensor_class});
+    TRY(take_lateness(change.sensor_class, *change.lateness, head));
+    edits = with_new_settings(std::move(head));
+  }
+  Group group = TRY(new_group(catalog, change.dataset, change.roster, least_id, 0));
+  group.sensor_class = change.sensor_class;
+  edits.emplace_back(PutGroup{std::move(group)});
+  return edits;
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const RemoveGroup& change) {
   const Group* found = catalog.find(change.group);
   if (found == nullptr || found->state != Group::State::ready)
     return fail(ErrorCode::not_found, "there is no group {} that is ready", raw(change.group));
-  if (TRY(live_dataset(catalog, found->dataset))->groups.front() == change.group)
-    return fail(ErrorCode::unsafe, "the first group of '{}' cannot be removed", found->dataset);
+  const Dataset& dataset = *TRY(live_dataset(catalog, found->dataset));
+  if (dataset.groups_in(found->sensor_class).front() == change.group) {
+    return fail(ErrorCode::unsafe, "the first group of '{}', or of a class, cannot be removed",
+                found->dataset);
+  }
   Group group = *found;
   if (std::exchange(group.removed, true)) return Edits();
-  return Edits{PutGroup{std::move(group)}};
+  Edits edits = with_new_settings(dataset);
+  edits.emplace_back(PutGroup{std::move(group)});
+  return edits;
 }
 
 Result<Edits> edits_for(const Catalog& /*catalog*/, const NoteCredentials& change) {
@@ -469,13 +511,19 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
 Settings settings_for(const Dataset& dataset, GroupId group) {
   Settings settings = settings_for(static_cast<const DatasetHead&>(dataset), group);
   if (!dataset.tier.empty()) settings.tier.life = dataset.life;
+  settings.idle = dataset.idle_groups.contains(group);
+  if (dataset.class_of(group) == default_class) return settings;
+  settings.sensor_class = dataset.class_of(group);
+  settings.lateness = dataset.lateness_of(group);
+  std::vector<GroupId> of_class = dataset.groups_in(settings.sensor_class);
+  if (!of_class.empty() && of_class.front() == group) settings.groups = std::move(of_class);
   return settings;
 }
 
 bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
-    return std::tie(each.lateness, each.max_skew, each.retention, each.holds, each.groups,
-                    each.labels_version, each.majority_frontier, each.tier, each.lost);
+    return std::tie(each.idle, each.lateness, each.max_skew, each.retention, each.holds,
+                    each.groups, each.labels_version, each.majority_frontier, each.tier, each.lost);
   };
   return held.version >= wanted.version || content(held) == content(wanted);
 }

@@ -61,12 +61,25 @@ void drop_dataset(const std::string& name, Catalog& catalog) {
   std::erase_if(catalog.groups, [&](const auto& each) { return each.second.dataset == name; });
 }
 
+// An earlier release does not say for whom it raises the lateness.
+void note_need(const PutDataset& edit, Dataset& dataset) {
+  if (!edit.need) {
+    if (edit.head.lateness > dataset.lateness) dataset.lateness_needs[""] = edit.head.lateness;
+  } else if (edit.need->lateness > Duration::zero()) {
+    dataset.lateness_needs[edit.need->gateway] = edit.need->lateness;
+  } else {
+    dataset.lateness_needs.erase(edit.need->gateway);
+  }
+  if (edit.head.lateness_pinned) dataset.lateness_needs.clear();
+}
+
 Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
   if (edit.head.state == Dataset::State::dropped) {
     drop_dataset(edit.head.name, catalog);
     return {};
   }
   Dataset& dataset = catalog.datasets[edit.head.name];
+  note_need(edit, dataset);
   static_cast<DatasetHead&>(dataset) = edit.head;
   if (dataset.retention)
     dataset.least_retention = std::min(dataset.least_retention, *dataset.retention);
@@ -76,10 +89,13 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
   return {};
 }
 
-// The groups that a dataset is made with, and an operator's choice of node, are meant to share.
+// The groups that a dataset or a class is made with, and an operator's choice of node, are meant to
+// share.
 void note_doubling(const Group& group, Catalog& catalog) {
   const auto found = catalog.datasets.find(group.dataset);
-  if (found == catalog.datasets.end() || found->second.archive || group.removed) return;
+  if (found == catalog.datasets.end() || found->second.archive || group.removed ||
+      group.sensor_class != default_class)
+    return;
   Dataset& dataset = found->second;
   const Group before = catalog.find(group.id) != nullptr ? *catalog.find(group.id) : Group();
   const auto has = [](const Group* of, NodeId node) {
@@ -92,9 +108,21 @@ void note_doubling(const Group& group, Catalog& catalog) {
   }
   if (before.replacement && before.replacement->cause == Group::Replacement::Cause::asked) return;
   for (const NodeId node : group.roster) {
-    const auto has_it = [&](GroupId id) { return has(catalog.find(id), node); };
+    const auto has_it = [&](GroupId id) {
+      return dataset.class_of(id) == default_class && has(catalog.find(id), node);
+    };
     if (!has(&before, node) && std::ranges::any_of(dataset.groups, has_it))
       ++dataset.doubled_up[node];
+  }
+}
+
+// Without classes the directory's writer may be of 0.6.0, which would leave a new group idle.
+void note_role(const Group& group, Dataset& dataset) {
+  if (group.sensor_class != default_class) dataset.group_classes[group.id] = group.sensor_class;
+  if (group.removed || (group.state != Group::State::ready && !dataset.classes.empty())) {
+    dataset.idle_groups.insert(group.id);
+  } else {
+    dataset.idle_groups.erase(group.id);
   }
 }
 
@@ -102,6 +130,8 @@ Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
   if (catalog.dropped_groups.contains(edit.group.id)) return {};  // From a writer of 0.1.
   note_doubling(edit.group, catalog);
   const Group& group = catalog.groups[edit.group.id] = edit.group;
+  if (const auto dataset = catalog.datasets.find(group.dataset); dataset != catalog.datasets.end())
+    note_role(group, dataset->second);
   // A node that is put to use again starts afresh.
   if (group.state == Group::State::forming) {
     for (const NodeId node : group.roster) catalog.successors.erase(node);

@@ -14,10 +14,17 @@ struct LabelsKnown {
   Instant clock;  // Of the replica that showed it.
 };
 
+// As in a RaiseLateness.
+struct LatenessNeed {
+  std::string gateway;
+  Duration lateness{};
+};
+
 struct PutDataset {
   DatasetHead head;
   std::optional<LabelsKnown> labels_known;
   std::vector<Firing> new_firings;
+  std::optional<LatenessNeed> need;
 };
 
 struct PutGroup {

@@ -32,8 +32,11 @@ struct DatasetOptions {
   std::optional<Duration> max_skew;
   std::optional<std::optional<Duration>> retention;  // An empty inner value is "for ever".
   std::optional<bool> majority_frontier;
-  std::optional<std::string> tier;                         // An empty URL is "none".
-  std::optional<std::optional<Duration>> local_retention;  // As `retention`.
+  std::optional<std::string> tier;                          // An empty URL is "none".
+  std::optional<std::optional<Duration>> local_retention;   // As `retention`.
+  std::string sensor_class{default_class};                  // Whose `lateness` that is.
+  std::optional<std::optional<Duration>> rollup;            // An empty inner value is "none".
+  std::optional<std::optional<Duration>> rollup_retention;  // As `retention`.
 };
 
 struct CreateDataset {
@@ -50,10 +53,12 @@ struct SetDataset {
   DatasetOptions options;
 };
 
-// A gateway's request. It never lowers `lateness`, and is refused if an operator chose less.
+// A gateway says what its devices need of the default class, whose `lateness` is then the most that
+// any gateway needs. It is refused if an operator chose less.
 struct RaiseLateness {
   std::string dataset;
   Duration lateness{};
+  std::string gateway;  // This replaces what it said before. With no name, it can only raise.
 };
 
 struct FinishDataset {
@@ -99,6 +104,8 @@ struct AddGroup {
   std::string dataset;
   Nodes roster;
   std::uint32_t least_group_id = 0;  // As in a CreateDataset.
+  std::string sensor_class{default_class};
+  std::optional<Duration> lateness;  // With this, the class is made if there is none of that name.
 };
 
 // Takes the place of any replacement under way in that group. The caller has judged it safe.
