@@ -47,6 +47,8 @@ def parse_options() -> argparse.Namespace:
                         help="with --timed, of the pictures that must come within 10 ms")
     parser.add_argument("--tier", action="store_true",
                         help="give every dataset a tier, and make that fail too")
+    parser.add_argument("--classes", action="store_true",
+                        help="give two datasets a second class, and read each class by itself")
     parser.add_argument("--only", nargs="+", default=[], metavar="FAULT",
                         help="draw only these, by their names in the folder's events.log; "
                              "or play only these drills")
@@ -81,7 +83,7 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
         if options.drills:
             run_drills(site, trial.record, options.only)
         else:
-            trial.run(options.seconds, options.period, upgrade_to, options.tier)
+            trial.run(options.seconds, options.period, upgrade_to, options.tier, options.classes)
     finally:
         site.close()
     trial.record.troubles += site.crashes

@@ -13,6 +13,7 @@ from typing import Any
 from .asking import serving
 from .backups import read_restored
 from .chains import write_chains
+from .classes import classes
 from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, CLOCK_FAULTS, ONE_REPLICA, OUTAGES,
                      PAIR_FAULTS, UNFELT, Fault, mended_since, possible_faults)
 from .fleet import Fleet
@@ -149,7 +150,8 @@ class Trial:
         self._deck: list[Fault] = []
         self._statuses: dict[str, Any] = {}
 
-    def run(self, seconds: float, period_s: float, upgrade_to: Path | None, tiered: bool) -> None:
+    def run(self, seconds: float, period_s: float, upgrade_to: Path | None, tiered: bool,
+            with_classes: bool) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
         site.superseded = upgrade_to is not None
@@ -161,7 +163,7 @@ class Trial:
             record.retention = RETENTION_S * 10**9
         if self._seed % 2 == 0:
             site.run("replace", "--after", "2s").check_returncode()
-        with load(site, record, self._seed, period_s) as clients:
+        with load(site, record, self._seed, period_s) as clients, contextlib.ExitStack() as extras:
             self._set_retentions()
             self._rest()
             if upgrade_to:
@@ -171,6 +173,9 @@ class Trial:
             if tiered:
                 give_tiers(site, DATASETS)
                 self._tiered = True
+            if with_classes:
+                extras.enter_context(classes(site.operator(), record, self._seed))
+                self._wait_until_whole()
             untried, deadline = set(self._possible()), time.monotonic() + seconds
             while (untried or time.monotonic() < deadline) and not record.troubles:
                 untried -= set(self._round(clients))
