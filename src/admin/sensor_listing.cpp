@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/fail.h"
 #include "text/cells.h"
 #include "text/table.h"
 #include "text/time_text.h"
