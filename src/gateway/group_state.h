@@ -68,6 +68,7 @@ struct GroupState {
   bool had_recent = false;
   bool had_old = false;
   bool had_untimed = false;
+  std::uint32_t untimed_sensors = 0;  // How many have had `gave_untimed` set here.
 
   Sensors sensors;
   Backlog backlog;
