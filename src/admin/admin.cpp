@@ -35,7 +35,9 @@ std::vector<std::vector<SensorSpec>> requests_for(const Dataset& dataset,
   for (const SensorSpec& spec : sensors) {
     if (const Sensor* known = dataset.find(spec.name)) {
       const Result<directory::SensorFacts> facts = directory::facts_after_registering(*known, spec);
-      if (facts && *facts == directory::facts_of(*known)) continue;
+      if (facts && *facts == directory::facts_of(*known) &&
+          !directory::changes_class(dataset, *known, spec))
+        continue;
     }
     if (size >= request_size_max) {
       requests.emplace_back();
