@@ -91,7 +91,7 @@ CatalogChanges::Request CatalogChanges::next_request(const Catalog& catalog) {
   if (catalog.replace_after > 1s) return {SetReplaceAfter{random_.pick<Duration>({100ms, 1s})}};
   if (catalog.datasets.empty()) return {CreateDataset{"live", false, {}, {draw_roster()}}};
   if (growing_ && catalog.groups.size() < groups_max && random_.one_in(30))
-    return {AddGroup{"live", draw_roster(), 0, random_.one_in(2) ? "slow" : "default", 1min}};
+    return {AddGroup{"live", draw_roster(), 0, random_.one_in(2) ? "slow" : "default", 200ms}};
   if (growing_ && random_.one_in(10)) {
     const auto& [node, rack] = random_.pick(catalog.racks);
     return {PutNodes{{{node, rack, {}, !catalog.drained.contains(node)}}}};

@@ -68,7 +68,9 @@ struct GroupState {
   bool had_recent = false;
   bool had_old = false;
   bool had_untimed = false;
-  std::uint32_t untimed_sensors = 0;  // How many have had `gave_untimed` set here.
+  // P10. Those with a rate that have given nothing may be about to give a time, so `had_untimed` is
+  // false until there are none. One with no rate may be a result that is seldom written.
+  std::set<SensorId> unheard;
 
   Sensors sensors;
   Backlog backlog;

@@ -44,7 +44,12 @@ void GroupWriter::note_time(const Offer& offer) {
   const Duration age_max =
       context_.dataset->lateness_of(group_.id) + context_.limits.correction_max + old_beyond;
   const bool old = instant_of(offer.time) < context_.clock - offer.waited - age_max;
-  (is_untimed(offer.flags) ? group_.had_untimed : old ? group_.had_old : group_.had_recent) = true;
+  if (!is_untimed(offer.flags)) {
+    (old ? group_.had_old : group_.had_recent) = true;
+    return;
+  }
+  group_.unheard.erase(offer.key.sensor);
+  group_.had_untimed = group_.unheard.empty();
 }
 
 void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
@@ -438,6 +443,10 @@ std::uint32_t GroupWriter::add(const Sensor& sensor, Presence presence) {
   if (known && group_.sensors[*known].presence != Presence::gone) return *known;
   watch_.doubt_after(beginning_of_time);
   if (presence == Presence::here) standby_.on_adopted();
+  if (context_.policy.times_by_own_clock && !group_.had_recent && sensor.timing.rate > 0) {
+    group_.unheard.insert(sensor.id);
+    group_.had_untimed = false;
+  }
   return Writer::add(sensor, presence);
 }
 
@@ -498,6 +507,7 @@ Migrant GroupWriter::release(const Departure& departure) {
   give_up(index);
   group_.sensors[index].gone_to = departure.move.group;
   SensorState& sensor = migrant.state;
+  group_.unheard.erase(sensor.id);
   sensor.moved_away = false;
   sensor.stayed_until = beginning_of_time;
   sensor.arrived_after = departure.move.after;

@@ -54,7 +54,6 @@ struct SensorState {
   Uptime unsure_until = long_ago;
 
   bool doubted = false;             // A record of it is in doubt, and its later ones wait behind.
-  bool gave_untimed = false;        // Noted only until its group has had a recent time.
   bool released = false;            // No more records are expected, so it holds no seal.
   bool rising = false;              // Its reports may advance the seal.
   Uptime distrusted_at = long_ago;  // When its times last failed to rise.

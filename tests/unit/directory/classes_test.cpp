@@ -57,6 +57,8 @@ TEST_F(Classes, OneThatIsUnknownOrNotReadyTakesNothing) {
 TEST_F(Classes, RebalancingKeepsEachSensorInItsClass) {
   ASSERT_TRUE(change(in_class("", make_specs("quick", 100, 1000))));
   ASSERT_TRUE(change(in_class("slow", make_specs("slow", 10, 50))));
+  for (std::uint32_t id = 100; id < 110; ++id)
+    ASSERT_TRUE(change(MoveSensors{"live", {{SensorId{id}, GroupId{2}}}}));
   const auto moves = plan_rebalance(catalog, live()).value();
   for (const auto& [sensor, to] : moves)
     EXPECT_EQ(live().class_of(to), raw(sensor) < 100 ? "default" : "slow");

@@ -25,7 +25,7 @@ class UntimedResults : public testing::Test {
   }
 
   Rig rig{{.lateness = 120ms}};
-  SensorId result = rig.add_sensor(0);
+  SensorId result = rig.add_sensor(0, {.rate = 50});
   SensorId pmu{};
   Station* gateway = nullptr;
   Station* script = nullptr;
@@ -48,6 +48,15 @@ TEST_F(UntimedResults, TheirWriterKeepsItsLatenessWhereReadersWaitAnyway) {
   start(false);
   run(false);
   EXPECT_EQ(script->write({result, ++seq, rig.now() - 100ms}).verdict, Verdict::saved);
+}
+
+TEST_F(UntimedResults, TheirWriterIsWaitedForWhileASensorWithARateHasGivenNothing) {
+  pmu = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  const SensorId meter = rig.add_sensor(0, {.rate = 1});
+  gateway = &rig.add_gateway({pmu});
+  script = &rig.add_gateway({result, meter}, {});
+  run(false);
+  EXPECT_EQ(script->write({meter, 1, rig.now() - 100ms}).verdict, Verdict::saved);
 }
 
 }  // namespace
