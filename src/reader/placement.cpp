@@ -160,17 +160,13 @@ std::vector<SensorId> Placement::moved_among(const Selection& sensors) const {
   return found;
 }
 
-// A sensor that has left the classes may have come back to any of their groups.
-bool Placement::follows(const MovedSensor& move, const Parts& parts, const Classes& classes) const {
-  const auto is_asked = [&](GroupId group) {
-    return std::ranges::any_of(parts_of(parts, group),
-                               [&](const Part& there) { return asks_for(there, move.sensor); });
-  };
-  if (!is_outside(move.group, classes)) return is_asked(move.group);
+bool Placement::all_were_asked(SensorId sensor, const Parts& parts, const Classes& classes) const {
+  const auto asks = [&](const Part& part) { return asks_for(part, sensor); };
   const Selection* selection = selection_of(parts.front().question.query);
   return selection == nullptr || !*selection ||
          std::ranges::all_of(rosters_, [&](const auto& each) {
-           return is_outside(each.first, classes) || is_asked(each.first);
+           return is_outside(each.first, classes) ||
+                  std::ranges::any_of(parts_of(parts, each.first), asks);
          });
 }
 
@@ -189,7 +185,10 @@ bool Placement::confirm(const Parts& parts, const Classes& classes) {
     omissions_version_ = std::max(omissions_version_, part.answer.content.omissions_version);
     for (const MovedSensor& move : part.answer.content.moves) {
       if (revision_of(part.question.query)) moved_.insert(move.sensor);
-      if (follows(move, parts, classes)) continue;
+      const auto has_it = [&](const Part& there) { return asks_for(there, move.sensor); };
+      if (std::ranges::any_of(parts_of(parts, move.group), has_it)) continue;
+      // A sensor that has left the classes may have come back to any of their groups.
+      if (is_outside(move.group, classes) && all_were_asked(move.sensor, parts, classes)) continue;
       whole = false;
       rosters_.try_emplace(move.group);
       if (groups_of(move.sensor) != nullptr) place(move.sensor, move.group);

@@ -55,7 +55,7 @@ class Placement {
   const Groups* groups_of(SensorId sensor) const;
   bool is_outside(GroupId group, const Classes& classes) const;
   Result<> check_known(const Classes& classes) const;
-  bool follows(const MovedSensor& move, const Parts& parts, const Classes& classes) const;
+  bool all_were_asked(SensorId sensor, const Parts& parts, const Classes& classes) const;
 
   std::map<GroupId, Nodes> rosters_;  // Empty for a group that is known only by hearsay.
   Life life_{};
