@@ -181,8 +181,14 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
   if (!options.derive.empty())
     return impl_->derived.summarise(TRY(impl_->derived.derivation_of(choice, options)), query,
                                     options, each);
-  const auto ask = [&](const Question& question) {
-    return impl_->await(impl_->ask(question, options), to);
+  const auto ask = [&](const std::vector<Question>& questions) -> Result<std::vector<Answer>> {
+    std::vector<std::future<Result<Answer>>> asked;
+    std::ranges::transform(questions, std::back_inserter(asked),
+                           [&](const Question& each) { return impl_->ask(each, options); });
+    std::vector<Answer> answers;
+    answers.reserve(asked.size());
+    for (auto& each : asked) answers.push_back(TRY(impl_->await(std::move(each), to)));
+    return answers;
   };
   return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), *choice, ask, each);
 }

@@ -67,30 +67,49 @@ Result<DigestSum> Block::digest(Instant at) {
   return digest;
 }
 
-// Where its pieces end, all but the last. Its size gives the fewest records that it is likely to
-// have.
-std::vector<Instant> Block::cuts_of(std::size_t slice, const std::vector<std::size_t>& bands,
-                                    std::size_t records_wanted) const {
-  constexpr std::size_t pieces_max = 64;
-  const std::vector<Instant>& starts = contents_.slice_starts;
+std::size_t Block::bytes_in(std::size_t slice, const std::vector<std::size_t>& bands) const {
   std::size_t bytes = 0;
-  for (const std::size_t band : bands) bytes += contents_.part_sizes[band * starts.size() + slice];
+  for (const std::size_t band : bands)
+    bytes += contents_.part_sizes[band * contents_.slice_starts.size() + slice];
+  return bytes;
+}
+
+Instant Block::end_of_piece(Instant after, const Selection& selection, std::size_t records_max,
+                            std::size_t values_max) const {
+  // Each decodes its slice from the start.
+  constexpr std::size_t pieces_of_a_slice_max = 64;
+  const std::vector<Instant>& starts = contents_.slice_starts;
+  const std::vector<std::size_t> bands = contents_.bands_of(selection);
+  const std::size_t first = slice_at(after);
   std::size_t record_size = 1;
   for (const Layout& layout : contents_.layouts)
     record_size = std::max(record_size, size_of(layout));
-  const auto pieces =
-      static_cast<std::int64_t>(std::min(bytes / record_size / records_wanted, pieces_max));
-  const Instant end = slice + 1 < starts.size() ? starts[slice + 1] : contents_.to;
-  std::vector<Instant> cuts;
-  if (starts[slice] == beginning_of_time || end == end_of_time) return cuts;
-  for (std::int64_t piece = 1; piece < pieces; ++piece) {
-    cuts.push_back(starts[slice] + (end - starts[slice]) / pieces * piece);
+  // The digests count the records of every slice but the last.
+  std::size_t sample_records = 1;
+  std::size_t sample_bytes = record_size;
+  if (const std::size_t next = std::min(first + 1, starts.size() - 1); next > 0) {
+    sample_records =
+        contents_.slice_digests[next].records - contents_.slice_digests[next - 1].records;
+    sample_bytes = bytes_in(next - 1, contents_.bands_of({})) + 1;
   }
-  return cuts;
+  const auto records_in = [=](std::size_t bytes) { return bytes * sample_records / sample_bytes; };
+
+  std::size_t bytes = bytes_in(first, bands);
+  // A slice may have records of the instant at which the next starts.
+  const Instant end = first + 1 < starts.size() ? starts[first + 1] : contents_.to;
+  const auto pieces = static_cast<std::int64_t>(std::min(
+      std::max(records_in(bytes) / records_max, bytes / values_max) + 1, pieces_of_a_slice_max));
+  if (pieces > 1 && starts[first] != beginning_of_time && end != end_of_time)
+    return std::min(end, after + (end - starts[first]) / pieces + 1ns);
+  for (std::size_t slice = first + 1; slice < starts.size(); ++slice) {
+    bytes += bytes_in(slice, bands);
+    if (records_in(bytes) > std::min(records_max, values_max / record_size)) return starts[slice];
+  }
+  return contents_.to;
 }
 
 Result<bool> Block::scan(Instant after, Instant through, const Selection& selection,
-                         const Take& take, std::size_t records_wanted) {
+                         const Take& take) {
   const std::vector<std::size_t> bands = contents_.bands_of(selection);
   if (bands.empty()) return true;
   // About one slice's worth of tiles at a time: for a single sensor, the whole block in one read.
@@ -99,29 +118,25 @@ Result<bool> Block::scan(Instant after, Instant through, const Selection& select
   Records rows = empty_table();
   for (std::size_t slice = slice_at(after); slice < end; slice += step) {
     const Slices slices{slice, std::min(slice + step, end), end};
-    std::vector<Instant> cuts = cuts_of(slice, bands, records_wanted);
-    std::erase_if(cuts, [&](Instant cut) { return step > 1 || cut <= after || cut >= through; });
-    cuts.push_back(through);
-    Instant from = after;
-    for (const Instant to : cuts) {
-      rows.clear();
-      TRY(for_each_run(bands, slices, selection,
-                       [&](const auto& run) { return codec_.get_range(run, from, to, rows); }));
-      if (!TRY(take(rows))) return false;
-      from = to;
-    }
+    rows.clear();
+    TRY(for_each_run(bands, slices, selection,
+                     [&](const auto& run) { return codec_.get_range(run, after, through, rows); }));
+    if (!TRY(take(rows))) return false;
   }
   return true;
 }
 
 Result<> Block::scan_runs(Instant after, Instant through, const Selection& selection,
-                          const TakeRun& take) {
+                          const TakeRun& take, const ChannelPlan& plan, bool with_keys) {
+  if (after >= through) return {};
   RunColumns columns;
+  const auto visit = [&](const SensorRun& run) -> Result<> {
+    TRY(codec_.get_columns(run, contents_.layouts, columns,
+                           {through, run_for(plan, run.sensor).picks, with_keys}));
+    return columns.count > columns.first_own() ? take(columns) : Result<>();
+  };
   return for_each_run(contents_.bands_of(selection), {slice_at(after), slice_at(through) + 1},
-                      selection, [&](const SensorRun& run) -> Result<> {
-                        TRY(codec_.get_columns(run, contents_.layouts, columns));
-                        return take(columns);
-                      });
+                      selection, visit);
 }
 
 Result<> Block::late(Records& records, std::vector<Verdict>& reasons) {

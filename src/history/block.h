@@ -21,15 +21,18 @@ class Block {
 
   // Gives the selected records stamped in (after, through], some slices at a time and by sensor
   // within those, for as long as `take` returns true. Returns whether it got to the end.
-  // A slice that has many times `records_wanted` is given in pieces of time.
   using Take = std::function<Result<bool>(const Records&)>;
-  Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take,
-                    std::size_t records_wanted = SIZE_MAX);
+  Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take);
 
   // Gives every selected run that may have a record in (after, through], a band at a time.
-  using TakeRun = std::function<Result<>(const RunColumns&)>;
+  // Each ends by `through`, and has sound values only for the channels that the plan picks.
+  using TakeRun = std::function<Result<>(RunColumns&)>;
   Result<> scan_runs(Instant after, Instant through, const Selection& selection,
-                     const TakeRun& take);
+                     const TakeRun& take, const ChannelPlan& plan = {}, bool with_keys = true);
+
+  // An instant past `after`, up to which the selected records are likely to be within both limits.
+  Instant end_of_piece(Instant after, const Selection& selection, std::size_t records_max,
+                       std::size_t values_max) const;
 
   // The last instant whose records are all in the same slice as this one's, or in earlier ones.
   Instant end_of_slice_at(Instant at) const;
@@ -40,8 +43,7 @@ class Block {
  private:
   std::size_t slice_at(Instant at) const;
   Records empty_table() const;
-  std::vector<Instant> cuts_of(std::size_t slice, const std::vector<std::size_t>& bands,
-                               std::size_t records_wanted) const;
+  std::size_t bytes_in(std::size_t slice, const std::vector<std::size_t>& bands) const;
 
   // Slices [first, last). If the disk is needed, it is asked at once for all up to `ahead`.
   struct Slices {

@@ -16,10 +16,23 @@ constexpr std::size_t small_record_bytes = 64;
 // A try at cutting a slice looks at every sensor.
 constexpr std::size_t tries_per_slice = 16;
 
+// A run of 512 sampled values takes a third less for each than one of 64.
+std::size_t run_length_for(const HistoryShape& shape, const Records& picture) {
+  constexpr std::size_t longer_for_counts = 8;
+  std::size_t sum = 0;
+  for (const std::uint32_t layout : picture.layout)
+    sum += std::ranges::any_of(picture.layouts[layout], is_counts, &Field::type) ? longer_for_counts
+                                                                                 : 1;
+  return shape.slice_records_per_sensor * sum / std::max<std::size_t>(picture.size(), 1);
+}
+
 }  // namespace
 
 BlockWriter::BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint)
-    : shape_(shape), checkpoint_(checkpoint), slicer_(checkpoint.latest.rows()) {
+    : shape_(shape),
+      checkpoint_(checkpoint),
+      run_length_(run_length_for(shape, checkpoint.latest.rows())),
+      slicer_(checkpoint.latest.rows()) {
   file_.contents.from = checkpoint.at;
 }
 
@@ -29,7 +42,7 @@ Amount BlockWriter::slice_size() const {
   const Amount carried = slicer_.in_picture();
   const std::size_t matching =
       carried.bytes > page_values_max ? carried.bytes / small_record_bytes : 0;
-  return {std::max({shape_.slice_records, shape_.slice_records_per_sensor * carried.records,
+  return {std::max({shape_.slice_records, run_length_ * carried.records,
                     std::min(matching, pass_size.records)}),
           std::max(std::clamp(shape_.block_bytes / 4, page_values_max, pass_size.bytes),
                    carried.bytes)};
@@ -142,6 +155,7 @@ void BlockWriter::add_slice(const Slicer::Cut& cut) {
   });
   bytes_ += slice.runs.size();
   slices_.push_back(std::move(slice));
+  if (run_length_ == 0) run_length_ = run_length_for(shape_, slicer_.picture());
 }
 
 Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader) {

@@ -57,6 +57,7 @@ class BlockWriter {
 
   const HistoryShape& shape_;
   Checkpoint& checkpoint_;
+  std::size_t run_length_;  // Of the average sensor. Zero until there is one.
   Instant to_;
   Slicer slicer_;
   TreeFileWriter file_;

@@ -58,6 +58,12 @@ template <class Table, class Visit>
 std::size_t for_each_good_stretch(const Table& records, std::size_t first, std::size_t last,
                                   Visit visit) {
   const auto is_bad = [&](std::size_t row) { return (records.flags[row] & flag::bad_data) != 0; };
+  if constexpr (std::is_same_v<Table, RunColumns>) {
+    if (first < last && records.flags.is_constant() && !is_bad(first)) {
+      visit(first, last);
+      return 0;
+    }
+  }
   std::size_t bad = 0;
   for (std::size_t end = first; first < last; first = end) {
     while (end < last && !is_bad(end)) ++end;

@@ -5,6 +5,8 @@
 
 namespace freezeframe::storage {
 
+struct RunColumns;
+
 // The last position of an instant.
 RangePosition position_through(Instant instant);
 
@@ -40,12 +42,19 @@ class PageBuilder {
   // The same, and quicker if each call has only records after those of the last.
   void add_slices(const Records& records);
 
+  // The same for the records of a block's runs that are stamped after that instant. They must all
+  // follow those of the last call, and none may be past the query's end.
+  void add_runs(std::span<const RunColumns> runs, Instant after, const ChannelPlan& plan);
+
   // Takes the saved records of those batches that can make the page.
   Result<> add_saved(const std::vector<BatchRef>& batches, BatchReader& reader);
 
   // Whether a record with this stamp could still make the page.
   bool has_room_for(Instant stamp) const { return !last_ || stamp <= last_->stamp.instant; }
   bool half_full() const;
+  // Of one that is not.
+  std::size_t records_left() const { return query_.records_max - page_.records.size(); }
+  std::size_t values_left() const { return values_max_ - page_.records.values.size(); }
 
   RangePage finish();
 

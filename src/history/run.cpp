@@ -12,6 +12,9 @@ namespace {
 // zstd gains little on fewer, and the short runs of a crowded group must stay cheap to write.
 constexpr std::size_t planes_records_min = 128;
 
+// It seldom beats a waveform, so then it is tried only if a sensor has a slice nearly to itself.
+constexpr std::size_t planes_records_min_for_waveforms = 2048;
+
 constexpr std::size_t planes_tried_every = 16;
 
 using Packed = boost::container::static_vector<Strided, ColumnPacker::columns_max>;
@@ -129,12 +132,29 @@ std::uint8_t* RunCodec::put_plain_columns(std::uint8_t* to, const RunColumns& ru
   return to;
 }
 
+// A waveform is slower to read, so it must win by more than a little. It takes a bit a value at
+// least.
+std::uint8_t* RunCodec::try_waveform(std::uint8_t* packed, std::uint8_t* end, Strided values,
+                                     std::size_t count) {
+  const std::size_t packed_size = end - packed;
+  if (8 * packed_size < 2 * count) return end;
+  const ByteSpan waveform = waveforms_.encode(values, count);
+  if (waveform.empty() || 16 * waveform.size() > 15 * packed_size) return end;
+  has_waveform_ = true;
+  return std::ranges::copy(waveform, packed).out;
+}
+
 std::uint8_t* RunCodec::put_channels(std::uint8_t* to, const RunColumns& run,
                                      std::size_t record_size) {
   Packed packed;
+  std::array<bool, Packed::static_capacity> has_counts{};
+  has_waveform_ = false;
   const auto put_packed = [&] {
     if (!packed.empty()) packer_.pack({packed.data(), packed.size()}, run.count);
-    for (std::size_t i = 0; i < packed.size(); ++i) to = packer_.put(to, i);
+    for (std::size_t i = 0; i < packed.size(); ++i) {
+      std::uint8_t* const column = std::exchange(to, packer_.put(to, i));
+      if (has_counts[i]) to = try_waveform(column, to, packed[i], run.count);
+    }
     packed.clear();
   };
   std::size_t at = 0;
@@ -147,6 +167,7 @@ std::uint8_t* RunCodec::put_channels(std::uint8_t* to, const RunColumns& run,
       continue;
     }
     if (packed.size() == Packed::capacity()) put_packed();
+    has_counts[packed.size()] = is_counts(field.type);
     packed.push_back(values);
   }
   put_packed();
@@ -163,7 +184,9 @@ void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, Plan
   std::uint8_t* const values_start = put_plain_columns(columns_.data(), run);
   std::uint8_t* end = put_channels(values_start, run, record_size);
   bool in_planes = false;
-  if (const std::size_t packed_size = end - values_start; trial.is_due(count, packed_size)) {
+  if (const std::size_t packed_size = end - values_start;
+      (!has_waveform_ || count >= planes_records_min_for_waveforms) &&
+      trial.is_due(count, packed_size)) {
     run_.layout = run.layout;
     run_.count = count;
     run_.set_values(run.rows);
@@ -207,32 +230,44 @@ Result<> RunCodec::get_latest(const SensorRun& run, Instant at, Records& into) {
   return get_rows(run, in, last == 0 ? 0 : last - 1, last, into);
 }
 
-// Calls `take(field, values, stride)` with rows [first, last) of each field in turn.
+// Calls `take(field, offset, values, stride)` with rows [first, last) of each picked field in turn.
 template <class Take>
 Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec::Reader& in,
-                              std::size_t first, std::size_t last, Take take) {
+                              std::size_t first, std::size_t last,
+                              std::span<const PickedChannel> picks, Take take) {
+  std::size_t offset = 0;
   if (run.in_planes) {
     const Bytes all = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
-    const std::uint8_t* column = all.data();
     for (const Field& field : layout) {
-      take(field, column + first * field.size, field.size);
-      column += std::size_t{run.count} * field.size;
+      take(field, offset, all.data() + offset * run.count + first * field.size, field.size);
+      offset += field.size;
     }
     return {};
   }
-  const auto get_number = [&](const Field& field, auto& words) {
-    if (words.size() < last) words.resize(last);
-    get_packed(in, run.count, std::span(words).first(last), first);
-    take(field, reinterpret_cast<const std::uint8_t*>(&words[first]), sizeof words[0]);
-  };
-  for (const Field& field : layout) {
+  auto pick = picks.begin();
+  for (std::size_t place = 0; place < layout.size(); offset += layout[place++].size) {
+    while (pick != picks.end() && (pick->channel < place || pick->channel >= layout.size())) ++pick;
+    if (!picks.empty() && pick == picks.end()) return {};
+    const bool is_picked = picks.empty() || pick->channel == place;
+    const Field& field = layout[place];
+    const auto get_number = [&](auto& words, auto decode) {
+      if (words.size() < last) words.resize(last);
+      decode(std::span(words).first(is_picked ? last : 0));
+      if (is_picked)
+        take(field, offset, reinterpret_cast<const std::uint8_t*>(&words[first]), sizeof words[0]);
+    };
+    const auto unpack = [&](auto words) {
+      get_packed(in, run.count, words, is_picked ? first : 0);
+    };
     if (is_bytes(field.type)) {
       const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
-      if (in.ok()) take(field, blobs.data() + first * field.size, field.size);
+      if (in.ok() && is_picked) take(field, offset, blobs.data() + first * field.size, field.size);
+    } else if (is_counts(field.type) && codec::Reader(in).next<std::uint8_t>() == waveform_mark) {
+      get_number(narrow_, [&](auto words) { waveforms_.decode(in, words); });
     } else if (field.size <= sizeof narrow_[0]) {
-      get_number(field, narrow_);
+      get_number(narrow_, unpack);
     } else {
-      get_number(field, wide_);
+      get_number(wide_, unpack);
     }
     if (!in.ok()) return malformed();
   }
@@ -241,20 +276,29 @@ Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec:
 }
 
 Result<> RunCodec::get_columns(const SensorRun& run, std::span<const Layout> layouts,
-                               RunColumns& into) {
-  if (run.layout >= layouts.size()) return malformed();
+                               RunColumns& into, const RunParts& wanted) {
   codec::Reader in = start(run, into);
-  get_after_stamps(in, into);
+  if (!in.ok() || run.layout >= layouts.size()) return malformed();
   into.layout = &layouts[run.layout];
-  std::size_t end = 0;
-  const auto take = [&](const Field& field, const std::uint8_t* from, std::size_t stride) {
-    const std::size_t at = std::exchange(end, end + into.count * field.size);
-    if (into.values.size() < end) into.values.resize(end);
-    copy_field(field, into.count, from, stride, into.values.data() + at, field.size);
+  into.count = into.count_through(wanted.through);
+  if (into.count == 0) return {};
+  for (const auto column : std::span(RunColumns::plain_columns).subspan(1)) {
+    wanted.keys || column == &RunColumns::flags
+        ? get_packed(in, run.count, into.*column)
+        : get_packed(in, run.count, std::span<std::uint32_t>());
+  }
+  const auto take = [&](const Field& field, std::size_t offset, const std::uint8_t* from,
+                        std::size_t stride) {
+    const std::size_t end = (offset + field.size) * into.count;
+    if (into.values.size() < end) {
+      // No number takes over 8 bytes, and a blob is known to be whole only now.
+      const std::size_t likely = std::min(size_of(*into.layout), 8 * into.layout->size());
+      into.values.resize(std::max(end, likely * into.count));
+    }
+    copy_field(field, into.count, from, stride, into.values.data() + offset * into.count,
+               field.size);
   };
-  TRY(get_fields(run, *into.layout, in, 0, run.count, take));
-  into.values.resize(end);
-  return {};
+  return get_fields(run, *into.layout, in, 0, into.count, wanted.picks, take);
 }
 
 Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t first,
@@ -277,15 +321,15 @@ Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t
 
   const Layout& layout = into.layouts[run.layout];
   const std::size_t size = size_of(layout);
-  std::size_t at = into.values.size();
+  const std::size_t at = into.values.size();
   into.layout.resize(row + count, run.layout);
   extend(into.offset, {at, size}, 0, count);
   into.values.resize(at + count * size);
-  const auto take = [&](const Field& field, const std::uint8_t* from, std::size_t stride) {
-    copy_field(field, count, from, stride, into.values.data() + at, size);
-    at += field.size;
+  const auto take = [&](const Field& field, std::size_t offset, const std::uint8_t* from,
+                        std::size_t stride) {
+    copy_field(field, count, from, stride, into.values.data() + at + offset, size);
   };
-  return get_fields(run, layout, in, first, last, take);
+  return get_fields(run, layout, in, first, last, {}, take);
 }
 
 }  // namespace freezeframe::storage

@@ -4,6 +4,8 @@
 #include <array>
 
 #include "history/column_packer.h"
+#include "history/waveform.h"
+#include "wire/channel_plan.h"
 
 namespace freezeframe::storage {
 
@@ -58,6 +60,13 @@ struct RunColumns {
   void set_values(const std::uint8_t* records);
 };
 
+// The parts of a run that are worth decoding. What stands in place of any other means nothing.
+struct RunParts {
+  Instant through = Instant::max();
+  std::span<const PickedChannel> picks;  // As in a ChannelRun.
+  bool keys = true;                      // Otherwise, of the plain columns, only stamps and flags.
+};
+
 // When to try planes for one sensor's runs. A try costs twenty times as much as packing, and what
 // it has lost on once it mostly loses on again, until the values change their nature.
 class PlanesTrial {
@@ -84,15 +93,19 @@ class RunCodec {
   Result<> get_range(const SensorRun& run, Instant after, Instant through, Records& into);
   Result<> get_latest(const SensorRun& run, Instant at, Records& into);
 
-  // The whole run, with any carried record. `layouts` are its block's.
-  Result<> get_columns(const SensorRun& run, std::span<const Layout> layouts, RunColumns& into);
+  // From its start, with any carried record, so it may have none. `layouts` are its block's.
+  Result<> get_columns(const SensorRun& run, std::span<const Layout> layouts, RunColumns& into,
+                       const RunParts& wanted = {});
 
  private:
   std::uint8_t* put_plain_columns(std::uint8_t* to, const RunColumns& run);
   std::uint8_t* put_channels(std::uint8_t* to, const RunColumns& run, std::size_t record_size);
+  std::uint8_t* try_waveform(std::uint8_t* packed, std::uint8_t* end, Strided values,
+                             std::size_t count);
   template <class Take>
   Result<> get_fields(const SensorRun& run, const Layout& layout, codec::Reader& in,
-                      std::size_t first, std::size_t last, Take take);
+                      std::size_t first, std::size_t last, std::span<const PickedChannel> picks,
+                      Take take);
   Result<> get_rows(const SensorRun& run, codec::Reader& in, std::size_t first, std::size_t last,
                     Records& into);
 
@@ -101,6 +114,8 @@ class RunCodec {
   std::vector<std::uint64_t> wide_;
   Bytes columns_;
   ColumnPacker packer_;
+  WaveformCodec waveforms_;
+  bool has_waveform_ = false;  // The run that is being put has.
 };
 
 }  // namespace freezeframe::storage

@@ -46,6 +46,9 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQu
 Result<RangeAnswer> saved_page(Sources& sources, BatchReader& reader, const RangeQuery& query,
                                Interruptions interruptions);
 
+// Whether its answer has only the picked channels already.
+bool picks_as_it_reads(const Sources& sources, const RangeQuery& query);
+
 // Cuts down the records of a picture or a page. A summary has left the others out already.
 Result<> keep_picked_channels(AnswerBody& body, const ChannelPlan& plan);
 

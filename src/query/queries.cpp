@@ -58,7 +58,11 @@ Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Qu
                     .revision = revision_of(query),
                     .follows_plan = true,
                     .knows_given_way = true};
-  TRY(keep_picked_channels(whole.body, channels_of(query)));
+  if (const auto* range = std::get_if<RangeQuery>(&query);
+      range == nullptr || !picks_as_it_reads(sources, *range))
+    if (const auto* range = std::get_if<RangeQuery>(&query);
+        range == nullptr || !picks_as_it_reads(sources, *range))
+      TRY(keep_picked_channels(whole.body, channels_of(query)));
   if (picture == nullptr) return whole;
   if (picture->last_only && picture->revision) {
     whole.late_sensors = TRY(LateLog(sources, sources.tree, reader).last_sensor());

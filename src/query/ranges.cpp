@@ -51,18 +51,15 @@ class TreeScan {
 
   Result<TreePage> run() {
     for (const FileRef& root : tree_.base().roots) TRY(add_file(root));
-    const bool stopped = builder_.half_full();
     RangePage page = builder_.finish();
-    const RangePosition reached = stopped || page.cut_short
+    const RangePosition reached = page.cut_short
                                       ? position_of(page.records, page.records.size() - 1)
                                       : position_through(through_);
     return TreePage{std::move(page.records), reached};
   }
 
  private:
-  bool wants(const FileRef& ref) const {
-    return ref.to > start_ && ref.from < through_ && !builder_.half_full();
-  }
+  bool wants(const FileRef& ref) const { return ref.to > start_ && ref.from < through_; }
 
   void count_block(const FileRef& ref) {
     if (++blocks_ == page_blocks_max) through_ = std::min(through_, ref.to);
@@ -73,13 +70,26 @@ class TreeScan {
     return tree_.open(ref, [&](TreeFile& file) -> Result<> {
       if (ref.level > 0) return add_index(file);
       count_block(ref);
-      const auto take = [this](const Records& records) {
-        builder_.add_slices(records);
-        return !builder_.half_full();
-      };
-      TRY(Block(file).scan(start_, through_, query_.sensors, take, query_.records_max));
-      return {};
+      return add_block(Block(file), ref);
     });
+  }
+
+  Result<> add_block(Block block, const FileRef& ref) {
+    std::vector<RunColumns> runs;
+    const auto keep = [&](RunColumns& run) -> Result<> {
+      runs.push_back(std::exchange(run, {}));
+      return {};
+    };
+    for (Instant from = std::max(start_, ref.from); from < std::min(through_, ref.to);
+         runs.clear()) {
+      const Instant to =
+          std::min(through_, block.end_of_piece(from, query_.sensors, builder_.records_left(),
+                                                builder_.values_left()));
+      TRY(block.scan_runs(from, to, query_.sensors, keep, query_.channels));
+      builder_.add_runs(runs, std::exchange(from, to), query_.channels);
+      if (builder_.half_full()) through_ = to;
+    }
+    return {};
   }
 
   Result<> add_index(TreeFile& index) {
@@ -106,7 +116,9 @@ class TreeScan {
       for (const SensorTotals& totals : by_child[child]) {
         TRY(strips.read(totals, start_, through_, rows_));
       }
+      if (!query_.channels.empty()) rows_ = with_picked_channels(rows_, query_.channels);
       builder_.add_slices(rows_);
+      if (builder_.half_full()) through_ = std::min(through_, children[child].to);
     }
     return {};
   }
@@ -216,7 +228,9 @@ void read_ahead(Tree tree, const FileRef& ref, const RangeQuery& query) {
   });
 }
 
-Result<RangeAnswer> range_from_tree(Sources& sources, const RangeQuery& whole) {
+Result<RangeAnswer> range_from_tree(Sources& sources, BatchReader& reader,
+                                    const RangeQuery& whole) {
+  if (!reader.may_block()) return would_block();
   RangeQuery query = whole;
   query.to = std::min(whole.to, sources.tree.base().at());
   SharePlan plan(sources.tree, query);
@@ -259,8 +273,9 @@ Result<RangeAnswer> saved_page(Sources& sources, BatchReader& reader, const Rang
     return changes_in(sources, reader, query, interruptions);
   }
   if (start_of(query) < sources.tree.base().at()) {
-    if (!reader.may_block()) return would_block();
-    return range_from_tree(sources, query);
+    RangeQuery whole_records = query;
+    whole_records.channels.clear();
+    return range_from_tree(sources, reader, whole_records);
   }
   RangeQuery part = query;
   part.to = std::min(query.to, sources.through);
@@ -271,7 +286,13 @@ Result<RangeAnswer> saved_page(Sources& sources, BatchReader& reader, const Rang
   return answer;
 }
 
+bool picks_as_it_reads(const Sources& sources, const RangeQuery& query) {
+  return start_of(query) < sources.tree.base().at() && !query.revision && query.steps.empty() &&
+         !asks_for_changes(query);
+}
+
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query) {
+  if (picks_as_it_reads(sources, query)) return TRY(range_from_tree(sources, reader, query));
   if (query.revision) return answer_with_late(sources, reader, query);
   if (!query.steps.empty() && query.sensors) return TRY(stretches_in(sources, reader, query));
   return TRY(saved_page(sources, reader, query, {}));

@@ -260,8 +260,9 @@ class Summarizer {
   }
 
   Result<> add_block(TreeFile& file, const Selection& sensors) {
-    return Block(file).scan_runs(from_, to_, sensors,
-                                 [this](const RunColumns& run) { return add_run(run); });
+    return Block(file).scan_runs(
+        from_, to_, sensors, [this](const RunColumns& run) { return add_run(run); },
+        query_.channels, false);
   }
 
   Result<> add_run(const RunColumns& run) {
@@ -310,6 +311,13 @@ class Summarizer {
 
   Result<> add_index(TreeFile& index, const Selection& sensors) {
     const std::vector<FileRef>& children = index.contents().children;
+    const auto has_useful_totals = [this](const FileRef& child) {
+      return child.level > 0 || is_in_one_window(TimeSpan{child.from + 1ns, child.to});
+    };
+    if (!is_narrow(sensors) && std::ranges::none_of(children, has_useful_totals)) {
+      for (const FileRef& child : children) TRY(add_file(child, *sensors));
+      return {};
+    }
     const auto by_child = TRY(read_totals_by_child(index, sensors));
     std::vector<const SensorTotals*> cut;  // Strips whose records must be read.
     for (std::size_t i = 0; i < children.size(); ++i) {

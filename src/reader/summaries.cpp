@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "base/fail.h"
 #include "base/scaling.h"
@@ -10,40 +11,65 @@
 namespace freezeframe::reads {
 namespace {
 
-using Ask = std::function<Result<Answer>(const Question&)>;
+// Further pages are asked of many groups at once, or only one would be at work. Each takes up to
+// 8 MB, so no more than this many are held ahead.
+constexpr std::size_t pages_ahead_max = 48;
 
 // One group's sensors, in order.
 class Feed {
  public:
-  explicit Feed(Part part) : part_(std::move(part)) {}
+  explicit Feed(Question question) : question_(std::move(question)) {}
 
-  // Null at the end.
-  Result<SensorSummary*> peek(const Ask& ask) {
-    for (;;) {
-      auto* page = std::get_if<SummaryAnswer>(&part_.answer.content.body);
-      if (page == nullptr) return malformed(part_.answer);
-      if (next_ < page->sensors.size()) {
-        SensorSummary& summary = page->sensors[next_];
-        if (summary.cells.size() != summary.windows.size() * summary.layout.size() ||
-            summary.bad.size() != summary.windows.size() ||
-            (!summary.integers.empty() && summary.integers.size() != summary.cells.size())) {
-          return malformed(part_.answer);
-        }
-        return &summary;
-      }
-      if (!page->next) return nullptr;
-      std::get<SummaryQuery>(part_.question.query).after = page->next;
-      part_.answer = TRY(ask(part_.question));
-      next_ = 0;
-    }
+  Result<> take(Answer answer) {
+    auto* page = std::get_if<SummaryAnswer>(&answer.content.body);
+    const auto is_sound = [](const SensorSummary& summary) {
+      return summary.cells.size() == summary.windows.size() * summary.layout.size() &&
+             summary.bad.size() == summary.windows.size() &&
+             (summary.integers.empty() || summary.integers.size() == summary.cells.size());
+    };
+    if (page == nullptr || !std::ranges::all_of(page->sensors, is_sound)) return malformed(answer);
+    std::get<SummaryQuery>(question_.query).after = page->next;
+    if (!page->sensors.empty()) pages_.push_back(std::move(page->sensors));
+    return {};
   }
 
-  void pop() { ++next_; }
+  const Question& question() const { return question_; }
+  // Empty once it has taken its last page.
+  std::optional<SensorId> reached() const { return std::get<SummaryQuery>(question_.query).after; }
+  bool is_dry() const { return pages_.empty() && reached(); }
+  std::size_t pages_ahead() const { return std::max<std::size_t>(pages_.size(), 1) - 1; }
+
+  SensorSummary* head() { return pages_.empty() ? nullptr : &pages_.front()[next_]; }
+  void pop() {
+    if (++next_ < pages_.front().size()) return;
+    pages_.pop_front();
+    next_ = 0;
+  }
 
  private:
-  Part part_;
+  Question question_;  // For its next page.
+  std::deque<std::vector<SensorSummary>> pages_;
   std::size_t next_ = 0;
 };
+
+Result<> top_up(std::vector<Feed>& feeds, const AskPages& ask) {
+  while (std::ranges::any_of(feeds, &Feed::is_dry)) {
+    std::vector<Feed*> asked;
+    std::size_t ahead = 0;
+    for (Feed& feed : feeds) {
+      if (feed.reached()) asked.push_back(&feed);
+      ahead += feed.pages_ahead();
+    }
+    std::ranges::sort(asked, {},
+                      [](Feed* feed) { return std::pair(!feed->is_dry(), feed->reached()); });
+    asked.resize(std::min(asked.size(), 1 + pages_ahead_max - std::min(ahead, pages_ahead_max)));
+    std::vector<Question> questions;
+    std::ranges::transform(asked, std::back_inserter(questions), &Feed::question);
+    std::vector<Answer> answers = TRY(ask(questions));
+    for (std::size_t i = 0; i < asked.size(); ++i) TRY(asked[i]->take(std::move(answers[i])));
+  }
+  return {};
+}
 
 // Of a sensor that moved, so that two groups each have some of its windows.
 SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
@@ -110,24 +136,25 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
   return result;
 }
 
-Result<> merge_summaries(Parts parts, const Choice& choice, const Ask& ask,
+Result<> merge_summaries(Parts parts, const Choice& choice, const AskPages& ask,
                          const std::function<Result<>(const Summary&)>& each) {
   if (parts.empty()) return {};
   const SummaryQuery query = std::get<SummaryQuery>(parts.front().question.query);
   std::vector<Feed> feeds;
-  for (Part& part : parts) feeds.emplace_back(std::move(part));
+  for (Part& part : parts) TRY(feeds.emplace_back(part.question).take(std::move(part.answer)));
 
   for (;;) {
+    TRY(top_up(feeds, ask));
     std::optional<SensorId> least;
     for (Feed& feed : feeds) {
-      const SensorSummary* head = TRY(feed.peek(ask));
+      const SensorSummary* head = feed.head();
       if (head != nullptr && (!least || head->sensor < *least)) least = head->sensor;
     }
     if (!least) return {};
 
     std::optional<SensorSummary> whole;
     for (Feed& feed : feeds) {
-      SensorSummary* head = TRY(feed.peek(ask));
+      SensorSummary* head = feed.head();
       if (head == nullptr || head->sensor != *least) continue;
       if (whole && whole->layout != head->layout) {
         return fail(ErrorCode::failed, "sensor {} has two sets of channels", raw(*least));

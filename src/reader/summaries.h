@@ -7,10 +7,10 @@
 
 namespace freezeframe::reads {
 
-// `parts` has each group's first page, and `ask` gets a further one. Only a page of each group is
-// held at once.
-Result<> merge_summaries(Parts parts, const Choice& choice,
-                         const std::function<Result<Answer>(const Question&)>& ask,
+using AskPages = std::function<Result<std::vector<Answer>>(const std::vector<Question>&)>;
+
+// `parts` has each group's first page, and `ask` gets further ones, side by side.
+Result<> merge_summaries(Parts parts, const Choice& choice, const AskPages& ask,
                          const std::function<Result<>(const Summary&)>& each);
 
 // One sensor's cells as the caller gets them.

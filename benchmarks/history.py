@@ -1,0 +1,207 @@
+#!/usr/bin/python3
+"""Times reads of blocks on a running cluster, through Python, and checks their answers.
+
+Each group has 400 sensors at 1,000 records a second. With --clickhouse it gives the same rows to
+that server, on the same cores, and asks it the same questions.
+"""
+
+import argparse
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.parse
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
+
+from harness import Cluster, eventually  # noqa: E402
+from python_package import freezeframe  # noqa: E402
+from tiers import Site  # noqa: E402
+
+START = 10**18
+MS = 10**6
+HTTP_PORT = 8123
+Reads = dict[str, Callable[[], object]]
+
+
+class Data:
+    def __init__(self, groups: int, seconds: int, channels: int) -> None:
+        self.sensors, self.steps = 400 * groups, 1000 * seconds
+        self.channels = [f"c{number}" for number in range(channels)]
+        self.records = self.sensors * self.steps
+        self.end = START + self.steps * MS
+
+    def pieces(self) -> Iterator[Any]:
+        random = np.random.default_rng(1)
+        types = [("sensor", "<u4"), ("time", "<i8"), *((name, "<f4") for name in self.channels)]
+        for first in range(1, self.steps, 50):
+            rows = np.zeros(50 * self.sensors, types)
+            rows["sensor"] = np.tile(np.arange(self.sensors), 50)
+            rows["time"] = START + np.arange(first, first + 50).repeat(self.sensors) * MS
+            for name in self.channels:
+                rows[name] = 500 + rows["sensor"] % 97 + random.random(len(rows), np.float32)
+            yield rows
+
+    def any_instant(self) -> int:
+        return int(np.random.default_rng().integers(START + MS, self.end))
+
+
+def cpu_seconds(pids: list[int]) -> float:
+    return sum(time.clock_gettime((~pid << 3) | 2) for pid in pids)  # As clock_getcpuclockid.
+
+
+def bytes_read(pids: list[int]) -> int:
+    return sum(int(Path(f"/proc/{pid}/io").read_text().split()[9]) for pid in pids)
+
+
+def measure(reads: Reads, data: Data, pids: list[int], files: list[Path], repeats: int) -> None:
+    for name, read in reads.items():
+        runs = []
+        for _ in range(repeats + 1):
+            for path in files if "cold" in name else []:
+                with path.open() as file:
+                    os.fsync(file)
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            before = [bytes_read(pids), cpu_seconds(pids), time.process_time(), time.monotonic()]
+            read()
+            ended, own = time.monotonic(), time.process_time()
+            runs.append(np.subtract([bytes_read(pids), cpu_seconds(pids), own, ended], before))
+        disk, server, reader, wall = np.median(runs[1:], axis=0)
+        cost = (f"{disk / 1e6:.1f} MB read; {server * 1e3:.1f} ms of CPU in the servers"
+                if "picture" in name else
+                f"{data.records / wall / 1e6:.0f} M records/s; ns of CPU a record: servers "
+                f"{server / data.records * 1e9:.1f}, reader {reader / data.records * 1e9:.1f}")
+        print(f"  {name:22} {wall * 1e3:7.1f} ms, {cost}", flush=True)
+
+
+def require(found: object, wanted: object) -> None:
+    assert found == wanted, (found, wanted)
+
+
+def time_freezeframe(cluster: Cluster, data: Data, repeats: int) -> None:
+    cluster("dataset", "create", "past", "--archive", "--groups", data.sensors // 400)
+    store = freezeframe.connect(cluster.file)
+    names = [f"s{number}" for number in range(data.sensors)]
+    total = 0.0  # Of the last channel. It is exact, so the order does not matter.
+    one = data.channels[-1]
+    with store.writer(dataset="past") as writer:
+        writer.declare(names, dict.fromkeys(data.channels, "float32"), rate=1000)
+        for rows in data.pieces():
+            writer.append_many(names * 50, {name: rows[name] for name in data.channels},
+                               time=rows["time"])
+            total += rows[one].sum(dtype=float)
+    cluster("dataset", "finish", "past")
+    pids = [cluster.pid(node) for node in cluster.nodes]
+    used = 0.0
+    while used + 0.05 < (used := cpu_seconds(pids)) - 0.01 * len(pids):  # Until it is rewritten.
+        time.sleep(2)
+    files = [path for node in cluster.nodes for path in cluster.data_dir(node).glob("*/history/*")]
+    size = sum(path.stat().st_size for path in files) / 3
+    print(f"freezeframe: {size / data.records:.1f} bytes a record")
+
+    def scan(use: Callable[[Any], float], **more: object) -> float:
+        parts: list[float] = []
+        store.range(START, data.end, dataset="past", **more).for_each_chunk(
+            lambda chunk: parts.append(use(chunk)))
+        return sum(parts)
+
+    def summed(**more: object) -> int:
+        table = store.summary(START, data.end, points=100, dataset="past", **more)
+        return int(table["count"].sum())
+
+    for channels in None, one:
+        require(scan(lambda chunk: chunk[one].sum(dtype=float), channels=channels), total)
+    measure({
+        "cold picture":
+            lambda: require(len(store.at(data.any_instant(), dataset="past")), data.sensors),
+        "range": lambda: require(scan(len), data.records),
+        "range, one channel": lambda: require(scan(len, channels=one), data.records),
+        "summary": lambda: require(summed(), data.records * len(data.channels)),
+        "summary, one channel": lambda: require(summed(channels=one), data.records),
+    }, data, pids, files, repeats)
+
+
+def ask(query: str, body: bytes = b"") -> bytes:
+    url = f"http://127.0.0.1:{HTTP_PORT}/?query={urllib.parse.quote(query)}"
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, body) as answer:
+        return bytes(answer.read())
+
+
+def time_clickhouse(program: str, folder: Path, order: str, data: Data, repeats: int) -> None:
+    folder.mkdir()
+    (folder / "config.xml").write_text(
+        f"<yandex><path>{folder}/</path><listen_host>127.0.0.1</listen_host>"
+        f"<http_port>{HTTP_PORT}</http_port><mark_cache_size>5368709120</mark_cache_size>"
+        "<profiles><default/></profiles><quotas><default/></quotas><users><default><password/>"
+        "<networks><ip>127.0.0.1</ip></networks><profile>default</profile><quota>default</quota>"
+        "</default></users><timezone>UTC</timezone>"
+        "<logger><level>error</level></logger></yandex>")
+    with subprocess.Popen([program, f"--config-file={folder}/config.xml"], cwd=folder,
+                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
+        try:
+            with socket.socket() as probe:
+                eventually(lambda: server.poll() or not probe.connect_ex(("127.0.0.1", HTTP_PORT)))
+            columns = "".join(f", {name} Float32" for name in data.channels)
+            ask(f"CREATE TABLE past (sensor UInt32, time Int64{columns}) "
+                f"ENGINE = MergeTree ORDER BY ({order})")
+            for rows in data.pieces():
+                ask("INSERT INTO past FORMAT RowBinary", rows.tobytes())
+            eventually(lambda: not ask("OPTIMIZE TABLE past FINAL")
+                       and int(ask("SELECT count() FROM system.parts WHERE active")) == 1)
+            files = list(Path(ask("SELECT path FROM system.parts WHERE active").decode().strip())
+                         .iterdir())
+            size = sum(path.stat().st_size for path in files)
+            print(f"ClickHouse {ask('SELECT version()').decode().strip()}, by {order}: "
+                  f"{size / data.records:.1f} bytes a record")
+            measure(reads_of_clickhouse(data), data, [server.pid], files, repeats)
+        finally:
+            server.kill()
+
+
+def reads_of_clickhouse(data: Data) -> Reads:
+    """Its ranges come in any order, so it is spared sorting them."""
+    def select(lead: str, each: str, channels: list[str], rest: str = "") -> bytes:
+        return ask(f"SELECT {lead}, {', '.join(map(each.format, channels))} FROM past {rest} "
+                   "FORMAT Native")
+
+    window = f"sensor, intDiv(time - {START + 1}, {data.steps * MS // 100}) AS w, count()"
+    totals = "min({0}), avg({0}), max({0})"
+    every, one = data.channels, data.channels[-1:]
+    return {
+        "cold picture": lambda: select("sensor", "{}", every,
+                                       f"WHERE time = {data.any_instant() // MS * MS}"),
+        "range": lambda: select("sensor, time", "{}", every),
+        "range, one channel": lambda: select("sensor, time", "{}", one),
+        "summary": lambda: select(window, totals, every, "GROUP BY sensor, w"),
+        "summary, one channel": lambda: select(window, totals, one, "GROUP BY sensor, w"),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name, default in ("groups", 1), ("seconds", 20), ("channels", 6), ("repeats", 3):
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--clickhouse", metavar="SERVER", help="the path of clickhouse-server")
+    options = parser.parse_args()
+    data = Data(options.groups, options.seconds, options.channels)
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        site = Site(Path(folder), stack)
+        time_freezeframe(site.cluster(site.folder(), options.groups), data, options.repeats)
+        with contextlib.redirect_stdout(None):  # The nodes' logs.
+            stack.close()
+    for order in ("sensor, time", "time, sensor") if options.clickhouse else ():
+        with tempfile.TemporaryDirectory() as folder:
+            time_clickhouse(options.clickhouse, Path(folder) / "peer", order, data, options.repeats)
+
+
+if __name__ == "__main__":
+    main()
