@@ -64,20 +64,20 @@ class Intake {
 class Source {
  public:
   struct Progress {
-    Instant due = end_of_time;  // Poll again by then. A standby may be 3 ms later.
+    Instant due = end_of_time;  // Poll again by then, or once records have gathered.
     bool backlog = false;       // Some records that had arrived by `now` are still to be offered.
     // If it is set, or with a backlog: only what had arrived by this has surely been offered.
     Instant offered_through = beginning_of_time;
-    // The gateway may poll this much after `due`, unless that would delay a picture. A wake-up
-    // costs as much as hundreds of records, so set it if records come all the time and say how long
-    // they have `waited`.
-    Duration may_gather_for{};
   };
 
   virtual ~Source() = default;
 
-  // Offers what has arrived, without blocking. It is called in every turn of the gateway, some
-  // thousands of times a second, unless the gateway is full. `now` is the gateway's clock.
+  // Offers what has arrived, without blocking. It is called hundreds or thousands of times a second,
+  // unless the gateway is full. `now` is the gateway's clock.
+  //
+  // A wake-up costs as much as hundreds of records. So if the records have times, and say how long
+  // they have `waited`, a gateway with a slot lets them gather for up to 4 ms while no picture or
+  // effect waits.
   virtual Progress poll(Instant now, Intake& intake) = 0;
 
   // The gateway also polls when this is readable. It never changes; for many, use an epoll's.

@@ -46,15 +46,23 @@ Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
                 "the gateway's buffer is full, since the cluster is not saving its records");
   }
   if (closed_) return fail(*closed_);
-  const bool was_empty = filling_.offers.empty();
+  bool urgent = !gathers_;
   filling_.offers.insert(filling_.offers.end(), offers.begin(), offers.end());
   filling_.put_at.resize(filling_.offers.size(), now);
   for (const Offer& offer : offers) {
     filling_.values.insert(filling_.values.end(), offer.values.begin(), offer.values.end());
     filling_.causes.insert(filling_.causes.end(), offer.causes.begin(), offer.causes.end());
+    urgent = urgent || !offer.causes.empty() || (offer.flags & flag::untimed) != 0;
   }
   put_ += offers.size();
-  return was_empty;
+  return (urgent || filling_.bytes() > parcel_bytes_max / 4) && !woken_ && !woken_.exchange(true);
+}
+
+bool Inbox::let_gather(bool gathers) {
+  if (gathers_ == gathers) return true;  // Only this thread changes it.
+  const std::lock_guard lock(mutex_);
+  gathers_ = gathers;
+  return gathers || filling_.offers.empty() || woken_.exchange(true);
 }
 
 void Inbox::close(Error why) {
@@ -74,6 +82,7 @@ Source::Progress Inbox::poll(Instant /*now*/, Intake& intake) {
   next_ = 0;
   {
     const std::lock_guard lock(mutex_);
+    woken_ = false;
     if (filling_.offers.empty()) return {};
     std::swap(filling_, draining_);
   }

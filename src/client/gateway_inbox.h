@@ -23,6 +23,13 @@ class Inbox final : public Source {
   // The gateway's clock is about to be read for a turn. Waits are counted up to this.
   void begin_turn(Uptime now) { turn_began_ = now; }
 
+  // Whether `put` has asked for a turn since the last poll.
+  bool has_woken() const { return woken_; }
+
+  // While they may gather, timed records with no causes wake nobody. False if some have gathered
+  // that may do so no longer.
+  bool let_gather(bool gathers);
+
   Progress poll(Instant now, Intake& intake) override;
 
   // How many offers have been put in, and taken out.
@@ -49,6 +56,8 @@ class Inbox final : public Source {
   Parcel filling_;
   std::uint64_t put_ = 0;
   std::optional<Error> closed_;
+  bool gathers_ = false;
+  std::atomic<bool> woken_ = false;
 
   Parcel draining_;
   std::size_t next_ = 0;

@@ -121,29 +121,37 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 Uptime CoreThread::on_turn(Now /*at_start*/) {
   const Now now = loop_->now();
   inbox_.begin_turn(now.steady);
-  const Uptime next = core_.on_turn(now);
+  const bool is_stirred = std::exchange(called_, false) || !waiters_.empty() || inbox_.has_woken();
+  Uptime next = is_stirred ? core_.on_turn(now) : core_.on_messages_taken(now);
+  if (!inbox_.let_gather(core_.lets_gather(inbox_))) next = now.steady;
   if (core_.fatal() && !std::exchange(stopped_, true)) inbox_.close(*core_.fatal());
   if (hooks_ != nullptr && hooks_->on_spool_safe && core_.has_spool()) {
     hooks_->on_spool_safe(core_.spool()->safe_through(), core_.spool()->clock_confirmed());
   }
   // A source that is not being polled stays readable, and would keep the loop spinning.
-  if (!sources_.empty() && core_.full() == watching_) {
-    watching_ = !watching_;
-    for (const Source* source : sources_) std::ignore = watch(*source);
+  for (const Source* source : sources_) {
+    if (source->descriptor() >= 0)
+      std::ignore = watch(*source, !core_.full() && !core_.lets_gather(*source));
   }
   return waiters_.empty() ? next : std::min(next, serve_waiters(now));
 }
 
-Result<> CoreThread::watch(const Source& source) {
-  if (source.descriptor() < 0) return {};
-  if (watching_) return loop_->watch(source.descriptor(), EventLoop::Interest::readable, [] {});
-  loop_->unwatch(source.descriptor());
+Result<> CoreThread::watch(const Source& source, bool wanted) {
+  const int descriptor = source.descriptor();
+  if (descriptor < 0 || watched_.contains(descriptor) == wanted) return {};
+  if (wanted) {
+    TRY(loop_->watch(descriptor, EventLoop::Interest::readable, [this] { called_ = true; }));
+    watched_.insert(descriptor);
+  } else {
+    loop_->unwatch(descriptor);
+    watched_.erase(descriptor);
+  }
   return {};
 }
 
 void CoreThread::drop(Source& source) {
   if (std::erase(sources_, &source) == 0) return;
-  if (watching_ && source.descriptor() >= 0) loop_->unwatch(source.descriptor());
+  std::ignore = watch(source, false);
   core_.remove_source(source);
 }
 
@@ -258,10 +266,10 @@ void CoreThread::tell_of_losses() {
 }
 
 Result<> CoreThread::add_source(Source& source) {
-  return loop_->call([&]() -> Result<> {
-    TRY(watch(source));
+  return call([&](Core& core, Now /*now*/) -> Result<> {
+    TRY(watch(source, true));
     sources_.push_back(&source);
-    core_.add_source(source);
+    core.add_source(source);
     return {};
   });
 }

@@ -61,7 +61,7 @@ Wait ArchiveWriter::judge(std::uint32_t index, const Offer& offer, Instant base,
       draft.reject(offer, base, Verdict::cause_rejected, hot.layout, hot.latest);
     } else {
       const std::uint32_t lifted = stamp > Stamp{base} ? flag::lifted : 0;
-      draft.save(offer, offer.flags | lifted, stamp, hot.layout, hot.latest);
+      draft.save(offer, offer.flags | lifted, stamp, hot.layout, hot.latest, hot.run);
     }
     effect_judged_ = effect_judged_ || !offer.causes.empty();
   }

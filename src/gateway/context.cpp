@@ -93,14 +93,17 @@ void Context::refuse(const Offer& offer, Verdict verdict, std::string_view why) 
   report({records, {&verdict, 1}, {&offer.ticket, 1}, GroupId{}, beginning_of_time, false, why});
 }
 
-void Context::refuse(RunTable& offers, Verdict verdict, std::string_view why) {
-  const std::vector<Verdict> verdicts(offers.size(), verdict);
-  Records& records = scratch.content.saved;
-  offers.list_tickets(scratch.tickets);
-  offers.lend(records);
+void Context::refuse(const RunTable& offers, Verdict verdict, std::string_view why) {
+  report(offers, std::vector(offers.size(), verdict), GroupId{}, beginning_of_time, false, why);
+}
+
+void Context::report(const RunTable& unsaved, std::span<const Verdict> verdicts, GroupId group,
+                     Instant seal, bool repeats, std::string_view why) {
+  Records& records = scratch.content.rejected;
+  unsaved.copy_to(records);
+  unsaved.list_tickets(scratch.tickets);
   drop_own_flags(records);
-  report({records, verdicts, scratch.tickets, GroupId{}, beginning_of_time, false, why});
-  offers.take_back(records);
+  report({records, verdicts, scratch.tickets, group, seal, repeats, why});
 }
 
 }  // namespace freezeframe::gateway

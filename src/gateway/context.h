@@ -118,10 +118,12 @@ struct Context {
   void give_back(std::unique_ptr<RunTable> table);
 
   void report(const Verdicts& verdicts);
+  void report(const RunTable& unsaved, std::span<const Verdict> verdicts, GroupId group,
+              Instant seal, bool repeats, std::string_view why = {});
 
   // Answer offers that will be in no batch.
   void refuse(const Offer& offer, Verdict verdict, std::string_view why);
-  void refuse(RunTable& offers, Verdict verdict, std::string_view why);
+  void refuse(const RunTable& offers, Verdict verdict, std::string_view why);
 
   Network& network;
   Setup setup;
@@ -138,6 +140,7 @@ struct Context {
   Layouts layouts;
   Scratch scratch;
   std::vector<std::unique_ptr<RunTable>> spare_tables;
+  std::uint32_t tables_begun = 0;
   std::size_t acked_verdict_bytes = 0;  // Of all its groups.
 
   boost::container::flat_map<NodeId, Uptime> heard_at;

@@ -38,7 +38,10 @@ constexpr std::size_t replay_bytes_max = 32 << 20;
 constexpr Duration standby_gathers_for = 3ms;
 
 // P11. What a source has gathered is in no spool.
-constexpr Duration gathering_max = 10ms;
+constexpr Duration gathering_max = 4ms;
+
+// A record with no time is stamped as it is taken, so nothing gathers for this long after one.
+constexpr Duration untimed_remembered = 60s;
 
 // Their sensors are fetched together, and still fit the nearest cache.
 constexpr std::size_t offers_at_once = 128;
@@ -211,6 +214,7 @@ void Core::offer(std::span<const Offer> offers, Now now) {
 void Core::offer(std::span<const Offer> offers) {
   if (offers.empty()) return;
   context_.counts.offered += offers.size();
+  told_a_wait_ = told_a_wait_ || offers.front().waited > 0ns;
   if (pushed_back_ != nullptr) [[unlikely]]
     pushed_back_->on_offers(offers, context_.clock, context_.limits.lateness);
   if (pressure() > buffer_limit_ + buffer_limit_ / 2) [[unlikely]] {
@@ -234,7 +238,6 @@ void Core::offer(std::span<const Offer> offers) {
   if (context_.policy.times_by_own_clock) note_times(offers);
   for (std::span<const Offer> rest = offers; !rest.empty();) {
     const std::span<const Offer> some = rest.first(std::min(rest.size(), offers_at_once));
-    prefetch(some);
     take(some);
     rest = rest.subspan(some.size());
   }
@@ -242,30 +245,28 @@ void Core::offer(std::span<const Offer> offers) {
   if (witness != offers.rend()) hear(*witness);
 }
 
-// Even a few hundred sensors miss the cache, since the thread has slept or changed cores.
-void Core::prefetch(std::span<const Offer> offers) const {
+// Even a few hundred sensors miss the cache, since the thread has slept or changed cores. So each
+// pass fetches what the next needs.
+void Core::take(std::span<const Offer> offers) {
+  boost::container::static_vector<Place, offers_at_once> places;
+  std::uint32_t flags = 0;
   for (const Offer& offer : offers) {
     const std::size_t id = raw(offer.key.sensor);
-    if (id < places_.size()) __builtin_prefetch(&places_[id]);
+    const Place place = id < places_.size() && is_in_span(offer.time) ? places_[id] : Place{};
+    if (place.writer != nullptr) place.writer->sensors().prefetch_hot(place.index);
+    places.push_back(place);
+    flags |= offer.flags;
   }
-  for (const Offer& offer : offers) {
-    if (const Place* place = place_of(offer.key.sensor))
-      place->writer->sensors().prefetch_hot(place->index);
+  if (is_untimed(flags)) untimed_at_ = context_.now.steady;
+  for (const Offer* offer = offers.data(); const Place& place : places) {
+    if (place.writer != nullptr) place.live().prefetch(place.index, offer->time);
+    ++offer;
   }
-  for (const Offer& offer : offers) {
-    if (const Place* place = place_of(offer.key.sensor))
-      place->live().prefetch(place->index, offer.time);
-  }
-  asm volatile("");  // Or the compiler finds that this has no effect, and leaves out its call.
-}
-
-void Core::take(std::span<const Offer> offers) {
-  for (const Offer& offer : offers) {
-    const Place* place = place_of(offer.key.sensor);
-    if (place == nullptr || !is_in_span(offer.time)) [[unlikely]] {
-      refuse(offer);
+  for (const Offer* offer = offers.data(); const Place& place : places) {
+    if (place.writer != nullptr) [[likely]] {
+      place.live().take(place.index, *offer++);
     } else {
-      place->live().take(place->index, offer);
+      refuse(*offer++);
     }
   }
 }
@@ -378,6 +379,9 @@ void Core::on_message(Peer from, Message&& message, Now now) {
       causes_.hear_node(update->row.from, update->row.clock);
     hear_node(message.group, update->row.from, update->row.clock, update->row.sealed,
               writer->second.made_after(update->row));
+    if (std::ranges::count(had_rows_, &writer->second) == 0) had_rows_.push_back(&writer->second);
+  } else {
+    had_other_messages_ = true;
   }
   const auto any = all_writers_.find(message.group);
   if (body != nullptr && any != all_writers_.end()) any->second->on_message(node_of(from), *body);
@@ -438,9 +442,38 @@ Uptime Core::on_turn(Now now) {
   next = std::min({next, causes_.on_turn(), drain_late()});
   for (auto& [group, writer] : all_writers_) next = std::min(next, writer->on_turn(guarded));
   next = std::min(next, std::max(sources_due_at_, context_.records_awaited_at));
+  if (gathers_until_ != never && context_.records_awaited_at > now.steady)
+    next = std::min({next, gathers_until_, context_.records_awaited_at});
   if (spool_) next = std::min(next, tend_spool());
   if (!doubted_.empty()) next = std::min(next, now.steady + full_poll_after);
-  return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
+  had_rows_.clear();
+  had_other_messages_ = false;
+  return due_at_ = std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
+}
+
+// Most wake-ups are for acks. A whole turn for each would fetch every sensor for a few records.
+Uptime Core::on_messages_taken(Now now) {
+  const Uptime awaited_at = context_.records_awaited_at;
+  if (had_rows_.empty() || had_other_messages_ || now.steady >= std::min(due_at_, awaited_at) ||
+      context_.policy.has_callers || !moves_.empty() ||
+      !std::ranges::all_of(writers_, [](const auto& each) { return each.second.is_at_ease(); })) {
+    return on_turn(now);
+  }
+  if (read_clock(now)) {
+    for (auto& [group, writer] : writers_) writer.reconsider();
+    return on_turn(now);
+  }
+  for (GroupWriter* writer : had_rows_) due_at_ = std::min(due_at_, writer->on_turn(false));
+  had_rows_.clear();
+  if (context_.records_awaited_at < awaited_at)
+    due_at_ = std::min(due_at_, context_.records_awaited_at);
+  return due_at_ > now.steady ? due_at_ : on_turn(now);
+}
+
+bool Core::lets_gather(const Source& source) const {
+  const auto polled = std::ranges::find(sources_, &source, &Polled::source);
+  return polled != sources_.end() && polled->is_busy &&
+         context_.records_awaited_at > context_.now.steady;
 }
 
 // Sensors that step with the machine may send the frames between the two times, and only the later
@@ -480,8 +513,12 @@ Uptime Core::poll_sources() {
   Uptime next = never;
   Instant drained = context_.clock;
   bool pressed = false;
-  sources_due_at_ = context_.records_awaited_at = never;
+  sources_due_at_ = gathers_until_ = context_.records_awaited_at = never;
+  const bool gathers = !idle && !context_.policy.has_callers && !context_.dataset->archive &&
+                       now >= untimed_at_ + untimed_remembered;
+  const Duration gathering = std::min(context_.setup.options.unawaited_period, gathering_max);
   for (Polled& polled : sources_) {
+    polled.is_busy = false;
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
       next = std::min(next, now + full_poll_after);
@@ -489,6 +526,7 @@ Uptime Core::poll_sources() {
     } else {
       const std::uint64_t offered = context_.counts.offered;
       if (polled.caller && polled.caller->is_active()) pushed_back_ = &*polled.caller;
+      told_a_wait_ = false;
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
       const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
       if (PushBack* caller = std::exchange(pushed_back_, nullptr))
@@ -500,9 +538,12 @@ Uptime Core::poll_sources() {
                             polled.drained < context_.clock - replay_gives_way_for);
       const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);
       const Uptime due_at = now + (due - context_.clock);
-      const Duration slack = std::clamp<Duration>(progress.may_gather_for, 0ns, gathering_max);
+      if (told_a_wait_) polled.told_a_wait_at = now;
+      const Duration slack = gathers && polled.told_a_wait_at != long_ago ? gathering : 0ns;
+      polled.is_busy = now < polled.told_a_wait_at + slack;
+      if (polled.is_busy) gathers_until_ = now + slack;
       sources_due_at_ = std::min(sources_due_at_, due_at);
-      next = std::min(next, progress.backlog ? now : due_at + (idle ? 0ns : slack));
+      next = std::min(next, progress.backlog ? now : std::max(due_at, now + slack));
     }
     drained = std::min(drained, polled.drained);
     if (polled.caller && !context_.input_ended)

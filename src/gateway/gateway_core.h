@@ -70,6 +70,12 @@ class Core final : public Machine, private Intake {
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
   Uptime on_turn(Now now) override;
 
+  // In place of that, if nothing but messages may have come since the last. It is often cheaper.
+  Uptime on_messages_taken(Now now);
+
+  // As of the last turn: whether the source will be polled soon enough, whatever comes to it.
+  bool lets_gather(const Source& source) const;
+
   // Every record offered before this has its verdict, or is known to have one.
   Uptime oldest_pending() const;
 
@@ -102,6 +108,8 @@ class Core final : public Machine, private Intake {
     Source* source = nullptr;
     Instant drained;
     std::optional<PushBack> caller;
+    Uptime told_a_wait_at = long_ago;  // Only then can its records gather, and keep their arrivals.
+    bool is_busy = false;
   };
 
   struct Move {
@@ -112,7 +120,6 @@ class Core final : public Machine, private Intake {
 
   void offer(std::span<const Offer> offers) override;
   const Place* place_of(SensorId sensor) const;
-  void prefetch(std::span<const Offer> offers) const;
   void take(std::span<const Offer> offers);
   void note_times(std::span<const Offer> offers);
   void hear(const Offer& offer);
@@ -166,6 +173,12 @@ class Core final : public Machine, private Intake {
   Instant polled_through_ = beginning_of_time;  // The same, by the clock.
   Uptime sources_read_at_ = long_ago;           // As far as there was room.
   Uptime sources_due_at_ = never;
+  Uptime gathers_until_ = never;
+  Uptime untimed_at_ = long_ago;
+  bool told_a_wait_ = false;  // In this poll.
+  Uptime due_at_ = long_ago;
+  boost::container::small_vector<GroupWriter*, 8> had_rows_;  // Since the last turn.
+  bool had_other_messages_ = false;
   Uptime gain_judged_at_ = long_ago;
   Instant drained_then_ = beginning_of_time;
   GroupId late_next_{};

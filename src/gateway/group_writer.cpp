@@ -46,14 +46,16 @@ void GroupWriter::note_time(const Offer& offer) {
   (is_untimed(offer.flags) ? group_.had_untimed : old ? group_.had_old : group_.had_recent) = true;
 }
 
-void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
+void GroupWriter::take_unusual(std::uint32_t index, const Offer& given) {
+  Offer offer = given;
   if (!group_.sensors.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
   take_with_care(index, offer, offer.flags, base);
 }
 
-void GroupWriter::take_with_care(std::uint32_t index, Offer offer, std::uint32_t flags,
+void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags,
                                  Instant base) {
+  Offer offer = given;
   offer.flags = flags;
   base = nearest_stampable(base);
   // A free-running clock knows nothing of a leap second, and counts straight through it.
@@ -396,6 +398,7 @@ bool GroupWriter::on_acked(const Batch& batch) {
 
 Uptime GroupWriter::on_turn(bool any_guarded) {
   Uptime next = questions_.review();
+  if (!questions_.empty()) context_.records_awaited_at = context_.now.steady;
   if (questions_.want_input() && may_judge(live_.bytes_blocked()) && group_.backlog.fetch())
     next = context_.now.steady;
   start_or_end_streams();
@@ -529,6 +532,11 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
 }
 
 // ---- State ----
+
+bool GroupWriter::is_at_ease() const {
+  return flowing_ && !finishing_ && questions_.empty() && live_.bytes_blocked() == 0 &&
+         late_.empty() && !group_.drafts.any_shelved();
+}
 
 Uptime GroupWriter::made_after(const Row& row) const {
   if (!stream().opened()) return long_ago;

@@ -117,6 +117,8 @@ class GroupWriter final : public Writer {
 
   // The row was made no earlier than this.
   Uptime made_after(const Row& row) const;
+  // Nothing here waits for anything but its next batch, and the records for that.
+  bool is_at_ease() const;
   bool has_late() const { return !late_.empty(); }
   std::uint64_t late_count() const { return late_.count(); }
   Memory memory() const override;
@@ -128,8 +130,8 @@ class GroupWriter final : public Writer {
     std::uint64_t batch = 0;
   };
 
-  void take_unusual(std::uint32_t index, Offer offer);
-  void take_with_care(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base);
+  void take_unusual(std::uint32_t index, const Offer& given);
+  void take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags, Instant base);
   void take_judging(std::uint32_t index, Offer offer, Instant base, const Arrival& arrival);
   void take_observed(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   void let_in(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);

@@ -86,6 +86,22 @@ std::span<const std::uint32_t> SheetWriter::add(const Records& records) {
   return order_;
 }
 
+std::array<std::uint64_t*, head::columns> SheetWriter::add_sheet(const Layout& layout,
+                                                                 const WholeSheet& sheet) {
+  begin(layout);
+  put(sheet.values);
+  records_ = sheet.records;
+  streaks_ = sheet.streaks;
+  for (std::size_t line = 0; line < streak_lines; ++line)
+    wobbles_[line].assign(sheet.wobbles[line].begin(), sheet.wobbles[line].end());
+  std::array<std::uint64_t*, head::columns> columns{};
+  for (std::size_t column = 0; column < head::columns; ++column) {
+    if (heads_[column].size() < streaks_) heads_[column].resize(streaks_ + streaks_ / 4);
+    columns[column] = heads_[column].data();
+  }
+  return columns;
+}
+
 // A streak of one record keeps the steps of the one before, so that they widen no column.
 void SheetWriter::close_streak() {
   if (open_.count == 0) return;
@@ -112,8 +128,7 @@ void SheetWriter::close_streak() {
   const std::size_t start = records_ - open_.count;
   const Streak closed{
       .stamps = {stamp, stamp_step, wobbles ? wobble_room(1, 0) - open_.count : nullptr}};
-  written_.least = std::min(written_.least, closed.stamp(0));
-  written_.greatest = std::max(written_.greatest, closed.stamp(open_.count - 1));
+  cover(closed.stamp(0), closed.stamp(open_.count - 1));
   const std::size_t place = streaks_++;
   if (start == place && open_.count == 1) stepless_ = streaks_;
   open_.count = open_wobbles_ = 0;

@@ -92,6 +92,22 @@ class SheetWriter {
   // layout keep theirs. Gives the rows in the order of the sheets, valid until the next call.
   std::span<const std::uint32_t> add(const Records& records);
 
+  struct WholeSheet {
+    std::size_t records = 0;
+    std::size_t streaks = 0;
+    ByteSpan values;
+    std::array<std::span<const std::int8_t>, streak_lines> wobbles;  // Empty if all zero.
+  };
+
+  // Adds a sheet whose streaks are known. The caller then fills the columns that this gives, and
+  // tells `cover` the least and greatest of its stamps.
+  std::array<std::uint64_t*, head::columns> add_sheet(const Layout& layout,
+                                                      const WholeSheet& sheet);
+  void cover(Instant least, Instant greatest) {
+    written_.least = std::min(written_.least, least);
+    written_.greatest = std::max(written_.greatest, greatest);
+  }
+
   struct Written {
     ByteSpan bytes;  // Valid until the next call.
     Instant least = end_of_time;

@@ -11,6 +11,12 @@ using Presence = SensorState::Presence;
 
 constexpr std::size_t search_step = 128;
 
+// A spell is 34 ms. Watching a clock costs several records' work, and most of a crowd's records
+// would begin one. So each doubling of a group's sensors past a few doubles it, up to half a second.
+constexpr unsigned spell_bits_min = 25;
+constexpr unsigned spell_bits_max = 29;
+constexpr std::uint32_t sensors_few = 2048;
+
 VECTORISED Instant least_of(std::span<const Instant> instants) {
   auto least = end_of_time.time_since_epoch().count();
   for (const Instant instant : instants) {
@@ -35,6 +41,8 @@ std::uint32_t Sensors::add(const Sensor& sensor, Presence presence) {
     clocks_[index] = std::move(clock);
   }
   hot_[index] = {.layout = context_.layouts.intern(sensor.schema->layout)};
+  hot_[index].values_size = context_.layouts.values_size(hot_[index].layout);
+  spell_bits_ = std::min<unsigned>(spell_bits_min + std::bit_width(size() / sensors_few), spell_bits_max);
   stampers_[index] = {};
   states_[index] = {.id = sensor.id, .presence = presence, .rising = sensor.timing.rising};
   ++present_;
@@ -48,7 +56,7 @@ Migrant Sensors::take_out(std::uint32_t index) {
 }
 
 void Sensors::put_in(std::uint32_t index, Migrant migrant) {
-  hot_[index] = {.layout = hot_[index].layout};
+  hot_[index] = {.layout = hot_[index].layout, .values_size = hot_[index].values_size};
   states_[index] = std::move(migrant.state);
   stampers_[index] = std::move(migrant.stamper);
   clocks_[index] = std::move(migrant.clock);
@@ -146,7 +154,7 @@ bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
   context_.refuse(
       offer, Verdict::invalid,
       fmt::format("it has {} bytes of values, and its channels take {}", offer.values.size(),
-                  context_.layouts.values_size(hot_[index].layout)));
+                  hot_[index].values_size));
   return false;
 }
 

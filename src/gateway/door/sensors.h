@@ -26,9 +26,11 @@ struct alignas(32) Hot {
   std::uint32_t layout : 30 = 0;
   std::uint32_t reports : 1 = 0;  // It is rising.
   std::uint32_t apart : 1 = 0;    // It has had an untimed record, or is moving: see `Backlog`.
+  [[no_unique_address]] RunEnd run;
+  std::uint32_t values_size = 0;
 };
 
-static_assert(sizeof(Hot) == 32);
+static_assert(sizeof(Hot) == 96);
 
 // A sensor on its way from one group to another.
 struct Migrant {
@@ -142,7 +144,8 @@ class Sensors {
 
   // Fetch what a record will need: first its `Hot`, and once that has come, its clock.
   [[gnu::always_inline]] void prefetch_hot(std::uint32_t index) const {
-    __builtin_prefetch(hot_.data() + index, 1);
+    __builtin_prefetch(&hot_[index], 1);
+    __builtin_prefetch(&hot_[index].values_size, 1);
     __builtin_prefetch(reported_.data() + index, 1);
   }
   [[gnu::always_inline]] void prefetch_clock(std::uint32_t index, SensorTime time) const {
@@ -153,7 +156,7 @@ class Sensors {
   }
 
   bool has_right_size(std::uint32_t index, const Offer& offer) const {
-    return offer.values.size() == context_.layouts.values_size(hot_[index].layout) &&
+    return offer.values.size() == hot_[index].values_size &&
            offer.causes.size() <= causes_max;
   }
 
@@ -217,10 +220,9 @@ class Sensors {
   void mark_if_before_due(std::uint32_t index, Offer& offer, Instant base, Instant came_from) const;
   bool is_early_to_all(std::uint32_t index, const Offer& offer) const;
 
-  // A trusted clock is only watched, so one record in each spell of 34 ms is enough: it is all that
-  // a slow sensor gives. Spells are staggered, so that sensors in step do not all start one.
-  static std::uint8_t spell_of(std::uint32_t index, SensorTime time) {
-    return ((time.time_since_epoch().count() >> 20) + index / 16) >> 5;
+  // A trusted clock is only watched, so one record in each spell is enough. Spells are staggered, so that sensors in step do not all start one.
+  std::uint8_t spell_of(std::uint32_t index, SensorTime time) const {
+    return (time.time_since_epoch().count() + (std::int64_t{index} << 16)) >> spell_bits_;
   }
 
   // A straggler may be of the spell before.
@@ -241,6 +243,7 @@ class Sensors {
   std::optional<Instant> least_reported_;
   Duration spacing_ = std::chrono::seconds(1);  // Half the least period of any sensor, at most.
   bool writable_ = false;
+  unsigned spell_bits_ = 0;  // Of its length in nanoseconds.
   std::size_t search_from_ = 0;
   std::size_t present_ = 0;
   std::vector<Stamper> stampers_;

@@ -34,6 +34,7 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
       group_.drafts.open().include(held.arrival);
     }
     line->wait = Wait::nothing;
+    if (line->empty()) group_.waiting.vacate(*line);
   } else {
     line = &group_.waiting.insert(index, Held(offer, base, arrival));
   }
@@ -185,7 +186,7 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
   if (!stamp) return reject(index, offer, base, Verdict::out_of_order);
   Hot& hot = sensors.hot(index);
   const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;
-  group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest);
+  group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest, hot.run);
   stamper.forget_gaps(seal);
   // A device's frame that is numbered by its time is not evenly spaced.
   const bool uneven = context_.setup.options.session_of && is_automatic(offer.key);

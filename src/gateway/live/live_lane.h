@@ -25,7 +25,7 @@ class LiveLane {
     const bool fits = base <= context_.clock + ahead_slack
                           ? group_.sensors.save(index, offer.key, base)
                           : !group_.is_ahead(flags, base) && hot.window.save(offer.key, base);
-    if (fits) draft.save(offer, flags, {base}, hot.layout, hot.latest);
+    if (fits) draft.save(offer, flags, {base}, hot.layout, hot.latest, hot.run);
     return fits;
   }
 

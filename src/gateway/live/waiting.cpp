@@ -14,9 +14,6 @@ constexpr Duration correction_error = 1ms;
 // An empty line keeps room for this many.
 constexpr std::size_t room_kept = 64;
 
-// That room is fetched so many new lines before it is needed.
-constexpr std::size_t lines_ahead = 2;
-
 }  // namespace
 
 // The other of a pair lets go of what the frontier has passed, so there an untimed record holds it.
@@ -48,12 +45,12 @@ std::span<Held> Waiting::Line::perhaps_unspooled() {
 
 Waiting::Line& Waiting::line_for(std::uint32_t index) {
   if (index >= places_.size()) places_.resize(sensors_.size());
+  for (; places_[index] == 0 && !vacant_.empty(); vacant_.pop_back()) {
+    Line& line = lines_[vacant_.back() - 1];
+    if (line.empty()) std::swap(places_[index], places_[std::exchange(line.index, index)]);
+  }
   if (places_[index] == 0) {
     if (count_ == lines_.size()) lines_.emplace_back();
-    if (count_ + lines_ahead < lines_.size()) prefetch(lines_[count_ + lines_ahead].held_.data());
-    const Line* later = &lines_[std::min(count_ + 4 * lines_ahead, lines_.size() - 1)];
-    __builtin_prefetch(later, 1);
-    __builtin_prefetch(&later->held_, 1);
     lines_[count_].index = index;
     places_[index] = static_cast<std::uint32_t>(++count_);
   }
@@ -145,6 +142,7 @@ std::vector<Held> Waiting::take_all() {
 }
 
 void Waiting::tidy() {
+  vacant_.clear();
   for (std::size_t place = 0; place < count_;) {
     if (!lines_[place].empty()) {
       ++place;

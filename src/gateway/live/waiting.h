@@ -73,7 +73,7 @@ class Waiting {
   // Fetches the sensor's line, and its first record. Whether it has one cannot be foreseen, so in
   // place of a branch this may fetch another's.
   [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
-    if (count_ == 0 || index >= places_.size()) return;
+    if (count_ < lines_few || index >= places_.size()) return;
     const Line& line = lines_[std::max(places_[index], 1U) - 1];
     prefetch(line.held_.data() + line.first_);
   }
@@ -82,6 +82,9 @@ class Waiting {
   std::span<Line> lines() { return std::span(lines_).first(count_); }
   std::span<const Line> lines() const { return std::span(lines_).first(count_); }
   void tidy();
+
+  // The line is empty, and the next sensor that needs one may have it while it is in the cache.
+  void vacate(const Line& line) { vacant_.push_back(places_[line.index]); }
 
   // Something has happened that may let the sensor's first record go.
   void stir(std::uint32_t index) {
@@ -107,6 +110,8 @@ class Waiting {
   const Held* oldest_effect() const;
 
  private:
+  static constexpr std::size_t lines_few = 16;
+
   [[gnu::always_inline]] static void prefetch(const Held* held) {
     for (std::size_t at = 0; at <= sizeof(Held) + 32; at += 64) {
       __builtin_prefetch(reinterpret_cast<const char*>(held) + at, 1);
@@ -122,6 +127,7 @@ class Waiting {
   std::vector<Line> lines_;  // Those past `count_` are kept for their memory.
   std::size_t count_ = 0;
   std::vector<std::uint32_t> places_;  // By sensor: one more than its place in `lines_`, or zero.
+  std::vector<std::uint32_t> vacant_;  // The same of lines that were empty, since the last `tidy`.
   std::size_t bytes_ = 0;
 };
 

@@ -74,8 +74,8 @@ void Outbox::forget_acked(Uptime sent_before) {
 }
 
 const Draft* Outbox::draft_of(Link link) const {
-  const auto back = static_cast<std::uint16_t>(open_->number() - link.batch);
-  if (link.row == Link::nowhere || back > cut_.size()) return nullptr;
+  const auto back = static_cast<std::uint16_t>(open_->number() - link.batch());
+  if (link.row() == Link::nowhere || back > cut_.size()) return nullptr;
   return back == 0 ? open_.get() : cut_[cut_.size() - back].draft.get();
 }
 

@@ -14,7 +14,7 @@ Draft::Draft(Context& context)
 
 void Draft::start(std::uint64_t number, Instant seal_before) {
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
-    part->table.clear();
+    part->table.clear(++context_.tables_begun);
     part->verdicts.clear();
   }
   notes_.clear();
@@ -77,44 +77,41 @@ std::size_t Draft::offers() const {
 void Draft::send(StreamWriter& writer, Instant seal, Duration age) {
   sent_at_ = context_.now.steady;
   BatchContent& content = context_.scratch.content;
-  saved_.table.write(context_.scratch.sheets, body_order_);
-  rejected_.table.lend(content.rejected);
+  saved_.table.write(context_.scratch.sheets);
+  rejected_.table.copy_to(content.rejected);
   drop_own_flags(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
   writer.send(seal, encode_body(context_.scratch.sheets, content), context_.now, age);
-  rejected_.table.take_back(content.rejected);
 }
 
 void Draft::report(GroupId group, const Keep& keep) {
-  Scratch& scratch = context_.scratch;
-  for (Part* part : {&saved_, &rejected_, &repeats_}) {
-    if (part->table.size() == 0) continue;
-    if (part != &saved_ &&
-        keep(label_of(part->table), part->table, part->verdicts, seal_before_, part == &repeats_)) {
-      continue;
+  if (saved_.table.size() > 0) {
+    Scratch& scratch = context_.scratch;
+    scratch.all_saved.resize(saved_.table.size(), Verdict::saved);
+    const std::span<const std::uint64_t> tickets = saved_.table.lend(scratch.content.saved);
+    context_.report({scratch.content.saved, scratch.all_saved, tickets, group, seal_before_});
+    saved_.table.take_back(scratch.content.saved);
+  }
+  for (const Part* part : {&rejected_, &repeats_}) {
+    const bool repeats = part == &repeats_;
+    if (part->table.size() > 0 &&
+        !keep(label_of(part->table), part->table, part->verdicts, seal_before_, repeats)) {
+      context_.report(part->table, part->verdicts, group, seal_before_, repeats);
     }
-    if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
-    Records& records = part == &saved_ ? scratch.content.saved : scratch.content.rejected;
-    part->table.lend(records);
-    part->table.list_tickets(scratch.tickets);
-    drop_own_flags(records);
-    context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
-                     group, seal_before_, part == &repeats_});
-    part->table.take_back(records);
   }
 }
 
 std::optional<Judged> Draft::match(Link& link, const Key& key) const {
-  const Part& part = link.rejected ? rejected_ : saved_;
-  const std::size_t row = std::exchange(link, {}).row;
+  const Part& part = link.rejected() ? rejected_ : saved_;
+  const std::size_t row = std::exchange(link, {}).row();
   if (row >= part.table.size()) return std::nullopt;
   const Record record = part.table.record(row);
   if (record.key.sensor != key.sensor) return std::nullopt;
   if (record.key == key) {
     return Judged{record, &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
   }
-  link = part.table.rows()[row].earlier;
+  link = part.table.earlier(row);
   return std::nullopt;
 }
 
@@ -122,7 +119,7 @@ std::optional<Judged> Draft::match(Link& link, const Key& key) const {
 Parcel Draft::label_of(const RunTable& table) const {
   Parcel parcel{.count = table.size(), .arrival = arrival_, .greatest_base = end_of_time};
   parcel.arrival.latest = std::min(sent_at_, context_.now.steady);
-  parcel.has_untimed = std::ranges::any_of(table.rows(), is_untimed, &RunTable::Row::flags);
+  parcel.has_untimed = table.any_has(flag::untimed);
   return parcel;
 }
 

@@ -26,10 +26,10 @@ class Draft {
 
   void start(std::uint64_t number, Instant seal_before);
 
-  // `flags` replaces the offer's own. `latest` is the sensor's link, which is moved on.
+  // `flags` replaces the offer's own. `latest` and `run` are the sensor's, and are moved on.
   [[gnu::always_inline]] void save(const Offer& offer, std::uint32_t flags, Stamp stamp,
-                                   std::uint32_t layout, Link& latest) {
-    latest = link_to(false, saved_.table.add(offer, flags, stamp, layout, latest));
+                                   std::uint32_t layout, Link& latest, RunEnd& run) {
+    latest = link_to(false, saved_.table.add_to(run, offer, flags, stamp, layout, latest));
   }
 
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
@@ -58,7 +58,7 @@ class Draft {
   void send(StreamWriter& writer, Instant seal, Duration age);
 
   // Then: the row of each record that the batch saves, in the batch's order.
-  std::span<const std::uint32_t> body_order() const { return body_order_; }
+  std::vector<std::uint32_t> body_order() const { return saved_.table.order(); }
 
   // Gives the verdicts, in up to three calls of the listener. `keep` is first shown those of
   // records that it does not save, and returns true if it will tell them itself.
@@ -113,7 +113,7 @@ class Draft {
   };
 
   Link link_to(bool rejected, std::size_t row) const {
-    return {static_cast<std::uint16_t>(number_), static_cast<std::uint32_t>(row), rejected};
+    return {number_, rejected, row};
   }
   void add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict, std::uint32_t layout,
                  Link earlier = {});
@@ -126,7 +126,6 @@ class Draft {
   Part rejected_;
   Part repeats_;
   std::vector<SensorNote> notes_;
-  std::vector<std::uint32_t> body_order_;
   bool urgent_ = false;
   Arrival arrival_;
   Uptime sent_at_ = never;

@@ -1,5 +1,6 @@
-// Records as a gateway keeps them, in the order in which they came. Each is written once: a row of
-// one cache line, and its values. What a record costs does not depend on its neighbours.
+// Records as a gateway keeps them, numbered in the order in which they came. Evenly spaced records
+// of one sensor form a **run**, which has their keys and times, and becomes a streak of the batch.
+// So each record is a small row and its values, and most later work is done once for a run.
 #pragma once
 
 #include "gateway/records/layouts.h"
@@ -10,94 +11,161 @@ namespace freezeframe::gateway {
 
 // The row in which a record lies, among a stream's drafts. Each record has one to its sensor's
 // record before it. The numbers wrap, so a link may lead astray, and only the key proves a match.
-struct Link {
+class Link {
+ public:
   static constexpr std::uint32_t nowhere = (1 << 15) - 1;
 
-  std::uint32_t batch : 16 = 0;
-  std::uint32_t row : 15 = nowhere;
-  std::uint32_t rejected : 1 = 0;
+  Link() = default;
+  Link(std::uint64_t batch, bool rejected, std::size_t row)
+      : bits_(static_cast<std::uint32_t>(batch << 16 | (rejected ? nowhere + 1 : 0) | (row & nowhere))) {}
+
+  std::uint32_t batch() const { return bits_ >> 16; }
+  bool rejected() const { return (bits_ & (nowhere + 1)) != 0; }
+  std::uint32_t row() const { return bits_ & nowhere; }
+
+ private:
+  std::uint32_t bits_ = nowhere;
+};
+
+// A byte for a record's place in its run, and then one for the wobble of each line.
+using RunPlace = std::uint32_t;
+
+// How a sensor's latest run may go on. It lies with the rest of the sensor's state, since reading
+// the run in its table would miss the cache twice. See journal/runs-in-the-gateway.md.
+struct RunEnd {
+  using Numbers = OpenStreak::Numbers;
+  using Steps = std::array<std::uint32_t, streak_lines>;
+  static constexpr std::uint32_t count_max = 256;
+
+  // Zero if the record does not fit.
+  [[gnu::always_inline]] RunPlace extend(std::uint64_t seq, std::uint64_t stamp,
+                                         std::uint64_t time) {
+    const std::uint64_t seq_off = seq - last[0] - step[0];
+    const std::uint64_t stamp_off = stamp - last[1] - step[1];
+    const std::uint64_t time_off = time - last[2] - step[2];
+    if (count == count_max || !may_share_a_streak(seq, last[0])) return 0;
+    RunPlace place = count;
+    if ((seq_off | stamp_off | time_off) == 0) [[likely]] {
+      last = {seq, stamp, time};
+    } else if (count == 1) {
+      const Numbers steps{seq - last[0], stamp - last[1], time - last[2]};
+      if ((steps[0] | steps[1] | steps[2]) > UINT32_MAX || steps[0] == 0 ||
+          std::min(steps[1], steps[2]) < Line::wobbly_step_min) {
+        return 0;
+      }
+      for (std::size_t line = 0; line < streak_lines; ++line)
+        step[line] = static_cast<std::uint32_t>(steps[line]);
+      last = {seq, stamp, time};
+      place = stepped;
+    } else {
+      if (((seq_off + 128) | (stamp_off + 128) | (time_off + 128)) >= 256 ||
+          (seq_off != 0 &&
+           (step[0] < Line::wobbly_step_min || !may_share_a_streak(seq - seq_off, last[0])))) {
+        return 0;
+      }
+      last = {seq - seq_off, stamp - stamp_off, time - time_off};
+      place |= static_cast<RunPlace>((seq_off & 0xFF) << 8 | (stamp_off & 0xFF) << 16 | time_off << 24);
+    }
+    ++count;
+    return place;
+  }
+
+  // In place of a run's second place, if that record has changed the steps.
+  static constexpr RunPlace stepped = 1 << 8;
+
+  Numbers last{};  // On the lines, with no wobble.
+  Steps step{1, Line::wobbly_step_min, Line::wobbly_step_min};  // A new run starts with the last's.
+  std::uint32_t session = 0;
+  std::uint32_t logical = 0;
+  std::uint32_t flags = 0;
+  std::uint32_t table = 0;  // See `RunTable::clear`.
+  std::uint16_t run = 0;
+  std::uint16_t count = count_max;
 };
 
 class RunTable {
  public:
-  struct alignas(64) Row {
-    Key key;
-    Instant stamp;
-    SensorTime time;
-    std::uint64_t ticket = 0;
-    std::uint32_t logical = 0;
-    std::uint32_t flags = 0;
-    std::uint32_t layout = 0;
-    std::uint32_t first_byte = 0;
-    std::uint32_t size = 0;
-    Link earlier;
-  };
-
   explicit RunTable(const Layouts& layouts) : layouts_(&layouts) {}
 
-  // Keeps the memory.
-  void clear();
+  // Keeps the memory. If runs are to grow in it, each use of any table needs a serial of its own.
+  void clear(std::uint32_t serial = 0);
 
-  // `flags` replaces the offer's own. Gives the row.
-  [[gnu::always_inline]] std::size_t add(const Offer& offer, std::uint32_t flags, Stamp stamp,
-                                         std::uint32_t layout, Link earlier = {}) {
-    const ByteSpan values = offer.values;
-    const std::size_t row = size_;
+  // Starts a run. `flags` replaces the offer's own. Gives the row.
+  std::size_t add(const Offer& offer, std::uint32_t flags, Stamp stamp, std::uint32_t layout,
+                  Link earlier = {});
+
+  // The same, but it joins its sensor's latest run if it can. The layout must be that run's.
+  [[gnu::always_inline]] std::size_t add_to(RunEnd& end, const Offer& offer, std::uint32_t flags,
+                                            Stamp stamp, std::uint32_t layout, Link earlier) {
+    if (size_ >= row_room_ || values_size_ + offer.values.size() > values_.size()) [[unlikely]]
+      grow(offer.values.size());
+    if (!offer.causes.empty() || (flags & unjudged) != 0) [[unlikely]]
+      keep_the_rest(offer, flags);
+    RunPlace place = 0;
+    if (end.table == serial_ && end.session == offer.key.session && end.flags == flags &&
+        end.logical == stamp.logical) {
+      place = end.extend(offer.key.seq, number_of(stamp.instant), number_of(offer.time));
+    }
+    std::uint32_t run = end.run;
+    if (place == 0) {
+      run = begin_run(end, offer, flags, stamp, layout);
+    } else if (place == RunEnd::stepped) [[unlikely]] {
+      runs_[run].step = end.step;
+      place = 1;
+    }
+    const std::size_t row = size_++;
     const std::size_t at = values_size_;
-    if (row == rows_.size() || at + values.size() > values_.size()) [[unlikely]]
-      grow(values.size());
-    size_ = row + 1;
-    values_size_ = at + values.size();
-    bytes_ += row_bytes + values.size();
+    const std::size_t size = offer.values.size();
+    values_size_ = at + size;
+    bytes_ += row_bytes + size;
     Row* const kept = &rows_[row];
     std::uint8_t* const to = values_.data() + at;
     // The memory was last used some batches ago, and has left the cache.
-    __builtin_prefetch(kept + rows_ahead, 1);
-    __builtin_prefetch(to + rows_ahead * 32, 1);
-    kept->key = offer.key;
-    kept->stamp = stamp.instant;
-    kept->time = offer.time;
+    __builtin_prefetch(kept + 32, 1);
+    __builtin_prefetch(to + 768, 1);
+    kept->run = run;
+    kept->place = place;
     kept->ticket = offer.ticket;
-    kept->logical = stamp.logical;
-    kept->flags = flags;
-    kept->layout = layout;
     kept->first_byte = static_cast<std::uint32_t>(at);
-    kept->size = static_cast<std::uint32_t>(values.size());
     kept->earlier = earlier;
-    if (!offer.causes.empty() || (flags & unjudged) != 0) [[unlikely]]
-      keep_the_rest(offer, flags);
-    copy_values(to, values.data(), values.size());
+    copy_values(to, offer.values.data(), size);
     return row;
   }
 
   std::size_t size() const { return size_; }
-  std::span<const Row> rows() const { return {rows_.data(), size_}; }
 
-  // No less than it takes in memory, or encoded.
+  // About the most that it takes in memory, or encoded.
   std::size_t bytes() const { return bytes_; }
 
   // It is valid until the table changes.
   Record record(std::size_t row) const {
     const Row& kept = rows_[row];
-    return {kept.key,   {kept.stamp, kept.logical},    kept.time,
-            kept.flags, &layouts_->all()[kept.layout], values_of(kept)};
+    const Run& run = runs_[kept.run];
+    return {{run.sensor, run.session, run.at(0, kept.place)},
+            {Instant{Duration(run.at(1, kept.place))}, run.logical},
+            SensorTime{Duration(run.at(2, kept.place))},
+            run.flags,
+            &layouts_->all()[run.layout],
+            {values_.data() + kept.first_byte, layouts_->values_size(run.layout)}};
   }
+  Link earlier(std::size_t row) const { return rows_[row].earlier; }
+  bool any_has(std::uint32_t flags) const;
 
   // Calls `visit(offer, stamp, layout)` for each row, in order. It may change the offer.
   template <class Visit>
   void for_each(Visit visit) const {
     for (std::size_t row = 0, cause = 0; row < size_; ++row) {
-      const Row& kept = rows_[row];
+      const Record kept = record(row);
       const std::size_t first_cause = cause;
       while (cause < effects_.size() && effects_[cause] == row) ++cause;
       Offer offer{kept.key,
                   kept.time,
                   kept.flags,
-                  values_of(kept),
+                  kept.values,
                   {causes_.data() + first_cause, cause - first_cause},
-                  kept.ticket};
+                  rows_[row].ticket};
       if (row < arrivals_.size()) set_came(offer, arrivals_[row]);
-      visit(offer, kept.stamp, kept.layout);
+      visit(offer, kept.stamp.instant, runs_[rows_[row].run].layout);
     }
   }
 
@@ -108,33 +176,88 @@ class RunTable {
   // When each row came, as far as the last that is `unjudged`. Those of other rows mean nothing.
   const std::vector<Uptime>& arrivals() const { return arrivals_; }
 
-  // Adds them to a batch's sheets, without the gateway's own flags. `order` gets the rows as they
-  // lie there.
-  void write(SheetWriter& sheets, std::vector<std::uint32_t>& order) const;
-
-  // Replaces the contents of `records`. The values are not copied but lent, and nothing else may be
-  // done with this table until it has taken them back.
-  void lend(Records& records);
-  void take_back(Records& records) { values_.swap(records.values); }
+  // These replace the contents of their arguments with the rows, in order.
+  void copy_to(Records& records) const;
   void list_tickets(std::vector<std::uint64_t>& tickets) const;
 
- private:
-  static constexpr std::size_t row_bytes = sizeof(Row) + sizeof(std::uint32_t);
-  static constexpr std::size_t rows_ahead = 24;
+  // ---- In a batch's order: by layout, then by sensor. Nothing may be added afterwards ----
 
-  ByteSpan values_of(const Row& row) const { return {values_.data() + row.first_byte, row.size}; }
+  // Adds them to its sheets, without the gateway's own flags.
+  void write(SheetWriter& sheets);
+
+  // Then: the rows as they lie there.
+  std::vector<std::uint32_t> order() const;
+
+  // Replaces the contents of `records`, without the gateway's own flags, and gives the tickets. The values are not copied but
+  // lent, and nothing else may be done with this table until it has taken them back.
+  std::span<const std::uint64_t> lend(Records& records);
+  void take_back(Records& records) { values_.swap(records.values); }
+
+ private:
+  struct alignas(64) Run {
+    SensorId sensor{};
+    std::uint32_t session = 0;
+    RunEnd::Numbers first{};
+    RunEnd::Steps step{};
+    std::uint32_t logical = 0;
+    std::uint32_t flags = 0;
+    std::uint32_t layout = 0;
+    // Once the table is arranged: its length, and its first record's place in the batch.
+    std::uint32_t count = 0;
+    std::uint32_t start = 0;
+
+    std::uint64_t at(std::size_t line, RunPlace place) const {
+      return first[line] + std::uint64_t{place & 0xFF} * step[line] +
+             static_cast<std::uint64_t>(wobble_of(place, line));
+    }
+  };
+
+  struct Row {
+    std::uint32_t run = 0;
+    RunPlace place = 0;
+    std::uint64_t ticket = 0;
+    std::uint32_t first_byte = 0;
+    Link earlier;
+  };
+
+  static constexpr std::size_t row_bytes = 68;
+
+  template <class Time>
+  static std::uint64_t number_of(Time time) {
+    return static_cast<std::uint64_t>(time.time_since_epoch().count());
+  }
+  static std::int8_t wobble_of(RunPlace place, std::size_t line) {
+    return static_cast<std::int8_t>(place >> (8 * (line + 1)));
+  }
+  std::span<const Run> runs() const { return {runs_.data(), run_count_}; }
   void grow(std::size_t values_size);
+  std::uint32_t begin_run(RunEnd& end, const Offer& offer, std::uint32_t flags, Stamp stamp,
+                          std::uint32_t layout);
   void keep_the_rest(const Offer& offer, std::uint32_t flags);
+  void make_columns(Records& records, std::size_t size) const;
+  void sort_runs();
+  void arrange();
+  void write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs, ByteSpan& values) const;
+  void spread_runs(Records& records) const;
 
   const Layouts* layouts_;
   std::size_t size_ = 0;
+  std::size_t row_room_ = 0;
   std::size_t values_size_ = 0;
   std::size_t bytes_ = 0;
-  std::vector<Row> rows_;  // These two keep their length from one use to the next.
+  std::uint32_t run_count_ = 0;
+  std::uint32_t serial_ = 0;
+  std::vector<Row> rows_;  // These three keep their length from one use to the next.
+  std::vector<Run> runs_;
   Bytes values_;
   std::vector<Token> causes_;
   std::vector<std::uint32_t> effects_;
   std::vector<Uptime> arrivals_;
+
+  // Once it is arranged, these and the values are in the batch's order.
+  std::vector<std::uint32_t> run_order_;
+  std::vector<std::uint64_t> tickets_;
+  std::array<std::vector<std::int8_t>, streak_lines> wobbles_;  // Empty if all zero.
 };
 
 }  // namespace freezeframe::gateway

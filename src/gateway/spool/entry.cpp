@@ -92,7 +92,7 @@ void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
     }
     ++stored.counts.back();
   }
-  records.lend(scratch);
+  records.copy_to(scratch);
   for (const SensorId sensor : scratch.sensor) {
     if (raw(sensor) >= named.size()) named.resize(raw(sensor) + 1);
     if (named[raw(sensor)]) continue;
@@ -106,7 +106,6 @@ void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
   } else {
     go_by_batch(batch, scratch, stored);
   }
-  records.take_back(scratch);
   const Bytes body = serialize(stored);
   label.count = static_cast<std::uint32_t>(records.size());
   label.body_size = static_cast<std::uint32_t>(body.size());

@@ -103,7 +103,7 @@ struct BusySource final : Source {
                     .values = values,
                     .waited = now - *next});
     }
-    return {.due = *next, .may_gather_for = 2ms};
+    return {.due = *next};
   }
 
   SensorId sensor{};
@@ -112,7 +112,7 @@ struct BusySource final : Source {
   int polls = 0;
 };
 
-TEST(Seal, ASourceThatMayGatherIsSeldomPolledAndHasNothingLate) {
+TEST(Seal, ASourceThatTellsItsWaitsIsSeldomPolledAndHasNothingLate) {
   Rig rig({.lateness = 500us});
   rig.on_demand = true;
   BusySource source;
