@@ -64,7 +64,7 @@ class CoreThread final : private Machine {
   Uptime on_turn(Now now) override;
   Uptime serve_waiters(Now now);
   Error stalled(const GatewayStatus& status) const;
-  Result<> watch(const Source& source);
+  Result<> watch(const Source& source, bool wanted);
   void drop(Source& source);
   void add_metrics(Metrics& metrics) const;
 

@@ -141,6 +141,7 @@ struct Context {
   Scratch scratch;
   std::vector<std::unique_ptr<RunTable>> spare_tables;
   std::uint32_t tables_begun = 0;
+  std::size_t fetches = 0;  // Of sensors' clocks and lines, since the last span of offers began.
   std::size_t acked_verdict_bytes = 0;  // Of all its groups.
 
   boost::container::flat_map<NodeId, Uptime> heard_at;

@@ -1,7 +1,5 @@
 #include "gateway/gateway_core.h"
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/check.h"
 #include "base/fail.h"
 
@@ -248,23 +246,28 @@ void Core::offer(std::span<const Offer> offers) {
 // Even a few hundred sensors miss the cache, since the thread has slept or changed cores. So each
 // pass fetches what the next needs.
 void Core::take(std::span<const Offer> offers) {
-  boost::container::static_vector<Place, offers_at_once> places;
+  static constexpr Place nowhere;
+  std::array<const Place*, offers_at_once> room;  // NOLINT(*-member-init)
+  const std::span places = std::span(room).first(offers.size());
+  const std::span<const Place> known = places_;
   std::uint32_t flags = 0;
-  for (const Offer& offer : offers) {
-    const std::size_t id = raw(offer.key.sensor);
-    const Place place = id < places_.size() && is_in_span(offer.time) ? places_[id] : Place{};
-    if (place.writer != nullptr) place.writer->sensors().prefetch_hot(place.index);
-    places.push_back(place);
-    flags |= offer.flags;
+  for (const Offer* offer = offers.data(); const Place*& place : places) {
+    const std::size_t id = raw(offer->key.sensor);
+    place = id < known.size() && is_in_span(offer->time) ? &known[id] : &nowhere;
+    if (place->writer != nullptr) place->writer->sensors().prefetch_hot(place->index);
+    flags |= offer++->flags;
   }
   if (is_untimed(flags)) untimed_at_ = context_.now.steady;
-  for (const Offer* offer = offers.data(); const Place& place : places) {
-    if (place.writer != nullptr) place.live().prefetch(place.index, offer->time);
-    ++offer;
+  // Whether these need their clocks or lines is guessed from those before.
+  if (std::exchange(context_.fetches, 0) > offers.size() / 16) {
+    for (const Offer* offer = offers.data(); const Place* place : places) {
+      if (place->writer != nullptr) place->live().prefetch(place->index, offer->time);
+      ++offer;
+    }
   }
-  for (const Offer* offer = offers.data(); const Place& place : places) {
-    if (place.writer != nullptr) [[likely]] {
-      place.live().take(place.index, *offer++);
+  for (const Offer* offer = offers.data(); const Place* place : places) {
+    if (place->writer != nullptr) [[likely]] {
+      place->live().take(place->index, *offer++);
     } else {
       refuse(*offer++);
     }

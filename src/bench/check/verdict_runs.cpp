@@ -7,52 +7,34 @@
 #include <utility>
 
 #include "base/vectorised.h"
-#include "bench/load/run_length.h"
 
 namespace freezeframe::bench {
 namespace {
 
 constexpr std::size_t run_length_max = std::numeric_limits<std::uint16_t>::max();
 
-// The rows of some verdicts from one on, beside the sensors that would make them a run.
+// The columns of some verdicts.
 struct Rows {
-  Rows(const Verdicts& all, std::size_t first, std::span<const SensorId> consecutive)
-      : most(std::min({consecutive.size(), all.size() - first, run_length_max})),
-        ids(consecutive.data()),
-        verdict(&all.verdicts[first]),
-        sensor(&all.records.sensor[first]),
-        seq(&all.records.seq[first]),
-        stamp(&all.records.stamp[first]),
-        logical(&all.records.logical[first]),
-        time(&all.records.time[first]),
-        flags(&all.records.flags[first]) {}
+  explicit Rows(const Verdicts& all)
+      : verdict(all.verdicts.data()),
+        sensor(all.records.sensor.data()),
+        seq(all.records.seq.data()),
+        stamp(all.records.stamp.data()),
+        logical(all.records.logical.data()),
+        time(all.records.time.data()),
+        flags(all.records.flags.data()) {}
 
   std::int64_t span(std::size_t row) const {
     return stamp[row].time_since_epoch().count() - time[row].time_since_epoch().count();
   }
-  std::uint64_t lead(std::size_t row) const { return seq[row] - seq[0]; }
 
-  // Each is zero if the row is of the next sensor, and has the first's verdict; if, further, it has
-  // the first's number; and so on.
-  std::uint64_t stray(std::size_t row) const {
-    return (raw(sensor[row]) ^ raw(ids[row])) | (raw(verdict[row]) ^ raw(verdict[0]));
-  }
-  std::uint64_t unlike(std::size_t row) const { return stray(row) | lead(row); }
-  std::uint64_t not_plain(std::size_t row) const {
-    return span(row) | logical[row] | (flags[row] & Lift::stamping_flags);
-  }
-  std::uint64_t not_corrected(std::size_t row) const {
-    return static_cast<std::uint64_t>(span(row) + (1LL << 31)) >> 32 | logical[row] |
-           ((flags[row] & Lift::stamping_flags) ^ flag::corrected);
+  // Zero if it is saved, and either plain or corrected. It has no branch.
+  std::uint64_t unusual(std::size_t row) const {
+    const auto off = static_cast<std::uint64_t>(span(row));
+    return raw(verdict[row]) | logical[row] | (flags[row] & flag::lifted) |
+           ((flags[row] & flag::corrected) != 0 ? (off + (1U << 31)) >> 32 : off);
   }
 
-  Outcome outcome(std::size_t row) const {
-    if (verdict[row] != Verdict::saved || not_plain(row) == 0) return outcome_of(verdict[row]);
-    return not_corrected(row) == 0 ? Outcome::saved_and_corrected : Outcome::saved_and_lifted;
-  }
-
-  std::size_t most;
-  const SensorId* ids;
   const Verdict* verdict;
   const SensorId* sensor;
   const std::uint64_t* seq;
@@ -62,25 +44,20 @@ struct Rows {
   const std::uint32_t* flags;
 };
 
-VECTORISED std::size_t run_of(const Rows& rows, Outcome outcome) {
-  if (outcome == Outcome::saved_and_corrected) {
-    return streak(rows.most, [&](std::size_t row) {
-      return rows.stray(row) | (rows.lead(row) + (1U << 15)) >> 16 | rows.not_corrected(row);
-    });
+// A bit for each of up to 64 rows, which is set unless that row goes on from the one before.
+VECTORISED std::uint64_t find_breaks(Rows rows, std::size_t first, std::uint64_t count) {
+  std::uint64_t breaks = 0;
+  std::uint64_t unusual = 0;
+  for (std::uint64_t nth = 0; nth < count; ++nth) {
+    const std::size_t row = first + nth;
+    const std::uint64_t unlike = (raw(rows.sensor[row]) ^ raw(rows.sensor[row - 1])) |
+                                 (rows.flags[row] ^ rows.flags[row - 1]) |
+                                 (rows.seq[row] - rows.seq[row - 1] - 1);
+    breaks |= static_cast<std::uint64_t>(unlike != 0) << nth;
+    unusual |= static_cast<std::uint64_t>(rows.unusual(row) != 0) << nth;
   }
-  if (outcome == outcome_of(Verdict::saved)) {
-    return streak(rows.most,
-                  [&](std::size_t row) { return rows.unlike(row) | rows.not_plain(row); });
-  }
-  return streak(rows.most, [&](std::size_t row) { return rows.unlike(row); });
-}
-
-VECTORISED void note_corrections(Rows rows, std::size_t length, std::int32_t* __restrict spans,
-                                 std::int16_t* __restrict leads) {
-  for (std::size_t row = 0; row < length; ++row) {
-    spans[row] = static_cast<std::int32_t>(rows.span(row));
-    leads[row] = static_cast<std::int16_t>(rows.lead(row));
-  }
+  breaks |= unusual | unusual << 1 | (rows.unusual(first - 1) != 0 ? 1 : 0);
+  return breaks & (UINT64_MAX >> (64 - count));
 }
 
 // Calls `change(correction, last)`, with room for what it keeps of that sensor's last.
@@ -90,9 +67,8 @@ void change_corrections(VerdictRuns& runs, Change change) {
   auto correction = runs.corrections.begin();
   for (std::size_t run = 0; run < runs.outcome.size(); ++run) {
     if (runs.outcome[run] != Outcome::saved_and_corrected) continue;
-    for (SensorIndex offset = 0; offset < runs.sensor_count[run]; ++offset) {
-      change(*correction++, last[runs.first_sensor[run] + offset]);
-    }
+    std::int64_t& its_last = last[runs.first_sensor[run]];
+    for (Number nth = 0; nth < runs.sensor_count[run]; ++nth) change(*correction++, its_last);
   }
 }
 
@@ -119,7 +95,7 @@ VerdictRuns VerdictRuns::with_room(Size size) {
     (columns.reserve(count * 3 / 2), ...);
   };
   reserve(size.runs, runs.first_sensor, runs.sensor_count, runs.number, runs.outcome);
-  reserve(size.corrections, runs.corrections, runs.leads);
+  reserve(size.corrections, runs.corrections);
   return runs;
 }
 
@@ -142,40 +118,47 @@ void VerdictRuns::add_in_a_row(SensorIndex sensor, Number first, std::uint8_t le
 
 [[gnu::flatten]] void VerdictFolder::add(const Verdicts& verdicts, const IdTable& ids,
                                          VerdictRuns& runs) {
-  constexpr std::size_t short_run = 8;
-  const Rows all(verdicts, 0, {});
-  for (std::size_t first = 0, count = verdicts.size(); first < count;) {
-    const SensorIndex sensor = ids.index_of(all.sensor[first]);
-    const auto number = static_cast<Number>(all.seq[first]);
-    const std::size_t soon = first + short_run;
-    const bool in_order =
-        soon < count && raw(all.sensor[soon]) == raw(all.sensor[first]) + short_run;
-    const Outcome what = all.outcome(first);
-    if (what == outcome_of(Verdict::saved) &&
-        !(in_order && all.seq[soon] == all.seq[first] && all.seq[first + 1] == all.seq[first])) {
-      add_plain(sensor, number, runs);
-      ++first;
-      continue;
-    }
-    std::size_t length = 1;
-    if (what == Outcome::saved_and_lifted) {
-      runs.lifts.push_back(Lift(verdicts.records, first).bits());
-    } else if (in_order) {
-      const Rows rows(verdicts, first, std::span(ids.all()).subspan(sensor));
-      length = run_of(rows, what);
-      if (what == Outcome::saved_and_corrected) {
-        const std::size_t before = runs.corrections.size();
-        runs.corrections.resize(before + length);
-        runs.leads.resize(before + length);
-        note_corrections(rows, length, &runs.corrections[before], &runs.leads[before]);
+  const Rows rows(verdicts);
+  std::size_t first = 0;
+  const auto add_through = [&](std::size_t end) {
+    const SensorIndex sensor = ids.index_of(rows.sensor[first]);
+    for (std::size_t length = 0; first < end; first += length) {
+      const auto number = static_cast<Number>(rows.seq[first]);
+      length = std::min<std::size_t>(end - first, UINT8_MAX);
+      if (rows.verdict[first] != Verdict::saved) {
+        runs.add(sensor, number, outcome_of(rows.verdict[first]));
+      } else if (rows.unusual(first) != 0) {
+        runs.add(sensor, number, Outcome::saved_and_lifted);
+        runs.lifts.push_back(Lift(verdicts.records, first).bits());
+      } else if ((rows.flags[first] & flag::corrected) == 0) {
+        add_plain(sensor, number, static_cast<std::uint32_t>(length), runs);
+      } else {
+        runs.add(sensor, number, Outcome::saved_and_corrected, static_cast<std::uint16_t>(length));
+        for (std::size_t row = first; row < first + length; ++row)
+          runs.corrections.push_back(static_cast<std::int32_t>(rows.span(row)));
       }
-    } else if (what == Outcome::saved_and_corrected) {
-      runs.corrections.push_back(static_cast<std::int32_t>(all.span(first)));
-      runs.leads.push_back(0);
     }
-    runs.add(sensor, number, what, static_cast<std::uint16_t>(length));
-    first += length;
+  };
+  for (std::size_t row = 1; row < verdicts.size(); row += 64) {
+    std::uint64_t breaks = find_breaks(rows, row, std::min<std::size_t>(verdicts.size() - row, 64));
+    for (; breaks != 0; breaks &= breaks - 1) add_through(row + std::countr_zero(breaks));
   }
+  if (first < verdicts.size()) add_through(verdicts.size());
+}
+
+void VerdictFolder::add_plain(SensorIndex sensor, Number first, std::uint32_t length,
+                              VerdictRuns& runs) {
+  if (sensor >= rows_.size()) [[unlikely]] {
+    rows_.resize(sensor + 1);
+    begun_.resize(sensor / 64 + 1);
+  }
+  InARow& row = rows_[sensor];
+  if (row.length == 0 || row.first + row.length != first || row.length + length > UINT8_MAX) {
+    if (row.length > 0) runs.add_in_a_row(sensor, row.first, row.length);
+    begun_[sensor / 64] |= std::uint64_t{1} << sensor % 64;
+    row = {first, 0};
+  }
+  row.length += length;
 }
 
 void VerdictFolder::flush(VerdictRuns& runs) {
@@ -202,7 +185,7 @@ bool VerdictRuns::well_formed() const {
     if (what == Outcome::saved_and_lifted) lifted += sensor_count[run];
     if (what == Outcome::saved_and_corrected) corrected += sensor_count[run];
   }
-  return lifted == lifts.size() && corrected == corrections.size() && corrected == leads.size() &&
+  return lifted == lifts.size() && corrected == corrections.size() &&
          rows == row_leads.size() && rows == row_lengths.size();
 }
 

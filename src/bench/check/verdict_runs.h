@@ -51,8 +51,8 @@ enum class Outcome : std::uint8_t {
 
 constexpr Outcome outcome_of(Verdict verdict) { return Outcome{raw(verdict)}; }
 
-// Each run is one record of each of some consecutive sensors, so a whole tick is often a single
-// run.
+// Each run is one record of each of some consecutive sensors. But a corrected one is that many
+// consecutive records of one sensor.
 struct VerdictRuns {
   struct Size {
     std::size_t runs = 0;
@@ -65,10 +65,7 @@ struct VerdictRuns {
   std::vector<Outcome> outcome;
   std::vector<std::int64_t> lifts;  // One for each record of the lifted runs.
 
-  // For each record of the corrected runs: nanoseconds, and its number less its run's. Those differ
-  // once chains have added records to some sensors.
-  std::vector<std::int32_t> corrections;
-  std::vector<std::int16_t> leads;
+  std::vector<std::int32_t> corrections;  // For each record of the corrected runs, in nanoseconds.
 
   // For each sensor of the runs that are saved in a row: its first number less its run's, and how
   // many records it has.
@@ -113,15 +110,14 @@ struct VerdictRuns {
     std::size_t lifted = 0;
     std::size_t corrected = 0;
     std::size_t rows = 0;
-    for (std::size_t run = 0, ticks = 0; run < outcome.size(); run += ticks) {
-      ticks = outcome[run] == saved ? ticks_from(run) : 1;
+    for (std::size_t run = 0; run < outcome.size(); ++run) {
       for (std::uint32_t offset = 0; offset < sensor_count[run]; ++offset) {
         const SensorIndex sensor = first_sensor[run] + offset;
         if (outcome[run] == saved) {
-          visit_plain(sensor, number[run], static_cast<Number>(number[run] + ticks));
+          visit_plain(sensor, number[run], number[run] + 1);
         } else if (outcome[run] == Outcome::saved_and_corrected) {
-          const Lift lift(Duration{corrections[corrected]}, 0, flag::corrected);
-          visit(sensor, number[run] + leads[corrected++], saved, lift);
+          const Lift lift(Duration{corrections[corrected++]}, 0, flag::corrected);
+          visit(first_sensor[run], number[run] + offset, saved, lift);
         } else if (outcome[run] == Outcome::saved_in_a_row) {
           const Number first = number[run] + row_leads[rows];
           visit_plain(sensor, first, first + row_lengths[rows++]);
@@ -133,39 +129,12 @@ struct VerdictRuns {
       }
     }
   }
-
-  // How many runs from this one on differ only in that each has the next number.
-  std::size_t ticks_from(std::size_t run) const {
-    std::size_t next = run + 1;
-    while (next < outcome.size() && first_sensor[next] == first_sensor[run] &&
-           sensor_count[next] == sensor_count[run] && outcome[next] == outcome[run] &&
-           number[next] == number[next - 1] + 1) {
-      ++next;
-    }
-    return next - run;
-  }
 };
 
-// Gathers verdicts into runs. Where records come in no order, or no two neighbours have the same
-// number, it puts them together by sensor, in a twentieth of the bytes.
+// Gathers verdicts into runs, by sensor.
 class VerdictFolder {
  public:
   void add(const Verdicts& verdicts, const IdTable& ids, VerdictRuns& runs);
-
-  void add_plain(SensorIndex sensor, Number number, VerdictRuns& runs) {
-    if (sensor >= rows_.size()) [[unlikely]] {
-      rows_.resize(sensor + 1);
-      begun_.resize(sensor / 64 + 1);
-    }
-    InARow& row = rows_[sensor];
-    if (row.length == 0 || row.first + row.length != number || row.length == UINT8_MAX)
-        [[unlikely]] {
-      if (row.length > 0) runs.add_in_a_row(sensor, row.first, row.length);
-      begun_[sensor / 64] |= std::uint64_t{1} << sensor % 64;
-      row = {number, 0};
-    }
-    ++row.length;
-  }
 
   // Adds all that it still holds.
   void flush(VerdictRuns& runs);
@@ -175,6 +144,8 @@ class VerdictFolder {
     Number first = 0;
     std::uint32_t length = 0;
   };
+
+  void add_plain(SensorIndex sensor, Number first, std::uint32_t length, VerdictRuns& runs);
 
   std::vector<InARow> rows_;          // By sensor.
   std::vector<std::uint64_t> begun_;  // A bit for each.

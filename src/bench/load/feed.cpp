@@ -13,10 +13,14 @@ constexpr Duration slot_length = 250us;
 constexpr std::size_t slots_max = 256;
 constexpr Duration step_length = 1ms;
 constexpr std::size_t block_size = 32;
-constexpr std::uint16_t in_step_max = 0xFFFF;
+constexpr std::uint16_t cursor_sensors_max = 0xFFFF;
+constexpr Duration cursor_spread_max = 250us;
 
 // Bounds a turn of the gateway when seconds of records arrive at once.
 constexpr std::size_t records_at_once = 1 << 13;
+
+// In place of the time at which a record was taken, until that is drawn.
+constexpr Elapsed by_phase{-1};
 
 constexpr Arrival no_hop{.taken = forever};
 
@@ -40,7 +44,19 @@ std::size_t slots_for(const Scenario& scenario) {
   for (const SensorClass& kind : scenario.sensors) {
     longest = std::max(longest, kind.jitter.most - kind.jitter.least);
   }
-  return std::min(std::bit_ceil(static_cast<std::size_t>(longest / slot_length) + 2), slots_max);
+  return std::min(std::bit_ceil(static_cast<std::size_t>((longest + step_length + cursor_spread_max) / slot_length) + 1), slots_max);
+}
+
+// From a tick of its cohort until its record sets out on the part of its path that varies.
+Duration lag_of(const SimulatedSensor& sensor) {
+  return sensor.cohort().after(sensor.phase()) + sensor.delay();
+}
+
+// Hops and events come between regular records by true time, so with those the ticks must be shared.
+bool may_share_a_cursor(const SimulatedSensor& first, const SimulatedSensor& other) {
+  return &first.cohort() == &other.cohort() && lag_of(other) - lag_of(first) <= cursor_spread_max &&
+         (first.kind().timing == Cadence::aligned ||
+          (first.evenly_spaced() && other.evenly_spaced()));
 }
 
 }  // namespace
@@ -53,16 +69,24 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
       hops_{no_hop},
       hops_taken_(fleet.size()),
       in_flight_(slots_for(fleet.scenario())) {
-  for (const SensorIndex index : sensors) {
-    if (!cursors_.empty() && cursors_.back().sensor + cursors_.back().sensors == index &&
-        cursors_.back().sensors < in_step_max && fleet[index].in_step_with(fleet[index - 1])) {
-      ++cursors_.back().sensors;
-      continue;
-    }
+  const auto cohort_of = [&](SensorIndex index) {
     const auto cohort = std::ranges::find(cohorts_, &fleet[index].cohort()) - cohorts_.begin();
     if (cohort == std::ssize(cohorts_)) cohorts_.push_back(&fleet[index].cohort());
-    cursors_.push_back(
-        {.sensor = index, .sensors = 1, .cohort = static_cast<std::uint16_t>(cohort)});
+    return static_cast<std::uint16_t>(cohort);
+  };
+  std::vector<std::tuple<std::uint16_t, Duration, SensorIndex>> order;
+  order.reserve(sensors.size());
+  for (const SensorIndex index : sensors) order.emplace_back(cohort_of(index), lag_of(fleet[index]), index);
+  std::ranges::sort(order);
+  for (const auto& [cohort, lag, index] : order) {
+    if (cursors_.empty() || cursors_.back().sensors == cursor_sensors_max ||
+        !may_share_a_cursor(fleet[members_[cursors_.back().first]], fleet[index])) {
+      cursors_.push_back({.first = static_cast<std::uint32_t>(members_.size()), .cohort = cohort, .in_step = true});
+    }
+    members_.push_back(index);
+    Cursor& cursor = cursors_.back();
+    ++cursor.sensors;
+    cursor.in_step = cursor.in_step && fleet[index].in_step_with(fleet[members_[cursor.first]]);
   }
   for (Cursor& cursor : cursors_) start(cursor);
   std::ranges::stable_sort(cursors_, {},
@@ -77,11 +101,13 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
 
 void Feed::start(Cursor& cursor) {
   const Script* const script = cohort(cursor.cohort).script;
+  const SimulatedSensor& first = fleet_[members_[cursor.first]];
+  const SimulatedSensor& last = fleet_[members_of(cursor).back()];
   const Elapsed since = (script != nullptr ? script->held_since(from_) : from_) -
-                        fleet_[cursor.sensor].latest_arrival(0s);
-  cursor.regulars = fleet_[cursor.sensor].regular_before(since);
+                        last.latest_arrival(0s);
+  cursor.regulars = last.regular_before(since - rounding_of(cursor));
   std::vector<Arrival> next_hops;
-  for (SensorIndex sensor = cursor.sensor; sensor < cursor.sensor + cursor.sensors; ++sensor) {
+  for (const SensorIndex sensor : members_of(cursor)) {
     const std::span<const Hop> hops = fleet_[sensor].hops();
     hops_taken_[sensor] =
         static_cast<Number>(std::ranges::lower_bound(hops, since, {}, &Hop::taken) - hops.begin());
@@ -92,7 +118,12 @@ void Feed::start(Cursor& cursor) {
     cursor.next_hop = static_cast<std::uint32_t>(hops_.size());
     hops_.insert(hops_.end(), next_hops.begin(), next_hops.end());
   }
-  aim(cursor, fleet_[cursor.sensor]);
+  aim(cursor, first);
+}
+
+// Sensors with phases of their own may be out of order by this much.
+Duration Feed::rounding_of(const Cursor& cursor) const {
+  return cursor.sensors > 1 && cohort(cursor.cohort).kind.timing == Cadence::offset ? 2ns : 0ns;
 }
 
 Arrival Feed::next_hop_of(SensorIndex sensor, std::uint32_t cohort) const {
@@ -107,21 +138,17 @@ void Feed::send_hop(const Cursor& cursor) {
   ++hops_taken_[hop.sensor];
   heap.back() = next_hop_of(hop.sensor, cursor.cohort);
   std::ranges::push_heap(heap, is_later);
-  depart(hop);
+  depart({&hop.sensor, 1}, hop, false);
 }
 
 void Feed::aim(Cursor& cursor, const SimulatedSensor& sensor) const {
   cursor.taken = std::min(sensor.regular(cursor.regulars), hops_[cursor.next_hop].taken);
-  cursor.due = sensor.earliest_arrival(cursor.taken);
-  const bool held_past_the_end = cursor.due > sensor.latest_arrival(until_);
+  cursor.due = sensor.earliest_arrival(cursor.taken) - rounding_of(cursor);
+  const bool held_past_the_end = sensor.is_scripted() && cursor.due > sensor.latest_arrival(until_);
   if (held_past_the_end) cursor.due = cursor.taken + sensor.delay();
-  if (cursor.taken >= until_) cursor.due = forever;
-  const bool is_plain =
-      cursor.sensors == 1 && !sensor.is_scripted() && sensor.kind().timing != Cadence::poisson;
-  cursor.plain_until = is_plain ? std::min(hops_[cursor.next_hop].taken, until_) : Elapsed::min();
-  cursor.phase = sensor.phase();
-  cursor.least_path = sensor.delay() + sensor.kind().jitter.least;
-  cursor.hops_taken = hops_taken_[cursor.sensor];
+  // Others of the cursor may have been taken sooner, and have longer paths.
+  const Duration sooner = rounding_of(cursor) > 0ns ? sensor.cohort().after(sensor.phase()) + 2ns : 0ns;
+  if (cursor.taken - sooner >= until_) cursor.due = forever;
 }
 
 // A backlog goes in short steps, so that records come in about the order of their arrival.
@@ -140,7 +167,7 @@ void Feed::hand_over() {
 
 void Feed::step() {
   if (next_due_ <= horizon_) send_due();
-  while (next_in_flight_ <= horizon_) land();
+  while (next_in_flight_ <= horizon_) land(horizon_);
 }
 
 void Feed::send_due() {
@@ -161,19 +188,9 @@ Elapsed Feed::advance(std::span<Cursor> block) {
   Elapsed due = forever;
   for (Cursor& cursor : block) {
     for (std::size_t turn = 0; cursor.due <= horizon && turn < turns_max_; ++turn) {
-      const Elapsed next = cohort(cursor.cohort).after(cursor.regulars + 1 + cursor.phase);
-      if (next < cursor.plain_until) [[likely]] {
-        depart({cursor.sensor,
-                cursor.regulars++ + cursor.hops_taken,
-                cursor.taken,
-                {},
-                cursor.cohort});
-        cursor.taken = next;
-        cursor.due = next + cursor.least_path;
-      } else {
-        send_next(cursor, fleet_[cursor.sensor]);
-        aim(cursor, fleet_[cursor.sensor]);
-      }
+      const SimulatedSensor& first = fleet_[members_[cursor.first]];
+      send_next(cursor, first);
+      aim(cursor, first);
     }
     due = std::min(due, cursor.due);
   }
@@ -182,26 +199,26 @@ Elapsed Feed::advance(std::span<Cursor> block) {
 
 void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
   if (hops_[cursor.next_hop].taken == cursor.taken) return send_hop(cursor);
-  if (cursor.sensors > 1 && cursor.due >= from_ &&
-      cursor.due == first.earliest_arrival(cursor.taken)) {
+  if (cursor.in_step && cursor.due >= from_ && cursor.due == first.earliest_arrival(cursor.taken)) {
     send_in_step(cursor);
   } else {
-    for (SensorIndex sensor = cursor.sensor; sensor < cursor.sensor + cursor.sensors; ++sensor) {
-      depart({sensor, cursor.regulars + hops_taken_[sensor], cursor.taken, {}, cursor.cohort});
-    }
+    const Elapsed taken = rounding_of(cursor) > 0ns ? by_phase : cursor.taken;
+    depart(members_of(cursor), {0, cursor.regulars, taken, {}, cursor.cohort},
+           cursor.next_hop != 0);
   }
   ++cursor.regulars;
 }
 
 [[gnu::noinline]] void Feed::send_in_step(Cursor cursor) {
   send_departures();
+  while (next_in_flight_ <= cursor.due) land(cursor.due);  // A hop may have come first.
   const Number* const hops_taken = hops_taken_.data();
   given_ += cursor.sensors;
-  for (SensorIndex sensor = cursor.sensor, end = sensor + cursor.sensors; sensor < end;) {
+  for (const SensorIndex *sensor = &members_[cursor.first], *end = sensor + cursor.sensors; sensor < end;) {
     const std::size_t count = std::min<std::size_t>(end - sensor, arrived_.size() - arrived_count_);
     for (Arrival& record : std::span(arrived_).subspan(arrived_count_, count)) {
-      const Number number = cursor.regulars + hops_taken[sensor];
-      record = {sensor++, number, cursor.taken, cursor.due, cursor.cohort};
+      const Number number = cursor.regulars + hops_taken[*sensor];
+      record = {*sensor++, number, cursor.taken, cursor.due, cursor.cohort};
     }
     arrived_count_ += count;
     if (arrived_count_ == arrived_.size()) hand_over();
@@ -210,89 +227,113 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
 
 // ---- Records whose path is a matter of chance ----
 
-[[gnu::always_inline]] inline void Feed::depart(const Arrival& record) {
+void Feed::depart(std::span<const SensorIndex> sensors, const Arrival& each, bool adds_hops) {
   Departures& all = departures_;
-  if (all.count == arrivals_at_once || all.cohort != record.cohort) send_departures();
-  all.cohort = record.cohort;
-  all.sensor[all.count] = record.sensor;
-  all.number[all.count] = record.number;
-  all.hops[all.count] = record.hops;
-  all.taken[all.count++] = record.taken.count();
-}
-
-VECTORISED void Feed::draw_paths(const Cohort& cohort, Departures& __restrict departures) {
-  for (std::size_t row = 0; row < departures.count; ++row) {
-    const SimulatedSensor sensor(cohort, static_cast<SensorIndex>(departures.sensor[row]));
-    const auto number = static_cast<Number>(departures.number[row]);
-    departures.arrival[row] = departures.taken[row] + sensor.path(number).count();
-    departures.lost[row] = sensor.lost(number) ? 1 : 0;
-    departures.repeated[row] = sensor.repeated(number) ? 1 : 0;
+  while (!sensors.empty()) {
+    if (all.count == arrivals_at_once || all.cohort != each.cohort) send_departures();
+    all.cohort = each.cohort;
+    const std::size_t first = all.count;
+    const std::size_t count = std::min(sensors.size(), arrivals_at_once - first);
+    std::copy_n(sensors.begin(), count, &all.sensor[first]);
+    std::fill_n(&all.number[first], count, each.number);
+    std::fill_n(&all.hops[first], count, each.hops);
+    std::fill_n(&all.taken[first], count, each.taken.count());
+    for (std::size_t nth = 0; adds_hops && nth < count; ++nth)
+      all.number[first + nth] += hops_taken_[sensors[nth]];
+    all.count += count;
+    sensors = sensors.subspan(count);
   }
 }
 
-[[gnu::noinline, gnu::flatten]] void Feed::send_departures() {
+// Gives the first arrival. It goes on to the end of a whole vector.
+VECTORISED Elapsed Feed::draw_paths(Departures& __restrict departures) const {
+  const Cohort& its_cohort = cohort(departures.cohort);
+  const Elapsed::rep from = from_.count();
+  const Elapsed::rep until = until_.count();
+  const std::size_t count = departures.count;
+  for (std::size_t row = 0; row < (count + 7) / 8 * 8; ++row) {
+    const SimulatedSensor sensor(its_cohort, static_cast<SensorIndex>(departures.sensor[row]));
+    const auto number = static_cast<Number>(departures.number[row]);
+    const Elapsed::rep own = its_cohort.after(number + sensor.phase()).count();
+    const Elapsed::rep given = departures.taken[row];
+    const Elapsed::rep taken = std::max(given, own & given >> 63);
+    const Elapsed::rep arrival = taken + sensor.path(number).count();
+    departures.taken[row] = taken;
+    departures.arrival[row] = arrival;
+    const std::uint64_t lost = sensor.lost(number) ? 1 : 0;
+    const std::uint64_t repeated = sensor.repeated(number) ? 1 : 0;
+    departures.has_mishap[row] = lost + repeated +
+                                 (static_cast<std::uint64_t>((arrival - from) | (until - 1 - taken)) >> 63);
+  }
+  Elapsed::rep first = forever.count();
+  for (std::size_t row = 0; row < count; ++row) first = std::min(first, departures.arrival[row]);
+  return Elapsed{first};
+}
+
+[[gnu::flatten]] void Feed::send_departures() {
   Departures& all = departures_;
   if (all.count == 0) return;
-  draw_paths(cohort(all.cohort), all);
-  const Script* const script = cohort(all.cohort).script;
-  // Whether such a record has arrived cannot be foreseen, so each goes by way of a slot.
-  const bool jitters = cohort(all.cohort).kind.jitter.most > 0ns;
+  const Elapsed first = draw_paths(all);
+  const bool is_scripted = cohort(all.cohort).script != nullptr;
+  if (!is_scripted) next_in_flight_ = std::min(next_in_flight_, std::max(first, from_));
   given_ += all.count;
   for (std::size_t row = 0, count = std::exchange(all.count, 0); row < count; ++row) {
-    Arrival record{static_cast<SensorIndex>(all.sensor[row]),
-                   static_cast<Number>(all.number[row]),
-                   Elapsed{all.taken[row]},
-                   Elapsed{all.arrival[row]},
-                   all.cohort,
-                   static_cast<std::uint32_t>(all.hops[row])};
-    const SimulatedSensor& sensor = fleet_[record.sensor];
-    if (script != nullptr) record.arrival = script->release(record.arrival);
-    const bool held_past_the_end =
-        script != nullptr && record.arrival > sensor.latest_arrival(until_);
-    if (held_past_the_end || (all.lost[row] != 0 && record.hops == 0)) {
-      place(record, lost_.emplace_back());
-    } else if (record.arrival >= from_) {
-      jitters || record.arrival > horizon_ ? fly(record) : arrive(record);
-      if (all.repeated[row] == 0) continue;
-      record.arrival += sensor.echo(record.number);
-      fly(record);
-    }
+    const auto record = [&] {
+      return Arrival{static_cast<SensorIndex>(all.sensor[row]),
+                     static_cast<Number>(all.number[row]),
+                     Elapsed{all.taken[row]},
+                     Elapsed{all.arrival[row]},
+                     all.cohort,
+                     static_cast<std::uint32_t>(all.hops[row])};
+    };
+    const bool has_mishap = all.has_mishap[row] != 0;
+    is_scripted || has_mishap ? send_with_care(record(), has_mishap) : fly(record());
   }
 }
 
-inline void Feed::arrive(const Arrival& record) {
-  place(record, arrived_[arrived_count_]);
-  if (++arrived_count_ == arrived_.size()) hand_over();
+[[gnu::noinline]] void Feed::send_with_care(Arrival record, bool has_mishap) {
+  if (record.taken >= until_) return;
+  const SimulatedSensor& sensor = fleet_[record.sensor];
+  const Script* const script = cohort(record.cohort).script;
+  if (script != nullptr) record.arrival = script->release(record.arrival);
+  const bool held_past_the_end = script != nullptr && record.arrival > sensor.latest_arrival(until_);
+  if (held_past_the_end || (has_mishap && record.hops == 0 && sensor.lost(record.number))) {
+    place(record, lost_.emplace_back());
+  } else if (record.arrival >= from_) {
+    next_in_flight_ = std::min(next_in_flight_, record.arrival);
+    fly(record);
+    if (!has_mishap || !sensor.repeated(record.number)) return;
+    record.arrival += sensor.echo(record.number);
+    fly(record);
+  }
 }
 
 std::size_t Feed::slot_at(Elapsed time) const {
-  return static_cast<std::size_t>(time / slot_length) & slot_mask_;
+  return static_cast<std::size_t>(time.count()) / slot_length.count() & slot_mask_;
 }
 
 [[gnu::always_inline]] inline void Feed::fly(const Arrival& record) {
-  Slot& slot = in_flight_[slot_at(record.arrival)];
-  place(record, slot.records.emplace_back());
-  slot.first = std::min(slot.first, record.arrival);
-  slot.last = std::max(slot.last, record.arrival);
-  next_in_flight_ = std::min(next_in_flight_, record.arrival);
+  place(record, in_flight_[slot_at(record.arrival)].emplace_back());
 }
 
-void Feed::land() {
-  const Elapsed horizon = horizon_;
-  Slot& slot = in_flight_[slot_at(next_in_flight_)];
+void Feed::land(Elapsed through) {
+  const Elapsed slot_end = (next_in_flight_ / slot_length + 1) * slot_length;
+  const Elapsed horizon = std::min(through, slot_end - 1ns);
+  std::vector<Arrival>& slot = in_flight_[slot_at(next_in_flight_)];
   std::size_t kept = 0;
-  if (slot.last <= horizon && slot.records.size() >= arrivals_at_once / 2) {
+  if (slot.size() >= arrivals_at_once / 2 &&
+      std::ranges::all_of(slot, [&](const Arrival& record) { return record.arrival <= horizon; })) {
     hand_over();
-    for (std::span<const Arrival> rest = slot.records; !rest.empty();) {
+    for (std::span<const Arrival> rest = slot; !rest.empty();) {
       const std::size_t count = std::min(rest.size(), arrivals_at_once);
       (*listener_)(rest.first(count));
       rest = rest.subspan(count);
     }
   } else {
     std::size_t count = arrived_count_;
-    Arrival* const staying = slot.records.data();
+    Arrival* const staying = slot.data();
     // Each is copied both ways, with no branch.
-    for (const Arrival& record : slot.records) {
+    for (const Arrival& record : slot) {
       const auto stays = static_cast<std::uint64_t>((horizon - record.arrival).count()) >> 63;
       arrived_[count] = record;
       staying[kept] = record;
@@ -303,10 +344,12 @@ void Feed::land() {
     }
     arrived_count_ = count;
   }
-  slot.records.resize(kept);
-  slot.first =
-      kept > 0 ? std::ranges::min_element(slot.records, {}, &Arrival::arrival)->arrival : forever;
-  next_in_flight_ = std::ranges::min_element(in_flight_, {}, &Slot::first)->first;
+  slot.resize(kept);
+  next_in_flight_ = kept > 0 ? std::ranges::min(slot, {}, &Arrival::arrival).arrival : forever;
+  for (Elapsed time = slot_end; time < next_in_flight_ && &in_flight_[slot_at(time)] != &slot;
+       time += slot_length) {
+    if (!in_flight_[slot_at(time)].empty()) next_in_flight_ = time;
+  }
 }
 
 }  // namespace freezeframe::bench

@@ -41,21 +41,17 @@ class Feed {
   std::vector<Arrival> take_lost() { return std::exchange(lost_, {}); }
 
  private:
-  // Some consecutive sensors that are in step. Its next record is a hop of one of them, or else a
-  // regular one of each.
+  // Some sensors of one cohort whose records set out together, the soonest first. Its next record
+  // is a hop of one of them, or else a regular one of each.
   struct Cursor {
     Elapsed due;  // The earliest that it can arrive.
     Elapsed taken;
-    SensorIndex sensor;
+    std::uint32_t first;     // In `members_`.
     Number regulars;         // How many each has taken.
     std::uint32_t next_hop;  // In `hops_`, the top of a heap with each sensor's next.
     std::uint16_t sensors;
     std::uint16_t cohort;
-    // A lone sensor's records before this follow from the fields below.
-    Elapsed plain_until;
-    double phase;
-    Duration least_path;
-    Number hops_taken;
+    bool in_step;
   };
 
   // Records of one cohort that have been taken, and whose paths are yet to be drawn, all together.
@@ -65,12 +61,16 @@ class Feed {
 
     std::size_t count = 0;
     std::uint32_t cohort = 0;
-    Column<std::uint64_t> sensor, number, hops, lost, repeated;
+    Column<std::uint64_t> sensor, number, hops, has_mishap;
     Column<Elapsed::rep> taken, arrival;
   };
 
-  static void draw_paths(const Cohort& cohort, Departures& departures);
+  Elapsed draw_paths(Departures& departures) const;
+  std::span<const SensorIndex> members_of(const Cursor& cursor) const {
+    return std::span(members_).subspan(cursor.first, cursor.sensors);
+  }
   void start(Cursor& cursor);
+  Duration rounding_of(const Cursor& cursor) const;
   void step();
   void send_due();
   Elapsed advance(std::span<Cursor> block);
@@ -79,18 +79,19 @@ class Feed {
   void aim(Cursor& cursor, const SimulatedSensor& sensor) const;
   void send_next(Cursor& cursor, const SimulatedSensor& first);
   void send_in_step(Cursor cursor);
-  void depart(const Arrival& record);
+  void depart(std::span<const SensorIndex> sensors, const Arrival& each, bool adds_hops);
   void send_departures();
-  void arrive(const Arrival& record);
+  void send_with_care(Arrival record, bool has_mishap);
   void fly(const Arrival& record);
   std::size_t slot_at(Elapsed time) const;
-  void land();
+  void land(Elapsed through);
   void hand_over();
 
   const Fleet& fleet_;
   Elapsed from_;
   Elapsed until_;
   std::vector<const Cohort*> cohorts_;
+  std::vector<SensorIndex> members_;
   // By cohort and then by phase, so that a step can pass over most blocks of them unseen.
   std::vector<Cursor> cursors_;
   std::vector<Elapsed> block_due_;
@@ -101,16 +102,11 @@ class Feed {
   std::vector<Arrival> hops_;
   std::vector<Number> hops_taken_;  // For each sensor of the fleet.
 
-  // Records delayed by jitter, and duplicates, in a ring of slots of time. A slot may also hold
+  // Records that are on their way, in a ring of slots of time. A slot may also hold
   // some for a later time round.
-  struct Slot {
-    std::vector<Arrival> records;
-    Elapsed first = forever;
-    Elapsed last{};
-  };
-  std::vector<Slot> in_flight_;
+  std::vector<std::vector<Arrival>> in_flight_;
   std::size_t slot_mask_ = in_flight_.size() - 1;
-  Elapsed next_in_flight_ = forever;
+  Elapsed next_in_flight_ = forever;  // Or sooner.
 
   const Listener* listener_ = nullptr;
   Elapsed horizon_{};  // Of this step.

@@ -8,19 +8,23 @@
 #include "base/vectorised.h"
 #include "bench/check/downtime.h"
 #include "bench/check/outages.h"
-#include "bench/load/run_length.h"
 
 namespace freezeframe::bench {
 namespace {
 
 // Unaligned sensors would ask for a wake-up for every record. A real gateway's reads gather too.
 constexpr Duration wake_up_step = 250us;
-constexpr Duration gathering = 2ms;  // While no picture waits.
+
+// Of a large batch, one record in this many stands for them in the histogram of acks.
+constexpr std::size_t ack_sampling = 31;
+constexpr std::size_t acks_few = 256;
+
+constexpr std::size_t lanes = 8;
 
 // Some records of one cohort, in columns.
 struct Readings {
   template <class T>
-  using Column = std::array<T, Feed::arrivals_at_once>;
+  using Column = std::array<T, Feed::arrivals_at_once + lanes>;
 
   void add(const Arrival& record) {
     sensors[count] = record.sensor;
@@ -35,19 +39,28 @@ struct Readings {
 };
 
 VECTORISED void take(const Cohort& cohort, Readings& __restrict readings) {
-  for (std::size_t row = 0; row < readings.count; ++row) {
+  const std::size_t count = readings.count;
+  // It goes on to the end of a whole vector.
+  std::fill_n(&readings.sensors[count], lanes, 0);
+  std::fill_n(&readings.draws[count], lanes, 0);
+  std::fill_n(&readings.times[count], lanes, 0);
+  for (std::size_t row = 0; row < (count + lanes - 1) / lanes * lanes; ++row) {
     const SimulatedSensor sensor(cohort, static_cast<SensorIndex>(readings.sensors[row]));
     readings.draws[row] = sensor.draw(static_cast<Number>(readings.draws[row]));
     readings.times[row] = sensor.drifted(Elapsed{readings.times[row]}).count();
   }
 }
 
-VECTORISED std::size_t long_run_of(std::span<const std::uint64_t> tickets) {
-  return streak(tickets.size(), [&](std::size_t row) { return tickets[row] ^ tickets[0]; });
-}
-
-std::size_t equal_tickets(std::span<const std::uint64_t> tickets) {
-  return tickets.size() > 1 && tickets[1] == tickets[0] ? long_run_of(tickets) : 1;
+// Tickets are arrivals. Gives the earliest, and how many are before the bound.
+VECTORISED std::pair<Elapsed, std::size_t> survey(std::span<const std::uint64_t> tickets,
+                                                  Elapsed bound) {
+  Elapsed::rep earliest = forever.count();
+  std::size_t before = 0;
+  for (const std::uint64_t ticket : tickets) {
+    earliest = std::min(earliest, static_cast<Elapsed::rep>(ticket));
+    before += static_cast<Elapsed::rep>(ticket) < bound.count() ? 1 : 0;
+  }
+  return {Elapsed{earliest}, before};
 }
 
 SensorSpec spec_of(const Fleet& fleet, SensorIndex index) {
@@ -146,17 +159,19 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
     return {.due = now, .backlog = true, .offered_through = now - (elapsed - next) - 1ns};
   }
   const Elapsed wake_up = (next + wake_up_step - 1ns) / wake_up_step * wake_up_step;
-  return {.due = now + (wake_up - elapsed), .may_gather_for = gathering};
+  return {.due = now + (wake_up - elapsed)};
 }
 
 // From `first` on, for as long as the sensors are of one cohort. Returns where that ends.
 std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std::size_t first,
                                           Elapsed now) {
   const std::uint32_t cohort_index = arrived[first].cohort;
+  const std::span<const SensorId> ids = ids_.all();
   Readings readings;  // NOLINT(*-member-init)
   for (const Arrival& record : arrived.subspan(first)) {
     if (record.cohort != cohort_index) break;
     readings.add(record);
+    __builtin_prefetch(&ids[record.sensor]);
   }
   const Cohort& cohort = feed_->cohort(cohort_index);
   take(cohort, readings);
@@ -167,7 +182,6 @@ std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std:
   const bool is_scripted = any.is_scripted();
   const std::uint32_t flags = any.flags_at(0s);
   const std::size_t size = cohort.kind.values_size();
-  const std::span<const SensorId> ids = ids_.all();
   const std::uint32_t session = start_->session();
   const SensorTime origin = start_->sensor_time(0s);
   for (std::size_t index = 0, row = first; index < readings.count; ++index, ++row) {
@@ -221,12 +235,15 @@ void SimulatedGateway::count_old(std::size_t count) {
 void SimulatedGateway::time_acks(const Verdicts& verdicts) {
   const Elapsed now = clock_.now() - start_->origin();
   const std::span<const std::uint64_t> tickets = verdicts.tickets;
-  for (std::size_t first = 0; first < tickets.size();) {
-    const std::size_t length = equal_tickets(tickets.subspan(first));
-    const Elapsed arrival{tickets[first]};
-    if (fleet_.scenario().measures(arrival)) news_.ack.add(now - arrival, length);
-    if (now - arrival > unspooled) count_old(length);
-    first += length;
+  const auto [earliest, old] = survey(tickets, now - unspooled);
+  if (old > 0) count_old(old);
+  const Scenario& scenario = fleet_.scenario();
+  if (scenario.measures(earliest)) news_.ack.max = std::max(news_.ack.max, now - earliest);
+  const std::size_t stride = tickets.size() > acks_few ? ack_sampling : 1;
+  for (std::size_t row = 0; row < tickets.size(); row += stride) {
+    const Elapsed arrival{tickets[row]};
+    if (scenario.measures(arrival))
+      news_.ack.add(now - arrival, std::min(stride, tickets.size() - row));
   }
 }
 

@@ -11,7 +11,6 @@ namespace {
 
 // In 200 ms a drift of 100 ppm is 20 us, and a sensor at 30 records a second gives six samples.
 constexpr Duration window_length_min = 200ms;
-constexpr std::uint32_t window_records_min = 3;
 
 // The spell of steady arrivals for a first estimate. A slow sensor needs only one window.
 constexpr std::uint32_t spell_records = 8;
@@ -22,9 +21,6 @@ constexpr int late_windows_max = 4;
 
 // After this long without a record, the drift may have carried the clock anywhere.
 constexpr Duration silence_max = 10s;
-
-// A correction that proves too large falls by this share of the time that passes.
-constexpr int excess_drain_ratio = 4;
 
 // A device's step forward is forgotten once no frame has shown it for this long.
 constexpr Duration rise_remembered = 1s;
@@ -52,11 +48,6 @@ ClockTracker::ClockTracker(const Timing& timing, std::uint32_t stagger)
     : acquiring_(timing.clock == ClockKind::tracked),
       period_ns_(timing.rate > 1e-3 ? 1e9 / timing.rate : 0),
       past_(std::make_unique<Past>(Past{timing, window_length_min + 1ms * (stagger % 97)})) {}
-
-Duration ClockTracker::excess_at(SensorTime time) const {
-  return std::clamp(excess_ - (time - line_.anchor) / excess_drain_ratio, Duration::zero(),
-                    excess_);
-}
 
 // As arrivals would have it, whatever bound the clock states.
 Duration ClockTracker::correction_at(SensorTime time) const {

@@ -46,7 +46,7 @@ class ClockTracker {
   // is a checksum of its values.
   Instant observe(SensorTime time, std::uint64_t seq, ClockClaim claim, Instant arrival,
                   const ClockLimits& limits, std::optional<std::uint32_t> content = {}) {
-    if (claim != claim_ || arrival >= window_end_) [[unlikely]] {
+    if (claim != claim_ || (arrival >= window_end_ && !is_filling())) [[unlikely]] {
       turn_window(time, claim, arrival, limits);
     }
     Duration line{};
@@ -157,6 +157,16 @@ class ClockTracker {
 
   static constexpr Duration rhythm_slack = std::chrono::microseconds(250);
 
+  static constexpr std::uint32_t window_records_min = 3;
+
+  // A correction that proves too large falls by this share of the time that passes.
+  static constexpr int excess_drain_ratio = 4;
+
+  // Whether a clock that is only watched has too few records for its window to end.
+  bool is_filling() const {
+    return count_ > 0 && count_ < window_records_min && !corrects_ && !acquiring_;
+  }
+
   // How far `time` is from where the nominal rate puts this sequence number.
   Duration off_rhythm(SensorTime time, std::uint64_t seq) const {
     const auto steps = static_cast<std::int32_t>(seq - last_seq_);
@@ -172,7 +182,10 @@ class ClockTracker {
     return std::clamp(correction, -bound_, bound_);
   }
 
-  Duration excess_at(SensorTime time) const;
+  Duration excess_at(SensorTime time) const {
+    return std::clamp(excess_ - (time - line_.anchor) / excess_drain_ratio, Duration::zero(),
+                      excess_);
+  }
   Duration correction_at(SensorTime time) const;
   Duration noise(const ClockLine& envelope) const;
   bool knows_path() const;

@@ -11,11 +11,10 @@ using Presence = SensorState::Presence;
 
 constexpr std::size_t search_step = 128;
 
-// A spell is 34 ms. Watching a clock costs several records' work, and most of a crowd's records
-// would begin one. So each doubling of a group's sensors past a few doubles it, up to half a second.
+// A spell is 34 ms. Watching a clock costs ten records' work once it has left the cache. So each doubling of a group's sensors past a few doubles it, up to half a second.
 constexpr unsigned spell_bits_min = 25;
 constexpr unsigned spell_bits_max = 29;
-constexpr std::uint32_t sensors_few = 2048;
+constexpr std::uint32_t sensors_few = 256;
 
 VECTORISED Instant least_of(std::span<const Instant> instants) {
   auto least = end_of_time.time_since_epoch().count();
@@ -160,6 +159,7 @@ bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
 
 Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
   ClockTracker& clock = clocks_[index];
+  ++context_.fetches;
   const bool unlocked = (flags & flag::unlocked) != 0;
   std::optional<std::uint32_t> content;
   if (context_.setup.options.session_of && (clock.corrects() || !clock.steady()))

@@ -19,6 +19,7 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
       (offer.flags & (flag::untimed | flag::leap_second)) != 0 || is_future(offer.flags, base)) {
     return false;
   }
+  ++context_.fetches;
   Waiting::Line* line = nullptr;
   if (window.is_next(offer.key)) {
     line = group_.waiting.line_of(index);

@@ -13,12 +13,13 @@ namespace {
 // A run is spread out this many records at a time, whatever its length.
 constexpr std::size_t lanes = 8;
 
-template <class Number, class Entry>
-void spread(Entry* to, Number first, Number step = 0) {
-  using Lanes [[gnu::vector_size(lanes * sizeof(Number))]] = Number;
-  static_assert(sizeof(Entry) == sizeof(Number));
-  const Lanes all = first + Lanes{0, 1, 2, 3, 4, 5, 6, 7} * step;
-  std::memcpy(static_cast<void*>(to), &all, sizeof all);
+using Words [[gnu::vector_size(4 * lanes), gnu::aligned(4), gnu::may_alias]] = std::uint32_t;
+using Longs [[gnu::vector_size(8 * lanes), gnu::aligned(8), gnu::may_alias]] = std::uint64_t;
+
+void spread(void* to, std::uint32_t word) { *static_cast<Words*>(to) = Words{} + word; }
+
+void spread(void* to, std::uint64_t first, std::uint64_t step, std::uint64_t from) {
+  *static_cast<Longs*>(to) = first + (Longs{0, 1, 2, 3, 4, 5, 6, 7} + from) * step;
 }
 
 template <class Entry>
@@ -196,12 +197,12 @@ void RunTable::arrange() {
   CHECK(next.first_byte == values_size_, "each record's values fit its layout");
   RunPlace any = 0;
   for (Row& row : rows) {
-    const Target target = targets[row.run];
+    const auto& [start, run_byte, size] = targets[row.run];
     const std::uint32_t nth = row.place & 0xFF;
-    const std::uint32_t first_byte = target.first_byte + nth * target.size;
+    const std::uint32_t first_byte = run_byte + nth * size;
     any |= row.place;
-    tickets[target.start + nth] = row.ticket;
-    copy_values(to + first_byte, from + std::exchange(row.first_byte, first_byte), target.size);
+    tickets[start + nth] = row.ticket;
+    copy_values(to + first_byte, from + std::exchange(row.first_byte, first_byte), size);
   }
   // A small table must not be left with a large one's memory.
   if (arranged.capacity() > 4 * values_.capacity()) {
@@ -284,21 +285,24 @@ std::vector<std::uint32_t> RunTable::order() const {
 }
 
 VECTORISED void RunTable::spread_runs(Records& records) const {
+  const auto [sensor, session, seq, stamp, logical, time, flags, layout, offset] =
+      [](auto&... columns) { return std::tuple(columns.data()...); }(
+          records.sensor, records.session, records.seq, records.stamp, records.logical,
+          records.time, records.flags, records.layout, records.offset);
   std::uint64_t first_byte = 0;
   for (const std::uint32_t index : run_order_) {
-    const Run run = runs_[index];
+    const Run& run = runs_[index];
     const std::uint64_t size = layouts_->values_size(run.layout);
-    for (std::uint32_t nth = 0; nth < run.count; nth += lanes) {
-      const std::size_t row = run.start + nth;
-      spread(&records.sensor[row], raw(run.sensor));
-      spread(&records.session[row], run.session);
-      spread<std::uint64_t>(&records.seq[row], run.at(0, nth), run.step[0]);
-      spread<std::uint64_t>(&records.stamp[row], run.at(1, nth), run.step[1]);
-      spread(&records.logical[row], run.logical);
-      spread<std::uint64_t>(&records.time[row], run.at(2, nth), run.step[2]);
-      spread(&records.flags[row], run.flags & ~own_flags);
-      spread(&records.layout[row], run.layout);
-      spread(&records.offset[row], first_byte + nth * size, size);
+    for (std::size_t nth = 0, row = run.start; nth < run.count; nth += lanes, row += lanes) {
+      spread(sensor + row, raw(run.sensor));
+      spread(session + row, run.session);
+      spread(seq + row, run.first[0], run.step[0], nth);
+      spread(stamp + row, run.first[1], run.step[1], nth);
+      spread(logical + row, run.logical);
+      spread(time + row, run.first[2], run.step[2], nth);
+      spread(flags + row, run.flags & ~own_flags);
+      spread(layout + row, run.layout);
+      spread(offset + row, first_byte, size, nth);
     }
     first_byte += run.count * size;
   }
