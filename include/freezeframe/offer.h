@@ -68,16 +68,21 @@ class Source {
     bool backlog = false;       // Some records that had arrived by `now` are still to be offered.
     // If it is set, or with a backlog: only what had arrived by this has surely been offered.
     Instant offered_through = beginning_of_time;
+    // Nothing may gather. Set it if a late read would hold records back at their sender, as
+    // Nagle's algorithm does, or would lose their times of arrival.
+    bool prompt = false;
   };
+
+  static constexpr Duration gathering_max = std::chrono::milliseconds(4);
 
   virtual ~Source() = default;
 
-  // Offers what has arrived, without blocking. It is called hundreds or thousands of times a second,
-  // unless the gateway is full. `now` is the gateway's clock.
+  // Offers what has arrived, without blocking. It is called hundreds or thousands of times a
+  // second, unless the gateway is full. `now` is the gateway's clock.
   //
   // A wake-up costs as much as hundreds of records. So if the records have times, and say how long
-  // they have `waited`, a gateway with a slot lets them gather for up to 4 ms while no picture or
-  // effect waits.
+  // they have `waited`, a gateway with a slot lets them gather for up to `gathering_max` while no
+  // picture or effect waits.
   virtual Progress poll(Instant now, Intake& intake) = 0;
 
   // The gateway also polls when this is readable. It never changes; for many, use an epoll's.

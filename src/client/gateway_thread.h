@@ -28,7 +28,10 @@ class CoreThread final : private Machine {
 
   template <class Task>
   auto call(Task task) {
-    return loop_->call([&] { called_ = true; return task(core_, loop_->now()); });
+    return loop_->call([&] {
+      called_ = true;
+      return task(core_, loop_->now());
+    });
   }
 
   // Fails with `unavailable` once no record has got a verdict for the gateway's patience.

@@ -109,6 +109,10 @@ void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
   // The seal cannot pass its later frames before this one is `lateness` old. So they may go unread
   // until then, and still count as offered. A clock that is tracked needs every arrival.
   link.allow_rest(locked ? gathering_ : 0s, read_arrival - delay + lateness_ - gathering_);
+  // A sender may hold a frame back until the last is read, and frames in one read share an arrival.
+  if (std::max<Duration>(config->period(), locked && !measuring_ ? gathering_ : 0s) <
+      2 * Source::gathering_max)
+    link.hurry();
   if (config->data_rate != 0 && (when.flags & flag::leap_second) == 0)
     missing.add(report_number(when.time, config->data_rate), last_delay, config->period());
   if (measuring_) [[unlikely]] {

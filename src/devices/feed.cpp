@@ -68,7 +68,8 @@ Source::Progress Feed::poll(Instant now, Intake& intake) {
   router.flush();
   state_.offered_at = steady_now();
   if (router.drained()) offered_through_ = host_.swept = closed_ ? host_.clock.now() : host_.swept;
-  return {now + timing::poll_period, !swept || !router.drained(), offered_through()};
+  return {now + timing::poll_period, !swept || !router.drained(), offered_through(),
+          host_.sweep_began < host_.hurried_at + timing::plan_period};
 }
 
 // P10. Records that have waited for their sensor take many turns to offer, and may still be saved.

@@ -23,7 +23,8 @@ struct LinkHost {
   ArrivalClock clock;
   Instant swept = beginning_of_time;  // Every link that was readable by then has been read.
   Uptime sweep_began;                 // Of the one that is under way.
-  std::vector<Link*> readable;        // A link adds itself, and its `read` is then to be called.
+  Uptime hurried_at = long_ago;
+  std::vector<Link*> readable;  // A link adds itself, and its `read` is then to be called.
 
   // Links that are not watched meanwhile, with when each is to be `wake`d.
   using Rest = std::pair<Uptime, Link*>;
@@ -70,6 +71,10 @@ class Link {
   void allow_rest(Duration span, Instant limit) {
     rest_allowed_ = span;
     rest_limit_ = limit;
+  }
+  // For the listener. If its frames come by TCP, they are not to gather at the gateway's pleasure.
+  void hurry() {
+    if (!udp_) host_.hurried_at = host_.sweep_began;
   }
   bool rested() const { return resting_; }
   void wake();

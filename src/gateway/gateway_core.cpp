@@ -35,9 +35,6 @@ constexpr std::size_t replay_bytes_max = 32 << 20;
 // Nobody waits for a gateway that writes nothing, and records cost half as much a few at a time.
 constexpr Duration standby_gathers_for = 3ms;
 
-// P11. What a source has gathered is in no spool.
-constexpr Duration gathering_max = 4ms;
-
 // A record with no time is stamped as it is taken, so nothing gathers for this long after one.
 constexpr Duration untimed_remembered = 60s;
 
@@ -466,6 +463,7 @@ Uptime Core::on_messages_taken(Now now) {
     for (auto& [group, writer] : writers_) writer.reconsider();
     return on_turn(now);
   }
+  RARE_PATH("gateway: rows are taken with no whole turn");
   for (GroupWriter* writer : had_rows_) due_at_ = std::min(due_at_, writer->on_turn(false));
   had_rows_.clear();
   if (context_.records_awaited_at < awaited_at)
@@ -517,9 +515,9 @@ Uptime Core::poll_sources() {
   Instant drained = context_.clock;
   bool pressed = false;
   sources_due_at_ = gathers_until_ = context_.records_awaited_at = never;
-  const bool gathers = !idle && !context_.policy.has_callers && !context_.dataset->archive &&
-                       now >= untimed_at_ + untimed_remembered;
-  const Duration gathering = std::min(context_.setup.options.unawaited_period, gathering_max);
+  const bool gathers = !idle && !context_.policy.has_callers && !context_.dataset->archive;
+  const Duration gathering =
+      std::min(context_.setup.options.unawaited_period, Source::gathering_max);
   for (Polled& polled : sources_) {
     polled.is_busy = false;
     if (full()) {
@@ -542,7 +540,9 @@ Uptime Core::poll_sources() {
       const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);
       const Uptime due_at = now + (due - context_.clock);
       if (told_a_wait_) polled.told_a_wait_at = now;
-      const Duration slack = gathers && polled.told_a_wait_at != long_ago ? gathering : 0ns;
+      const bool can_wait = !progress.prompt && polled.told_a_wait_at != long_ago &&
+                            now >= untimed_at_ + untimed_remembered;
+      const Duration slack = gathers && can_wait ? gathering : 0ns;
       polled.is_busy = now < polled.told_a_wait_at + slack;
       if (polled.is_busy) gathers_until_ = now + slack;
       sources_due_at_ = std::min(sources_due_at_, due_at);

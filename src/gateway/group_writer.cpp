@@ -57,12 +57,13 @@ void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::u
                                  Instant base) {
   Offer offer = given;
   offer.flags = flags;
+  base = nearest_stampable(base);
   // Most such have only been overtaken, and there is nothing to judge of their arrival.
-  if (flowing_ && !context_.leap_midnight && (flags & own_flags) == 0 && base <= context_.clock - offer.waited &&
+  if (flowing_ && !context_.leap_midnight && (flags & own_flags) == 0 &&
+      base <= context_.clock - offer.waited &&
       live_.reorder(index, offer, base, context_.arrival())) {
     return cut_if_full();
   }
-  base = nearest_stampable(base);
   // A free-running clock knows nothing of a leap second, and counts straight through it.
   if (context_.leap_midnight && (flags & flag::corrected) != 0 && base <= group_.drafts.seal()) {
     offer.flags |= flag::leap_second;

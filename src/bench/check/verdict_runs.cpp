@@ -185,8 +185,8 @@ bool VerdictRuns::well_formed() const {
     if (what == Outcome::saved_and_lifted) lifted += sensor_count[run];
     if (what == Outcome::saved_and_corrected) corrected += sensor_count[run];
   }
-  return lifted == lifts.size() && corrected == corrections.size() &&
-         rows == row_leads.size() && rows == row_lengths.size();
+  return lifted == lifts.size() && corrected == corrections.size() && rows == row_leads.size() &&
+         rows == row_lengths.size();
 }
 
 }  // namespace freezeframe::bench

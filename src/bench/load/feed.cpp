@@ -44,7 +44,10 @@ std::size_t slots_for(const Scenario& scenario) {
   for (const SensorClass& kind : scenario.sensors) {
     longest = std::max(longest, kind.jitter.most - kind.jitter.least);
   }
-  return std::min(std::bit_ceil(static_cast<std::size_t>((longest + step_length + cursor_spread_max) / slot_length) + 1), slots_max);
+  return std::min(
+      std::bit_ceil(
+          static_cast<std::size_t>((longest + step_length + cursor_spread_max) / slot_length) + 1),
+      slots_max);
 }
 
 // From a tick of its cohort until its record sets out on the part of its path that varies.
@@ -52,7 +55,8 @@ Duration lag_of(const SimulatedSensor& sensor) {
   return sensor.cohort().after(sensor.phase()) + sensor.delay();
 }
 
-// Hops and events come between regular records by true time, so with those the ticks must be shared.
+// Hops and events come between regular records by true time, so with those the ticks must be
+// shared.
 bool may_share_a_cursor(const SimulatedSensor& first, const SimulatedSensor& other) {
   return &first.cohort() == &other.cohort() && lag_of(other) - lag_of(first) <= cursor_spread_max &&
          (first.kind().timing == Cadence::aligned ||
@@ -76,12 +80,15 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
   };
   std::vector<std::tuple<std::uint16_t, Duration, SensorIndex>> order;
   order.reserve(sensors.size());
-  for (const SensorIndex index : sensors) order.emplace_back(cohort_of(index), lag_of(fleet[index]), index);
+  for (const SensorIndex index : sensors)
+    order.emplace_back(cohort_of(index), lag_of(fleet[index]), index);
   std::ranges::sort(order);
   for (const auto& [cohort, lag, index] : order) {
     if (cursors_.empty() || cursors_.back().sensors == cursor_sensors_max ||
         !may_share_a_cursor(fleet[members_[cursors_.back().first]], fleet[index])) {
-      cursors_.push_back({.first = static_cast<std::uint32_t>(members_.size()), .cohort = cohort, .in_step = true});
+      cursors_.push_back({.first = static_cast<std::uint32_t>(members_.size()),
+                          .cohort = cohort,
+                          .in_step = true});
     }
     members_.push_back(index);
     Cursor& cursor = cursors_.back();
@@ -103,8 +110,8 @@ void Feed::start(Cursor& cursor) {
   const Script* const script = cohort(cursor.cohort).script;
   const SimulatedSensor& first = fleet_[members_[cursor.first]];
   const SimulatedSensor& last = fleet_[members_of(cursor).back()];
-  const Elapsed since = (script != nullptr ? script->held_since(from_) : from_) -
-                        last.latest_arrival(0s);
+  const Elapsed since =
+      (script != nullptr ? script->held_since(from_) : from_) - last.latest_arrival(0s);
   cursor.regulars = last.regular_before(since - rounding_of(cursor));
   std::vector<Arrival> next_hops;
   for (const SensorIndex sensor : members_of(cursor)) {
@@ -147,7 +154,8 @@ void Feed::aim(Cursor& cursor, const SimulatedSensor& sensor) const {
   const bool held_past_the_end = sensor.is_scripted() && cursor.due > sensor.latest_arrival(until_);
   if (held_past_the_end) cursor.due = cursor.taken + sensor.delay();
   // Others of the cursor may have been taken sooner, and have longer paths.
-  const Duration sooner = rounding_of(cursor) > 0ns ? sensor.cohort().after(sensor.phase()) + 2ns : 0ns;
+  const Duration sooner =
+      rounding_of(cursor) > 0ns ? sensor.cohort().after(sensor.phase()) + 2ns : 0ns;
   if (cursor.taken - sooner >= until_) cursor.due = forever;
 }
 
@@ -214,7 +222,8 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
   while (next_in_flight_ <= cursor.due) land(cursor.due);  // A hop may have come first.
   const Number* const hops_taken = hops_taken_.data();
   given_ += cursor.sensors;
-  for (const SensorIndex *sensor = &members_[cursor.first], *end = sensor + cursor.sensors; sensor < end;) {
+  for (const SensorIndex *sensor = &members_[cursor.first], *end = sensor + cursor.sensors;
+       sensor < end;) {
     const std::size_t count = std::min<std::size_t>(end - sensor, arrived_.size() - arrived_count_);
     for (Arrival& record : std::span(arrived_).subspan(arrived_count_, count)) {
       const Number number = cursor.regulars + hops_taken[*sensor];
@@ -262,8 +271,9 @@ VECTORISED Elapsed Feed::draw_paths(Departures& __restrict departures) const {
     departures.arrival[row] = arrival;
     const std::uint64_t lost = sensor.lost(number) ? 1 : 0;
     const std::uint64_t repeated = sensor.repeated(number) ? 1 : 0;
-    departures.has_mishap[row] = lost + repeated +
-                                 (static_cast<std::uint64_t>((arrival - from) | (until - 1 - taken)) >> 63);
+    departures.has_mishap[row] =
+        lost + repeated +
+        (static_cast<std::uint64_t>((arrival - from) | (until - 1 - taken)) >> 63);
   }
   Elapsed::rep first = forever.count();
   for (std::size_t row = 0; row < count; ++row) first = std::min(first, departures.arrival[row]);
@@ -296,7 +306,8 @@ VECTORISED Elapsed Feed::draw_paths(Departures& __restrict departures) const {
   const SimulatedSensor& sensor = fleet_[record.sensor];
   const Script* const script = cohort(record.cohort).script;
   if (script != nullptr) record.arrival = script->release(record.arrival);
-  const bool held_past_the_end = script != nullptr && record.arrival > sensor.latest_arrival(until_);
+  const bool held_past_the_end =
+      script != nullptr && record.arrival > sensor.latest_arrival(until_);
   if (held_past_the_end || (has_mishap && record.hops == 0 && sensor.lost(record.number))) {
     place(record, lost_.emplace_back());
   } else if (record.arrival >= from_) {

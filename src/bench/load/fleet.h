@@ -51,7 +51,10 @@ class alignas(64) SimulatedSensor {
     seed_ = dice.bits();
     offset_ = kind().clock_offset.at(dice.uniform());
     drift_ = kind().clock_drift_ppm.at(dice.uniform()) * 1e-6;
-    phase_ = kind().timing == Cadence::offset ? dice.uniform() : 0;
+    // This is worked out in vectors, so it must have no branch.
+    const std::uint64_t has_phase = kind().timing == Cadence::offset ? 1 : 0;
+    phase_ = fraction(Dice(dice).bits() & -has_phase);
+    dice.skip(has_phase);
     delay_ = kind().delay.at(dice.uniform());
   }
 

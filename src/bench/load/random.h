@@ -32,6 +32,7 @@ class Dice {
       : seed_(nth(nth(seed, static_cast<std::uint64_t>(purpose)), index)) {}
 
   std::uint64_t bits() { return nth(seed_, draws_++); }
+  void skip(std::uint64_t draws) { draws_ += draws; }
   double uniform() { return fraction(bits()); }
   std::size_t below(std::size_t bound) { return bits() % bound; }
 

@@ -11,7 +11,8 @@ using Presence = SensorState::Presence;
 
 constexpr std::size_t search_step = 128;
 
-// A spell is 34 ms. Watching a clock costs ten records' work once it has left the cache. So each doubling of a group's sensors past a few doubles it, up to half a second.
+// A spell is 34 ms. Watching a clock costs ten records' work once it has left the cache. So each
+// doubling of a group's sensors past a few doubles it, up to half a second.
 constexpr unsigned spell_bits_min = 25;
 constexpr unsigned spell_bits_max = 29;
 constexpr std::uint32_t sensors_few = 256;
@@ -41,7 +42,8 @@ std::uint32_t Sensors::add(const Sensor& sensor, Presence presence) {
   }
   hot_[index] = {.layout = context_.layouts.intern(sensor.schema->layout)};
   hot_[index].values_size = context_.layouts.values_size(hot_[index].layout);
-  spell_bits_ = std::min<unsigned>(spell_bits_min + std::bit_width(size() / sensors_few), spell_bits_max);
+  spell_bits_ =
+      std::min<unsigned>(spell_bits_min + std::bit_width(size() / sensors_few), spell_bits_max);
   stampers_[index] = {};
   states_[index] = {.id = sensor.id, .presence = presence, .rising = sensor.timing.rising};
   ++present_;
@@ -150,10 +152,9 @@ bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
         fmt::format("it names {} causes, and the most is {}", offer.causes.size(), causes_max));
     return false;
   }
-  context_.refuse(
-      offer, Verdict::invalid,
-      fmt::format("it has {} bytes of values, and its channels take {}", offer.values.size(),
-                  hot_[index].values_size));
+  context_.refuse(offer, Verdict::invalid,
+                  fmt::format("it has {} bytes of values, and its channels take {}",
+                              offer.values.size(), hot_[index].values_size));
   return false;
 }
 

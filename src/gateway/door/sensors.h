@@ -156,8 +156,7 @@ class Sensors {
   }
 
   bool has_right_size(std::uint32_t index, const Offer& offer) const {
-    return offer.values.size() == hot_[index].values_size &&
-           offer.causes.size() <= causes_max;
+    return offer.values.size() == hot_[index].values_size && offer.causes.size() <= causes_max;
   }
 
   // Refuses the record if its values are not of that size, or it has too many causes.
@@ -220,7 +219,8 @@ class Sensors {
   void mark_if_before_due(std::uint32_t index, Offer& offer, Instant base, Instant came_from) const;
   bool is_early_to_all(std::uint32_t index, const Offer& offer) const;
 
-  // A trusted clock is only watched, so one record in each spell is enough. Spells are staggered, so that sensors in step do not all start one.
+  // A trusted clock is only watched, so one record in each spell is enough. Spells are staggered,
+  // so that sensors in step do not all start one.
   std::uint8_t spell_of(std::uint32_t index, SensorTime time) const {
     return (time.time_since_epoch().count() + (std::int64_t{index} << 16)) >> spell_bits_;
   }

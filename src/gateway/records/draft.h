@@ -112,9 +112,7 @@ class Draft {
     std::vector<Verdict> verdicts;
   };
 
-  Link link_to(bool rejected, std::size_t row) const {
-    return {number_, rejected, row};
-  }
+  Link link_to(bool rejected, std::size_t row) const { return {number_, rejected, row}; }
   void add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict, std::uint32_t layout,
                  Link earlier = {});
 

@@ -230,7 +230,8 @@ void RunTable::write(SheetWriter& sheets) {
 }
 
 // It takes its values from the front of `values`.
-void RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs, ByteSpan& values) const {
+void RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs,
+                           ByteSpan& values) const {
   const Run& front = runs_[its_runs.front()];
   const Run& back = runs_[its_runs.back()];
   const std::size_t start = front.start;
@@ -256,8 +257,8 @@ void RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> i
     const Run& run = runs_[its_runs[nth]];
     if (run.count > 1) step = run.step;
     const std::size_t end = run.start + run.count - start;
-    const Streak streak{.stamps = {run.first[1], step[1],
-                                   (wobbly & 2) != 0 ? &wobbles_[1][run.start] : nullptr}};
+    const Streak streak{
+        .stamps = {run.first[1], step[1], (wobbly & 2) != 0 ? &wobbles_[1][run.start] : nullptr}};
     least = std::min(least, Instant{Duration(run.first[1])});
     greatest = std::max(greatest, streak.stamp(run.count - 1));
     columns[head::sensor][nth] = raw(run.sensor);
@@ -286,9 +287,10 @@ std::vector<std::uint32_t> RunTable::order() const {
 
 VECTORISED void RunTable::spread_runs(Records& records) const {
   const auto [sensor, session, seq, stamp, logical, time, flags, layout, offset] =
-      [](auto&... columns) { return std::tuple(columns.data()...); }(
-          records.sensor, records.session, records.seq, records.stamp, records.logical,
-          records.time, records.flags, records.layout, records.offset);
+      [](auto&... columns) {
+        return std::tuple(columns.data()...);
+      }(records.sensor, records.session, records.seq, records.stamp, records.logical, records.time,
+        records.flags, records.layout, records.offset);
   std::uint64_t first_byte = 0;
   for (const std::uint32_t index : run_order_) {
     const Run& run = runs_[index];

@@ -17,7 +17,8 @@ class Link {
 
   Link() = default;
   Link(std::uint64_t batch, bool rejected, std::size_t row)
-      : bits_(static_cast<std::uint32_t>(batch << 16 | (rejected ? nowhere + 1 : 0) | (row & nowhere))) {}
+      : bits_(static_cast<std::uint32_t>(batch << 16 | (rejected ? nowhere + 1 : 0) |
+                                         (row & nowhere))) {}
 
   std::uint32_t batch() const { return bits_ >> 16; }
   bool rejected() const { return (bits_ & (nowhere + 1)) != 0; }
@@ -64,7 +65,8 @@ struct RunEnd {
         return 0;
       }
       last = {seq - seq_off, stamp - stamp_off, time - time_off};
-      place |= static_cast<RunPlace>((seq_off & 0xFF) << 8 | (stamp_off & 0xFF) << 16 | time_off << 24);
+      place |=
+          static_cast<RunPlace>((seq_off & 0xFF) << 8 | (stamp_off & 0xFF) << 16 | time_off << 24);
     }
     ++count;
     return place;
@@ -73,7 +75,7 @@ struct RunEnd {
   // In place of a run's second place, if that record has changed the steps.
   static constexpr RunPlace stepped = 1 << 8;
 
-  Numbers last{};  // On the lines, with no wobble.
+  Numbers last{};                                               // On the lines, with no wobble.
   Steps step{1, Line::wobbly_step_min, Line::wobbly_step_min};  // A new run starts with the last's.
   std::uint32_t session = 0;
   std::uint32_t logical = 0;
@@ -188,8 +190,9 @@ class RunTable {
   // Then: the rows as they lie there.
   std::vector<std::uint32_t> order() const;
 
-  // Replaces the contents of `records`, without the gateway's own flags, and gives the tickets. The values are not copied but
-  // lent, and nothing else may be done with this table until it has taken them back.
+  // Replaces the contents of `records`, without the gateway's own flags, and gives the tickets. The
+  // values are not copied but lent, and nothing else may be done with this table until it has taken
+  // them back.
   std::span<const std::uint64_t> lend(Records& records);
   void take_back(Records& records) { values_.swap(records.values); }
 
@@ -237,7 +240,8 @@ class RunTable {
   void make_columns(Records& records, std::size_t size) const;
   void sort_runs();
   void arrange();
-  void write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs, ByteSpan& values) const;
+  void write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs,
+                   ByteSpan& values) const;
   void spread_runs(Records& records) const;
 
   const Layouts* layouts_;

@@ -101,7 +101,7 @@ TEST(RunTable, KeepsEachRecordOfARunThroughItsBatchAndItsVerdicts) {
       const std::uint32_t flags = off() == 0 ? 0 : flag::trigger;
       const Offer offer{key, SensorTime{1h + elapsed + Duration{off()}}, 0, values, {}, row};
       const Stamp stamp{Instant{2h + elapsed + Duration{off()}}, off() == 0 ? 0U : 1U};
-table.add_to(ends[sensor], offer, flags | came_before_due, stamp, layout, {});
+      table.add_to(ends[sensor], offer, flags | came_before_due, stamp, layout, {});
       given.push_back({key, stamp, offer.time, flags, &layouts.all()[layout], values});
     }
     table.write(sheets);

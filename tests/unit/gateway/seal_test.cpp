@@ -97,19 +97,22 @@ struct BusySource final : Source {
   Progress poll(Instant now, Intake& intake) override {
     ++polls;
     const std::array<std::uint8_t, 8> values{};
-    for (next = next.value_or(now); *next <= now; *next += Rig::tick) {
+    for (next = next.value_or(now - 1us); *next <= now; *next += Rig::tick) {
       intake.offer({.key = {sensor, 1, ++seq},
                     .time = SensorTime{next->time_since_epoch()},
+                    .flags = flags,
                     .values = values,
                     .waited = now - *next});
     }
-    return {.due = *next};
+    return {.due = *next, .prompt = prompt};
   }
 
   SensorId sensor{};
   std::optional<Instant> next;
   std::uint64_t seq = 0;
   int polls = 0;
+  bool prompt = false;
+  std::uint32_t flags = 0;
 };
 
 TEST(Seal, ASourceThatTellsItsWaitsIsSeldomPolledAndHasNothingLate) {
@@ -123,6 +126,22 @@ TEST(Seal, ASourceThatTellsItsWaitsIsSeldomPolledAndHasNothingLate) {
   EXPECT_LT(source.polls, 300);
   EXPECT_GT(gateway.core().status().saved, 3600U);
   EXPECT_EQ(gateway.core().status().rejected, 0U);
+}
+
+TEST(Seal, NothingGathersForAScriptOrAPromptSourceOrWithNoTimes) {
+  for (const std::string_view kind : {"script", "prompt", "untimed"}) {
+    Rig rig({});
+    rig.on_demand = true;
+    BusySource source;
+    source.sensor = rig.add_sensor(0);
+    source.prompt = kind == "prompt";
+    source.flags = kind == "untimed" ? flag::untimed : 0;
+    Station& gateway = rig.add_gateway({source.sensor}, {.slot = kind == "script" ? "" : "north"});
+    gateway.core().add_source(source);
+    rig.run_for(20ms);
+    EXPECT_GT(source.polls, 390) << kind;
+    EXPECT_FALSE(gateway.core().lets_gather(source)) << kind;
+  }
 }
 
 TEST(Seal, AGapHoldsTheSealUntilItIsFilledOrLatenessHasPassed) {
