@@ -123,6 +123,8 @@ class Auditor {
     if (sensor == nullptr) return;
     made_.dataset = put.dataset;
     made_.subject = sensor->name;
+    add("class", std::string(dataset->class_of(sensor->group)),
+        std::string(dataset->class_of(put.facts.group)));
     const std::size_t first = events_.size();
     const auto state = [](bool retired) { return retired ? "retired" : "in service"; };
     add("name", sensor->name, put.facts.name);
@@ -162,12 +164,34 @@ class Auditor {
     add("max_skew", show_.duration(old->max_skew), show_.duration(head.max_skew));
     const auto frontier = [](bool majority) { return majority ? "majority" : "all"; };
     add("frontier", frontier(old->majority_frontier), frontier(head.majority_frontier));
+    for (const Trigger& trigger : old->triggers) {
+      if (std::ranges::count(head.triggers, trigger.id, &Trigger::id) == 0) note(trigger, false);
+    }
+    for (const Trigger& trigger : head.triggers) {
+      if (trigger.id > old->triggers_made) note(trigger, true);
+    }
+    for (const LatenessClass& each : head.classes) note(each, *old);
     for (const EventHold& hold : old->holds) {
       if (std::ranges::count(head.holds, hold.id, &EventHold::id) == 0) note(hold, false);
     }
     for (const EventHold& hold : head.holds) {
       if (hold.id > old->holds_made) note(hold, true);
     }
+  }
+
+  void note(const Trigger& trigger, bool added) {
+    made_.subject = trigger.name;
+    add("trigger", added ? "" : trigger.condition, added ? trigger.condition : "");
+  }
+
+  void note(const LatenessClass& now, const DatasetHead& old) {
+    made_.subject = "class " + now.name;
+    if (const Result<Duration> before = old.lateness_of_class(now.name)) {
+      add("lateness", show_.duration(*before), show_.duration(now.lateness));
+    } else {
+      add("class", "", "created, with a lateness of " + show_.duration(now.lateness));
+    }
+    made_.subject.clear();
   }
 
   void note(const EventHold& hold, bool added) {

@@ -68,6 +68,9 @@ struct GroupState {
   bool had_recent = false;
   bool had_old = false;
   bool had_untimed = false;
+  // P10. Those with a rate that have given nothing may be about to give a time, so `had_untimed` is
+  // false until there are none. One with no rate may be a result that is seldom written.
+  std::set<SensorId> unheard;
 
   Sensors sensors;
   Backlog backlog;

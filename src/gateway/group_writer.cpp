@@ -41,21 +41,35 @@ void GroupWriter::take(std::vector<Parcel> parcels) {
 
 void GroupWriter::note_time(const Offer& offer) {
   if (group_.had_recent) return;
-  const Duration age_max = context_.limits.lateness + context_.limits.correction_max + old_beyond;
+  const Duration age_max =
+      context_.dataset->lateness_of(group_.id) + context_.limits.correction_max + old_beyond;
   const bool old = instant_of(offer.time) < context_.clock - offer.waited - age_max;
-  (is_untimed(offer.flags) ? group_.had_untimed : old ? group_.had_old : group_.had_recent) = true;
+  if (!is_untimed(offer.flags)) {
+    (old ? group_.had_old : group_.had_recent) = true;
+    return;
+  }
+  group_.unheard.erase(offer.key.sensor);
+  group_.had_untimed = group_.unheard.empty();
 }
 
-void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
+void GroupWriter::take_unusual(std::uint32_t index, const Offer& given) {
+  Offer offer = given;
   if (!group_.sensors.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
   take_with_care(index, offer, offer.flags, base);
 }
 
-void GroupWriter::take_with_care(std::uint32_t index, Offer offer, std::uint32_t flags,
+void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags,
                                  Instant base) {
+  Offer offer = given;
   offer.flags = flags;
   base = nearest_stampable(base);
+  // Most such have only been overtaken, and there is nothing to judge of their arrival.
+  if (flowing_ && !context_.leap_midnight && (flags & own_flags) == 0 &&
+      base <= context_.clock - offer.waited &&
+      live_.reorder(index, offer, base, context_.arrival())) {
+    return cut_if_full();
+  }
   // A free-running clock knows nothing of a leap second, and counts straight through it.
   if (context_.leap_midnight && (flags & flag::corrected) != 0 && base <= group_.drafts.seal()) {
     offer.flags |= flag::leap_second;
@@ -396,6 +410,7 @@ bool GroupWriter::on_acked(const Batch& batch) {
 
 Uptime GroupWriter::on_turn(bool any_guarded) {
   Uptime next = questions_.review();
+  if (!questions_.empty()) context_.records_awaited_at = context_.now.steady;
   if (questions_.want_input() && may_judge(live_.bytes_blocked()) && group_.backlog.fetch())
     next = context_.now.steady;
   start_or_end_streams();
@@ -437,6 +452,10 @@ std::uint32_t GroupWriter::add(const Sensor& sensor, Presence presence) {
   if (known && group_.sensors[*known].presence != Presence::gone) return *known;
   watch_.doubt_after(beginning_of_time);
   if (presence == Presence::here) standby_.on_adopted();
+  if (context_.policy.times_by_own_clock && !group_.had_recent && sensor.timing.rate > 0) {
+    group_.unheard.insert(sensor.id);
+    group_.had_untimed = false;
+  }
   return Writer::add(sensor, presence);
 }
 
@@ -497,6 +516,7 @@ Migrant GroupWriter::release(const Departure& departure) {
   give_up(index);
   group_.sensors[index].gone_to = departure.move.group;
   SensorState& sensor = migrant.state;
+  group_.unheard.erase(sensor.id);
   sensor.moved_away = false;
   sensor.stayed_until = beginning_of_time;
   sensor.arrived_after = departure.move.after;
@@ -529,6 +549,11 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
 }
 
 // ---- State ----
+
+bool GroupWriter::is_at_ease() const {
+  return flowing_ && !finishing_ && questions_.empty() && live_.bytes_blocked() == 0 &&
+         late_.empty() && !group_.drafts.any_shelved();
+}
 
 Uptime GroupWriter::made_after(const Row& row) const {
   if (!stream().opened()) return long_ago;

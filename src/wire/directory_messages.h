@@ -32,8 +32,11 @@ struct DatasetOptions {
   std::optional<Duration> max_skew;
   std::optional<std::optional<Duration>> retention;  // An empty inner value is "for ever".
   std::optional<bool> majority_frontier;
-  std::optional<std::string> tier;                         // An empty URL is "none".
-  std::optional<std::optional<Duration>> local_retention;  // As `retention`.
+  std::optional<std::string> tier;                          // An empty URL is "none".
+  std::optional<std::optional<Duration>> local_retention;   // As `retention`.
+  std::string sensor_class{default_class};                  // Whose `lateness` that is.
+  std::optional<std::optional<Duration>> rollup;            // An empty inner value is "none".
+  std::optional<std::optional<Duration>> rollup_retention;  // As `retention`.
 };
 
 struct CreateDataset {
@@ -50,10 +53,12 @@ struct SetDataset {
   DatasetOptions options;
 };
 
-// A gateway's request. It never lowers `lateness`, and is refused if an operator chose less.
+// A gateway says what its devices need of the default class, whose `lateness` is then the most that
+// any gateway needs. It is refused if an operator chose less.
 struct RaiseLateness {
   std::string dataset;
   Duration lateness{};
+  std::string gateway;  // This replaces what it said before. With no name, it can only raise.
 };
 
 struct FinishDataset {
@@ -99,6 +104,8 @@ struct AddGroup {
   std::string dataset;
   Nodes roster;
   std::uint32_t least_group_id = 0;  // As in a CreateDataset.
+  std::string sensor_class{default_class};
+  std::optional<Duration> lateness;  // With this, the class is made if there is none of that name.
 };
 
 // Takes the place of any replacement under way in that group. The caller has judged it safe.
@@ -160,6 +167,31 @@ struct RestoreEntry {
   std::string beside;
 };
 
+struct AddTrigger {
+  std::string dataset;
+  Trigger trigger;  // The directory gives it its id.
+};
+
+struct DropTrigger {
+  std::string dataset;
+  std::string name;
+};
+
+// From a node that watches a trigger: the next firings that it has found.
+// Several nodes find the same, and only what is past the trigger's `noted_through` counts.
+struct NoteFirings {
+  // Firings whose spans overlap. Only the first so many are listed.
+  struct Burst {
+    std::vector<Firing> firings;
+    Instant last;
+  };
+
+  std::string dataset;
+  Life life{};
+  std::uint32_t trigger = 0;
+  Burst burst;
+};
+
 // No sensor is placed in it any more. The caller moves its sensors out.
 struct RemoveGroup {
   GroupId group{};
@@ -177,10 +209,11 @@ struct NoteCredentials {
   std::vector<Credential> credentials;
 };
 
-using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
-                            RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
-                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter, NoteImports,
-                            DropDataset, NoteRecovery, RestoreEntry, RemoveGroup, NoteCredentials>;
+using Change =
+    std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
+                 RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
+                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry,
+                 RemoveGroup, NoteCredentials, AddTrigger, DropTrigger, NoteFirings>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

@@ -201,7 +201,7 @@ Duration AnswerChecker::delay_of(const Entry& entry, Number number) const {
 }
 
 bool AnswerChecker::is_on_time(const Entry& entry, Number number) const {
-  return delay_of(entry, number) <= fleet_.scenario().cluster.lateness;
+  return delay_of(entry, number) <= fleet_.scenario().lateness_of(fleet_[entry.sensor].kind());
 }
 
 bool AnswerChecker::in_outage(const Entry& entry, Number number) const {
@@ -222,7 +222,8 @@ bool AnswerChecker::clocks_excuse(const Entry& entry, Number number, Verdict ver
   const Duration step = sensor.clock_error(arrival_of(entry, number)) - sensor.clock_error(taken);
   if (verdict == Verdict::out_of_order) error += std::max(-step, 0ns);
   if (verdict == Verdict::future) return delay_of(entry, number) - error < -correction_max;
-  return delay_of(entry, number) + error > fleet_.scenario().cluster.lateness;
+  return delay_of(entry, number) + error >
+         fleet_.scenario().lateness_of(fleet_[entry.sensor].kind());
 }
 
 void AnswerChecker::check_timeliness(const Entry& entry, Number number, Verdict verdict) {
@@ -299,7 +300,9 @@ bool AnswerChecker::check(const Answer& answer, bool like_last_picture) {
   return right;
 }
 
-inline void AnswerChecker::prefetch(const Records& records, std::span<const Share::Row> next) {
+// The compiler would drop a call that only prefetches.
+[[gnu::always_inline]] inline void AnswerChecker::prefetch(const Records& records,
+                                                           std::span<const Share::Row> next) {
   const auto ahead = [&](std::size_t by) { return next[std::min(by, next.size() - 1)]; };
   if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr) entry->facts.prefetch();
   if (const auto [row, entry] = ahead(sensors_ahead); entry != nullptr) {

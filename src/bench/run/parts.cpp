@@ -11,6 +11,7 @@
 #include "bench/run/kept_hops.h"
 #include "runtime/local_cluster.h"
 #include "runtime/run_server.h"
+#include "runtime/scheduling.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -173,6 +174,7 @@ Result<> run_bench_collector(const std::string& cluster_file, std::uint32_t numb
 }
 
 Result<> run_bench_gateway(const GatewayPart& part) {
+  std::optional<runtime::StartingPriority> starting(std::in_place);  // As `gateway` has.
   const std::unique_ptr<CoordinatorLink> link = TRY(CoordinatorLink::dial(part.coordinator));
   Welcome welcome = TRY(join(*link, part));
   std::optional<FaultSwitches> board;
@@ -207,6 +209,7 @@ Result<> run_bench_gateway(const GatewayPart& part) {
   const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
   const Instant origin = TRY(TRY(link->report_ready()).get());
   TRY(gateway->start(origin, fleet.scenario().end() + run_on));
+  starting.reset();
   // Reports count as the gateways' CPU, and many light ones would spend most of theirs on them.
   const bool in_no_hurry = switches == nullptr || (fleet.gateways() > prompt_gateways_max &&
                                                    fleet.scenario().events.empty());

@@ -83,9 +83,10 @@ void Sealer::on_opened() {
   }
 }
 
-Instant Sealer::safe_through(std::uint32_t index) const {
+Instant Sealer::safe_through(std::uint32_t index, Duration lateness_max) const {
   if (!group_.backlog.empty()) return seal();
-  const Instant reached = std::max(group_.sensors.reported(index), waited_out());
+  const Instant reached = std::max({group_.sensors.reported(index), waited_out(),
+                                    group_.backlog.timed_drained() - lateness_max});
   return std::max(seal(),
                   std::min(reached, group_.waiting.seal_limit_of(group_.waiting.line_of(index))));
 }
@@ -122,6 +123,10 @@ Instant Sealer::furthest_seal() {
 }
 
 Pacer::State Sealer::pace(bool prompt) {
+  const Instant held_at = std::min(questions_.seal_held_at(), context_.clock) + lateness();
+  const Instant stuck_at = std::max(std::min(group_.backlog.drained(), held_at), seal());
+  const Duration stuck_behind =
+      prompt || guard_ ? 0ns : std::max(context_.clock - stuck_at, group_.drafts.waited());
   prompt = prompt || group_.drafts.open().large() || questions_.come_slowly();
   return {
       seal(),
@@ -136,7 +141,8 @@ Pacer::State Sealer::pace(bool prompt) {
       group_.stream.writer()->is_deaf(context_.now.steady),
       group_.waiting.seal_limit() <= seal(),
       std::max(context_.clock - std::max(group_.backlog.drained(), seal()), group_.drafts.waited()),
-      writers_};
+      writers_,
+      stuck_behind};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {
