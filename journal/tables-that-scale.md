@@ -16,4 +16,4 @@ Only a picture whose sensors are all alike keeps Python's views of the answer, s
 
 **A trap.** An Arrow reader accepts a stream that simply stops between two messages, so a read that failed part-way would have looked whole in a pipe. Each message's first four bytes are therefore written with the message before it.
 
-**Cost.** Building needs `libflatbuffers-dev`. The rates are in [the figures](../docs/tables.md#rates).
+**Cost.** Building needs `libflatbuffers-dev`.

@@ -20,6 +20,7 @@ struct Extent {
 // answer. With `sensors`, it is the extent of those alone.
 Result<Extent> find_extent(Reader& reader, const Extent& earlier = {},
                            Duration wait = std::chrono::seconds(1),
+                           const std::vector<std::string>& classes = {},
                            const std::optional<std::vector<SensorId>>& sensors = {});
 
 }  // namespace freezeframe

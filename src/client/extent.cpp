@@ -33,30 +33,32 @@ Result<Found> first_in(Reader& reader, const ReadOptions& options, Instant from,
 }
 
 // A picture of all sensors leaves out those that were retired long enough ago.
-Result<Found> last_record(Reader& reader, Instant stable, const ReadOptions& wanted) {
+Result<Found> last_record(Reader& reader, Instant stable, ReadOptions options) {
   Found last;
-  const auto take = [&](const ReadOptions& options) -> Result<> {
+  const auto take = [&]() -> Result<> {
     const Picture picture = TRY(reader.at(stable, options));
     if (!picture.records->empty())
       last = std::max(last, Found(std::ranges::max(picture.records->stamp)));
     return {};
   };
-  TRY(take(wanted));
-  if (wanted.sensors) return last;
+  TRY(take());
+  if (options.sensors) return last;
   std::vector<SensorId> left_out;
   const auto dataset = reader.dataset();
   for (const Sensor& sensor : dataset->sensors) {
     if (sensor.pictured_until) left_out.push_back(sensor.id);
   }
-  if (!left_out.empty()) TRY(take({.sensors = std::move(left_out), .wait = wanted.wait}));
+  options.sensors = std::move(left_out);
+  if (!options.sensors->empty()) TRY(take());
   return last;
 }
 
 }  // namespace
 
 Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait,
+                           const std::vector<std::string>& classes,
                            const std::optional<std::vector<SensorId>>& sensors) {
-  const ReadOptions options{.sensors = sensors, .wait = wait};
+  const ReadOptions options{.sensors = sensors, .wait = wait, .classes = classes};
   Extent extent;
   extent.stable = std::min(TRY(reader.stable(options)), end_of_time - 1ns);
   extent.last = TRY(last_record(reader, extent.stable, options));

@@ -25,10 +25,11 @@ Result<std::string_view> type_of(const std::string& format, Shape shape) {
 
 std::string Call::take_dataset() { return query.take("dataset").value_or(site.default_dataset()); }
 
-Result<std::shared_ptr<Reader>> Call::reader_of(const std::string& dataset) const {
+Result<std::shared_ptr<Reader>> Call::reader_of(const std::string& dataset,
+                                                const std::vector<std::string>& classes) const {
   Result<std::shared_ptr<Reader>> reader = site.reader_of(dataset);
   if (!guest) return reader;
-  const bool is_hidden = reader ? guest->sensors_in(*(*reader)->fetch_dataset()).empty()
+  const bool is_hidden = reader ? !guest->has_sensors_in(*(*reader)->fetch_dataset(), classes)
                                 : reader.error().code == ErrorCode::not_found;
   return is_hidden ? Guest::nothing_matches() : reader;
 }
@@ -58,7 +59,11 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
     return fail(ErrorCode::usage, "the wait may be at most 60s");
   read.reader = TRY(reader_of(dataset));
   const ReadOptions asked = read.options;
-  if (guest) read.options = {.filter = {guest->globs()}, .wait = asked.wait, .current_names = true};
+  if (guest)
+    read.options = {.filter = {guest->globs()},
+                    .wait = asked.wait,
+                    .current_names = true,
+                    .classes = asked.classes};
   if (shape != Shape::object) read.room = TRY(site.room_for(*read.reader, read.options));
   read.instants = TRY(moments.resolve(*read.reader, read.options));
   if (guest) {

@@ -36,8 +36,10 @@ struct Call {
 
   std::string take_dataset();
 
-  // A guest cannot tell a dataset in which it has no sensor from one that does not exist.
-  Result<std::shared_ptr<Reader>> reader_of(const std::string& dataset) const;
+  // A guest cannot tell a dataset or a class in which it has no sensor from one that does not
+  // exist.
+  Result<std::shared_ptr<Reader>> reader_of(const std::string& dataset,
+                                            const std::vector<std::string>& classes = {}) const;
 
   // Before each further part of a stream.
   Result<> check_still_allowed(const Read& read);

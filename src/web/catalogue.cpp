@@ -10,19 +10,26 @@
 namespace freezeframe::web {
 namespace {
 
-Result<Extent> extent_for(const Call& call, const std::string& dataset) {
-  if (!call.guest) return call.site.extent_of(dataset);
-  const std::shared_ptr<Reader> reader = TRY(call.reader_of(dataset));
-  const ReadOptions own{.filter = {call.guest->globs()}};
-  const Allowance::Share room = TRY(call.site.room_for(*reader, own));
-  return find_extent(*reader, {}, own.wait, call.guest->sensors_in(*reader->dataset()));
+Result<Extent> extent_for(const Call& call, const std::string& dataset,
+                          const std::vector<std::string>& classes = {}) {
+  if (!call.guest && classes.empty()) return call.site.extent_of(dataset);
+  const std::shared_ptr<Reader> reader = TRY(call.reader_of(dataset, classes));
+  ReadOptions options;
+  if (call.guest) options = {call.guest->sensors_in(*reader->dataset()), {call.guest->globs()}};
+  const Allowance::Share room = TRY(call.site.room_for(*reader, options));
+  return find_extent(*reader, {}, options.wait, classes, options.sensors);
 }
 
 Result<std::vector<SensorId>> select_for(const Call& call, const Dataset& dataset,
-                                         const SensorFilter& filter) {
-  if (call.guest) return call.guest->select(dataset, filter);
-  TRY(reads::check_filter(dataset, filter));
-  return dataset.select(filter);
+                                         const SensorFilter& filter,
+                                         const std::vector<std::string>& classes) {
+  if (!call.guest) {
+    TRY(reads::check_filter(dataset, filter));
+    return select_in_classes(dataset, filter, classes);
+  }
+  std::vector<SensorId> ids = TRY(call.guest->select(dataset, filter));
+  std::erase_if(ids, [&](SensorId id) { return !dataset.is_in(classes, dataset.find(id)->group); });
+  return ids;
 }
 
 }  // namespace
@@ -31,14 +38,15 @@ Result<> serve_sensors(Call& call) {
   SensorFilter filter{.globs = call.query.take_all("sensors")};
   filter.tags = TRY(parse_tags(call.query.take_all("tag")));
   const std::vector<std::string> derive = call.query.take_all("derive");
+  const std::vector<std::string> classes = call.query.take_all("class");
   const std::size_t offset = TRY(call.query.take_number("offset")).value_or(0);
   const std::size_t limit = TRY(call.query.take_number("limit")).value_or(UINT_MAX);
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
 
-  const std::shared_ptr<Reader> reader = TRY(call.reader_of(name));
+  const std::shared_ptr<Reader> reader = TRY(call.reader_of(name, classes));
   std::shared_ptr<const Dataset> dataset = TRY(reader->catalog_now({.counts = true})).dataset;
-  const std::vector<SensorId> all = TRY(select_for(call, *dataset, filter));
+  const std::vector<SensorId> all = TRY(select_for(call, *dataset, filter, classes));
   if (!derive.empty()) {
     ReadOptions options{.sensors = all, .derive = derive};
     if (call.guest) options.referable = call.guest->sensors_in(*dataset);
@@ -63,8 +71,9 @@ Result<> serve_sensors(Call& call) {
 
 Result<> serve_extent(Call& call) {
   const std::string name = call.take_dataset();
+  const std::vector<std::string> classes = call.query.take_all("class");
   TRY(call.query.finish());
-  return call.response.write(print_extent(TRY(extent_for(call, name)), Notation::json));
+  return call.response.write(print_extent(TRY(extent_for(call, name, classes)), Notation::json));
 }
 
 Result<> serve_firings(Call& call) {

@@ -19,6 +19,15 @@ std::vector<SensorId> Guest::sensors_in(const Dataset& dataset) const {
   return ids;
 }
 
+bool Guest::has_sensors_in(const Dataset& dataset, const std::vector<std::string>& classes) const {
+  const std::vector<SensorId> ids = sensors_in(dataset);
+  return !ids.empty() && std::ranges::all_of(classes, [&](const std::string& name) {
+    const std::vector one{name};
+    return std::ranges::any_of(ids,
+                               [&](SensorId id) { return dataset.was_in(one, *dataset.find(id)); });
+  });
+}
+
 Result<std::vector<SensorId>> Guest::select(const Dataset& dataset,
                                             const SensorFilter& filter) const {
   const std::vector<SensorId> all = sensors_in(dataset);

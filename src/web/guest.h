@@ -14,6 +14,9 @@ class Guest {
 
   std::vector<SensorId> sensors_in(const Dataset& dataset) const;
 
+  // Whether it has one in the dataset, and in each of these classes.
+  bool has_sensors_in(const Dataset& dataset, const std::vector<std::string>& classes) const;
+
   // As `Dataset::select`, as if there were no others.
   Result<std::vector<SensorId>> select(const Dataset& dataset, const SensorFilter& filter) const;
 

@@ -40,6 +40,7 @@ Result<ReadArguments> Query::take_read_arguments() {
   ReadArguments arguments;
   arguments.globs = take_all("sensors");
   arguments.tags = take_all("tag");
+  arguments.classes = take_all("class");
   arguments.channels = take_all("channels");
   arguments.current_names = TRY(take_flag("current_names"));
   arguments.derive = take_all("derive");

@@ -38,6 +38,7 @@ Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
                       .with_late = with_late,
                       .counts = counts};
   options.derive = derive;
+  options.classes = classes;
   for (const std::string& text : derive) TRY(derive::parse_definition(text));
   for (const std::string& text : aliases) options.aliases.push_back(TRY(reads::parse_alias(text)));
   if (!revision.empty()) {

@@ -66,8 +66,12 @@ def test_each_page_gives_a_guest_just_its_sensors_or_nothing(site: TlsSite) -> N
 
 def test_a_guest_cannot_tell_what_is_hidden_from_what_does_not_exist(site: TlsSite) -> None:
     span = {"t0": "@1", "t1": "stable", "wait": "60s"}
+    site.cluster("dataset", "set", "live", "--class", "secret", "--lateness", "5ms")
+    assert site.ask("nora", "at", **{"t": "stable", "class": "default"})[0] == 200
     for page, name, text in (
             ("range", "sensors", "secret-1"), ("range", "sensors", "secret*"),
+            ("range", "class", "secret"), ("extent", "class", "secret"),
+            ("sensors", "class", "secret"),
             ("range", "tag", "secret=yes"), ("range", "channels", "secret_channel"),
             ("range", "dataset", "secret-archive"), ("range", "derive", "x = secret_channel"),
             ("range", "derive", 'x = of("secret-1", v)'),

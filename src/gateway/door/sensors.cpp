@@ -11,6 +11,12 @@ using Presence = SensorState::Presence;
 
 constexpr std::size_t search_step = 128;
 
+// A spell is 34 ms. Watching a clock costs ten records' work once it has left the cache. So each
+// doubling of a group's sensors past a few doubles it, up to half a second.
+constexpr unsigned spell_bits_min = 25;
+constexpr unsigned spell_bits_max = 29;
+constexpr std::uint32_t sensors_few = 256;
+
 VECTORISED Instant least_of(std::span<const Instant> instants) {
   auto least = end_of_time.time_since_epoch().count();
   for (const Instant instant : instants) {
@@ -35,6 +41,9 @@ std::uint32_t Sensors::add(const Sensor& sensor, Presence presence) {
     clocks_[index] = std::move(clock);
   }
   hot_[index] = {.layout = context_.layouts.intern(sensor.schema->layout)};
+  hot_[index].values_size = context_.layouts.values_size(hot_[index].layout);
+  spell_bits_ =
+      std::min<unsigned>(spell_bits_min + std::bit_width(size() / sensors_few), spell_bits_max);
   stampers_[index] = {};
   states_[index] = {.id = sensor.id, .presence = presence, .rising = sensor.timing.rising};
   ++present_;
@@ -48,7 +57,7 @@ Migrant Sensors::take_out(std::uint32_t index) {
 }
 
 void Sensors::put_in(std::uint32_t index, Migrant migrant) {
-  hot_[index] = {.layout = hot_[index].layout};
+  hot_[index] = {.layout = hot_[index].layout, .values_size = hot_[index].values_size};
   states_[index] = std::move(migrant.state);
   stampers_[index] = std::move(migrant.stamper);
   clocks_[index] = std::move(migrant.clock);
@@ -143,21 +152,24 @@ bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
         fmt::format("it names {} causes, and the most is {}", offer.causes.size(), causes_max));
     return false;
   }
-  context_.refuse(
-      offer, Verdict::invalid,
-      fmt::format("it has {} bytes of values, and its channels take {}", offer.values.size(),
-                  context_.layouts.values_size(hot_[index].layout)));
+  context_.refuse(offer, Verdict::invalid,
+                  fmt::format("it has {} bytes of values, and its channels take {}",
+                              offer.values.size(), hot_[index].values_size));
   return false;
 }
 
 Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
   ClockTracker& clock = clocks_[index];
+  ++context_.fetches;
   const bool unlocked = (flags & flag::unlocked) != 0;
   std::optional<std::uint32_t> content;
   if (context_.setup.options.session_of && (clock.corrects() || !clock.steady()))
     content = static_cast<std::uint32_t>(checksum(offer.values));
+  ClockLimits limits = context_.limits;
+  if (const Dataset& dataset = *context_.dataset; !dataset.classes.empty())
+    limits.lateness = dataset.lateness_of(dataset.find(offer.key.sensor)->group);
   const Instant base = clock.observe(offer.time, offer.key.seq, ClockClaim(flags),
-                                     context_.clock - offer.waited, context_.limits, content);
+                                     context_.clock - offer.waited, limits, content);
   Hot& hot = hot_[index];
   const bool trusted = !unlocked && !clock.corrects() && clock.steady() && !hot.apart;
   hot.spell = spell_of(index, offer.time);
