@@ -57,7 +57,7 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   read.options = TRY(arguments.parse(zone));
   if (read.options.wait > timing::request_wait_max)
     return fail(ErrorCode::usage, "the wait may be at most 60s");
-  read.reader = TRY(reader_of(dataset));
+  read.reader = TRY(reader_of(dataset, read.options.classes));
   const ReadOptions asked = read.options;
   if (guest)
     read.options = {.filter = {guest->globs()},
