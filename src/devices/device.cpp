@@ -22,6 +22,7 @@ SensorSpec Device::spec_of(const c37::StreamConfig& told, std::size_t place) con
   add_tags(spec, settings.tags, settings.label_from(link.sender()));
   spec.timing.clock = settings.clock;
   spec.timing.path_delay = settings.path_delay;
+  spec.sensor_class = settings.sensor_class;
   return spec;
 }
 
@@ -109,6 +110,10 @@ void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
   // The seal cannot pass its later frames before this one is `lateness` old. So they may go unread
   // until then, and still count as offered. A clock that is tracked needs every arrival.
   link.allow_rest(locked ? gathering_ : 0s, read_arrival - delay + lateness_ - gathering_);
+  // A sender may hold a frame back until the last is read, and frames in one read share an arrival.
+  if (std::max<Duration>(config->period(), locked && !measuring_ ? gathering_ : 0s) <
+      2 * Source::gathering_max)
+    link.hurry();
   if (config->data_rate != 0 && (when.flags & flag::leap_second) == 0)
     missing.add(report_number(when.time, config->data_rate), last_delay, config->period());
   if (measuring_) [[unlikely]] {
@@ -140,7 +145,7 @@ void Device::on_unannounced_change(Instant from, Instant to) {
 
 Pace Device::take_pace() {
   usual_delay_ = std::exchange(least_delay_, Duration::max());
-  Pace pace{.delay = usual_delay_};
+  Pace pace{.delay = usual_delay_, .lateness = class_lateness};
   if (usual_delay_ == Duration::max()) usual_delay_ = 0s;
   bool steady = !measuring_ && settings.clock == ClockKind::trusted;
   for (const RoutePtr& route : routes_) {

@@ -36,6 +36,7 @@ Result<Descriptor> as_file(const std::string& text) {
 
 Result<GatewayOptions> take_options(Call& call) {
   GatewayOptions options{.dataset = call.take_dataset()};
+  options.sensor_class = call.query.take("class").value_or("");
   if (const auto wait = call.query.take("wait"))
     options.patience = parse_duration(*wait).value_or(Duration());
   TRY(call.query.finish());
@@ -52,9 +53,9 @@ Result<> serve_write(const Request& request, Call& call) {
         ErrorCode::denied,
         "no web page may write: send it from a program, with no Origin, as application/x-ndjson");
   }
-  if (request.has_credential ? !request.may_write : !call.site.allows_writes) {
+  if (request.client ? !request.client->may_write : !call.site.allows_writes) {
     return fail(ErrorCode::denied, "this needs a writer's credential{}",
-                request.has_credential ? "" : ", or without TLS, `serve --allow-writes`");
+                request.client ? "" : ", or without TLS, `serve --allow-writes`");
   }
   const GatewayOptions options = TRY(take_options(call));
   std::atomic<std::size_t>& in_progress = call.site.counts.writes_in_progress;

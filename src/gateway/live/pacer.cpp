@@ -151,7 +151,8 @@ Uptime Pacer::rested_at(const State& state) const {
                              : 0ns;
   const Duration earned = std::min(state.stuck_behind / behind_per_rest, rest_max);
   // One that gains quickly fills a batch with as long a span of records much sooner.
-  const bool presses = state.wanted || context_.policy.has_callers || !context_.has_memory_to_spare ||
+  const bool presses = state.wanted || context_.policy.has_callers ||
+                       !context_.has_memory_to_spare ||
                        context_.clock - state.stuck_behind >= state.seal + state.lateness + earned;
   const Duration whole = presses ? 0ns : earned;
   return cut_at_ + std::min(std::max(brief, whole), longest);
