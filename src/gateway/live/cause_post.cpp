@@ -15,7 +15,8 @@ constexpr int repeats_at_once = 64;
 
 // If more letters wait, no one fault is the reason, and it may be that the cores or links are full.
 constexpr std::size_t letters_many = 24;
-constexpr Duration per_repeat_of_many = 2500us;
+constexpr Duration per_repeat_of_many = 1ms;
+constexpr Duration per_reminder = 4ms;
 
 constexpr Duration round_trip_step = 100us;
 
@@ -24,7 +25,7 @@ constexpr Duration round_trip_step = 100us;
 void CausePost::add(GroupId group, NodeId node, const Key& key, Question question, bool is_repeat) {
   Letter& letter = letters_[{group, node}];
   letter.questions.insert_or_assign(key, question);
-  letter.may_wait = letter.may_wait && !question.has_no_writer;
+  letter.presses = letter.presses || question.presses;
   letter.only_repeats = letter.only_repeats && is_repeat;
 }
 
@@ -50,20 +51,33 @@ void CausePost::on_outage_ended() {
   }
 }
 
-// The replicas take turns, from the one that was last kept waiting.
-Uptime CausePost::send(const std::function<bool(GroupId, const Key&)>& goes) {
+Uptime CausePost::send(const Goes& goes) {
+  has_many_ = letters_.size() > letters_many;
+  const Uptime next = send(usual_, has_many_ ? per_repeat_of_many : per_repeat, goes);
+  return has_many_ ? std::min(next, send(reminders_, per_reminder, goes)) : next;
+}
+
+CausePost::Budget& CausePost::budget_for(const Letter& letter) {
+  return has_many_ && !letter.presses ? reminders_ : usual_;
+}
+
+Uptime CausePost::send(Budget& budget, Duration price, const Goes& goes) {
   const Uptime now = context_.now.steady;
-  paid_until_ = std::max(paid_until_, now - repeats_at_once * per_repeat);
+  budget.paid_until = std::max(budget.paid_until, now - repeats_at_once * per_repeat);
   Uptime next = never;
   bool kept_waiting = false;
-  auto entry = letters_.lower_bound(first_);
+  auto entry = letters_.lower_bound(budget.first);
   for (std::size_t left = letters_.size(); left > 0; --left) {
     if (entry == letters_.end()) entry = letters_.begin();
     auto& [place, letter] = *entry;
+    if (&budget_for(letter) != &budget) {
+      ++entry;
+      continue;
+    }
     Replica& replica = replicas_[place];
-    if (const Uptime due = std::max(replica.free_at, paid_until_ + per_repeat);
+    if (const Uptime due = std::max(replica.free_at, budget.paid_until + price);
         letter.only_repeats && now < due) {
-      if (now >= replica.free_at && !std::exchange(kept_waiting, true)) first_ = place;
+      if (now >= replica.free_at && !std::exchange(kept_waiting, true)) budget.first = place;
       next = std::min(next, due);
       ++entry;
       continue;
@@ -73,19 +87,14 @@ Uptime CausePost::send(const std::function<bool(GroupId, const Key&)>& goes) {
     if (!letter.questions.empty()) {
       send(place, letter);
       note_sent(letter, replica);
+      if (letter.only_repeats) budget.paid_until += price;
     }
     entry = letters_.erase(entry);
   }
   return next;
 }
 
-Duration CausePost::price_of(const Letter& letter) const {
-  if (!letter.only_repeats) return 0ns;
-  return letter.may_wait && letters_.size() > letters_many ? per_repeat_of_many : per_repeat;
-}
-
 void CausePost::note_sent(const Letter& letter, Replica& replica) {
-  paid_until_ += price_of(letter);
   if (replica.wait == 0ns || !replica.repeated) replica.unanswered_from = context_.now.steady;
   const Duration longer = letter.only_repeats ? 2 * replica.wait : replica.wait;
   replica.wait = std::clamp(longer, wait_min_, wait_max_);

@@ -15,7 +15,7 @@ class CausePost {
   struct Question {
     AskWriter::Detail of_writer;
     std::optional<Instant> of_log;  // If it is sought there too: not before this.
-    bool has_no_writer = false;     // Then only repeats can settle it.
+    bool presses = false;           // Otherwise its writer has it, and will answer unasked.
   };
 
   // An unanswered replica is asked again after a wait that doubles between these.
@@ -49,12 +49,21 @@ class CausePost {
   struct Letter {
     std::map<Key, Question> questions;
     bool only_repeats = true;
-    bool may_wait = true;  // Writers will answer all its questions unasked.
+    bool presses = false;
   };
 
+  // The replicas take turns at it, from the one that was last kept waiting.
+  struct Budget {
+    Uptime paid_until = long_ago;
+    Place first;
+  };
+
+  using Goes = std::function<bool(GroupId, const Key&)>;
+
+  Uptime send(Budget& budget, Duration price, const Goes& goes);
   void send(const Place& to, const Letter& letter);
   void note_sent(const Letter& letter, Replica& replica);
-  Duration price_of(const Letter& letter) const;
+  Budget& budget_for(const Letter& letter);
 
   Context& context_;
   Duration wait_min_;
@@ -62,8 +71,9 @@ class CausePost {
   Uptime outage_ended_at_ = long_ago;
   std::map<Place, Replica> replicas_;
   std::map<Place, Letter> letters_;
-  Place first_;
-  Uptime paid_until_ = long_ago;
+  Budget usual_;
+  Budget reminders_;  // While there are many letters, for those that do not press.
+  bool has_many_ = false;
   Duration round_trip_{};
 };
 

@@ -481,7 +481,7 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
       if (!detail.is_passed_on && detail.repeated) continue;
       const auto of_log =
           evidence.in_log && detail.is_passed_on ? std::optional(inquiry.not_before) : std::nullopt;
-      post_.add(group, node, key, {detail, of_log, evidence.disowned}, is_repeat);
+      post_.add(group, node, key, {detail, of_log, !answered || detail.urgent}, is_repeat);
     }
   }
   Duration period = all_answered ? 2 * step : step;

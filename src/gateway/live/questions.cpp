@@ -185,8 +185,10 @@ bool Questions::answer(const Key& key, Question& question,
   if (!question.judged && !gone && !is_new) look_for(*index, key, question);
   if (const std::optional<Judged>& judged = question.judged) {
     const bool acked = group_.drafts.is_acked(judged->batch);
-    const bool is_known =
-        judged->verdict == Verdict::saved && judged->batch >= question.reported_from;
+    // A replica that got the question only after the batch does not look back for an old cause.
+    const bool is_known = context_.now.steady < question.due_by + Causes::doubt_after / 2 &&
+                          judged->verdict == Verdict::saved &&
+                          judged->batch >= question.reported_from;
     if (acked && !is_known) news().acked.push_back({key, judged->verdict, judged->record.stamp});
     if (!acked && repeated) news().held.push_back({key});
     wanted_batch_ = std::max(wanted_batch_, judged->batch);
