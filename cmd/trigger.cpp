@@ -1,3 +1,4 @@
+#include "admin/releases.h"
 #include "directory/triggers.h"
 #include "operator.h"
 #include "text/table.h"
@@ -88,6 +89,9 @@ Result<> add(const Options& options) {
     if (!tried)
       fmt::print(stderr, "It cannot fire until a sensor fits it: {}\n", tried.error().message);
   }
+  // As the directory's writer, a node of an earlier release would drop the trigger.
+  TRY(fetch_catalog(*admin));
+  TRY(check_upgraded_to({0, 7}, admin->status()));
   TRY(admin->change(AddTrigger{options.dataset, trigger}));
   const Json added = json_of(trigger, Dataset());
   options.common.print(added, table_of(Json::array({added})));

@@ -81,7 +81,8 @@ Result<> start_scan(duckdb_init_info info) {
     if (place)
       place = in_scan.at({read.whole.specs[*place].name, read.whole.specs[*place].channel});
   }
-  duckdb_init_set_max_threads(info, threads_to_read());
+  // As many as DuckDB has. If the caller's own thread gets no share, it spins until the end.
+  duckdb_init_set_max_threads(info, UINT16_MAX);
   duckdb_init_set_init_data(info, new Execution{RunningScan(std::move(scan)), std::move(places)},
                             destroy<Execution>);
   return {};

@@ -67,6 +67,9 @@ def test_a_guest_derives_a_channel_sees_phasors_and_downloads_comtrade(
 
         console.click("[data-download=comtrade][href*=derive]")
         eventually(lambda: zipfile.is_zipfile(tmp_path / "Downloads/bay-comtrade.zip"))
+        console.type("#derive", "I0 = zero(Ia, Ib, Ic); size = abs(I0)" + ENTER)
+        assert eventually(lambda: phasors(console).get("I0")) == ["1000 A", "-80.0°", "-80.0°"]
+        assert "size" not in phasors(console)
         assert_no_faults(console)
     cluster("export", *WINDOW.values(), "--dataset", "bay", "--sensors", "MU", "--channels",
             "[IV][ab]", "--derive", "I0 = abs(zero(Ia, Ib, Ic))", "--out", tmp_path / "out")

@@ -4,6 +4,7 @@ import csv
 import json
 from collections.abc import Callable
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -187,3 +188,12 @@ def test_the_other_reads_give_arrow_too(fleet: Cluster, read_arrow: Any) -> None
     assert wide.schema.field("hz").metadata == {b"unit": b"Hz"} and len(wide) == 9
     polars = pytest.importorskip("polars")
     assert polars.read_ipc_stream(arrow_of(fleet, "range", *SPAN, *FLEET))["B0_F"].sum() == 5025
+
+
+def test_duckdb_reads_a_range_once(fleet: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    duckdb = pytest.importorskip("duckdb", reason="Debian has no DuckDB")
+    records = ff.connect(fleet.file).range(*SPAN, dataset="fleet")
+    read = Mock(wraps=records.for_each_chunk)
+    monkeypatch.setattr(records, "for_each_chunk", read)
+    assert duckdb.sql("select count(*) from records").fetchall() == [(3 * REPORTS,)]
+    assert read.call_count == 1

@@ -7,7 +7,7 @@ import { change, view } from "./view.js";
 export const expressionsIn = (text) => (text.match(/(?:"[^"]*"|'[^']*'|[^;])+/g) ?? []).map((each) => each.trim()).filter(Boolean);
 
 // A phasor makes two.
-function channelsOf(definition) {
+export function channelsOf(definition) {
   const [, , quoted, plain] = /^(?:(["'])(.*?)\1|([^=\s]*))/.exec(definition);
   const name = quoted ?? plain;
   return [name, `${name}.mag`, `${name}.angle`];

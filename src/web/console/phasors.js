@@ -1,6 +1,7 @@
 // The phasor diagram of the plotted channels, at the picture's instant. A PMU gives its own phasors,
 // and the server works out those of waveforms over the cycle before.
 
+import { channelsOf } from "./derived.js";
 import { byId, counted, row, say, span, swatch, table, themed } from "./page.js";
 import { flagWords } from "./picture.js";
 import { showNumber } from "./plot.js";
@@ -16,19 +17,21 @@ const SHARE_MIN = 1e-4;
 
 const isChosen = (name) => view.channel?.includes(name) ?? true;
 
-function phasorsOf({ channels, rate, nominal_hz: hertz }) {
+function phasorsOf({ channels, rate, nominal_hz: hertz, derived = [] }) {
+  // A derived number, such as an RMS value, need not be a waveform.
+  const made = derived.flatMap(channelsOf);
   const has = (wanted) => channels.some(({ name }) => name === wanted);
   const isSampled = rate >= 6 * hertz && rate <= 4096 * hertz;
   return channels.flatMap(({ name, unit }) => {
     const [, stem, part] = /^(.*)\.(mag|angle|re|im)$/.exec(name) ?? [];
-    if (!stem) return isSampled && /^[kmM]?[VA]$/.test(unit) && isChosen(name) ? [name] : [];
+    if (!stem) return isSampled && /^[kmM]?[VA]$/.test(unit) && isChosen(name) && !made.includes(name) ? [name] : [];
     const other = `${stem}.${{ mag: "angle", re: "im" }[part]}`;
     return has(other) && (isChosen(name) || isChosen(other)) ? [stem] : [];
   });
 }
 
-async function readPhasors(query, sensor, names, signal) {
-  const derive = names.map((name, n) => `"phasor ${n}" = phasor(${name.includes('"') ? `'${name}'` : `"${name}"`})`);
+async function readPhasors(query, [sensor, names, derived], signal) {
+  const derive = derived.concat(names.map((name, n) => `"phasor ${n}" = phasor(${name.includes('"') ? `'${name}'` : `"${name}"`})`));
   const { records: [record] } = await readObject("at", { ...query, sensors: sensor, derive, channels: "phasor *" }, signal);
   return names.map((name, n) => ({
     sensor, name,
@@ -74,7 +77,7 @@ export class Phasors {
   constructor() {
     this.panel = new Panel(byId("phasors"), {
       load: async (query, wanted, _, signal) =>
-        (await Promise.all(wanted.map(([sensor, names]) => readPhasors(query, sensor, names, signal)))).flat(),
+        (await Promise.all(wanted.map((each) => readPhasors(query, each, signal)))).flat(),
       show: (phasors, { t }, _, all) => this.#show(phasors, t, all),
     });
   }
@@ -101,7 +104,8 @@ export class Phasors {
     if (view.list !== "phasors") return this.panel.rest("");
     if (!plotted) return;
     let all = 0;
-    const wanted = plotted.map((sensor) => [sensor.name, phasorsOf(sensor).filter(() => ++all <= PHASORS_MAX)]).filter(([, names]) => names.length);
+    const wanted = plotted.map((sensor) => [sensor.name, phasorsOf(sensor).filter(() => ++all <= PHASORS_MAX), sensor.derived ?? []])
+      .filter(([, names]) => names.length);
     if (all === 0) return this.panel.rest("Plot a PMU's phasors, or the voltages and currents of a sensor that states its grid's frequency.");
     this.panel.update([scene.wanted, view.at, wanted], [scene.at, scene.age], { ...scene.read, ...scene.late, t: scene.at }, wanted, all);
   }

@@ -14,7 +14,7 @@ const CLICK_PIXELS = 4;
 const READOUT_ROWS = 16;
 const WHEEL_MS = 150;
 
-// Traces share a plot if they share a unit; or, with none, a name.
+// Traces share a plot if they share a unit; or, with none, a name. Those with a unit come first.
 function arrange(sensors) {
   const colours = themed("traces").split(" ");
   const plots = new Map();
@@ -23,7 +23,7 @@ function arrange(sensors) {
       const lanes = channel.type === "bool";
       const title = lanes ? "States" : channel.unit || channel.name;
       const key = `${lanes} ${Boolean(channel.unit) && !lanes} ${title}`;
-      if (!plots.has(key)) plots.set(key, { title, lanes, traces: [] });
+      if (!plots.has(key)) plots.set(key, { title, lanes, traces: [], place: lanes ? 2 : channel.unit ? 0 : 1 });
       const label = sensors.length === 1 ? channel.name : `${sensor.name} ${channel.name}`;
       plots.get(key).traces.push({ sensor, channel, label });
     }
@@ -34,7 +34,7 @@ function arrange(sensors) {
       trace.colour = colours[(bySensor ? sensors.indexOf(trace.sensor) : index) % colours.length];
     });
   }
-  return [...plots.values()].sort((a, b) => a.lanes - b.lanes);
+  return [...plots.values()].sort((a, b) => a.place - b.place);
 }
 
 function named(sensors) {
