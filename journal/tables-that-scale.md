@@ -17,3 +17,19 @@ Only a picture whose sensors are all alike keeps Python's views of the answer, s
 **A trap.** An Arrow reader accepts a stream that simply stops between two messages, so a read that failed part-way would have looked whole in a pipe. Each message's first four bytes are therefore written with the message before it.
 
 **Cost.** Building needs `libflatbuffers-dev`.
+
+**Rates.** `benchmarks/columns.py` read 4.4 million records of eight channels five times through each interface in turn. Six nodes, the client and other work shared three cores, so these are only hints, and C++'s own rate varied fourfold.
+
+| M records/s | Worst | Median | Best |
+|---|---|---|---|
+| C++ | 1.5 | 2.2 | 6.7 |
+| NumPy | 1.1 | 2.0 | 5.3 |
+| pandas | 2.4 | 3.6 | 5.1 |
+| pyarrow | 2.6 | 3.1 | 5.2 |
+| DuckDB on a Python range | 1.5 | 1.9 | 3.6 |
+| The command, as Arrow | 2.2 | 2.6 | 3.7 |
+| HTTP, as Arrow | 2.7 | 3.4 | 6.5 |
+| SQL, every column | 2.3 | 2.8 | 5.0 |
+| SQL, one column | 4.3 | 5.0 | 12.9 |
+
+In two earlier runs C++'s median was 6.0 and 4.5, and the slowest interfaces' were half of that. The former code was not timed beside it.
