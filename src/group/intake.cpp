@@ -123,10 +123,14 @@ bool Intake::is_anothers(StreamId stream, WriterId sender) const {
 
 bool Intake::has_room() const { return state_.store.unsynced_bytes() < unsynced_bytes_max; }
 
+bool Intake::keeps_next_of(StreamId stream) const {
+  return early_.contains({stream, state_.store.appended(stream).count + 1});
+}
+
 std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
   if (!state_.committed || state_.committed->find(poll.stream) == nullptr) return std::nullopt;
   const std::uint64_t taken = state_.store.appended(poll.stream).count;
-  if (taken >= poll.sent || !has_room() || early_.contains({poll.stream, taken + 1})) return {};
+  if (taken >= poll.sent || !has_room() || keeps_next_of(poll.stream)) return {};
   return Lacking{poll.stream, taken, poll.serial};
 }
 

@@ -31,6 +31,9 @@ class Intake {
   // Nothing, unless a batch that the writer has sent is missing and could be stored.
   std::optional<Lacking> gap_before(const Poll& poll) const;
 
+  // Whether the stream's next batch has come, and waits here.
+  bool keeps_next_of(StreamId stream) const;
+
   // Such a batch waits until this replica's clock has come near its seal and its stamps.
   bool is_too_far_ahead(const Batch& batch, Instant clock) const;
 

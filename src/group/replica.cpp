@@ -100,7 +100,9 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](Poll& poll) {
                    publisher_.follow(from, poll.stream, poll.side, now);
-                   if (poll.side || poll.idle) silence_.on_batch(poll.stream, Silence::Sign::alive);
+                   // A writer whose batches wait here may have no room to send more.
+                   if (poll.side || poll.idle || intake_.keeps_next_of(poll.stream))
+                     silence_.on_batch(poll.stream, Silence::Sign::alive);
                    publisher_.on_poll(from, poll, now);
                    if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
                  },
