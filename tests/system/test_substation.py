@@ -156,9 +156,11 @@ def test_a_reload_leaves_no_gap(isolated: Cluster, bus: Publisher,
     assert sensors(isolated)["MU"]["tags"]["bay"] == "7"
     for mistake in ("devices = [", SAMPLES + 'scl = "none"\n' + pmu, 'slot = "b"\n' + SAMPLES):
         reload(gateway, mistake, "reload_refused")
+    with device.between_reports:  # A frame that it sent as the gateway hung up would reach nobody.
+        device.skip = 10**9
     reload(gateway, SAMPLES)
     eventually(lambda: not device._subscribers)
-    sent = len(device.sent)
+    sent, device.skip = len(device.sent), 0
     reload(gateway, SAMPLES + pmu)
     eventually(lambda: len(device.sent) > sent)
     assert_all_kept(isolated, device, len(device.sent), "pmu")
