@@ -43,6 +43,10 @@
 #define CAUSES 0  /* with 1, every batch has a cause, whose effect waits in another group (K2) */
 #endif
 
+#ifndef PROXIES
+#define PROXIES 0 /* with 1, two askers want the replicas' proxies, and name views by them (V7) */
+#endif
+
 #define FLOOR_FROM_FRONTIERS 1
 #define REUSE_STREAM         2
 #define TRUST_DISK           3
@@ -64,12 +68,15 @@
 #define ANY_TWO_MIXES_TERMS  19
 #define EFFECT_ON_ONE_REPORT 20
 #define EFFECT_MIXES_TERMS   21
+#define PROXY_GIVEN_TWICE    22
+#define PROXY_WITHOUT_MARKS  23
 
 #define SERVES_AFTER_POWER_AND_DISK_LOSS 1
 #define COMMITS_AFTER_POWER_LOSS         2
 #define SERVES_PAST_FROZEN_REPLICA       3
 #define GATEWAY_ACKS_FIRST               4   /* before any replica could */
 #define EFFECT_GOES_BEFORE_THE_ACK       5
+#define PROXY_DELIVERS_FIRST             6
 
 #define NT (TERMS + 1)
 #define NE (NT + VIEWS)      /* epoch t < NT is view 0 of term t; the rest are later views */
@@ -111,6 +118,14 @@ byte shown[6 * NT];    /* the most that each replica, member or learner, has sho
 #define SHOWN(t, r, s) shown[6 * (t) + 2 * (r) + (s)]
 #endif
 
+#if PROXIES
+byte pair[2 * NE];     /* for each epoch and asker, the two whose proxies it has used */
+byte own_mark[6 * NE];
+#define OWN_MARK(e, r, s) own_mark[6 * (e) + 2 * (r) + (s)]
+hidden byte pair_in_force[2 * NE], pair_covered[4 * NE];
+#define PAIR_COVERED(p, s) pair_covered[2 * (p) + (s)]
+#endif
+
 /* Gateways. */
 bit  opened1;
 byte told_floor1;
@@ -122,7 +137,7 @@ byte acked[2];
 byte released[2];        /* the effects of so many batches have been saved elsewhere */
 byte answer[LAST_T + 1]; /* 0, or 128 + the set of records served at that instant */
 
-mtype = { Store, Wedge, Build, Accept, NewView, Adopt, Restart, CatchUp };
+mtype = { Store, Wedge, Build, Accept, NewView, Adopt, Restart, CatchUp, Name };
 
 /* Worked out afresh after each step. */
 hidden byte in_force[NE], covered[2 * NE], delivered[2 * NT], gateway_acks[2 * NE];
@@ -231,6 +246,51 @@ inline deliver_by_any_two() {                                           /* D8 */
 }
 #else
 #define deliver_by_any_two() skip
+#endif
+
+#if PROXIES
+/* A view by proxy comes straight after its epoch, and has that epoch's rows. Like any view, its
+ * members must hold what earlier ones delivered, and later ones' members what it delivers. Two
+ * of one epoch have no order, so each must hold what the other delivers. */
+inline deliver_by_proxy() {                                             /* V7 */
+  for (i : 0 .. 2 * NE - 1) {
+    e = i / 2;
+    ok = (pair[i] != 0);
+    for (s : 0 .. 1) {
+      x = 9; n = 0;
+      for (r : 0 .. 2) {
+        x = (IN(r, pair[i]) -> MIN(x, ROW(e, r, s)) : x);
+        n = (IN(r, pair[i]) -> MAX(n, OWN_MARK(e, r, s)) : n)
+      }
+      PAIR_COVERED(i, s) = x;
+      ok = (ok && (x >= n || BUG == PROXY_WITHOUT_MARKS))
+    }
+    pair_in_force[i] = ok
+  }
+  for (i : 0 .. 2 * NE - 1) {
+    e = i / 2; t = term_of[e];
+    for (s : 0 .. 1) {
+      if
+      :: pair_in_force[i] ->
+         x = PAIR_COVERED(i, s);
+         CHECK(goal_not_reached, !(GOAL == PROXY_DELIVERS_FIRST && x > acked[s]));
+         delivered[2 * t + s] = MAX(delivered[2 * t + s], x);
+         acked[s] = MAX(acked[s], x);
+         for (j : 0 .. NE - 1) {
+           CHECK(P1_later_members_hold_it,
+                 !in_force[j] || (EARLIER(e, j) -> x <= covered[2 * j + s] : covered[2 * j + s] <= x))
+         }
+         for (j : 0 .. 2 * NE - 1) {
+           CHECK(P1_later_members_hold_it,
+                 !pair_in_force[j] || EARLIER(j / 2, e) || x <= PAIR_COVERED(j, s))
+         }
+      :: else
+      fi
+    }
+  }
+}
+#else
+#define deliver_by_proxy() skip
 #endif
 
 /* The highest count of stream s that the gateway takes from replica r for epoch e. */
@@ -397,6 +457,9 @@ inline adopt() {                                                        /* V2, V
   for (s : 0 .. 1) {
     if
     :: BUG != NO_MARKS && IN(who, members[which]) && STATUS(accepted[who], s) == OPEN ->
+#if PROXIES
+       OWN_MARK(which, who, s) = (members[which] == ALL -> HELD(who, s) : 0);
+#endif
        MARK(which, s) = MAX(MARK(which, s), HELD(who, s))
     :: else
     fi
@@ -422,6 +485,9 @@ inline apply() {
   :: op == NewView ->                                                   /* V1 */
      members[which] = set; term_of[which] = accepted[who]; adopt()
   :: op == Adopt -> adopt()
+#if PROXIES
+  :: op == Name -> pair[which] = set
+#endif
   :: op == Restart -> restart()
   :: op == CatchUp ->
      promised[who] = promised[which]; accepted[who] = accepted[which]; epoch[who] = epoch[which];
@@ -462,6 +528,14 @@ inline apply() {
   :: BUG == CATCH_UP_FROM_PEER && !IN(r, joined) && IN((r + 1) % 3, joined) -> \
      op = CatchUp; who = r; which = (r + 1) % 3
 
+/* A proxy does nothing until it is used, so two give theirs in the step that names the view. */
+#define PROXY_STEPS_OF(p, m) \
+  :: members[(p) / 2] == ALL && pair[p] == 0 && ((m) & ~sent_row[(p) / 2]) == 0 \
+     && IN(term_of[(p) / 2], committed) \
+     && (((m) & pair[(p) ^ 1]) == 0 || BUG == PROXY_GIVEN_TWICE) -> op = Name; which = p; set = m
+#define ASKER_STEPS(p) PROXY_STEPS_OF(p, 3) PROXY_STEPS_OF(p, 5) PROXY_STEPS_OF(p, 6)
+#define PROXY_STEPS(e) ASKER_STEPS((2 * (e))) ASKER_STEPS((2 * (e) + 1))
+
 #define EACH_REPLICA(steps, k) steps(0, k) steps(1, k) steps(2, k)
 
 active proctype group() {
@@ -484,10 +558,19 @@ end:
 #if VIEWS >= 2
        EACH_REPLICA(VIEW_STEPS, (NT + 1))
 #endif
+#if PROXIES
+       PROXY_STEPS(0) PROXY_STEPS(1)
+#if NE > 2
+       PROXY_STEPS(2)
+#endif
+#if NE > 3
+       PROXY_STEPS(3)
+#endif
+#endif
        fi;
        d_step {
          begin_step();
-         apply(); send_rows(); deliver(); ack_at_gateway();
+         apply(); send_rows(); deliver(); ack_at_gateway(); deliver_by_proxy();
          show_what_is_held(); deliver_by_any_two(); release_effects(); act_on_commits();
          for (r : 0 .. 2) {
            for (t : 0 .. TERMS) {
