@@ -105,7 +105,7 @@ void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
     question.roster = rosters_.try_emplace(group, question.roster).first->second;
     asker_.ask({std::move(question), terms, [this, share, part, group](Result<Answer> answer) {
                   on_answer(share, part, group, std::move(answer));
-                }});
+                }, ask.spare});
   }
 }
 

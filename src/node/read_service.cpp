@@ -104,6 +104,7 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
   if (read->provisional || read->alone) crowd_.on_live_read(from, read->alone, now_);
+  if (read->proxy_for != ProxyToken{}) proxy_.on_wanted(from, read->proxy_for, now_);
   if (read->wanted_epoch) context_.replica.move_to(*std::exchange(read->wanted_epoch, {}));
   if (read->subscription > 0ns) subscribe(from, *read, now);
   for (Queue* queue : queues()) {
@@ -439,7 +440,16 @@ void ReadService::refuse(const Ticket& ticket, ErrorCode code, std::string why) 
   send(ticket.peer, std::move(reply));
 }
 
+// V7. Any two of the members must be a majority of a committed config.
+bool ReadService::may_give_proxy(const Epoch& epoch) const {
+  const Config* config = context_.replica.current();
+  return config != nullptr && config->term == epoch.term && config->next_roster.empty() &&
+         config->roster.size() == 3 && epoch.view.members.size() == 3 /*HOOK*/;
+}
+
 void ReadService::send(Peer to, ReadReply&& reply) {
+  if (reply.row && may_give_proxy(reply.row->epoch))
+    reply.proxy = proxy_.give(to, reply.row->epoch);
   context_.network.send(to, {context_.group, ReadMessage(std::move(reply))});
 }
 

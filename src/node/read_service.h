@@ -5,6 +5,7 @@
 #include <set>
 
 #include "node/crowd.h"
+#include "node/proxy.h"
 #include "node/service.h"
 #include "wire/read_messages.h"
 
@@ -88,6 +89,7 @@ class ReadService {
 
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
   void refuse(const Ticket& ticket, ErrorCode code, std::string why);
+  bool may_give_proxy(const Epoch& epoch) const;
   void send(Peer to, ReadReply&& reply);
 
   ServiceContext context_;
@@ -98,6 +100,7 @@ class ReadService {
   std::vector<Subscriber> subscribers_;
   std::vector<Combiner> combiners_;
   Crowd crowd_;
+  Proxy proxy_;
   bool was_settling_ = false;
   LastPicture last_;
   Uptime now_;

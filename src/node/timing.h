@@ -42,6 +42,11 @@ constexpr Duration key_request_lasts = 1s;
 // A search that took longer was mostly waiting for a core, or for another group's search.
 constexpr Duration search_rest_max = 50ms;
 
+// --- proxy.h
+
+// An asker that has not read for this long gives way to another, from the next epoch on.
+constexpr Duration proxy_wanted_for = 100ms;
+
 // --- rest.cpp
 
 // Long enough to hear both peers and to go through a term. Each step of that is news again.

@@ -143,14 +143,18 @@ void Asker::start(Task task, Now now) {
   Group& group = known->second;
   group.link.hint(task.question.roster);
   const MessageSaving saving{busy(now) ? timing::busy_slack : least_saving_.slack,
-                             least_saving_.subscribes || now.steady < subscribing_until_};
+                             least_saving_.subscribes || now.steady < subscribing_until_,
+                             task.spare};
   const auto running =
       group.reads.emplace_hint(group.reads.end(), id,
                                Running{GroupRead(id, std::move(task.question), task.terms,
                                                  group.link, network_, saving, straggle_, now),
                                        std::move(task.done), group});
   const GroupRead& read = running->second.read;
-  if (read.is_fast()) count_live_read(now);
+  if (read.is_fast()) {
+    count_live_read(now);
+    join_picture(running->second, task.spare);
+  }
   const ReadWindow::Entry entry{read.at(), id};
   if (read.terms().frontier_only || read.terms().replica ||
       (read.is_fast() ? group.window.admit_live(entry, now) : group.window.admit_past(entry))) {
@@ -171,6 +175,27 @@ void Asker::count_live_read(Now now) {
     subscribing_until_ = busy_until_;
 }
 
+void Asker::join_picture(Running& running, bool spare) {
+  const std::tuple key(running.read.at(), running.read.terms().deadline, spare);
+  if (!last_picture_ || last_picture_->key != key)
+    last_picture_ = std::make_shared<Picture>(Picture{key});
+  ++last_picture_->unready;
+  running.unready_in = last_picture_;
+}
+
+void Asker::note_ready(Reads::iterator running, Now now) {
+  const std::shared_ptr<Picture> picture = std::exchange(running->second.unready_in, nullptr);
+  if (!picture) return;
+  picture->ready.emplace_back(&running->second.group, running->first);
+  if (--picture->unready > 0) return;
+  for (const auto& [group, id] : std::exchange(picture->ready, {})) {
+    const auto waiting = group->reads.find(id);
+    if (waiting == group->reads.end()) continue;
+    const Uptime due = waiting->second.read.on_picture_ready(now);
+    set_alarm(waiting, std::min(waiting->second.alarm, due));
+  }
+}
+
 // Gives the next read, since this one may be gone.
 Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
   GroupRead& read = running->second.read;
@@ -181,6 +206,7 @@ Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
     running->second.group.sent_fast.push_back(running->first);
   }
   set_alarm(running, read.due());
+  if (!read.is_fast() || read.lacks_only_a_member()) note_ready(running, now);
   return std::next(running);
 }
 
@@ -189,6 +215,7 @@ Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> out
   const ReadWindow::Entry entry{running->second.read.at(), running->first};
   if (outcome) group.window.move_past(entry.at, now);
   if (outcome && running->second.sent_fast) note_straggle(group, running->second.read.eviction());
+  note_ready(running, now);
   group.window.remove(entry);
   std::erase(group.sent_fast, entry.id);
   if (group.window.holds_any()) stirred_.push_back(&group);

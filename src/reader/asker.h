@@ -19,6 +19,7 @@ class Asker final : public Machine {
     Question question;
     ReadTerms terms;
     Done done;  // Runs once, in a later call to this machine. It may ask again.
+    bool spare = false;  // As in MessageSaving.
   };
 
   // `seed` must differ between runs. `least` applies even while it is not busy.
@@ -48,6 +49,12 @@ class Asker final : public Machine {
 
  private:
   struct Group;
+  // The fast reads of one instant that were started together, and so are awaited together.
+  struct Picture {
+    std::tuple<Instant, Uptime, bool> key;
+    std::size_t unready = 0;  // Those that lack more than a member that they could leave out.
+    std::vector<std::pair<Group*, ReadId>> ready;  // The others, which may have finished since.
+  };
   struct Running {
     GroupRead read;
     Done done;
@@ -55,6 +62,7 @@ class Asker final : public Machine {
     Uptime held_since = never;  // While its group's window holds it.
     Uptime alarm = never;
     bool sent_fast = false;
+    std::shared_ptr<Picture> unready_in;
   };
   using Reads = std::map<ReadId, Running>;
   struct Group {
@@ -81,6 +89,8 @@ class Asker final : public Machine {
   void on_news(Group& group, NodeId from, Instant sealed, Now now);
   Reads::iterator advance(Reads::iterator running, Now now);
   Reads::iterator finish(Reads::iterator running, Result<Answer> outcome, Now now);
+  void join_picture(Running& running, bool spare);
+  void note_ready(Reads::iterator running, Now now);
   void note_straggle(Group& group, const std::optional<Epoch>& eviction);
   void set_alarm(Reads::iterator running, Uptime when);
   void review_held(Reads::iterator running, Now now);
@@ -95,6 +105,7 @@ class Asker final : public Machine {
   Uptime forget_at_ = never;
   std::vector<Group*> stirred_;  // Their windows may have reads to release.
   std::vector<Task> waiting_;
+  std::shared_ptr<Picture> last_picture_;
   Duration straggle_ = timing::straggle_min;
   std::uint64_t evictions_ = 0;
   Uptime last_start_ = long_ago;

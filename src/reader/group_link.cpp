@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "reader/timing.h"
 
 namespace freezeframe::reads {
@@ -26,6 +27,7 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
   }
   if (reply.row) {
     rows_.add(*reply.row);
+    if (reply.proxy != ProxyToken{} && reply.proxy == token()) proxies_.add(*reply.row);
     note_sums(*reply.row, reply.sums);
   }
   frontier_ = std::max(frontier_, reply.frontier);
@@ -105,6 +107,8 @@ Duration GroupLink::hedge_delay() const {
 void GroupLink::note_round_trip(Duration taken) {
   round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
 }
+
+bool GroupLink::is_far() const { return KNOB("FF_COPIES", 1) > 1; }
 
 // It settles where one answer in fifty takes longer. How much longer counts for nothing.
 void GroupLink::note_lag(Duration lag) {

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "reader/proxies.h"
 #include "reader/question.h"
-#include "stream/row_table.h"
 
 namespace freezeframe::reads {
 
@@ -20,6 +20,14 @@ class GroupLink {
   const Nodes& roster() const { return roster_; }
   const Nodes& replicas() const { return replicas_; }  // Also a newcomer, during a replacement.
   const RowTable& rows() const { return rows_; }
+
+  ProxyToken token() const { return ProxyToken{spread_}; }
+  Proxies& proxies() { return proxies_; }
+
+  // The instant up to which all members of an epoch of `term` are known to hold everything.
+  Instant stable(const Term& term) const {
+    return std::max(rows_.stable(term), proxies_.stable(term));
+  }
 
   // W3. Whether a majority has shown that sum of an instant in that term.
   bool is_agreed(const Term& term, RunningSum sum) const;
@@ -41,6 +49,10 @@ class GroupLink {
   // How long a replica may take over a first reply before another is asked as well.
   Duration hedge_delay() const;
   void note_round_trip(Duration taken);
+
+  // Whether a second request takes so long that a live read should have two replicas send the data.
+  bool is_far() const;
+  void note_reply_time(Duration taken);
 
   // Whether so many read the group that a live read should ask only one replica.
   bool is_crowded(Now now) const { return now.steady < crowded_until_; }
@@ -95,9 +107,12 @@ class GroupLink {
   Nodes replicas_;
   Few<Sums, 3> sums_;
   RowTable rows_;
+  Proxies proxies_;
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
+  Duration quickest_reply_ = Duration::max();
+  int replies_timed_ = 0;
   Duration leeway_{};
   Duration usual_lag_{};
   Uptime crowded_until_ = long_ago;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "base/knob.h"
 #include "reader/timing.h"
 #include "wire/message.h"
 
@@ -136,6 +137,7 @@ bool GroupRead::on_disconnect(NodeId node) {
 }
 
 std::optional<Result<Answer>> GroupRead::advance(Now now) {
+  if (now.steady >= proxy_due_ && lacks_only_a_member()) pass_by_proxy(now);
   if (!outcome_ && unconfirmed_ && is_confirmed(*unconfirmed_)) {
     outcome_ = std::move(unconfirmed_->answer);
     unconfirmed_.reset();
@@ -292,6 +294,7 @@ void GroupRead::send(const Leg& leg, Now now) {
             .clock = terms_.relayed ? end_of_time : now.wall,
             .alone = leg.alone,
             .others_hurry = is_third_asked(leg)};
+  if (leg.provisional() && !saving_.spare && KNOB("FF_PROXY", 1) > 0) read.proxy_for = link_.token();
   if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read)), question_.life});
 }
@@ -324,13 +327,13 @@ bool GroupRead::eviction_declined() const {
 
 bool GroupRead::is_confirmed(const Unconfirmed& provisional) const {
   const auto& [term, answer, sums] = provisional;
-  return link_.rows().stable(term) >= at_ &&
+  return link_.stable(term) >= at_ &&
          (!sums || (sums->size() == 1 && link_.is_agreed(term, sums->front())));
 }
 
 bool GroupRead::is_stable() const {
   const Epoch* epoch = link_.rows().latest_epoch();
-  return epoch != nullptr && link_.rows().stable(epoch->term) >= at_;
+  return epoch != nullptr && link_.stable(epoch->term) >= at_;
 }
 
 void GroupRead::advance_fast(Now now) {
@@ -343,11 +346,17 @@ void GroupRead::advance_fast(Now now) {
   }
   ask(leg_of(data_source_), Request::data_when_held, now);
   for (const NodeId node : link_.replicas()) {
-    if (node != data_source_ && link_.row_counts(node)) {
-      ask(leg_of(node), Request::notice_when_held, now);
-    }
+    if (node == data_source_ || !link_.row_counts(node)) continue;
+    if (!second_source_ && first_reply_ == never && link_.is_far() && link_.is_member(node))
+      second_source_ = node;
+    ask(leg_of(node),
+        node == second_source_ && pressed_at_ == never ? Request::data_when_held : Request::notice_when_held, now);
   }
-  if (pressed_at_ == never) pass_straggler(now);
+  if (lacks_only_a_member()) {
+    due_ = std::min(due_, proxy_due_);
+  } else if (pressed_at_ == never) {
+    pass_straggler(now);
+  }
   due_ = std::min(due_, terms_.deadline);
   if (fast_path_failed(now)) due_ = now.steady;
 }
@@ -377,6 +386,30 @@ void GroupRead::pass_straggler(Now now) {
       !reached(held_by_two_ + straggle_ + leeway_ + saving_.slack / 2, now)) {
     return;
   }
+  press(holding, now);
+}
+
+bool GroupRead::lacks_only_a_member() const {
+  return fast_ && !outcome_ && unconfirmed_ && link_.stable(unconfirmed_->term) < at_ &&
+         link_.proxies().could_name(unconfirmed_->term, at_);
+}
+
+Uptime GroupRead::on_picture_ready(Now now) {
+  proxy_due_ = now.steady + KNOB_US("FF_DELTA", 600) + saving_.slack / 2;
+  return lacks_only_a_member() ? proxy_due_ : never;
+}
+
+void GroupRead::pass_by_proxy(Now now) {
+  RARE_PATH("read: named a view by proxy");
+  link_.proxies().name(unconfirmed_->term, at_);
+  if (const Nodes holding = holders(); holding.size() == 2 && pressed_at_ == never)
+    press(holding, now);
+}
+
+// V5.
+void GroupRead::press(const Nodes& holding, Now now) {
+  const Epoch& latest = *link_.rows().latest_epoch();
+  const auto holds = [&](NodeId node) { return contains(holding, node); };
   pressed_at_ = now.steady;
   if (!std::ranges::all_of(latest.view.members, holds)) {
     RARE_PATH("read: asked for an eviction");

@@ -30,6 +30,7 @@ namespace freezeframe::reads {
 struct MessageSaving {
   Duration slack{};  // As in a Read.
   bool subscribes = false;
+  bool spare = false;  // Another asks the same, and its answer is the one that is awaited.
 };
 
 class GroupRead {
@@ -59,6 +60,13 @@ class GroupRead {
   const ReadTerms& terms() const { return terms_; }
   bool is_fast() const { return fast_; }
   bool is_live() const { return fast_ || alone_; }
+
+  // Whether it could finish at once, by leaving a member out (V7).
+  bool lacks_only_a_member() const;
+
+  // Until this is called, other groups keep its picture waiting, so it may as well wait too. Gives
+  // the time by which to advance it.
+  Uptime on_picture_ready(Now now);
 
   // The epoch that it asked for, unless it then gave up on the fast path.
   std::optional<Epoch> eviction() const { return fast_ ? wanted_ : std::nullopt; }
@@ -119,6 +127,8 @@ class GroupRead {
   bool is_confirmed(const Unconfirmed& provisional) const;
   Nodes holders() const;
   void pass_straggler(Now now);
+  void pass_by_proxy(Now now);
+  void press(const Nodes& holding, Now now);
   void ask_alone(Now now);
   void advance_plain(Now now);
   void advance_each(const Nodes& nodes, Now now);
@@ -147,10 +157,12 @@ class GroupRead {
   MessageSaving saving_;
   Duration straggle_;  // How long a member may trail.
   Uptime held_by_two_ = never;
+  Uptime proxy_due_ = never;
   Uptime pressed_at_ = never;  // When those two were told to go on without the third.
   std::optional<Epoch> wanted_;
   NodeId first_source_{};
   NodeId data_source_{};  // On the fast path.
+  std::optional<NodeId> second_source_;
   Duration leeway_{};
   bool hedged_ = false;
   boost::container::small_vector<Leg, 4> legs_;

@@ -12,6 +12,9 @@ namespace freezeframe {
 // Unique among one reader's reads, and among those of its earlier runs.
 enum class ReadId : std::uint64_t {};
 
+// V7. Names one asker to one group. Zero is none.
+enum class ProxyToken : std::uint64_t {};
+
 // A replica parks this until it can answer, or for `wait`. Repeating it is harmless.
 struct Read {
   ReadId id{};
@@ -31,6 +34,7 @@ struct Read {
   // It is of a live instant, and of this replica only. Answer once that is final, with no receipt.
   bool alone = false;
   bool others_hurry = false;  // Two other replicas are telling the writers of this instant.
+  ProxyToken proxy_for{};     // V7: the asker would take your proxy.
 };
 
 struct ReadReply {
@@ -60,6 +64,7 @@ struct ReadReply {
   // A replica that has no sums is taken to agree with any.
   std::optional<std::vector<RunningSum>> sums;
   bool crowded = false;  // So many read here that each should ask one replica `alone`.
+  ProxyToken proxy{};    // V7: that asker, and no other, has it for the epoch of `row`.
 };
 
 // The sensors that a query asks for. Null for a digest, which covers them all.

@@ -1,5 +1,7 @@
 #include "gateway/live/pacer.h"
 
+#include "base/knob.h"
+
 namespace freezeframe::gateway {
 namespace {
 
@@ -52,7 +54,7 @@ constexpr double between_pictures = 7.0 / 4;
 
 // Each replica has one thread for all its writers. So many share about 2,000 unawaited batches a
 // second, until at 100 pictures a second they cut none.
-constexpr Duration period_per_writer = 500us;
+constexpr Duration period_per_writer = 1400us;
 constexpr Duration crowded_period_max = 14ms;
 
 // Sources are read promptly from this long before an awaited seal has lately been reachable. That
@@ -82,7 +84,8 @@ bool Pacer::spares_batches(const State& state) const {
 Duration Pacer::unawaited_period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
   const Duration set = std::max(options.batch_period, options.unawaited_period);
-  if (quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last &&
+  if (KNOB("FF_PERIOD", 0) > 0) return KNOB_US("FF_PERIOD", 0);
+  if (KNOB("FF_FAR", 1) > 0 && quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last &&
       state.unacked_batches <= unacked_batches_usual) {
     return std::max(options.batch_period, set / 2);
   }
@@ -90,7 +93,7 @@ Duration Pacer::unawaited_period(const State& state) const {
   if (context_.policy.shares_slot) return set;
   const bool is_between_pictures =
       set > options.batch_period && state.seal < pictured_ + times(set, pictures_apart);
-  const Duration least = is_between_pictures ? times(set, between_pictures) : set;
+  const Duration least = is_between_pictures ? times(set, KNOB("FF_BETWEEN", between_pictures)) : set;
   return std::clamp(period_per_ack_time * usual_ack_time_, least, stretch_max * set);
 }
 
@@ -105,8 +108,8 @@ Duration Pacer::period(const State& state) const {
                           options.unawaited_period > options.batch_period;
   const Duration longest = is_crowded ? crowded : unawaited_period(state);
   const Duration drawn = longest - shorter_by_;
-  if (state.awaited <= state.seal + longest) return longest;
-  const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
+  if (state.awaited <= state.seal + (KNOB("FF_SKIP", 0) > 0 ? KNOB_US("FF_SKIP", 0) : longest)) return longest;
+  const Instant latest = state.awaited - times(options.batch_period, KNOB("FF_CLEAR", awaited_clearance));
   return std::max(options.batch_period, std::min(state.seal + drawn, latest) - state.seal);
 }
 
@@ -166,7 +169,7 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) {
 Uptime Pacer::records_awaited_at(const State& state) const {
   if (state.prompt || state.held) return context_.now.steady;
   if (state.awaited > context_.clock + 1s) return never;
-  const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns);
+  const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns) - KNOB_US("FF_EARLY", 0);
   return context_.now.steady + (std::max(from, context_.clock) - context_.clock);
 }
 
