@@ -17,6 +17,8 @@ prints the results, and the first machine prints how busy all were. A run is one
         faults              Nodes and collectors are paused and killed, one each second.
         tls                 With the certificates that `init` has made in `--certificates`.
         trace               Each machine leaves its messages in `--out`, for lag_stages.py.
+        collectors=N        In place of one for ten groups.
+        watchers=N          So many idle machines, the last in the file, subscribe to every picture.
         program=PATH        Another build.
         NAME=VALUE          A variable for the environment of every process.
 """
@@ -180,28 +182,28 @@ class Sitting:
         self.options = options
         lines = [line.split() for line in options.machines.read_text().splitlines()]
         self.roles = {name: role for name, role in lines if name not in options.without.split(",")}
-        self.stolen = dict.fromkeys(self.roles, 0.0)
-        self.choose()
+        self.stolen = self.ranking = dict.fromkeys(self.roles, 0.0)
+        self.choose(0)
         self.meeting = Meeting(options.port, options.me, list(self.roles))
         self.number = 0
         self.processes: list[subprocess.Popen[bytes]] = []
         self.environment = dict(os.environ)
 
-    def choose(self) -> None:
+    def choose(self, collectors: int) -> None:
         groups, me = self.options.groups, self.options.me
         wanted = {"reader": 1, "node": 3 * groups, "gateway": (groups + 1) // 2,
-                  "collector": max(2, groups // 10)}
+                  "collector": collectors or max(2, groups // 10)}
         self.of: dict[str, list[str]] = {}
         for role, count in wanted.items():
             names = [name for name in self.roles if self.roles[name] == role]
             if len(names) < count:
                 raise SystemExit(f"{groups} groups need these machines: {wanted}")
-            quietest = sorted(names, key=lambda name: self.stolen[name])[:count]
+            quietest = sorted(names, key=lambda name: self.ranking[name])[:count]
             self.of[role] = [name for name in names if name in quietest]
         self.reader = self.of["reader"][0]
         self.role = self.roles[me] if me in self.of[self.roles[me]] else "idle"
         idle = [name for name, role in self.roles.items() if name not in self.of[role]]
-        self.index = self.of.get(self.role, idle).index(me)
+        self.index = self.of.get(self.role, idle[::-1]).index(me)
 
     @property
     def port(self) -> int:
@@ -284,6 +286,19 @@ class Sitting:
             else:
                 process.send_signal(signal.SIGCONT)
 
+    def watch(self, ended: threading.Event) -> None:
+        """It is refused until the dataset exists."""
+        size = 0
+        while not ended.wait(0.5):
+            with self.output("log").open("ab") as log:
+                process = subprocess.Popen(
+                    [self.options.program, "watch", "--cluster", self.folder / "cluster.toml",
+                     "--rate", "100", "--format", "raw"], stdout=subprocess.DEVNULL, stderr=log)
+            self.processes.append(process)
+            while process.poll() is None and not ended.wait(0.2):
+                size = int(Path(f"/proc/{process.pid}/io").read_text().split()[3])
+        print(f"run {self.number}: watched {size / 1e6:.0f} MB of pictures")
+
     def keep_messages(self, rings: Path, clocks: list[tuple[int, int]]) -> None:
         """Keeps the last seconds in which there were live reads, by the reader's clock."""
         (start, first), (end, last) = clocks
@@ -334,8 +349,11 @@ class Sitting:
         named = dict(each.split("=") for each in settings if "=" in each)
         self.environment = os.environ | named | {"FREEZEFRAME_TRACE": str(rings) if traced else ""}
         rings.mkdir()
+        self.choose(int(named.get("collectors", 0)))
         ended = threading.Event()
-        striker = threading.Thread(target=self.strike, args=(Path(what), ended))
+        watches = self.role == "idle" and self.index < int(named.get("watchers", 0))
+        helper = (threading.Thread(target=self.watch, args=(ended,)) if watches
+                  else threading.Thread(target=self.strike, args=(Path(what), ended)))
         try:
             clock_of = self.reader if traced else ""
             ahead = self.meeting.hold(clock_of=clock_of)[0]
@@ -349,8 +367,8 @@ class Sitting:
             else:
                 self.start_store(Path(what), named.get("program", self.options.program),
                                  "tls" in settings)
-            if "faults" in settings:
-                striker.start()
+            if watches or "faults" in settings:
+                helper.start()
             if self.role == "reader" and self.processes:
                 limit = threading.Timer(self.options.seconds + 60, self.processes[0].kill)
                 limit.start()
@@ -359,8 +377,8 @@ class Sitting:
             self.meeting.hold()
             load = meter.stop()
             ended.set()
-            if striker.is_alive():
-                striker.join()
+            if helper.is_alive():
+                helper.join()
             self.stop()
             ahead, loads = self.meeting.hold(load, clock_of)
             loads[self.options.me] = load
@@ -373,8 +391,7 @@ class Sitting:
                 self.stolen = {name: before * 3 / 4 + loads[name].stolen
                                for name, before in self.stolen.items()}
             if what == "stolen":
-                self.stolen = dict(zip(self.roles, self.meeting.announce([*self.stolen.values()])))
-                self.choose()
+                self.ranking = dict(zip(self.roles, self.meeting.announce([*self.stolen.values()])))
             self.keep_messages(rings, clocks + [(time.time_ns(), ahead)])
         finally:
             ended.set()

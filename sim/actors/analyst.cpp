@@ -9,9 +9,11 @@ namespace {
 
 constexpr std::size_t reading_max = 4;
 
-// No simulated load makes a reader busy, so a third of them act as though they were.
+// No simulated load makes a reader busy, so a third of them act as though they were. As many
+// take their groups to be far off.
 reads::MessageSaving saving_of(std::uint64_t seed) {
-  return seed % 3 == 0 ? reads::MessageSaving{3ms, true} : reads::MessageSaving{};
+  return seed % 3 == 0 ? reads::MessageSaving{3ms, true}
+                       : reads::MessageSaving{.far = seed % 3 == 1};
 }
 
 }  // namespace

@@ -16,6 +16,10 @@ void GroupChecker::on_sent(std::optional<NodeId> sender, const Message& message)
   if (const auto* body = std::get_if<GroupMessage>(&message.body)) on_group_message(sender, *body);
   const auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
   if (reply != nullptr && reply->row) on_row(*reply->row);
+  if (reply == nullptr || reply->proxy == ProxyToken{}) return;
+  const Config& config = configs_.at(reply->row->epoch.term);
+  for (const auto& [stream, count] : proxies_.on_proxy(*reply->row, reply->proxy, config))
+    deliver(stream, count);
 }
 
 void GroupChecker::on_group_message(std::optional<NodeId> sender, const GroupMessage& message) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "check/proxy_checker.h"
 #include "check/truth.h"
 #include "group/standing.h"
 #include "log/store.h"
@@ -48,7 +49,7 @@ class GroupChecker {
     std::vector<Batch> sent;
     std::uint64_t delivered = 0;
     Instant reach = beginning_of_time;  // The greatest seal or stamp that it has delivered.
-    std::uint64_t on_members = 0;       // Less than `delivered` only by D8.
+    std::uint64_t on_members = 0;       // Less than `delivered` only by D8 or V7.
     std::uint64_t assured = 0;          // A majority has reported a cause in this batch.
     std::optional<std::uint64_t> end;
     bool is_clock = false;
@@ -81,6 +82,7 @@ class GroupChecker {
   std::map<Epoch, std::map<NodeId, Row>> rows_;
   std::map<std::pair<Term, StreamId>, std::map<NodeId, std::uint64_t>> shown_;  // For D8.
   std::map<std::pair<Term, Key>, std::set<NodeId>> reporters_;
+  ProxyChecker proxies_;
   std::map<NodeId, Pledge> pledges_;
   Config latest_;
   Epoch epoch_;

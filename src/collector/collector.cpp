@@ -103,9 +103,11 @@ void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
     const GroupId group = question.group;
     // The replicas tell of replacements themselves. An old reader's roster must not undo that.
     question.roster = rosters_.try_emplace(group, question.roster).first->second;
-    asker_.ask({std::move(question), terms, [this, share, part, group](Result<Answer> answer) {
+    asker_.ask({std::move(question), terms,
+                [this, share, part, group](Result<Answer> answer) {
                   on_answer(share, part, group, std::move(answer));
-                }, ask.spare});
+                },
+                ask.spare});
   }
 }
 

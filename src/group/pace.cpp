@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/knob.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -61,7 +60,7 @@ Pace::Advice Pace::review(const Row& mine) {
     const bool kept_out = !is_member && is_penalised(runner);
     if (kept_out) runner.steady_since = state_.running;
     if (!is_member) runner.suspicions_fade = {};
-    watch(runner, outdated ? nullptr : row, majority, kept_out || (!is_member && KNOB("FF_HUSH", 0) > 0) ? unheeded : advice);
+    watch(runner, outdated ? nullptr : row, majority, kept_out ? unheeded : advice);
   }
   advice.members = choose_members(replicas, mine);
   return advice;

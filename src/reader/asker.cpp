@@ -144,7 +144,7 @@ void Asker::start(Task task, Now now) {
   group.link.hint(task.question.roster);
   const MessageSaving saving{busy(now) ? timing::busy_slack : least_saving_.slack,
                              least_saving_.subscribes || now.steady < subscribing_until_,
-                             task.spare};
+                             task.spare, least_saving_.far};
   const auto running =
       group.reads.emplace_hint(group.reads.end(), id,
                                Running{GroupRead(id, std::move(task.question), task.terms,
@@ -214,7 +214,7 @@ Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> out
   Group& group = running->second.group;
   const ReadWindow::Entry entry{running->second.read.at(), running->first};
   if (outcome) group.window.move_past(entry.at, now);
-  if (outcome && running->second.sent_fast) note_straggle(group, running->second.read.eviction());
+  if (outcome && running->second.sent_fast) note_straggle(group, running->second.read);
   note_ready(running, now);
   group.window.remove(entry);
   std::erase(group.sent_fast, entry.id);
@@ -224,10 +224,12 @@ Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> out
 }
 
 // Reads that wait together ask for the same eviction, which counts once.
-void Asker::note_straggle(Group& group, const std::optional<Epoch>& eviction) {
+void Asker::note_straggle(Group& group, const GroupRead& read) {
+  const std::optional<Epoch> eviction = read.eviction();
   const bool evicted = eviction && std::exchange(group.last_eviction, *eviction) != *eviction;
   constexpr int steps = 8;
   evictions_ += evicted ? 1 : 0;
+  if (read.evicted_by_proxy()) return;
   straggle_ += evicted ? straggle_ / steps : -straggle_ / (steps * evicts_one_in_);
   straggle_ = std::clamp(straggle_, timing::straggle_min, timing::straggle_max);
 }

@@ -18,7 +18,7 @@ class Asker final : public Machine {
   struct Task {
     Question question;
     ReadTerms terms;
-    Done done;  // Runs once, in a later call to this machine. It may ask again.
+    Done done;           // Runs once, in a later call to this machine. It may ask again.
     bool spare = false;  // As in MessageSaving.
   };
 
@@ -91,7 +91,7 @@ class Asker final : public Machine {
   Reads::iterator finish(Reads::iterator running, Result<Answer> outcome, Now now);
   void join_picture(Running& running, bool spare);
   void note_ready(Reads::iterator running, Now now);
-  void note_straggle(Group& group, const std::optional<Epoch>& eviction);
+  void note_straggle(Group& group, const GroupRead& read);
   void set_alarm(Reads::iterator running, Uptime when);
   void review_held(Reads::iterator running, Now now);
   void release_held(Now now);

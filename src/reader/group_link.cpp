@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "reader/timing.h"
 
 namespace freezeframe::reads {
@@ -10,6 +9,15 @@ namespace {
 
 // Of each replica: half a second of batches. A read that needs an older one takes the slow path.
 constexpr std::size_t sums_max = 512;
+
+// A group is far off if three trips in four are long. On a crowded machine some are, but there a
+// second copy would only lengthen the queues.
+constexpr int far_trips_needed = 4;
+constexpr int far_trips_max = 12;
+constexpr int far_trips_per_other = 3;
+
+// A larger part takes longer to send than to ask for.
+constexpr std::size_t doubled_part_max = 64 << 10;
 
 }  // namespace
 
@@ -29,6 +37,7 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
     rows_.add(*reply.row);
     if (reply.proxy != ProxyToken{} && reply.proxy == token()) proxies_.add(*reply.row);
     note_sums(*reply.row, reply.sums);
+    note_trip(reply, now);
   }
   frontier_ = std::max(frontier_, reply.frontier);
   if (reply.crowded) crowded_until_ = now.steady + timing::crowd_remembered;
@@ -84,7 +93,11 @@ bool GroupLink::is_member(NodeId node) const {
 bool GroupLink::row_counts(NodeId node) const {
   if (is_member(node)) return true;
   const Row* own = rows_.latest_row(node);
-  if (own != nullptr && own->epoch == *rows_.latest_epoch()) return true;
+  // One that has just been evicted is mostly back before the instant comes.
+  if (own != nullptr &&
+      (own->epoch == *rows_.latest_epoch() || own->sealed + timing::live_age_max > frontier_)) {
+    return true;
+  }
   const Row* row = rows_.latest_row(favourite());
   return row != nullptr && row->any_two;
 }
@@ -108,7 +121,26 @@ void GroupLink::note_round_trip(Duration taken) {
   round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
 }
 
-bool GroupLink::is_far() const { return KNOB("FF_COPIES", 1) > 1; }
+bool GroupLink::is_far() const {
+  return far_trips_ >= far_trips_needed && part_size_ <= doubled_part_max;
+}
+
+void GroupLink::note_wanted(const Epoch& epoch, Now now) {
+  if (std::exchange(wanted_, epoch) != epoch) wanted_at_ = now.steady;
+}
+
+void GroupLink::doubt_distance() { far_trips_ = std::max(far_trips_ - far_trips_per_other, 0); }
+
+void GroupLink::note_trip(const ReadReply& reply, Now now) {
+  if (reply.answer && reply.outcome == ReadReply::Outcome::provisional) {
+    if (const auto* picture = std::get_if<PictureAnswer>(&reply.answer->body))
+      part_size_ = picture->records.size();
+  }
+  if (wanted_at_ == never || reply.row->epoch != wanted_) return;
+  const Duration taken = now.steady - std::exchange(wanted_at_, never);
+  if (taken < timing::far_trip_min || taken > timing::far_trip_max) return doubt_distance();
+  far_trips_ = std::min(far_trips_ + 1, far_trips_max);
+}
 
 // It settles where one answer in fifty takes longer. How much longer counts for nothing.
 void GroupLink::note_lag(Duration lag) {

@@ -52,7 +52,8 @@ class GroupLink {
 
   // Whether a second request takes so long that a live read should have two replicas send the data.
   bool is_far() const;
-  void note_reply_time(Duration taken);
+  void note_wanted(const Epoch& epoch, Now now);  // V5, which times the round trip.
+  void doubt_distance();
 
   // Whether so many read the group that a live read should ask only one replica.
   bool is_crowded(Now now) const { return now.steady < crowded_until_; }
@@ -98,6 +99,7 @@ class GroupLink {
   };
 
   void note_sums(const Row& row, const std::optional<std::vector<RunningSum>>& sums);
+  void note_trip(const ReadReply& reply, Now now);
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
   std::uint64_t spread_;
@@ -111,8 +113,10 @@ class GroupLink {
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
-  Duration quickest_reply_ = Duration::max();
-  int replies_timed_ = 0;
+  Epoch wanted_;
+  Uptime wanted_at_ = never;  // Until a row of that epoch comes.
+  int far_trips_ = 0;
+  std::size_t part_size_ = 0;  // Of the latest live picture.
   Duration leeway_{};
   Duration usual_lag_{};
   Uptime crowded_until_ = long_ago;

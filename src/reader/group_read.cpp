@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/fail.h"
-#include "base/knob.h"
 #include "reader/timing.h"
 #include "wire/message.h"
 
@@ -137,11 +136,7 @@ bool GroupRead::on_disconnect(NodeId node) {
 }
 
 std::optional<Result<Answer>> GroupRead::advance(Now now) {
-  if (now.steady >= proxy_due_ && lacks_only_a_member()) pass_by_proxy(now);
-  if (!outcome_ && unconfirmed_ && is_confirmed(*unconfirmed_)) {
-    outcome_ = std::move(unconfirmed_->answer);
-    unconfirmed_.reset();
-  }
+  if (!outcome_ && unconfirmed_) confirm(now);
   if (outcome_) {
     if (*outcome_ && !terms_.replica) note_winner((*outcome_)->from);
     if (*outcome_ && is_live()) link_.note_lag(now.steady - answerable_at_);
@@ -178,7 +173,10 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
     advance_fast(now);
     return std::nullopt;
   } else {
-    if (std::exchange(fast_, false)) RARE_PATH("read: left the fast path");
+    if (std::exchange(fast_, false)) {
+      RARE_PATH("read: left the fast path");
+      link_.doubt_distance();
+    }
     if (alone_) ask_alone(now);
     advance_plain(now);
   }
@@ -294,7 +292,7 @@ void GroupRead::send(const Leg& leg, Now now) {
             .clock = terms_.relayed ? end_of_time : now.wall,
             .alone = leg.alone,
             .others_hurry = is_third_asked(leg)};
-  if (leg.provisional() && !saving_.spare && KNOB("FF_PROXY", 1) > 0) read.proxy_for = link_.token();
+  if (leg.provisional() && !saving_.spare) read.proxy_for = link_.token();
   if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read)), question_.life});
 }
@@ -336,6 +334,11 @@ bool GroupRead::is_stable() const {
   return epoch != nullptr && link_.stable(epoch->term) >= at_;
 }
 
+bool GroupRead::wants_second_source() const {
+  return !second_source_ && !unconfirmed_ && saving_.slack == 0ns &&
+         (saving_.far || link_.is_far()) && std::holds_alternative<PictureQuery>(question_.query);
+}
+
 void GroupRead::advance_fast(Now now) {
   CHECK(is_of_final_view(question_.query) && !terms_.replica,
         "rows confirm only the final view, as a whole group has it");
@@ -344,13 +347,16 @@ void GroupRead::advance_fast(Now now) {
       if (link_.is_member(node) && !leg_of(node).refusal) data_source_ = node;
     }
   }
-  ask(leg_of(data_source_), Request::data_when_held, now);
+  Leg& source = leg_of(data_source_);
+  ask(source, unconfirmed_ ? source.request : Request::data_when_held, now);
   for (const NodeId node : link_.replicas()) {
     if (node == data_source_ || !link_.row_counts(node)) continue;
-    if (!second_source_ && first_reply_ == never && link_.is_far() && link_.is_member(node))
+    Leg& leg = leg_of(node);
+    if (leg.state == Leg::State::idle && link_.is_member(node) && wants_second_source()) {
+      RARE_PATH("read: asked two replicas for the data");
       second_source_ = node;
-    ask(leg_of(node),
-        node == second_source_ && pressed_at_ == never ? Request::data_when_held : Request::notice_when_held, now);
+    }
+    ask(leg, node == second_source_ ? Request::data_when_held : Request::notice_when_held, now);
   }
   if (lacks_only_a_member()) {
     due_ = std::min(due_, proxy_due_);
@@ -395,15 +401,24 @@ bool GroupRead::lacks_only_a_member() const {
 }
 
 Uptime GroupRead::on_picture_ready(Now now) {
-  proxy_due_ = now.steady + KNOB_US("FF_DELTA", 600) + saving_.slack / 2;
+  proxy_due_ = now.steady + timing::straggle_by_proxy + saving_.slack / 2;
   return lacks_only_a_member() ? proxy_due_ : never;
 }
 
-void GroupRead::pass_by_proxy(Now now) {
-  RARE_PATH("read: named a view by proxy");
-  link_.proxies().name(unconfirmed_->term, at_);
-  if (const Nodes holding = holders(); holding.size() == 2 && pressed_at_ == never)
-    press(holding, now);
+void GroupRead::confirm(Now now) {
+  if (now.steady >= proxy_due_ && lacks_only_a_member()) {
+    RARE_PATH("read: named a view by proxy");
+    link_.proxies().name(unconfirmed_->term, at_);
+  }
+  if (!is_confirmed(*unconfirmed_)) return;
+  // Each read that such a view ends tells its members, until they are seen to have moved on.
+  if (fast_ && pressed_at_ == never && link_.rows().stable(unconfirmed_->term) < at_) {
+    const Nodes holding = holders();
+    by_proxy_ = holding.size() == 2 && holding != link_.rows().latest_epoch()->view.members;
+    if (by_proxy_) press(holding, now);
+  }
+  outcome_ = std::move(unconfirmed_->answer);
+  unconfirmed_.reset();
 }
 
 // V5.
@@ -414,7 +429,9 @@ void GroupRead::press(const Nodes& holding, Now now) {
   if (!std::ranges::all_of(latest.view.members, holds)) {
     RARE_PATH("read: asked for an eviction");
     wanted_ = Epoch{latest.term, {latest.view.number + 1, holding}};
+    link_.note_wanted(*wanted_, now);
   }
+  if (second_source_ && holds(*second_source_)) second_source_.reset();
   if (!unconfirmed_ && !holds(data_source_)) {
     hedged_ = true;
     data_source_ = holding.front();

@@ -7,7 +7,8 @@
 //
 // If two replicas hold the instant and a member trails, those two are asked to adopt the view
 // without it (V5). Their next rows end the wait, and one of them brings the data if that is
-// missing.
+// missing. An asker that has their proxies does not wait for those rows (V7). Where asking again
+// takes long, two members send the data at once, so that any two replies have it.
 //
 // A group that has many live readers says so. Each of those then asks one replica alone for a final
 // answer, and goes on as below if that takes longer than usual.
@@ -31,6 +32,7 @@ struct MessageSaving {
   Duration slack{};  // As in a Read.
   bool subscribes = false;
   bool spare = false;  // Another asks the same, and its answer is the one that is awaited.
+  bool far = false;    // Whatever the link has measured.
 };
 
 class GroupRead {
@@ -70,6 +72,7 @@ class GroupRead {
 
   // The epoch that it asked for, unless it then gave up on the fast path.
   std::optional<Epoch> eviction() const { return fast_ ? wanted_ : std::nullopt; }
+  bool evicted_by_proxy() const { return by_proxy_; }
 
  private:
   // What a replica is asked to send, and when: as soon as it holds the instant, or once it is
@@ -121,13 +124,14 @@ class GroupRead {
   bool reached(Uptime when, Now now);
 
   bool fast_path_failed(Now now);
+  bool wants_second_source() const;
   void advance_fast(Now now);
   bool eviction_declined() const;
   bool is_stable() const;
   bool is_confirmed(const Unconfirmed& provisional) const;
   Nodes holders() const;
   void pass_straggler(Now now);
-  void pass_by_proxy(Now now);
+  void confirm(Now now);
   void press(const Nodes& holding, Now now);
   void ask_alone(Now now);
   void advance_plain(Now now);
@@ -165,6 +169,7 @@ class GroupRead {
   std::optional<NodeId> second_source_;
   Duration leeway_{};
   bool hedged_ = false;
+  bool by_proxy_ = false;
   boost::container::small_vector<Leg, 4> legs_;
   Uptime first_reply_ = never;
   Uptime last_progress_;

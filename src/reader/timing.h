@@ -19,6 +19,10 @@ constexpr Duration straggle_max = protocol::timing::patience_max;
 constexpr int collector_evicts_one_in = 20;
 constexpr int reader_evicts_one_in = 500;
 
+// An asker with two proxies needs no round trip. So it waits until nothing else holds the picture,
+// and this much longer.
+constexpr Duration straggle_by_proxy = 400us;
+
 // A live read that one replica has answered gives the others this long, and then takes the plain
 // path. It is more than an eviction takes, since that path is slower.
 constexpr Duration majority_overdue = 8ms;
@@ -71,6 +75,10 @@ constexpr Duration first_look_back = 100ms;
 
 constexpr Duration hedge_delay_min = 1500us;
 constexpr Duration hedge_delay_max = 100ms;
+
+// A group is far off if its evictions take this long. Past the most, the link may be full.
+constexpr Duration far_trip_min = straggle_min;
+constexpr Duration far_trip_max = straggle_max;
 
 // Doubling against a sixteenth settles where about one read in twelve wastes a hedge.
 constexpr Duration leeway_step = 500us;

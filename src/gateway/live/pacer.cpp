@@ -1,7 +1,5 @@
 #include "gateway/live/pacer.h"
 
-#include "base/knob.h"
-
 namespace freezeframe::gateway {
 namespace {
 
@@ -52,26 +50,27 @@ constexpr int unawaited_choices = 8;
 constexpr double pictures_apart = 2.5;
 constexpr double between_pictures = 7.0 / 4;
 
-// Each replica has one thread for all its writers. So many share about 2,000 unawaited batches a
-// second, until at 100 pictures a second they cut none.
+// Each replica has one thread for all its writers. So they share 700 unawaited batches a second.
 constexpr Duration period_per_writer = 1400us;
-constexpr Duration crowded_period_max = 14ms;
 
 // Sources are read promptly from this long before an awaited seal has lately been reachable. That
 // estimate rises by the step with each seal that comes later.
 constexpr Duration seal_delay_margin = 300us;
 constexpr Duration seal_delay_step = 50us;
 
-// Acks are slow when cores, disks or links are short, and most of their work is for each batch. So
-// the unawaited period is then this many times the usual wait for one, up to twice its setting.
-constexpr int period_per_ack_time = 8;
-constexpr int stretch_max = 2;
+// Batches queue when cores, disks or links are short, and much of their work is for each batch. So
+// the period is at least this many times what an ack usually takes beyond the quickest. A longer
+// one would only make the awaited batch larger, and so later.
+constexpr int period_per_queueing = 4;
 constexpr int acks_averaged = 8;
-
-// If even the quickest ack takes a batch period, the replicas are far away, and word of an awaited
-// instant comes too late. Then the unawaited period is halved for this long after each such word.
-constexpr Duration readers_last = 1s;
 constexpr int acks_to_forget_quickest = 4096;
+
+// In unawaited periods. At 100 pictures a second, only their batches are then cut.
+constexpr double stretch_max = 3.5;
+
+// If even the quickest ack takes a batch period, the replicas are far away. If no word of an
+// awaited instant has then come in time for this long, though some has come, the period is halved.
+constexpr Duration readers_last = 1s;
 
 Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
 
@@ -83,18 +82,20 @@ bool Pacer::spares_batches(const State& state) const {
 
 Duration Pacer::unawaited_period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
-  const Duration set = std::max(options.batch_period, options.unawaited_period);
-  if (KNOB("FF_PERIOD", 0) > 0) return KNOB_US("FF_PERIOD", 0);
-  if (KNOB("FF_FAR", 1) > 0 && quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last &&
-      state.unacked_batches <= unacked_batches_usual) {
+  const Duration set = options.unawaited_period;
+  if (set <= options.batch_period) return options.batch_period;
+  const Uptime lately = context_.now.steady - readers_last;
+  if (quickest_ack_time_ >= options.batch_period && read_at_ > lately &&
+      told_in_time_at_ < lately && state.unacked_batches <= unacked_batches_usual) {
     return std::max(options.batch_period, set / 2);
   }
   // The other of a pair takes a longer silence for a death.
   if (context_.policy.shares_slot) return set;
-  const bool is_between_pictures =
-      set > options.batch_period && state.seal < pictured_ + times(set, pictures_apart);
-  const Duration least = is_between_pictures ? times(set, KNOB("FF_BETWEEN", between_pictures)) : set;
-  return std::clamp(period_per_ack_time * usual_ack_time_, least, stretch_max * set);
+  const bool is_between_pictures = state.seal < pictured_ + times(set, pictures_apart);
+  const Duration queueing = usual_ack_time_ - quickest_ack_time_.value_or(0ns);
+  return std::clamp(std::max(period_per_queueing * queueing, state.writers * period_per_writer),
+                    times(set, is_between_pictures ? between_pictures : 1),
+                    times(set, stretch_max));
 }
 
 Duration Pacer::period(const State& state) const {
@@ -102,14 +103,10 @@ Duration Pacer::period(const State& state) const {
   if (state.unacked_batches >= unacked_batches_many)
     return times(options.batch_period, slow_period);
   if (state.prompt) return options.batch_period;
-  const Duration crowded = std::min(state.writers * period_per_writer, crowded_period_max);
-  const bool is_crowded = crowded > stretch_max * options.unawaited_period &&
-                          !context_.policy.shares_slot &&
-                          options.unawaited_period > options.batch_period;
-  const Duration longest = is_crowded ? crowded : unawaited_period(state);
+  const Duration longest = unawaited_period(state);
   const Duration drawn = longest - shorter_by_;
-  if (state.awaited <= state.seal + (KNOB("FF_SKIP", 0) > 0 ? KNOB_US("FF_SKIP", 0) : longest)) return longest;
-  const Instant latest = state.awaited - times(options.batch_period, KNOB("FF_CLEAR", awaited_clearance));
+  if (state.awaited <= state.seal + longest) return longest;
+  const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
   return std::max(options.batch_period, std::min(state.seal + drawn, latest) - state.seal);
 }
 
@@ -159,6 +156,9 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) {
     const Duration took = std::min(context_.clock - state.awaited, state.lateness);
     seal_delay_ = std::min(took, seal_delay_ + seal_delay_ / 16 + seal_delay_step);
   }
+  if (state.awaited < end_of_time && std::min(reachable_seal, context_.clock) <=
+                                         state.awaited + context_.setup.options.batch_period)
+    told_in_time_at_ = now;
   if (spares_batches(state)) return now >= overdue_at(state);
   if (now < rested_at(state)) return false;
   return reachable_seal >= regular_target(state) || now >= overdue_at(state) ||
@@ -169,7 +169,7 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) {
 Uptime Pacer::records_awaited_at(const State& state) const {
   if (state.prompt || state.held) return context_.now.steady;
   if (state.awaited > context_.clock + 1s) return never;
-  const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns) - KNOB_US("FF_EARLY", 0);
+  const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns);
   return context_.now.steady + (std::max(from, context_.clock) - context_.clock);
 }
 

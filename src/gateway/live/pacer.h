@@ -68,6 +68,7 @@ class Pacer {
   Duration usual_ack_time_{};
   std::optional<Duration> quickest_ack_time_;
   Uptime read_at_ = long_ago;
+  Uptime told_in_time_at_ = long_ago;
   Duration shorter_by_{};                 // Than the unawaited period, until the next batch.
   Instant pictured_ = beginning_of_time;  // The last awaited instant that could be sealed,
   Duration seal_delay_{};                 // and about the least time that such have taken.

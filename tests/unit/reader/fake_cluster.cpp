@@ -93,7 +93,8 @@ void FakeCluster::send(Peer to, const Message& message) {
         {client_peer(0), &collector(number_of(node_of(to))).collector, message});
   }
   ++requests_by_reader;
-  take_request(&reader_, to, message);
+  if (request_takes == 0ns) return take_request(&reader_, to, message);
+  requests_.emplace_back(now_.steady + request_takes, to, message);
 }
 
 bool FakeCluster::is_paused(const Machine* machine) const {
@@ -137,6 +138,11 @@ void FakeCluster::take_request(Machine* from, Peer to, const Message& message) {
 void FakeCluster::run(Duration duration) {
   for (const Instant end = now_.wall + duration; now_.wall < end;) {
     now_ = {now_.wall + 50us, now_.steady + 50us};
+    for (; !requests_.empty(); requests_.pop_front()) {
+      const auto& [due, to, message] = requests_.front();
+      if (due > now_.steady) break;
+      take_request(&reader_, to, message);
+    }
     for (Letter& letter : std::exchange(letters_, {})) {
       const auto* reply = std::get_if<ReadReply>(&std::get<ReadMessage>(letter.message.body));
       const auto* share = std::get_if<ShareReply>(&std::get<ReadMessage>(letter.message.body));
@@ -191,6 +197,7 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until, Machine* aske
     reply.outcome =
         at <= replica.frontier ? ReadReply::Outcome::final : ReadReply::Outcome::provisional;
     reply.row = Row{id, replica.epoch, {}, replica.held, {}, replica.any_two};
+    if (replica.gives_proxy) reply.proxy = read.proxy_for;
     if (shard.listed.size() > read.groups_known) reply.groups = shard.listed;
     if (std::holds_alternative<LateQuery>(read.query)) {
       reply.answer =

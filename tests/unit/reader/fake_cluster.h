@@ -26,6 +26,7 @@ class FakeCluster final : public Network {
     Uptime works_until = long_ago;  // Its disk gives no answer before then.
     bool gets_on = false;           // And whether it shows progress meanwhile.
     bool takes_views = false;       // V5
+    bool gives_proxy = false;       // V7
     std::optional<ErrorCode> refusal;
     std::size_t drop_next = 0;  // Requests that are lost on the way.
     std::size_t requests = 0;
@@ -100,6 +101,7 @@ class FakeCluster final : public Network {
   // For so long each answer has the link to itself. Replies with no data do not wait for it.
   Duration data_takes{};
   Duration share_takes{};    // The same for a collector's.
+  Duration request_takes{};  // From the reader to a replica, beyond the usual step.
   Uptime link_stands_until;  // Nothing reaches the reader before then.
 
  private:
@@ -122,6 +124,7 @@ class FakeCluster final : public Network {
   std::deque<CollectorHost> collectors_;
   std::vector<Letter> letters_;
   std::multimap<Uptime, Letter> crossing_;
+  std::deque<std::tuple<Uptime, Peer, Message>> requests_;
   ReaderCore reader_;
 };
 
