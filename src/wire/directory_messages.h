@@ -160,6 +160,31 @@ struct RestoreEntry {
   std::string beside;
 };
 
+struct AddTrigger {
+  std::string dataset;
+  Trigger trigger;  // The directory gives it its id.
+};
+
+struct DropTrigger {
+  std::string dataset;
+  std::string name;
+};
+
+// From a node that watches a trigger: the next firings that it has found.
+// Several nodes find the same, and only what is past the trigger's `noted_through` counts.
+struct NoteFirings {
+  // Firings whose spans overlap. Only the first so many are listed.
+  struct Burst {
+    std::vector<Firing> firings;
+    Instant last;
+  };
+
+  std::string dataset;
+  Life life{};
+  std::uint32_t trigger = 0;
+  Burst burst;
+};
+
 // No sensor is placed in it any more. The caller moves its sensors out.
 struct RemoveGroup {
   GroupId group{};
@@ -177,10 +202,11 @@ struct NoteCredentials {
   std::vector<Credential> credentials;
 };
 
-using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
-                            RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
-                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter, NoteImports,
-                            DropDataset, NoteRecovery, RestoreEntry, RemoveGroup, NoteCredentials>;
+using Change =
+    std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
+                 RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
+                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry,
+                 RemoveGroup, NoteCredentials, AddTrigger, DropTrigger, NoteFirings>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 
