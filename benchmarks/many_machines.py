@@ -200,6 +200,7 @@ class Sitting:
                 raise SystemExit(f"{groups} groups need these machines: {wanted}")
             quietest = sorted(names, key=lambda name: self.ranking[name])[:count]
             self.of[role] = [name for name in names if name in quietest]
+        random.Random(0).shuffle(self.of["node"])  # Neighbours in the file may share a host.
         self.reader = self.of["reader"][0]
         self.role = self.roles[me] if me in self.of[self.roles[me]] else "idle"
         idle = [name for name, role in self.roles.items() if name not in self.of[role]]

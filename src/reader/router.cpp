@@ -75,8 +75,13 @@ Uptime Router::on_turn(Now now) {
 bool Router::suits_collectors(const Asker::Task& task, Now now) const {
   if (shares_.empty() || !task.terms.wide) return false;
   const auto* picture = std::get_if<PictureQuery>(&task.question.query);
-  return picture != nullptr && !task.terms.replica && !task.terms.frontier_only &&
-         task.terms.deadline > now.steady && picture->at > now.wall - timing::live_age_max &&
+  if (picture == nullptr || task.terms.replica || task.terms.frontier_only) return false;
+  // The replicas would send a subscriber that has fallen behind ten times the messages, and
+  // uncompressed, so that on a busy link it might never catch up.
+  const Instant last = shares_[share_of(task.question.group, shares_.size())].last_at;
+  const bool follows = picture->at > last && picture->at < last + timing::live_age_max;
+  return task.terms.deadline > now.steady &&
+         picture->at > now.wall - (follows ? timing::live_lasts : timing::live_age_max) &&
          picture->at < now.wall + share_wait_max / 2;
 }
 
@@ -116,6 +121,7 @@ void Router::send(const ShareReadPtr& read, Now now) {
   read->answerable_at = now.steady + std::max(read->at - now.wall, Duration{});
   sent_.emplace(read->id, read);
   read->share->last_sent = read->id;
+  read->share->last_at = read->at;
   const bool failing = read->share->failing_from != never;
   for (const NodeId collector : read->connected) {
     ask_collector(*read, collector, failing || collector != read->connected.front());

@@ -48,7 +48,8 @@ class Router final : public Machine {
     bool behind = false;  // The last answer came after its deadline, or its read's end.
     bool late = false;    // The same, unless another answer had ended that read.
     ReadId last_sent{};
-    ReadId draining_through{};  // What had been sent when a read was last refused.
+    Instant last_at = beginning_of_time;  // Of that read.
+    ReadId draining_through{};            // What had been sent when a read was last refused.
 
     bool is_draining(Uptime now) const {
       return last_answered < draining_through && now < answered_at + timing::shed_after;

@@ -126,6 +126,23 @@ TEST_F(Stragglers, OnNearLinksOneCopyIsEnough) {
   EXPECT_EQ(sources().size(), 1);
 }
 
+TEST(ASubscriberThatTrails, StaysWithTheCollectors) {
+  FakeCluster cluster(4, 2);
+  for (std::uint32_t group = 0; group < 4; ++group)
+    cluster.add(group, group, 1, FakeCluster::start);
+  for (std::uint32_t id = 0; id < 12; ++id)
+    cluster.node(id).held = cluster.node(id).frontier = FakeCluster::start + 1s;
+  for (Instant at = FakeCluster::start; at < FakeCluster::start + 100ms; at += 10ms) {
+    EXPECT_EQ(encoded(*cluster.picture({at}, cluster.within(1s)).value()),
+              cluster.expected_picture({at}));
+    cluster.freeze(100ms);
+  }
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+
+  EXPECT_TRUE(cluster.picture({FakeCluster::start + 500ms}, cluster.within(1s)));
+  EXPECT_GT(cluster.requests_by_reader, 0) << "any other past instant is asked of the replicas";
+}
+
 Row row_of(std::uint32_t node, std::uint64_t view, std::uint64_t mark, std::uint64_t held) {
   return {NodeId{node},
           {{}, {view, {NodeId{0}, NodeId{1}, NodeId{2}}}},
