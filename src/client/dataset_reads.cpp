@@ -87,7 +87,9 @@ Result<Covered> DatasetReads::cover_known(const ReadOptions& options, Instant na
 }
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
-  return matcher_.chooser().view(latest, at, options.current_names, options.channels);
+  Chooser& chooser = matcher_.chooser();
+  return chooser.view(chooser.with_aliases(latest, options.aliases), at, options.current_names,
+                      options.channels);
 }
 
 DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
@@ -97,7 +99,9 @@ DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadO
 
 // Channels never change, so the names of any instant will do.
 Result<Records> DatasetReads::shown(const Records& records, const ReadOptions& options) {
-  return in_units(records, *matcher_.chooser().view(dataset(), {}, true, options.channels));
+  Chooser& chooser = matcher_.chooser();
+  const DatasetPtr named = chooser.with_aliases(dataset(), options.aliases);
+  return in_units(records, *chooser.view(named, {}, true, options.channels));
 }
 
 Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
@@ -110,7 +114,10 @@ Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
 
 void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (!options.counts) {
-    done = [this, wanted = ReadOptions{.wait = options.wait, .channels = options.channels},
+    done = [this,
+            wanted =
+                ReadOptions{
+                    .wait = options.wait, .channels = options.channels, .aliases = options.aliases},
             done = std::move(done)](Result<Picture> picture) {
       if (!picture || !has_counts(*picture->records)) return done(std::move(picture));
       await_sensors(*picture->records, wanted, [=, this]() mutable {
@@ -197,7 +204,8 @@ void DatasetReads::read_at(Instant at, const ReadOptions& options, bool with_ret
 
 void DatasetReads::collect_range(Instant from, Instant to, const ReadOptions& options,
                                  Done<Records> done) {
-  const ReadOptions pace{.wait = options.wait, .replica = options.replica};
+  const ReadOptions pace{
+      .wait = options.wait, .replica = options.replica, .classes = options.classes};
   cover(to, options, terms_of(options),
         [this, from, to, pace, done = std::move(done)](Result<Covered> covered) mutable {
           if (!covered) return done(fail(std::move(covered.error())));
@@ -217,6 +225,13 @@ Error DatasetReads::explain(Error error, Instant at) const {
       remedy = fmt::format("an archive is readable after `dataset finish {}`", name_);
     } else if (const Duration ahead = at - wall_now(); !known->archive && ahead > 1s) {
       remedy = fmt::format("it is still {} in the future", describe_duration(ahead));
+    } else if (!known->classes.empty() && -ahead < known->longest_lateness()) {
+      const LatenessClass slowest =
+          std::ranges::max(known->all_classes(), {}, &LatenessClass::lateness);
+      remedy += fmt::format(
+          ". Class '{}' has a lateness of {}, and a read of only other classes does not wait for "
+          "it",
+          slowest.name, format_duration(slowest.lateness));
     }
     error.message =
         fmt::format("{} is not stable yet: {}; {}", format_instant(at), error.message, remedy);
@@ -234,9 +249,10 @@ std::future<Result<Parts>> DatasetReads::gather(Query query, const ReadTerms& te
 }
 
 std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options) {
-  return Scan::start(gatherer, std::move(query), [wait = options.wait, replica = options.replica] {
-    return terms_of(wait, replica);
-  });
+  return Scan::start(gatherer, std::move(query),
+                     [wait = options.wait, replica = options.replica, classes = options.classes] {
+                       return terms_of(wait, replica, classes);
+                     });
 }
 
 std::future<Result<Answer>> DatasetReads::ask(const Question& question,
