@@ -444,7 +444,8 @@ void ReadService::refuse(const Ticket& ticket, ErrorCode code, std::string why) 
 bool ReadService::may_give_proxy(const Epoch& epoch) const {
   const Config* config = context_.replica.current();
   return config != nullptr && config->term == epoch.term && config->next_roster.empty() &&
-         config->roster.size() == 3 && epoch.view.members.size() == 3 /*HOOK*/;
+         config->roster.size() == 3 && epoch.view.members.size() == 3 &&
+         context_.replica.follows_askers();
 }
 
 void ReadService::send(Peer to, ReadReply&& reply) {

@@ -90,16 +90,18 @@ Duration Pacer::unawaited_period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
   const Duration set = options.unawaited_period;
   if (set <= options.batch_period) return options.batch_period;
+  const Duration shared = state.writers * period_per_writer;
   const Uptime lately = context_.now.steady - readers_last;
   if (quickest_ack_time_ >= options.batch_period && read_at_ > lately &&
-      told_in_time_at_ < lately && state.unacked_batches <= unacked_batches_usual) {
+      told_in_time_at_ < lately && state.unacked_batches <= unacked_batches_usual &&
+      shared <= 2 * set) {
     return std::max(options.batch_period, set / 2);
   }
   // The other of a pair takes a longer silence for a death.
   if (context_.policy.shares_slot) return set;
   const bool is_between_pictures = state.seal < pictured_ + times(set, pictures_apart);
   const Duration queueing = usual_ack_time_ - quickest_ack_time_.value_or(0ns);
-  return std::clamp(std::max(period_per_queueing * queueing, state.writers * period_per_writer),
+  return std::clamp(std::max(period_per_queueing * queueing, shared),
                     times(set, is_between_pictures ? between_pictures : 1),
                     times(set, stretch_max));
 }

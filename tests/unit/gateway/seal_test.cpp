@@ -89,7 +89,7 @@ TEST(Seal, BatchesAreFewerAmongManyGateways) {
     rig.add_gateway({rig.add_sensor(0, rising)}, {.slot = std::to_string(other)});
   const std::uint64_t before = first.core().status().batches;
   rig.run_for(400ms);
-  EXPECT_NEAR(static_cast<double>(first.core().status().batches - before), 36, 4);
+  EXPECT_NEAR(static_cast<double>(first.core().status().batches - before), 31, 3);
 }
 
 // Each of its records has come by the next tick.
