@@ -43,7 +43,7 @@ void Admission::step() {
   const bool news = feed_.visit([](Feed::State& state) { return state.router.take_news(); });
   // A sensor may have been retired or restored, or the lateness set.
   const std::uint64_t version = gateway_.catalog()->version;
-  if (std::exchange(catalog_version_, version) == version && !news &&
+  if (std::exchange(catalog_version_, version) == version && !news && !fit_.is_outgrown() &&
       steady_now() < std::min({retry_at_, tell_at_, review_at_}))
     return;
   retry_at_ = never;

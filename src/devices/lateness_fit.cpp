@@ -78,6 +78,7 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
   std::map<std::uint64_t, Path> former = std::exchange(paths_, {});
   std::vector<std::pair<Path*, Measurement>> fresh;
   awaits_a_device_ = false;
+  std::vector<std::pair<const Path*, RoutePtr>> routes;
   feed_.visit([&](Feed::State& state) {
     for (const Heard* device : state.all_heard()) {
       Path& path = paths_[device->number] = std::move(former[device->number]);
@@ -86,6 +87,7 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
       path.recent = {};
       awaits_a_device_ = awaits_a_device_ || !device->measured() || device->routes().empty();
       for (const RoutePtr& route : device->routes()) {
+        routes.emplace_back(&path, route);
         path.recent = std::max(path.recent, route->delay.greatest());
         awaits_a_device_ = awaits_a_device_ || route->state == Route::State::waiting;
       }
@@ -103,6 +105,16 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
     if (path.is_steady && (2 * lately <= path.need || (path.recent + lately) / 2 > path.need))
       path.need = std::min(lately, path.advised);
   }
+  quickened_.clear();
+  for (const auto& [path, route] : routes) {
+    if (path->sets_lateness() && path->need < path->advised)
+      quickened_.emplace_back(route, std::max(path->recent, path->need * 2 / 3));
+  }
+}
+
+bool LatenessFit::is_outgrown() const {
+  return std::ranges::any_of(
+      quickened_, [](const auto& each) { return each.first->delay.greatest() > each.second; });
 }
 
 void LatenessFit::take(Path& path, const Measurement& measurement, const Dataset& dataset) const {

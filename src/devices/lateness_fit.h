@@ -23,6 +23,9 @@ class LatenessFit {
   // record waits for it. Gives the time at which to call both again, if there is one.
   Uptime restate();
 
+  // Whether a path that had become quicker is slow again, so that `raise` is due. It takes no lock.
+  bool is_outgrown() const;
+
   // Frames that arrive from then on are stamped after the frontier that its sensors began with.
   Uptime on_time_from() const { return on_time_from_; }
 
@@ -53,8 +56,9 @@ class LatenessFit {
   const GatewaySettings& settings_;
   Feed& feed_;
   Admin& admin_;
-  const std::string gateway_;            // As the directory knows its need.
-  std::map<std::uint64_t, Path> paths_;  // By `Heard::number`.
+  const std::string gateway_;                             // As the directory knows its need.
+  std::map<std::uint64_t, Path> paths_;                   // By `Heard::number`.
+  std::vector<std::pair<RoutePtr, Duration>> quickened_;  // Each with the delay that is too long.
   bool awaits_a_device_ = false;
   std::optional<Duration> stated_;
   Uptime needed_less_since_ = never;
