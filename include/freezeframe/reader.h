@@ -19,6 +19,14 @@
 
 namespace freezeframe {
 
+// Another name for the channel of each sensor that matches a glob. If that matches what comes
+// before a name's last dot, the rest is kept: {"V", "*_VA"} makes `V.mag` of `BUS1_VA.mag`.
+struct ChannelAlias {
+  std::string name;
+  std::string glob;
+  bool operator==(const ChannelAlias&) const = default;
+};
+
 struct ReadOptions {
   // Sensors by id, in any order; or else by name and tag. With neither, all of them. A read by ids
   // or whole names waits only for their groups. A pattern or tag could match a sensor of any group,
@@ -61,6 +69,12 @@ struct ReadOptions {
   // Only the records of these classes, and only their groups are waited for. With none, all of
   // them. A record is for ever of the class in which it was saved; see docs/classes.md.
   std::vector<std::string> classes;
+
+  // The first that matches renames a channel, for `channels`, expressions and the answer alike.
+  std::vector<ChannelAlias> aliases;
+
+  // The only sensors that an expression's `of(...)` can name, sorted. Any, if there is no list.
+  std::optional<std::vector<SensorId>> referable;
 
   bool is_with_late() const { return with_late || revision; }
 };

@@ -42,6 +42,7 @@ Result<Found> last_record(Reader& reader, Instant stable, ReadOptions options) {
     return {};
   };
   TRY(take());
+  if (options.sensors) return last;
   std::vector<SensorId> left_out;
   const auto dataset = reader.dataset();
   for (const Sensor& sensor : dataset->sensors) {
@@ -55,8 +56,9 @@ Result<Found> last_record(Reader& reader, Instant stable, ReadOptions options) {
 }  // namespace
 
 Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait,
-                           const std::vector<std::string>& classes) {
-  const ReadOptions options{.wait = wait, .classes = classes};
+                           const std::vector<std::string>& classes,
+                           const std::optional<std::vector<SensorId>>& sensors) {
+  const ReadOptions options{.sensors = sensors, .wait = wait, .classes = classes};
   Extent extent;
   extent.stable = std::min(TRY(reader.stable(options)), end_of_time - 1ns);
   extent.last = TRY(last_record(reader, extent.stable, options));
