@@ -65,12 +65,11 @@ void Gatherer::attempt(Request request) {
   }
   Result<Parts> parts = update([&](Placement& known) {
     request.version = known.version();
-    return known.plan(request.query);
+    return known.plan(request.query, request.terms.classes);
   });
   if (!parts) {
     RARE_PATH("read: a group that the catalogue lacks");
-    const std::string why = parts.error().message + ", and the directory has not said where it is";
-    return refresh_and_retry(std::move(request), {ErrorCode::unavailable, why});
+    return refresh_and_retry(std::move(request), std::move(parts.error()));
   }
   request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
   if (const Part* part = laggard_among(*parts, request))
@@ -169,7 +168,9 @@ void Gatherer::conclude(Attempt& last) {
   if (last.unanswered) {
     // Perhaps the whole roster has been replaced since the reader last heard from it.
     refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
-  } else if (update([&](Placement& known) { return known.confirm(last.parts); })) {
+  } else if (update([&](Placement& known) {
+               return known.confirm(last.parts, last.request.terms.classes);
+             })) {
     if (is_wide_picture(last.request.query, last.request.terms)) refused_in_a_row_ = 0;
     finish_or_seek_rivals(std::move(last.request), std::move(last.parts));
   } else {

@@ -34,7 +34,9 @@ Result<> serve_watch(Call& call) {
   for (unsigned sent = 0; !count || sent < *count; ++sent) {
     const std::optional<TimedPicture> report = TRY(stream.next(while_wanted));
     if (!report) break;
-    TRY(call.response.write(TRY(series.print(report->picture))));
+    const std::string_view text = TRY(series.print(report->picture));
+    TRY(call.check_still_allowed(read));
+    TRY(call.response.write(text));
     TRY(call.response.flush());
   }
   return {};
@@ -42,14 +44,15 @@ Result<> serve_watch(Call& call) {
 
 Result<> serve_followed_events(Call& call, const std::vector<std::string>& conditions) {
   const std::vector<std::string> instants(call.query.has("t0") ? 1 : 0, "t0");
-  const Read read = TRY(call.take_read(Shape::rows, instants));
+  const Read read = TRY(call.take_read(Shape::endless_rows, instants));
   if (read.options.is_with_late())
     return fail(ErrorCode::usage, "only the final view can be followed");
   EventStream stream(*read.reader, instants.empty() ? wall_now() : read.instants[0], conditions,
                      read.options);
   EventPrinter printer(read.notation);
   while (!call.response.client_has_gone()) {
-    TRY(follow_events(*read.reader, stream, [&](std::span<const Event> events) {
+    TRY(follow_events(*read.reader, stream, [&](std::span<const Event> events) -> Result<> {
+      TRY(call.check_still_allowed(read));
       printer.add(events);
       return call.response.write(printer.take());
     }));
