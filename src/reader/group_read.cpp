@@ -136,10 +136,7 @@ bool GroupRead::on_disconnect(NodeId node) {
 }
 
 std::optional<Result<Answer>> GroupRead::advance(Now now) {
-  if (!outcome_ && unconfirmed_ && is_confirmed(*unconfirmed_)) {
-    outcome_ = std::move(unconfirmed_->answer);
-    unconfirmed_.reset();
-  }
+  if (!outcome_ && unconfirmed_) confirm(now);
   if (outcome_) {
     if (*outcome_ && !terms_.replica) note_winner((*outcome_)->from);
     if (*outcome_ && is_live()) link_.note_lag(now.steady - answerable_at_);
@@ -176,7 +173,10 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
     advance_fast(now);
     return std::nullopt;
   } else {
-    if (std::exchange(fast_, false)) RARE_PATH("read: left the fast path");
+    if (std::exchange(fast_, false)) {
+      RARE_PATH("read: left the fast path");
+      link_.doubt_distance();
+    }
     if (alone_) ask_alone(now);
     advance_plain(now);
   }
@@ -292,6 +292,7 @@ void GroupRead::send(const Leg& leg, Now now) {
             .clock = terms_.relayed ? end_of_time : now.wall,
             .alone = leg.alone,
             .others_hurry = is_third_asked(leg)};
+  if (leg.provisional() && !saving_.spare) read.proxy_for = link_.token();
   if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read)), question_.life});
 }
@@ -324,13 +325,18 @@ bool GroupRead::eviction_declined() const {
 
 bool GroupRead::is_confirmed(const Unconfirmed& provisional) const {
   const auto& [term, answer, sums] = provisional;
-  return link_.rows().stable(term) >= at_ &&
+  return link_.stable(term) >= at_ &&
          (!sums || (sums->size() == 1 && link_.is_agreed(term, sums->front())));
 }
 
 bool GroupRead::is_stable() const {
   const Epoch* epoch = link_.rows().latest_epoch();
-  return epoch != nullptr && link_.rows().stable(epoch->term) >= at_;
+  return epoch != nullptr && link_.stable(epoch->term) >= at_;
+}
+
+bool GroupRead::wants_second_source() const {
+  return !second_source_ && !unconfirmed_ && saving_.slack == 0ns &&
+         (saving_.far || link_.is_far()) && std::holds_alternative<PictureQuery>(question_.query);
 }
 
 void GroupRead::advance_fast(Now now) {
@@ -341,13 +347,22 @@ void GroupRead::advance_fast(Now now) {
       if (link_.is_member(node) && !leg_of(node).refusal) data_source_ = node;
     }
   }
-  ask(leg_of(data_source_), Request::data_when_held, now);
+  Leg& source = leg_of(data_source_);
+  ask(source, unconfirmed_ ? source.request : Request::data_when_held, now);
   for (const NodeId node : link_.replicas()) {
-    if (node != data_source_ && link_.row_counts(node)) {
-      ask(leg_of(node), Request::notice_when_held, now);
+    if (node == data_source_ || !link_.row_counts(node)) continue;
+    Leg& leg = leg_of(node);
+    if (leg.state == Leg::State::idle && link_.is_member(node) && wants_second_source()) {
+      RARE_PATH("read: asked two replicas for the data");
+      second_source_ = node;
     }
+    ask(leg, node == second_source_ ? Request::data_when_held : Request::notice_when_held, now);
   }
-  if (pressed_at_ == never) pass_straggler(now);
+  if (lacks_only_a_member()) {
+    due_ = std::min(due_, proxy_due_);
+  } else if (pressed_at_ == never) {
+    pass_straggler(now);
+  }
   due_ = std::min(due_, terms_.deadline);
   if (fast_path_failed(now)) due_ = now.steady;
 }
@@ -377,11 +392,46 @@ void GroupRead::pass_straggler(Now now) {
       !reached(held_by_two_ + straggle_ + leeway_ + saving_.slack / 2, now)) {
     return;
   }
+  press(holding, now);
+}
+
+bool GroupRead::lacks_only_a_member() const {
+  return fast_ && !outcome_ && unconfirmed_ && link_.stable(unconfirmed_->term) < at_ &&
+         link_.proxies().could_name(unconfirmed_->term, at_);
+}
+
+Uptime GroupRead::on_picture_ready(Now now) {
+  proxy_due_ = now.steady + timing::straggle_by_proxy + saving_.slack / 2;
+  return lacks_only_a_member() ? proxy_due_ : never;
+}
+
+void GroupRead::confirm(Now now) {
+  if (now.steady >= proxy_due_ && lacks_only_a_member()) {
+    RARE_PATH("read: named a view by proxy");
+    link_.proxies().name(unconfirmed_->term, at_);
+  }
+  if (!is_confirmed(*unconfirmed_)) return;
+  // Each read that such a view ends tells its members, until they are seen to have moved on.
+  if (fast_ && pressed_at_ == never && link_.rows().stable(unconfirmed_->term) < at_) {
+    const Nodes holding = holders();
+    by_proxy_ = holding.size() == 2 && holding != link_.rows().latest_epoch()->view.members;
+    if (by_proxy_) press(holding, now);
+  }
+  outcome_ = std::move(unconfirmed_->answer);
+  unconfirmed_.reset();
+}
+
+// V5.
+void GroupRead::press(const Nodes& holding, Now now) {
+  const Epoch& latest = *link_.rows().latest_epoch();
+  const auto holds = [&](NodeId node) { return contains(holding, node); };
   pressed_at_ = now.steady;
   if (!std::ranges::all_of(latest.view.members, holds)) {
     RARE_PATH("read: asked for an eviction");
     wanted_ = Epoch{latest.term, {latest.view.number + 1, holding}};
+    link_.note_wanted(*wanted_, now);
   }
+  if (second_source_ && holds(*second_source_)) second_source_.reset();
   if (!unconfirmed_ && !holds(data_source_)) {
     hedged_ = true;
     data_source_ = holding.front();
