@@ -121,7 +121,9 @@ void Feed::start(Cursor& cursor) {
     next_hops.push_back(next_hop_of(sensor, cursor.cohort));
   }
   std::ranges::make_heap(next_hops, is_later);
-  if (next_hops.front().taken != forever) {
+  // Hops that are all past still shift a sensor's numbers.
+  const auto has_hops = [&](SensorIndex sensor) { return !fleet_[sensor].hops().empty(); };
+  if (std::ranges::any_of(members_of(cursor), has_hops)) {
     cursor.next_hop = static_cast<std::uint32_t>(hops_.size());
     hops_.insert(hops_.end(), next_hops.begin(), next_hops.end());
   }
