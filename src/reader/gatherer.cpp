@@ -106,10 +106,10 @@ void Gatherer::ask_first(const Part& part, Request request) {
   ReadTerms terms = request.terms;
   terms.wide = false;
   terms.collected = true;
+  request.terms.live = true;  // However long this takes, the rest still goes by the collectors.
   auto go_on = [this, request = std::move(request)](const Result<Answer>& answer) {
     if (!answer && answer.error().code == ErrorCode::unstable)
       return request.receiver->finish(fail(answer.error()));
-    refused_in_a_row_ = 0;
     attempt(request);
   };
   dispatcher_.dispatch({{part.question, terms, std::move(go_on)}});

@@ -79,7 +79,8 @@ bool Router::suits_collectors(const Asker::Task& task, Now now) const {
   // The replicas would send a subscriber that has fallen behind ten times the messages, and
   // uncompressed, so that on a busy link it might never catch up.
   const Instant last = shares_[share_of(task.question.group, shares_.size())].last_at;
-  const bool follows = picture->at > last && picture->at < last + timing::live_age_max;
+  const bool follows =
+      task.terms.live || (picture->at > last && picture->at < last + timing::live_age_max);
   return task.terms.deadline > now.steady &&
          picture->at > now.wall - (follows ? timing::live_lasts : timing::live_age_max) &&
          picture->at < now.wall + share_wait_max / 2;
