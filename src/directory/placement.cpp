@@ -1,7 +1,6 @@
 #include "directory/placement.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "base/check.h"
@@ -45,40 +44,6 @@ std::uint64_t fill_level(const Loads& loads, std::uint64_t total, double dataset
   if (dataset_rate < 1) return loads.at(lightest_of(loads)) + group_load_default;
   total = std::max(total, static_cast<std::uint64_t>(dataset_rate));
   return (total + loads.size() - 1) / loads.size();
-}
-
-// Much of a group's work is for each batch, so a second writer costs it more than a quarter more
-// records would. Gives the empty groups that this writer can have to itself, if it is nearly their
-// share of the dataset and leaves the others theirs. See journal/whole-groups-for-a-writer.md.
-std::vector<GroupId> groups_of_its_own(const Loads& filled, std::uint64_t load,
-                                       double dataset_rate) {
-  constexpr double unevenness_max = 1.3;
-  std::vector<GroupId> empty;
-  for (const auto& [group, its_load] : filled) {
-    if (its_load == 0) empty.push_back(group);
-  }
-  const auto own = static_cast<double>(load);
-  const auto free = static_cast<double>(empty.size());
-  const double to_come = dataset_rate - static_cast<double>(total_of(filled));
-  const double mean = dataset_rate / static_cast<double>(filled.size());
-  if (dataset_rate < 1 || load == 0) return {};
-  const double count = std::round(free * own / std::max(to_come, own));
-  const bool fits = own <= count * mean * unevenness_max && own * unevenness_max >= count * mean &&
-                    to_come - own <= (free - count + 0.1) * mean * unevenness_max;
-  empty.resize(fits ? static_cast<std::size_t>(count) : 0);
-  return empty;
-}
-
-// Each group takes a run of the sensors, with an equal share of their load.
-std::vector<GroupId> share_evenly(std::span<const std::uint64_t> loads, std::uint64_t total,
-                                  const std::vector<GroupId>& groups) {
-  std::vector<GroupId> placed;
-  placed.reserve(loads.size());
-  for (std::uint64_t before = 0; const std::uint64_t load : loads) {
-    placed.push_back(groups[std::min((before + load / 2) * groups.size() / total, groups.size() - 1)]);
-    before += load;
-  }
-  return placed;
 }
 
 // A group in which nothing reports steadily cannot seal early, so every picture waits out the whole
@@ -180,9 +145,6 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
                                    const std::vector<GroupId>& beside) {
   Loads filled = loads_of(catalog, dataset);
   const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
-  const std::uint64_t own = total - total_of(filled);
-  if (const auto groups = groups_of_its_own(filled, own, dataset_rate); !groups.empty())
-    return share_evenly(loads, own, groups);
   const std::vector<GroupId> to_start =
       dataset_rate < 1 ? groups_to_start(dataset, filled, loads, total) : std::vector<GroupId>();
   std::size_t started = 0;

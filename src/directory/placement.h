@@ -14,8 +14,7 @@ constexpr std::size_t roster_size = 3;
 constexpr std::uint64_t group_load_default = 400'000;
 
 // A group for each of one writer's new sensors, given their loads. Each group is filled before the
-// next is begun, so ids are contiguous, and streams number about groups plus writers. With a
-// `dataset_rate`, a writer that nearly fills some empty groups has them to itself.
+// next is begun, so ids are contiguous, and streams number about groups plus writers.
 // `dataset_rate` and `beside` are as in RegisterSensors. The dataset must be open.
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
