@@ -1,5 +1,6 @@
 #include "freezeframe/token.h"
 
+#include <array>
 #include <charconv>
 
 #include "base/bytes.h"
@@ -18,9 +19,18 @@ std::uint32_t place_of(const Token& token) {
   return fits ? std::uint32_t{token.life} << life_shift | raw(token.group) : raw(token.group);
 }
 
-std::string with_checksum(const std::string& body) {
-  const Bytes bytes(body.begin(), body.end());
-  return fmt::format("{}-{:04x}", body, checksum(bytes) & 0xFFFF);
+std::string with_checksum(char kind, std::initializer_list<std::uint64_t> fields) {
+  std::array<char, 96> text{kind};
+  char* end = &text[1];
+  for (const std::uint64_t field : fields) {
+    *end = '-';
+    end = std::to_chars(end + 1, text.end(), field, 16).ptr;
+  }
+  const ByteSpan body(reinterpret_cast<const std::uint8_t*>(text.data()), end - text.data());
+  // The leading 1 keeps the zeros, and the hyphen replaces it.
+  std::to_chars(end, text.end(), 0x10000 | (checksum(body) & 0xFFFF), 16);
+  *end = '-';
+  return text.data();
 }
 
 // Takes a hyphen and a hexadecimal number off the front. Zero if they are not there.
@@ -37,9 +47,9 @@ Number take_field(std::string_view& text) {
 
 std::string format_token(const Token& token) {
   const auto instant = static_cast<std::uint64_t>(token.instant.time_since_epoch().count());
-  if (!token.key) return with_checksum(fmt::format("r-{:x}", instant));
-  return with_checksum(fmt::format("k-{:x}-{:x}-{:x}-{:x}-{:x}", instant, place_of(token),
-                                   raw(token.key->sensor), token.key->session, token.key->seq));
+  if (!token.key) return with_checksum('r', {instant});
+  return with_checksum(
+      'k', {instant, place_of(token), raw(token.key->sensor), token.key->session, token.key->seq});
 }
 
 // Any text is read as some token. It is that token only if printing it gives the text back.

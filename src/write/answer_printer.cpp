@@ -61,7 +61,7 @@ void AnswerPrinter::append_answer(const Place& place, std::string& out) {
   }
   // A record in the late log has a token too, and whatever names it as a cause is rejected.
   if (place.verdict <= Verdict::cause_rejected) {
-    out += R"(, "token": ")" + format_token(place.token) + '"';
+    out.append(R"(, "token": ")").append(format_token(place.token)) += '"';
   }
   out += "}\n";
 }

@@ -3,16 +3,18 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <nlohmann/json.hpp>
 
 #include "base/fail.h"
 #include "text/cells.h"
 #include "text/time_text.h"
+#include "write/json_tokens.h"
 
 namespace freezeframe {
 namespace {
 
 using Kind = JsonRecord::Value::Kind;
+
+constexpr std::size_t values_usual = 6;
 
 enum class Shape { scalar, object, array };
 enum class Name { sensor, time, session, seq, values, causes, flags, types, units, tags, ignored };
@@ -50,54 +52,61 @@ std::optional<Number> whole_number(std::string_view text) {
 // The store sets these itself, so they are let through and dropped.
 constexpr std::uint32_t stores_flags = flag::corrected | flag::lifted | flag::untimed | flag::late;
 
-// Python writes NaN and the infinities with no quotes, which is not JSON. This adds them, to values
-// in an inner object.
-std::string with_specials_quoted(std::string_view line) {
-  std::string text;
-  int depth = 0;
-  bool in_string = false;
-  while (!line.empty()) {
-    std::size_t size = in_string && line[0] == '\\' ? 2 : 1;
-    bool special = false;
-    for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
-      if (in_string || depth != 2 || !line.starts_with(word)) continue;
-      size = word.size();
-      special = true;
-    }
-    in_string ^= line[0] == '"';
-    if (!in_string) depth += line[0] == '{' ? 1 : line[0] == '}' ? -1 : 0;
-    const std::string_view taken = line.substr(0, size);
-    text += special ? fmt::format("\"{}\"", taken) : std::string(taken);
-    line.remove_prefix(taken.size());
-  }
-  return text;
-}
-
-// Takes the parser's events, because a document would keep numbers only as doubles.
-class Builder final : public nlohmann::json_sax<nlohmann::json> {
+// Each step gives false once there is an error.
+class Builder {
  public:
   JsonRecord record;
   std::string error;
 
-  bool null() override { return depth_ == 1 || scalar(Kind::null, ""); }
-  bool boolean(bool value) override { return scalar(Kind::boolean, value ? "1" : "0"); }
-  bool number_integer(number_integer_t value) override {
-    return scalar(Kind::number, std::to_string(value));
-  }
-  bool number_unsigned(number_unsigned_t value) override {
-    return scalar(Kind::number, std::to_string(value));
-  }
-  bool number_float(number_float_t /*value*/, const string_t& text) override {
-    return scalar(Kind::number, text);
-  }
-  bool string(string_t& text) override { return scalar(Kind::text, text); }
-  bool binary(binary_t& /*bytes*/) override { return mistake(); }
-  bool start_object(std::size_t /*size*/) override { return enter(Shape::object); }
-  bool start_array(std::size_t /*size*/) override { return enter(Shape::array); }
-  bool end_object() override { return --depth_ >= 0; }
-  bool end_array() override { return --depth_ >= 0; }
+  explicit Builder(std::string_view line) : tokens_(line) {}
 
-  bool key(string_t& text) override {
+  bool read() {
+    if (!value(tokens_.next())) return false;
+    const JsonTokens::Token after = tokens_.next();
+    return after.kind == JsonTokens::Kind::end || unexpected(after, "the end of the line");
+  }
+
+ private:
+  bool value(JsonTokens::Token token) {
+    switch (token.kind) {
+      case JsonTokens::Kind::text:
+        return scalar(Kind::text, token.text);
+      case JsonTokens::Kind::number:
+        return scalar(Kind::number, token.text);
+      case JsonTokens::Kind::boolean:
+        return scalar(Kind::boolean, token.text == "true" ? "1" : "0");
+      case JsonTokens::Kind::null:
+        return depth_ == 1 || scalar(Kind::null, "");
+      case JsonTokens::Kind::special:
+        return depth_ == 2 && rule_->shape == Shape::object ? scalar(Kind::text, token.text)
+                                                            : unexpected(token, "a value");
+      default:
+        if (token.is('{')) return members(Shape::object, '}');
+        return token.is('[') ? members(Shape::array, ']') : unexpected(token, "a value");
+    }
+  }
+
+  bool members(Shape shape, char closing) {
+    if (!enter(shape)) return false;
+    JsonTokens::Token token = tokens_.next();
+    for (bool more = !token.is(closing); more;) {
+      if (!(shape == Shape::object ? member(token) : value(token))) return false;
+      token = tokens_.next();
+      more = token.is(',');
+      if (more) token = tokens_.next();
+    }
+    --depth_;
+    return token.is(closing) || unexpected(token, fmt::format("',' or '{}'", closing));
+  }
+
+  bool member(JsonTokens::Token name) {
+    if (name.kind != JsonTokens::Kind::text) return unexpected(name, "a name in double quotes");
+    if (!key(name.text)) return false;
+    const JsonTokens::Token colon = tokens_.next();
+    return colon.is(':') ? value(tokens_.next()) : unexpected(colon, "':'");
+  }
+
+  bool key(std::string_view text) {
     if (depth_ > 1) {
       inner_key_ = text;
       return true;
@@ -112,16 +121,12 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
     return refuse(fmt::format("\"{}\" is given twice", text));
   }
 
-  bool parse_error(std::size_t position, const std::string& /*token*/,
-                   const nlohmann::json::exception& cause) override {
-    const std::string_view what = cause.what();
-    const std::size_t dash = what.find(" - ");
-    const std::string_view reason = what.substr(dash != what.npos ? dash + 3 : what.find("] ") + 2);
-    return refuse(fmt::format("not JSON at byte {}: {}", position,
-                              reason.substr(0, reason.find("; last read")).substr(0, 200)));
+  bool unexpected(JsonTokens::Token token, std::string_view wanted) {
+    const bool says_why = token.kind == JsonTokens::Kind::mistake;
+    return refuse(fmt::format("not JSON at byte {}: {}{}", tokens_.position(),
+                              says_why ? "" : "expected ", says_why ? token.text : wanted));
   }
 
- private:
   bool refuse(std::string why) {
     error = std::move(why);
     return false;
@@ -150,10 +155,11 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
     return true;
   }
 
-  bool scalar(Kind kind, const std::string& text) {
+  bool scalar(Kind kind, std::string_view text) {
     if (depth_ == 0 || (depth_ == 1) != (rule_->shape == Shape::scalar)) return mistake();
     if (rule_->name == Name::values) {
-      record.values.push_back({inner_key_, kind, text});
+      if (record.values.empty()) record.values.reserve(values_usual);
+      record.values.push_back({std::move(inner_key_), kind, std::string(text)});
       return true;
     }
     const bool is_count = rule_->name == Name::session || rule_->name == Name::seq;
@@ -161,7 +167,7 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
     return is_count ? count(text) : words(text);
   }
 
-  bool count(const std::string& text) {
+  bool count(std::string_view text) {
     if (rule_->name == Name::session) {
       record.session = whole_number<std::uint32_t>(text);
       return record.session || mistake();
@@ -170,7 +176,7 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
     return (record.seq && *record.seq < std::uint64_t{1} << 60U) || mistake();
   }
 
-  bool words(const std::string& text) {
+  bool words(std::string_view text) {
     switch (rule_->name) {
       case Name::sensor:
         record.sensor = text;
@@ -183,19 +189,20 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
         record.flags |= flag_named(text).value_or(0) & ~stores_flags;
         return flag_named(text) || mistake();
       case Name::types:
-        record.types.push_back({inner_key_, text});
+        record.types.push_back({inner_key_, std::string(text)});
         return true;
       case Name::units:
-        record.units.push_back({inner_key_, text});
+        record.units.push_back({inner_key_, std::string(text)});
         return true;
       case Name::tags:
-        record.tags.push_back({inner_key_, text});
+        record.tags.push_back({inner_key_, std::string(text)});
         return true;
       default:
         return true;
     }
   }
 
+  JsonTokens tokens_;
   int depth_ = 0;
   const FieldRule* rule_ = nullptr;
   std::uint32_t seen_ = 0;
@@ -205,12 +212,8 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
 }  // namespace
 
 Result<JsonRecord> parse_json_record(std::string_view line) {
-  Builder builder;
-  if (!nlohmann::json::sax_parse(line, &builder)) {
-    if (const std::string quoted = with_specials_quoted(line); quoted != line)
-      return parse_json_record(quoted);
-    return fail(Error{ErrorCode::invalid, std::move(builder.error)});
-  }
+  Builder builder(line);
+  if (!builder.read()) return fail(Error{ErrorCode::invalid, std::move(builder.error)});
   const JsonRecord& record = builder.record;
   if (record.sensor.empty()) return fail(ErrorCode::invalid, "it needs a \"sensor\"");
   if (record.values.empty()) return fail(ErrorCode::invalid, "it needs some \"values\"");

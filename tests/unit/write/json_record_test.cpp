@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+#include <random>
+
 #include "base/bytes.h"
 #include "base/fail.h"
 
@@ -83,6 +86,34 @@ TEST(JsonRecord, TakesANumberOnlyIfItKeepsItsDigits) {
   EXPECT_FALSE(packed_as("uint16", "65536"));
   EXPECT_FALSE(packed_as("bool", "2"));
   EXPECT_EQ(packed_as("blob", "\"0x00fF\"").value(), (Bytes{0, 255}));
+}
+
+// Each line differs from a sound one by a few bytes.
+TEST(JsonRecord, AgreesWithTheLibraryOnWhatIsJson) {
+  const std::string sound = R"({"sensor":"a\"\u00e9é", "flags":["trigger","unlocked"], "tags":{},)"
+                            R"("values": {"x":-10.5e+3, "y":true, "z":null, "w":0}})";
+  constexpr std::string_view bytes = "{}[]:,\"\\ \t\x01\x7F\xC3-+.0123eEu";
+  std::mt19937 random(1);
+  for (int round = 0; round < 30'000; ++round) {
+    std::string line = sound;
+    for (int changes = round % 3; changes > 0; --changes) {
+      const std::size_t at = random() % (line.size() + 1);
+      line.replace(at, random() % 2, random() % 2, bytes[random() % bytes.size()]);
+    }
+    const Result<JsonRecord> record = parse_json_record(line);
+    try {
+      const auto json = nlohmann::json::parse(line);
+      if (record) {
+        ASSERT_EQ(json.at("sensor"), record->sensor) << line;
+      } else {
+        ASSERT_THAT(record.error().message, testing::Not(HasSubstr("not JSON"))) << line;
+      }
+    } catch (const nlohmann::json::parse_error&) {
+      ASSERT_FALSE(record) << line;
+    } catch (const nlohmann::json::out_of_range&) {
+      ASSERT_FALSE(packed(line)) << line;
+    }
+  }
 }
 
 TEST(JsonRecord, NamesWhatIsWrong) {
