@@ -81,12 +81,11 @@ class Substation::Station final : public Machine, private Source {
     world_.note("{} is told to stop", process_.name());
     core_.remove_source(*this);
     core_.spool_all();
-    stopping_ = stirred_ = true;
+    stopping_ = true;
   }
 
   void arrive(const Key& key, Instant at, bool impostor = false) {
     arrived_.push_back({key, at, impostor});
-    stirred_ = true;
   }
 
   void on_message(Peer from, Message&& message, Now now) override {
@@ -98,7 +97,6 @@ class Substation::Station final : public Machine, private Source {
     if (now.steady >= refresh_at_) {
       refresh_at_ = now.steady + catalog_refresh;
       core_.on_catalog_fetched(site_.catalog_());
-      stirred_ = true;
     }
     // However briefly it runs between two outages, it may be heard, and have a new grace.
     if (std::exchange(site_.runs_[index_].was_paused, false) &&
@@ -110,8 +108,7 @@ class Substation::Station final : public Machine, private Source {
     // What seemed early is judged by the next reading of the clock, which a pause may put off.
     for (const auto& [key, waited] : std::exchange(just_offered_, {}))
       site_.samples_.on_offered(key, world_.now() - waited);
-    const Uptime due =
-        std::exchange(stirred_, false) ? core_.on_turn(now) : core_.on_messages_taken(now);
+    const Uptime due = core_.on_turn(now);
     if (std::chrono::abs(core_.clock() - world_.now()) > clock_error_max)
       site_.samples_.on_wrong_clock();
     if (stopping_) site_.outages_.on_out(index_, world_.now(), Outages::Kind::stopping);
@@ -193,7 +190,6 @@ class Substation::Station final : public Machine, private Source {
   Instant last_turn_ = world_.now();
   std::uint64_t lost_ = 0;
   bool stopping_ = false;
-  bool stirred_ = true;  // By something other than a message, since the last turn.
 };
 
 Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)

@@ -1,7 +1,7 @@
 #include "client/gateway_inbox.h"
 
 #include "base/fail.h"
-#include "runtime/clock.h"
+#include "client/timing.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -37,8 +37,7 @@ void Inbox::Parcel::clear() {
   causes.clear();
 }
 
-Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
-  const Uptime now = steady_now();
+Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience, Uptime now) {
   std::unique_lock lock(mutex_);
   const auto may_go_on = [&] { return closed_ || filling_.bytes() < parcel_bytes_max; };
   if (!may_go_on() && !has_room_.wait_for(lock, patience, may_go_on)) {
@@ -46,23 +45,23 @@ Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
                 "the gateway's buffer is full, since the cluster is not saving its records");
   }
   if (closed_) return fail(*closed_);
-  bool urgent = !gathers_;
+  bool urgent = !gathers_ && !flooded_;
   filling_.offers.insert(filling_.offers.end(), offers.begin(), offers.end());
   filling_.put_at.resize(filling_.offers.size(), now);
   for (const Offer& offer : offers) {
     filling_.values.insert(filling_.values.end(), offer.values.begin(), offer.values.end());
     filling_.causes.insert(filling_.causes.end(), offer.causes.begin(), offer.causes.end());
-    urgent = urgent || !offer.causes.empty() || (offer.flags & flag::untimed) != 0;
+    urgent = urgent || !offer.causes.empty() || ((offer.flags & flag::untimed) != 0 && gathers_);
   }
   put_ += offers.size();
-  return (urgent || filling_.bytes() > parcel_bytes_max / 4) && !woken_ && !woken_.exchange(true);
+  return (urgent || filling_.bytes() > parcel_bytes_max / 4) && !std::exchange(woken_, true);
 }
 
 bool Inbox::let_gather(bool gathers) {
   if (gathers_ == gathers) return true;  // Only this thread changes it.
   const std::lock_guard lock(mutex_);
   gathers_ = gathers;
-  return gathers || filling_.offers.empty() || woken_.exchange(true);
+  return gathers || filling_.offers.empty() || std::exchange(woken_, true);
 }
 
 void Inbox::close(Error why) {
@@ -76,19 +75,22 @@ std::uint64_t Inbox::put_count() const {
   return put_;
 }
 
-Source::Progress Inbox::poll(Instant /*now*/, Intake& intake) {
+Source::Progress Inbox::poll(Instant now, Intake& intake) {
   if (!hand_over(intake)) return {.backlog = true};
   draining_.clear();
   next_ = 0;
+  bool flooded = false;
   {
     const std::lock_guard lock(mutex_);
-    woken_ = false;
+    woken_ = flooded_ = false;
     if (filling_.offers.empty()) return {};
     std::swap(filling_, draining_);
+    const Uptime before = std::exchange(last_put_at_, draining_.put_at.back());
+    flooded = flooded_ = draining_.put_at.front() < before + timing::flood_gap_max;
   }
   has_room_.notify_all();
   draining_.link();
-  return {.backlog = !hand_over(intake)};
+  return {flooded ? now + timing::flood_gathers_for : end_of_time, !hand_over(intake)};
 }
 
 // False if the intake filled up first.

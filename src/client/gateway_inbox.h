@@ -13,7 +13,7 @@ class Inbox final : public Source {
  public:
   // Copies the offers, after waiting up to `patience` for room. Says whether the gateway's thread
   // needs waking.
-  Result<bool> put(std::span<const Offer> offers, Duration patience);
+  Result<bool> put(std::span<const Offer> offers, Duration patience, Uptime now);
 
   // Later calls to `put` fail with this.
   void close(Error why);
@@ -22,9 +22,6 @@ class Inbox final : public Source {
 
   // The gateway's clock is about to be read for a turn. Waits are counted up to this.
   void begin_turn(Uptime now) { turn_began_ = now; }
-
-  // Whether `put` has asked for a turn since the last poll.
-  bool has_woken() const { return woken_; }
 
   // While they may gather, timed records with no causes wake nobody. False if some have gathered
   // that may do so no longer.
@@ -57,12 +54,14 @@ class Inbox final : public Source {
   std::uint64_t put_ = 0;
   std::optional<Error> closed_;
   bool gathers_ = false;
-  std::atomic<bool> woken_ = false;
+  bool flooded_ = false;  // The next poll is due so soon that only an effect need wake anybody.
+  bool woken_ = false;    // Since the last poll.
 
   Parcel draining_;
   std::size_t next_ = 0;
   std::uint64_t taken_ = 0;
   Uptime turn_began_ = long_ago;
+  Uptime last_put_at_ = long_ago;  // Of those that were taken.
 };
 
 }  // namespace freezeframe::gateway

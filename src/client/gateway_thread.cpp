@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "client/timing.h"
+#include "runtime/clock.h"
 #include "runtime/log.h"
 #include "text/time_text.h"
 
@@ -121,8 +122,7 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 Uptime CoreThread::on_turn(Now /*at_start*/) {
   const Now now = loop_->now();
   inbox_.begin_turn(now.steady);
-  const bool is_stirred = std::exchange(called_, false) || !waiters_.empty() || inbox_.has_woken();
-  Uptime next = is_stirred ? core_.on_turn(now) : core_.on_messages_taken(now);
+  Uptime next = core_.on_turn(now);
   if (!inbox_.let_gather(core_.lets_gather(inbox_))) next = now.steady;
   if (core_.fatal() && !std::exchange(stopped_, true)) inbox_.close(*core_.fatal());
   if (hooks_ != nullptr && hooks_->on_spool_safe && core_.has_spool()) {
@@ -140,7 +140,7 @@ Result<> CoreThread::watch(const Source& source, bool wanted) {
   const int descriptor = source.descriptor();
   if (descriptor < 0 || watched_.contains(descriptor) == wanted) return {};
   if (wanted) {
-    TRY(loop_->watch(descriptor, EventLoop::Interest::readable, [this] { called_ = true; }));
+    TRY(loop_->watch(descriptor, EventLoop::Interest::readable, [] {}));
     watched_.insert(descriptor);
   } else {
     loop_->unwatch(descriptor);
@@ -198,7 +198,7 @@ void CoreThread::add_carrier(std::unique_ptr<EventLoop> loop) {
 }
 
 Result<> CoreThread::append(std::span<const Offer> offers) {
-  if (TRY(inbox_.put(offers, patience_))) loop_->wake();
+  if (TRY(inbox_.put(offers, patience_, steady_now()))) loop_->wake();
   return {};
 }
 

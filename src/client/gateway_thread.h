@@ -28,10 +28,7 @@ class CoreThread final : private Machine {
 
   template <class Task>
   auto call(Task task) {
-    return loop_->call([&] {
-      called_ = true;
-      return task(core_, loop_->now());
-    });
+    return loop_->call([&] { return task(core_, loop_->now()); });
   }
 
   // Fails with `unavailable` once no record has got a verdict for the gateway's patience.
@@ -83,7 +80,6 @@ class CoreThread final : private Machine {
   Core core_;
   std::vector<Source*> sources_;
   std::set<int> watched_;
-  bool called_ = false;  // Since the last turn, by a task or a source.
   bool started_ = false;
   bool stopped_ = false;
   std::size_t unsent_files_told_ = 0;

@@ -37,6 +37,13 @@ constexpr Duration refresh_every = 1s;
 // With the directory down, a refresh gives up quickly so as not to hold up a registration.
 constexpr Duration refresh_wait = directory::timing::brief_wait;
 
+// --- gateway_inbox.cpp
+
+// Waking the gateway's thread costs a caller several appends. So when they come this close
+// together, it comes for the next by itself, a little later.
+constexpr Duration flood_gap_max = 50us;
+constexpr Duration flood_gathers_for = 250us;
+
 // --- gateway_thread.cpp
 
 // A wall clock this far from the gateway's own deserves an alarm.

@@ -35,6 +35,10 @@ constexpr std::size_t replay_bytes_max = 32 << 20;
 // Nobody waits for a gateway that writes nothing, and records cost half as much a few at a time.
 constexpr Duration standby_gathers_for = 3ms;
 
+// A picture waits while what has gathered is taken, so a source that gives more gathers for less.
+constexpr std::uint64_t gathered_max = 4096;
+constexpr Duration gathering_step = 20us;
+
 // A record with no time is stamped as it is taken, so nothing gathers for this long after one.
 constexpr Duration untimed_remembered = 60s;
 
@@ -248,11 +252,15 @@ void Core::take(std::span<const Offer> offers) {
   const std::span places = std::span(room).first(offers.size());
   const std::span<const Place> known = places_;
   std::uint32_t flags = 0;
+  for (const Offer& offer : offers) {
+    __builtin_prefetch(known.data() + std::min<std::size_t>(raw(offer.key.sensor), known.size()));
+    flags |= offer.flags;
+  }
   for (const Offer* offer = offers.data(); const Place*& place : places) {
     const std::size_t id = raw(offer->key.sensor);
     place = id < known.size() && is_in_span(offer->time) ? &known[id] : &nowhere;
     if (place->writer != nullptr) place->writer->sensors().prefetch_hot(place->index);
-    flags |= offer++->flags;
+    ++offer;
   }
   if (is_untimed(flags)) untimed_at_ = context_.now.steady;
   // Whether these need their clocks or lines is guessed from those before.
@@ -379,9 +387,6 @@ void Core::on_message(Peer from, Message&& message, Now now) {
       causes_.hear_node(update->row.from, update->row.clock);
     hear_node(message.group, update->row.from, update->row.clock, update->row.sealed,
               writer->second.made_after(update->row));
-    if (std::ranges::count(had_rows_, &writer->second) == 0) had_rows_.push_back(&writer->second);
-  } else {
-    had_other_messages_ = true;
   }
   const auto any = all_writers_.find(message.group);
   if (body != nullptr && any != all_writers_.end()) any->second->on_message(node_of(from), *body);
@@ -446,29 +451,7 @@ Uptime Core::on_turn(Now now) {
     next = std::min({next, gathers_until_, context_.records_awaited_at});
   if (spool_) next = std::min(next, tend_spool());
   if (!doubted_.empty()) next = std::min(next, now.steady + full_poll_after);
-  had_rows_.clear();
-  had_other_messages_ = false;
-  return due_at_ = std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
-}
-
-// Most wake-ups are for acks. A whole turn for each would fetch every sensor for a few records.
-Uptime Core::on_messages_taken(Now now) {
-  const Uptime awaited_at = context_.records_awaited_at;
-  if (had_rows_.empty() || had_other_messages_ || now.steady >= std::min(due_at_, awaited_at) ||
-      context_.policy.has_callers || !moves_.empty() ||
-      !std::ranges::all_of(writers_, [](const auto& each) { return each.second.is_at_ease(); })) {
-    return on_turn(now);
-  }
-  if (read_clock(now)) {
-    for (auto& [group, writer] : writers_) writer.reconsider();
-    return on_turn(now);
-  }
-  RARE_PATH("gateway: rows are taken with no whole turn");
-  for (GroupWriter* writer : had_rows_) due_at_ = std::min(due_at_, writer->on_turn(false));
-  had_rows_.clear();
-  if (context_.records_awaited_at < awaited_at)
-    due_at_ = std::min(due_at_, context_.records_awaited_at);
-  return due_at_ > now.steady ? due_at_ : on_turn(now);
+  return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
 }
 
 bool Core::lets_gather(const Source& source) const {
@@ -515,9 +498,6 @@ Uptime Core::poll_sources() {
   Instant drained = context_.clock;
   bool pressed = false;
   sources_due_at_ = gathers_until_ = context_.records_awaited_at = never;
-  const bool gathers = !idle && !context_.policy.has_callers && !context_.dataset->archive;
-  const Duration gathering =
-      std::min(context_.setup.options.unawaited_period, Source::gathering_max);
   for (Polled& polled : sources_) {
     polled.is_busy = false;
     if (full()) {
@@ -539,12 +519,8 @@ Uptime Core::poll_sources() {
                             polled.drained < context_.clock - replay_gives_way_for);
       const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);
       const Uptime due_at = now + (due - context_.clock);
-      if (told_a_wait_) polled.told_a_wait_at = now;
-      const bool can_wait = !progress.prompt && polled.told_a_wait_at != long_ago &&
-                            now >= untimed_at_ + untimed_remembered;
-      const Duration slack = gathers && can_wait ? gathering : 0ns;
-      polled.is_busy = now < polled.told_a_wait_at + slack;
-      if (polled.is_busy) gathers_until_ = now + slack;
+      const Duration slack =
+          let_gather(polled, context_.counts.offered - offered, progress.prompt || idle);
       sources_due_at_ = std::min(sources_due_at_, due_at);
       next = std::min(next, progress.backlog ? now : std::max(due_at, now + slack));
     }
@@ -559,6 +535,23 @@ Uptime Core::poll_sources() {
   context_.sources_go_first = pressed && !full() && now < replayed_at_ + replay_gives_way_for;
   if (!context_.sources_go_first) replayed_at_ = now;
   return next;
+}
+
+// Gives how long the source may now go unpolled, while nothing awaits its records.
+Duration Core::let_gather(Polled& polled, std::uint64_t offered, bool prompt) {
+  const Uptime now = context_.now.steady;
+  if (told_a_wait_) polled.told_a_wait_at = now;
+  if (prompt || polled.told_a_wait_at == long_ago || now < untimed_at_ + untimed_remembered ||
+      context_.policy.has_callers || context_.dataset->archive) {
+    return 0ns;
+  }
+  const Duration wanted =
+      offered > gathered_max ? polled.gathering * 3 / 4 : polled.gathering + gathering_step;
+  polled.gathering =
+      std::min({wanted, context_.setup.options.unawaited_period, Source::gathering_max});
+  polled.is_busy = now < polled.told_a_wait_at + polled.gathering;
+  if (polled.is_busy) gathers_until_ = std::min(gathers_until_, now + polled.gathering);
+  return polled.gathering;
 }
 
 // The groups take turns, a parcel at a time.

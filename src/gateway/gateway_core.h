@@ -70,9 +70,6 @@ class Core final : public Machine, private Intake {
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
   Uptime on_turn(Now now) override;
 
-  // In place of that, if nothing but messages may have come since the last. It is often cheaper.
-  Uptime on_messages_taken(Now now);
-
   // As of the last turn: whether the source will be polled soon enough, whatever comes to it.
   bool lets_gather(const Source& source) const;
 
@@ -109,6 +106,7 @@ class Core final : public Machine, private Intake {
     Instant drained;
     std::optional<PushBack> caller;
     Uptime told_a_wait_at = long_ago;  // Only then can its records gather, and keep their arrivals.
+    Duration gathering = Source::gathering_max;
     bool is_busy = false;
   };
 
@@ -133,6 +131,7 @@ class Core final : public Machine, private Intake {
   void note_clock_moved(Duration by);
   void hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, Uptime not_before);
   Uptime poll_sources();
+  Duration let_gather(Polled& polled, std::uint64_t offered, bool prompt);
   Uptime drain_late();
   Uptime tend_spool();
   void shed();
@@ -176,9 +175,6 @@ class Core final : public Machine, private Intake {
   Uptime gathers_until_ = never;
   Uptime untimed_at_ = long_ago;
   bool told_a_wait_ = false;  // In this poll.
-  Uptime due_at_ = long_ago;
-  boost::container::small_vector<GroupWriter*, 8> had_rows_;  // Since the last turn.
-  bool had_other_messages_ = false;
   Uptime gain_judged_at_ = long_ago;
   Instant drained_then_ = beginning_of_time;
   GroupId late_next_{};

@@ -539,11 +539,6 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
 
 // ---- State ----
 
-bool GroupWriter::is_at_ease() const {
-  return flowing_ && !finishing_ && questions_.empty() && live_.bytes_blocked() == 0 &&
-         late_.empty() && !group_.drafts.any_shelved();
-}
-
 Uptime GroupWriter::made_after(const Row& row) const {
   if (!stream().opened()) return long_ago;
   const auto entry =

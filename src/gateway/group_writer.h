@@ -117,8 +117,6 @@ class GroupWriter final : public Writer {
 
   // The row was made no earlier than this.
   Uptime made_after(const Row& row) const;
-  // Nothing here waits for anything but its next batch, and the records for that.
-  bool is_at_ease() const;
   bool has_late() const { return !late_.empty(); }
   std::uint64_t late_count() const { return late_.count(); }
   Memory memory() const override;

@@ -64,7 +64,7 @@ void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
     if (line->wait == Wait::gap) set_wait(*line, Wait::gap);
   } else if (line != nullptr) {
     release(*line);
-  } else {
+  } else if (!is_automatic(offer.key)) {
     group_.sensors.open_window(index, group_.drafts.seal());
   }
 }

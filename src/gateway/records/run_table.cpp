@@ -134,6 +134,7 @@ void RunTable::sort_runs() {
   std::uint32_t greatest = 0;
   std::uint32_t last_layout = 0;
   std::ranges::transform(runs(), keys.begin(), [&](const Run& run) {
+    __builtin_prefetch(&run + 32);
     least = std::min(least, raw(run.sensor));
     greatest = std::max(greatest, raw(run.sensor));
     last_layout = std::max(last_layout, run.layout);
@@ -186,7 +187,8 @@ void RunTable::arrange() {
     __builtin_prefetch(tickets + (&row - rows.data()), 1);
   }
   Target next{};
-  for (const std::uint32_t index : run_order_) {
+  for (const std::uint32_t& index : run_order_) {
+    prefetch_after(index);
     Run& run = runs_[index];
     run.start = next.start;
     next.size = layouts_->values_size(run.layout);
@@ -254,6 +256,7 @@ void RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> i
   Instant least = end_of_time;
   Instant greatest = beginning_of_time;
   for (std::size_t nth = 0; nth < its_runs.size(); ++nth) {
+    prefetch_after(its_runs[nth]);
     const Run& run = runs_[its_runs[nth]];
     if (run.count > 1) step = run.step;
     const std::size_t end = run.start + run.count - start;
@@ -292,7 +295,8 @@ VECTORISED void RunTable::spread_runs(Records& records) const {
       }(records.sensor, records.session, records.seq, records.stamp, records.logical, records.time,
         records.flags, records.layout, records.offset);
   std::uint64_t first_byte = 0;
-  for (const std::uint32_t index : run_order_) {
+  for (const std::uint32_t& index : run_order_) {
+    prefetch_after(index);
     const Run& run = runs_[index];
     const std::uint64_t size = layouts_->values_size(run.layout);
     for (std::size_t nth = 0, row = run.start; nth < run.count; nth += lanes, row += lanes) {
@@ -313,7 +317,6 @@ VECTORISED void RunTable::spread_runs(Records& records) const {
 std::span<const std::uint64_t> RunTable::lend(Records& records) {
   CHECK(size_ > 0, "an empty table is not lent");
   arrange();
-  for (const Run& run : runs()) __builtin_prefetch(&run);
   make_columns(records, size_ + lanes);
   spread_runs(records);
   make_columns(records, size_);

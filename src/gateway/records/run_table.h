@@ -238,6 +238,10 @@ class RunTable {
                           std::uint32_t layout);
   void keep_the_rest(const Offer& offer, std::uint32_t flags);
   void make_columns(Records& records, std::size_t size) const;
+  // Fetches a run that comes a little after this entry of `run_order_`.
+  [[gnu::always_inline]] void prefetch_after(const std::uint32_t& entry) const {
+    __builtin_prefetch(&runs_[(&entry)[std::min<std::ptrdiff_t>(24, &run_order_.back() - &entry)]]);
+  }
   void sort_runs();
   void arrange();
   void write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs,
