@@ -16,6 +16,10 @@ void GroupChecker::on_sent(std::optional<NodeId> sender, const Message& message)
   if (const auto* body = std::get_if<GroupMessage>(&message.body)) on_group_message(sender, *body);
   const auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
   if (reply != nullptr && reply->row) on_row(*reply->row);
+  if (reply == nullptr || reply->proxy == ProxyToken{}) return;
+  const Config& config = configs_.at(reply->row->epoch.term);
+  for (const auto& [stream, count] : proxies_.on_proxy(*reply->row, reply->proxy, config))
+    deliver(stream, count);
 }
 
 void GroupChecker::on_group_message(std::optional<NodeId> sender, const GroupMessage& message) {
@@ -23,6 +27,13 @@ void GroupChecker::on_group_message(std::optional<NodeId> sender, const GroupMes
     on_batch(append->batch);
   } else if (const auto* update = std::get_if<RowUpdate>(&message)) {
     const Row& row = update->row;
+    if (sender != row.from && update->only_own) {
+      const std::map<NodeId, Row>& rows = rows_[row.epoch];
+      const Row::Entry& own = row.entries.at(0);
+      REQUIRE(rows.contains(row.from) && rows.at(row.from).held(own.stream) >= own.held,
+              "a count is passed on that {} never sent", show(row.from));
+      return;
+    }
     if (sender != row.from) {
       const auto covers = [](const Row::Entry& sent, const Row::Entry& relayed) {
         return sent.stream == relayed.stream && sent.mark == relayed.mark &&

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "reader/proxies.h"
 #include "reader/question.h"
-#include "stream/row_table.h"
 
 namespace freezeframe::reads {
 
@@ -20,6 +20,14 @@ class GroupLink {
   const Nodes& roster() const { return roster_; }
   const Nodes& replicas() const { return replicas_; }  // Also a newcomer, during a replacement.
   const RowTable& rows() const { return rows_; }
+
+  ProxyToken token() const { return ProxyToken{spread_}; }
+  Proxies& proxies() { return proxies_; }
+
+  // The instant up to which all members of an epoch of `term` are known to hold everything.
+  Instant stable(const Term& term) const {
+    return std::max(rows_.stable(term), proxies_.stable(term));
+  }
 
   // W3. Whether a majority has shown that sum of an instant in that term.
   bool is_agreed(const Term& term, RunningSum sum) const;
@@ -41,6 +49,11 @@ class GroupLink {
   // How long a replica may take over a first reply before another is asked as well.
   Duration hedge_delay() const;
   void note_round_trip(Duration taken);
+
+  // Whether a second request takes so long that a live read should have two replicas send the data.
+  bool is_far() const;
+  void note_wanted(const Epoch& epoch, Now now);  // V5, which times the round trip.
+  void doubt_distance();
 
   // Whether so many read the group that a live read should ask only one replica.
   bool is_crowded(Now now) const { return now.steady < crowded_until_; }
@@ -86,6 +99,7 @@ class GroupLink {
   };
 
   void note_sums(const Row& row, const std::optional<std::vector<RunningSum>>& sums);
+  void note_trip(const ReadReply& reply, Now now);
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
   std::uint64_t spread_;
@@ -95,9 +109,14 @@ class GroupLink {
   Nodes replicas_;
   Few<Sums, 3> sums_;
   RowTable rows_;
+  Proxies proxies_;
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
+  Epoch wanted_;
+  Uptime wanted_at_ = never;  // Until a row of that epoch comes.
+  int far_trips_ = 0;
+  std::size_t part_size_ = 0;  // Of the latest live picture.
   Duration leeway_{};
   Duration usual_lag_{};
   Uptime crowded_until_ = long_ago;

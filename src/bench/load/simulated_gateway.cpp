@@ -68,7 +68,11 @@ SensorSpec spec_of(const Fleet& fleet, SensorIndex index) {
   const SensorClass& kind = sensor.kind();
   Timing timing{.rate = kind.rate, .rising = sensor.times_rise()};
   if (kind.delay_known) timing.path_delay = sensor.delay() + kind.jitter.least;
-  return {fleet.name(index), channels_of(kind), {{"class", kind.name}}, timing};
+  return {.name = fleet.name(index),
+          .channels = channels_of(kind),
+          .tags = {{"class", kind.name}},
+          .timing = timing,
+          .sensor_class = kind.dataset_class()};
 }
 
 }  // namespace
@@ -77,13 +81,18 @@ Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& da
                                              const Fleet& fleet) {
   std::vector<SensorId> ids(fleet.size());
   for (std::uint32_t gateway = 0; gateway < fleet.gateways(); ++gateway) {
-    const std::vector<SensorIndex>& sensors = fleet.sensors_of(gateway);
-    std::vector<SensorSpec> specs;
-    specs.reserve(sensors.size());
-    for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
-    const std::vector<SensorId> given =
-        TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second()));
-    for (std::size_t index = 0; index < sensors.size(); ++index) ids[sensors[index]] = given[index];
+    std::map<std::string, std::vector<SensorIndex>> by_class;
+    for (const SensorIndex sensor : fleet.sensors_of(gateway))
+      by_class[fleet[sensor].kind().dataset_class()].push_back(sensor);
+    for (const auto& [name, sensors] : by_class) {
+      std::vector<SensorSpec> specs;
+      specs.reserve(sensors.size());
+      for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
+      const std::vector<SensorId> given =
+          TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second(name)));
+      for (std::size_t index = 0; index < sensors.size(); ++index)
+        ids[sensors[index]] = given[index];
+    }
   }
   return ids;
 }
@@ -110,6 +119,7 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   // The `gateway` command promises this of its devices too.
   options.evenly_spaced = std::ranges::all_of(
       fleet.sensors_of(index), [&](SensorIndex sensor) { return fleet[sensor].evenly_spaced(); });
+  options.fixed_rates = options.evenly_spaced;
   options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
   self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
 
