@@ -1,4 +1,4 @@
-// Appends records from C++, for run.py: append-bench CLUSTER SENSORS RECORDS AT_ONCE KEYS
+// Appends records from C++, for time_writers.py: append-bench CLUSTER SENSORS RECORDS AT_ONCE KEYS
 // With KEYS `counted` they have numbers and times of their own. Otherwise they have neither.
 #include <array>
 #include <string>

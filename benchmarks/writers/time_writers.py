@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times every way of writing but `gateway`, each on a fresh cluster of two groups.
 
-    ninja -C build all append-bench && benchmarks/writers/run.py build [--tls] [WAY...]
+    ninja -C build all append-bench && benchmarks/writers/time_writers.py build [--tls] [WAY...]
 
 It gives the whole process's time for 10 records of one sensor, and its speed and CPU for many
 records of 1,000 sensors. Each has four channels, and every one must be saved.
