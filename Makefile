@@ -13,7 +13,7 @@ static: $(BUILD)/build.ninja
 	@$(NINJA) freezeframe-static
 
 benchmarks: $(BUILD)/build.ninja
-	@$(NINJA) storage-bench late-bench range-bench
+	@$(NINJA) storage-bench late-bench append-bench range-bench
 
 demo: all
 	@$(BUILD)/freezeframe demo

@@ -187,7 +187,7 @@ void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
   if (!group_.sensors.check_size(*index, offer)) return;
   const Instant base = group_.sensors.base_again(*index, offer, stamp);
   if ((offer.flags & (flag::untimed | flag::leap_second | own_flags)) != 0 ||
-      !live_.save_if_plain(*index, offer, offer.flags, base)) {
+      !LiveLane::save_if_plain(group_, *index, offer, offer.flags, base)) {
     return let_in(*index, offer, base, arrival);
   }
   group_.drafts.open().include(arrival);

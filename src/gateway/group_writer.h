@@ -40,12 +40,12 @@ class GroupWriter final : public Writer {
   // The hot path. `time` must be within the span of instants.
   [[gnu::always_inline]] void take(std::uint32_t index, const Offer& offer) {
     touched_ = true;
-    if (!door_.is_usual(index, offer)) [[unlikely]]
+    if (!group_.sensors.is_usual(index, offer)) [[unlikely]]
       return take_unusual(index, offer);
     std::uint32_t flags = offer.flags;
     const Instant base = group_.sensors.observe(index, offer, flags);
     if (!flowing_ || !context_.surely_came_in_time(offer, base) ||
-        !live_.save_if_plain(index, offer, flags, base)) [[unlikely]] {
+        !LiveLane::save_if_plain(group_, index, offer, flags, base)) [[unlikely]] {
       return take_with_care(index, offer, flags, base);
     }
     cut_if_full();

@@ -11,13 +11,6 @@ class Door {
  public:
   explicit Door(GroupState& group) : context_(group.context), group_(group) {}
 
-  // Whether the record's flags can stay as they are, and its values are of the right size.
-  bool is_usual(std::uint32_t index, const Offer& offer) {
-    constexpr std::uint32_t unusual =
-        flag::corrected | flag::lifted | flag::untimed | flag::leap_second | own_flags;
-    return (offer.flags & unusual) == 0 && group_.sensors.has_right_size(index, offer);
-  }
-
   // The base time of a record that is not usual, whose flags it sets right.
   Instant observe_unusual(std::uint32_t index, Offer& offer);
 

@@ -159,6 +159,13 @@ class Sensors {
     return offer.values.size() == hot_[index].values_size && offer.causes.size() <= causes_max;
   }
 
+  // Whether it has that, and its flags can stay as they are.
+  bool is_usual(std::uint32_t index, const Offer& offer) const {
+    constexpr std::uint32_t unusual =
+        flag::corrected | flag::lifted | flag::untimed | flag::leap_second | own_flags;
+    return (offer.flags & unusual) == 0 && has_right_size(index, offer);
+  }
+
   // Refuses the record if its values are not of that size, or it has too many causes.
   bool check_size(std::uint32_t index, const Offer& offer) const;
 
@@ -188,7 +195,7 @@ class Sensors {
   [[gnu::always_inline]] bool save(std::uint32_t index, const Key& key, Instant base) {
     Hot& hot = hot_[index];
     if (!hot.window.save(key, base)) return false;
-    if (hot.reports) set_reported(index, reported_by(base));
+    if (hot.reports) set_reported(index, base + spacing_);
     return true;
   }
 

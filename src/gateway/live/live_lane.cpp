@@ -24,14 +24,14 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
   if (window.is_next(offer.key)) {
     line = group_.waiting.line_of(index);
     window.set_paused(false);
-    if (line == nullptr || !save_if_plain(index, offer, offer.flags, base)) {
+    if (line == nullptr || !save_if_plain(group_, index, offer, offer.flags, base)) {
       window.set_paused(line != nullptr);
       return false;
     }
     group_.drafts.open().include(arrival);
     for (; !line->empty() && !group_.drafts.open().full(); group_.waiting.pop_front(*line)) {
       const Held& held = line->front();
-      if (!save_if_plain(index, held.offer(), held.flags, held.base)) break;
+      if (!save_if_plain(group_, index, held.offer(), held.flags, held.base)) break;
       group_.drafts.open().include(held.arrival);
     }
     line->wait = Wait::nothing;

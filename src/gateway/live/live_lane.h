@@ -16,15 +16,16 @@ class LiveLane {
 
   // The usual record: it has no cause, is neither late nor future, and is its sensor's next.
   // `flags` replaces the offer's own. False if it is any other, and then nothing has changed.
-  [[gnu::always_inline]] bool save_if_plain(std::uint32_t index, const Offer& offer,
-                                            std::uint32_t flags, Instant base) {
-    Draft& draft = group_.drafts.open();
+  [[gnu::always_inline]] static bool save_if_plain(GroupState& group, std::uint32_t index,
+                                                   const Offer& offer, std::uint32_t flags,
+                                                   Instant base) {
+    Draft& draft = group.drafts.open();
     if (!offer.causes.empty() || base <= draft.seal_before()) return false;
-    Hot& hot = group_.sensors.hot(index);
+    Hot& hot = group.sensors.hot(index);
     // A clock that is ahead may be set right at any moment, so it does not count as a report.
-    const bool fits = base <= context_.clock + ahead_slack
-                          ? group_.sensors.save(index, offer.key, base)
-                          : !group_.is_ahead(flags, base) && hot.window.save(offer.key, base);
+    const bool fits = base <= group.context.clock + ahead_slack
+                          ? group.sensors.save(index, offer.key, base)
+                          : !group.is_ahead(flags, base) && hot.window.save(offer.key, base);
     if (fits) draft.save(offer, flags, {base}, hot.layout, hot.latest, hot.run);
     return fits;
   }

@@ -77,7 +77,7 @@ class Draft {
   bool full() const { return bytes() >= bytes_max; }
 
   // A longer batch would save nothing more, and might fill in the middle of its sensors' round.
-  bool large() const { return bytes() >= bytes_max / 2; }
+  bool large() const { return bytes() >= bytes_max / 4 * 3; }
 
   // The record at `link` if it has this key. Otherwise moves `link` to the one before.
   std::optional<Judged> match(Link& link, const Key& key) const;
@@ -94,10 +94,6 @@ class Draft {
     return {&saved_.verdicts, &rejected_.verdicts, &repeats_.verdicts};
   }
   Parcel label_of(const RunTable& table) const;
-
-  void free_tables() {
-    for (Part* part : {&saved_, &rejected_, &repeats_}) *part = {RunTable(context_.layouts)};
-  }
 
   // The spool has all that it holds so far.
   void on_spooled() { arrival_.unspooled = sent_at_ == never ? context_.now.steady : never; }

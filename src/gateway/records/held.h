@@ -5,6 +5,7 @@
 
 #include "base/host.h"
 #include "gateway/records/own_flags.h"
+#include "wire/streak.h"
 
 namespace freezeframe::gateway {
 
@@ -73,8 +74,10 @@ struct Held {
         arrival(arrived),
         waited(offer.waited),
         flags(offer.flags),
-        values(offer.values.begin(), offer.values.end()),
-        causes(offer.causes.begin(), offer.causes.end()) {}
+        values(offer.values.size(), boost::container::default_init),
+        causes(offer.causes.begin(), offer.causes.end()) {
+    copy_values(values.data(), offer.values.data(), values.size());
+  }
 
   Offer offer() const {
     return {key, time, flags, {values.data(), values.size()}, causes, ticket, waited};

@@ -119,7 +119,6 @@ class RunTable {
     const std::size_t at = values_size_;
     const std::size_t size = offer.values.size();
     values_size_ = at + size;
-    bytes_ += row_bytes + size;
     Row* const kept = &rows_[row];
     std::uint8_t* const to = values_.data() + at;
     // The memory was last used some batches ago, and has left the cache.
@@ -137,7 +136,9 @@ class RunTable {
   std::size_t size() const { return size_; }
 
   // About the most that it takes in memory, or encoded.
-  std::size_t bytes() const { return bytes_; }
+  std::size_t bytes() const {
+    return size_ * row_bytes + run_count_ * run_bytes + values_size_ + other_bytes_;
+  }
 
   // It is valid until the table changes.
   Record record(std::size_t row) const {
@@ -223,7 +224,8 @@ class RunTable {
     Link earlier;
   };
 
-  static constexpr std::size_t row_bytes = 68;
+  static constexpr std::size_t row_bytes = 40;
+  static constexpr std::size_t run_bytes = 28;
 
   template <class Time>
   static std::uint64_t number_of(Time time) {
@@ -252,7 +254,7 @@ class RunTable {
   std::size_t size_ = 0;
   std::size_t row_room_ = 0;
   std::size_t values_size_ = 0;
-  std::size_t bytes_ = 0;
+  std::size_t other_bytes_ = 0;
   std::uint32_t run_count_ = 0;
   std::uint32_t serial_ = 0;
   std::vector<Row> rows_;  // These three keep their length from one use to the next.
