@@ -27,4 +27,5 @@ The test was wrong. After the outage the writer may take the sensor on before th
 
 Only the first two and the last were seen to fail. The others were found by reading.
 
-One failure was the product's: [an empty mount point became the tier](bugs/an-empty-mount-point-became-the-tier.md).
+Two failures were the product's: [an empty mount point became the tier](bugs/an-empty-mount-point-became-the-tier.md), and
+[a leap second could close a stream](bugs/a-leap-second-could-close-a-stream.md). Sixteen copies of one test at once, on six cores, turned the second from rare to common.

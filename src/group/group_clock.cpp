@@ -8,6 +8,9 @@
 namespace freezeframe::protocol {
 namespace {
 
+// A thread may wait for a core between its readings of the two clocks.
+constexpr Duration leap_slack = 100ms;
+
 Instant instant_at(Duration offset, Now now) {
   return Instant{now.steady.time_since_epoch() + offset};
 }
@@ -82,7 +85,24 @@ void GroupClock::tell(Hello& hello) const {
   }
 }
 
+// None, unless this is the last second of a day, and the clock has stepped back a second into it.
+std::optional<Instant> GroupClock::end_of_leap_second(Now now) const {
+  if (now_.steady == long_ago || !is_a_time(now.wall)) return std::nullopt;
+  const Instant midnight = std::chrono::ceil<std::chrono::days>(now.wall + 1ns);
+  if (midnight - now.wall > 1s) return std::nullopt;
+  const Duration step = offset_of(now_.wall, now_) - offset_of(now.wall, now);
+  const bool has_leapt = leap_ends_ == midnight || std::chrono::abs(step - 1s) < leap_slack;
+  return has_leapt ? std::optional(midnight) : std::nullopt;
+}
+
+// Writers had sealed up to midnight before the step, and their batches must not be called early.
+Instant GroupClock::standing_through_a_leap(Now now) const {
+  const std::optional<Instant> midnight = end_of_leap_second(now);
+  return midnight ? *midnight - 1ns : now.wall;
+}
+
 void GroupClock::advance(Now now) {
+  leap_ends_ = end_of_leap_second(now);
   now_ = now;
   bool news = false;
   for (auto& [node, reading] : readings_) {
@@ -307,7 +327,8 @@ std::optional<Instant> GroupClock::outrun(Now now) const {
 }
 
 Now GroupClock::vouched(Now now) const {
-  now.wall = ceiling_ ? std::min(now.wall, instant_at(*ceiling_, now)) : beginning_of_time;
+  now.wall = ceiling_ ? std::min(standing_through_a_leap(now), instant_at(*ceiling_, now))
+                      : beginning_of_time;
   return now;
 }
 
@@ -320,7 +341,9 @@ Now GroupClock::steadied(Now now) const {
 // ceiling. To close its stream would make its records late until the ceiling has followed.
 Now GroupClock::tolerated(Now now) const {
   const Now steady = steadied(now);
-  return now.wall - timing::jump_waited_out <= steady.wall ? now : steady;
+  if (now.wall - timing::jump_waited_out > steady.wall) return steady;
+  now.wall = standing_through_a_leap(now);
+  return now;
 }
 
 Now GroupClock::shown(Now now) const { return lacks_a_ceiling() ? vouched(now) : steadied(now); }

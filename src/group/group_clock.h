@@ -34,6 +34,7 @@ class GroupClock {
   void advance(Now now);
 
   // This wall clock, or the ceiling if that is earlier. The beginning of time until there is one.
+  // Here and in `tolerated`, the clock stands still through a leap second.
   Now vouched(Now now) const;
 
   // What others are told: the ceiling if this wall clock has jumped past it, and else that clock.
@@ -88,6 +89,8 @@ class GroupClock {
     Uptime since;
   };
 
+  std::optional<Instant> end_of_leap_second(Now now) const;
+  Instant standing_through_a_leap(Now now) const;
   void hear(NodeId from, Instant wall);
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
   std::vector<Duration> offsets_at_a_start(Now now) const;           // Likewise.
@@ -108,6 +111,7 @@ class GroupClock {
   const ReplicaState& state_;
   FewByKey<NodeId, Reading, 2> readings_;
   Now now_{beginning_of_time, long_ago};
+  std::optional<Instant> leap_ends_;
   std::optional<Duration> ceiling_;  // An offset.
   Uptime passed_since_ = never;      // Two clocks have been past the ceiling since then,
   Duration passed_by_{};             // by at least this.

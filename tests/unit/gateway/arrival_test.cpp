@@ -223,6 +223,7 @@ TEST(FramesInFlightAtALeapSecond, AreSaved) {
       gateway.send(
           {sensor, seq, taken - (inside ? 1s : 0s), 0, {}, inside ? flag::leap_second : 0});
   });
+  EXPECT_GT(gateway.count(Verdict::saved), 850U) << "acks must go on through the leap second";
   rig.run_for(1s);
   EXPECT_EQ(gateway.count(Verdict::saved), 900U);
 }
