@@ -43,6 +43,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [The gateway's share of a record](the-gateways-share.md) | What does a record cost a gateway? | One path for all traffic, fewer batches and fewer wake-ups took off about a third. |
 | [The outbox](the-outbox.md) | How is catching up made cheap? | Batches are cut through an outage, and are spooled as they are. |
 | [Quick causes](quick-causes.md) | How few messages can a link take? | Two, if the cause's replicas report to the effect's gateway. |
+| [Classes](classes.md) | How does a slow source stop delaying the others? | Each class has its own lateness and groups, on the same nodes. |
+| [Catching up](catching-up.md) | Why did a busy cluster stay behind? | Eight loops made being behind dearer, such as starved learners and tiny batches. |
 
 ## Devices and files
 
@@ -72,6 +74,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Rewriting the log into blocks](rewriting-into-blocks.md) | Why did rewriting double a node's CPU? | It decoded, sorted and hashed everything again. Blocks are now made from streaks. |
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
+| [The nodes' share](the-nodes-share.md) | Where does a replica's CPU go? | Into rewriting, which now packs channels side by side, and into turns that start cold. |
 
 ## Reading
 
@@ -88,6 +91,10 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Bad data and angles](bad-data-and-angles.md) | How does an index average angles, knowing no units? | It sums the unit vectors of whatever could be radians. |
 | [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
 | [Deriving channels](deriving-channels.md) | How do reads compute RMS values and phasors? | With one small language that all of them share. |
+| [Watching triggers](watching-triggers.md) | Who checks a trigger's rule? | The cluster itself, with no admin's credential. |
+| [Tables that scale](tables-that-scale.md) | Why did a small range take gigabytes in pandas? | Each channel's name was a column. Long tables and aliases are linear. |
+| [SQL in DuckDB](sql-in-duckdb.md) | How does SQL reach the store? | By an extension on DuckDB's stable interface. |
+| [Credentials for some sensors](credentials-for-some-sensors.md) | Where is a guest kept to its sensors? | In `serve`. Nodes refuse its credential. |
 
 ## Operations
 
@@ -130,6 +137,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Durations and the build](durations-and-the-build.md) | Which delays follow from others, and why is a cold build slow? | About a third do. The cost is in templates, so a precompiled header gained little. |
 | [Quick CI](quick-ci.md) | How did the whole of CI become quick? | Stages side by side, and idle priority for what only computes. The entry says what each change gained. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |
+| [Tests that fail by chance](tests-that-fail-by-chance.md) | Why did most whole runs of CI fail? | Rare races in the tests and the audit's checker, and not a busy machine. |
 
 ## Bugs
 

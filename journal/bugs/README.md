@@ -90,6 +90,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A leaver erased the last copy of a span](a-leaver-erased-the-last-copy.md)
 - [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
+- [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
 - [A move out of a group that its gateway could not hear held the new group](a-move-from-a-group-out-of-reach.md)
 - [A move overtook a backlog whose gap a file had filled](a-move-overtook-a-backlog.md)
@@ -117,6 +118,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A published frame meant something else to its client](what-a-published-frame-means.md)
 - [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
 - [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
+- [A record in doubt was passed](a-record-in-doubt-was-passed.md)
 - [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
@@ -276,6 +278,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [No backup beside a stalled group (open if it has no majority)](no-backup-beside-a-stalled-group.md)
 - [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
 - [One early device kept a fast gateway's clock](one-early-device-outvoted-the-nodes.md)
+- [One frame under two keys](one-frame-under-two-keys.md)
 - [One full node took the directory down](a-full-node-in-the-directory.md)
 - [One full replica made term after term fail](a-full-replica-failed-every-term.md)
 - [One full replica never applied a retention](full-replica-never-rejoined.md)
@@ -294,7 +297,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
 - [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
 - [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
+- [Rows with true times were matched to a wrong clock](true-times-were-matched-to-a-wrong-clock.md)
 - [Runs with a very old clock made the same keys](keys-of-an-old-clock.md)
+- [`serve` took writes from anyone](serve-took-writes-from-anyone.md)
 - [Short scripts ignored a move](short-scripts-ignored-a-move.md)
 - [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
 - [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
