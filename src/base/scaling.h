@@ -13,7 +13,7 @@ class Scaler {
   // No double is 0.001, so 9 * 0.001 is not 0.009. But 9 / 1000 is.
   explicit Scaler(Scaling scaling) : factor_(scaling.scale), offset_(scaling.offset) {
     const double inverse = std::round(1 / scaling.scale);
-    if (inverse == 0 || 1 / inverse != scaling.scale) return;
+    if (scaling.of_a_file || inverse == 0 || 1 / inverse != scaling.scale) return;
     factor_ = 1;
     divisor_ = inverse;
   }

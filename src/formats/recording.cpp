@@ -185,7 +185,8 @@ Recording Recording::select(std::span<const std::uint32_t> rows) const {
           pick(flags, rows),
           pick(values, rows, row_size()),
           pick(stamps, rows),
-          station};
+          station,
+          as_counts};
 }
 
 ByteSpan Recording::values_of(std::size_t row) const {

@@ -25,6 +25,8 @@ struct Recording {
 
   // Of a PMU in a capture. Its name is this, with a number if another source has that already.
   std::string station;
+  // Channels of counts that would give exactly the values of its float64 channels of those names.
+  std::vector<Channel> as_counts;
 
   std::size_t size() const { return times.size(); }
   std::size_t row_size() const { return size_of(layout_of(sensor.channels)); }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/admin.h"
+#include "admin/releases.h"
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "directory/names.h"
@@ -94,11 +95,19 @@ tl::unexpected<Error> fail_for_doubles(const ImportedRows& earlier, const Import
               rows.origin, earlier.count, earlier.origin, format_instant(as_instant(earlier.last)));
 }
 
+std::vector<Channel> narrowest_channels(const Recording& recording) {
+  std::vector<Channel> channels = recording.sensor.channels;
+  for (auto counts = recording.as_counts.begin(); Channel & channel : channels) {
+    if (counts != recording.as_counts.end() && counts->in_units() == channel) channel = *counts++;
+  }
+  return channels;
+}
+
 class Import {
  public:
   Import(const std::vector<ImportSource>& sources, const ImportOptions& options,
-         const Dataset* existing)
-      : sources_(sources), options_(options), names_(existing) {}
+         const Dataset* existing, Admin& admin)
+      : sources_(sources), options_(options), admin_(admin), names_(existing) {}
 
   // Reads and checks every input. `existing` is the archive, if there is one yet.
   Result<> survey(const Dataset* existing) {
@@ -124,7 +133,7 @@ class Import {
 
   const std::vector<SensorSpec>& sensors() const { return sensors_; }
 
-  Result<ImportReport> write(const std::string& cluster_file, Admin& admin) {
+  Result<ImportReport> write(const std::string& cluster_file) {
     const auto gateway = TRY(Gateway::open(
         cluster_file, {.dataset = options_.dataset,
                        .slot = std::string(import_slot),
@@ -135,7 +144,7 @@ class Import {
     for (Input& input : inputs_) {
       for (Part& part : input.parts) part.rows.sensor = ids[part.sensor];
     }
-    TRY(note(admin, false));
+    TRY(note(false));
     TRY(gateway->wait_until_ready());
     for (const std::size_t i : in_time_order()) {
       std::vector<Recording> recordings = TRY(take_recordings(i));
@@ -154,7 +163,7 @@ class Import {
           "only {} of {} rows were saved (the first other was {}), so the archive is left open",
           saved_.load(), report_.rows, name_of(first_rejection_));
     }
-    TRY(note(admin, true));
+    TRY(note(true));
     report_.already_saved = repeated_;
     return report_;
   }
@@ -298,7 +307,7 @@ class Import {
   }
 
   // The directory will not finish an archive between the two notes.
-  Result<> note(Admin& admin, bool saved) {
+  Result<> note(bool saved) {
     NoteImports note{options_.dataset};
     std::map<SensorId, std::uint64_t> known;
     std::size_t bytes = 0;
@@ -306,7 +315,7 @@ class Import {
       for (const auto& [sensor, count] : known) note.known.push_back({sensor, count});
       known.clear();
       bytes = 0;
-      return admin.change(std::exchange(note, {options_.dataset}));
+      return admin_.change(std::exchange(note, {options_.dataset}));
     };
     for (const Input& input : inputs_) {
       for (const Part& part : input.parts) {
@@ -321,6 +330,13 @@ class Import {
     return note.imports.empty() ? Result<>() : send();
   }
 
+  // A file that comes later may have another scale, and a node of 0.6.0 knows no counts.
+  bool may_use_counts() {
+    if (!may_use_counts_)
+      may_use_counts_ = !options_.keep_open && check_upgraded_to({0, 7}, admin_.status());
+    return *may_use_counts_;
+  }
+
   // Several inputs may hold rows of one sensor, whose channels must then suit them all.
   Result<std::size_t> merge_sensor(const Recording& recording, const Dataset* existing) {
     const SensorSpec& given = recording.sensor;
@@ -329,6 +345,8 @@ class Import {
     if (added) {
       sensors_.push_back(given);
       sensors_.back().recordings.clear();
+      if (!recording.as_counts.empty() && may_use_counts())
+        sensors_.back().channels = narrowest_channels(recording);
       imports_.emplace_back();
       if (registered != nullptr) {
         sensors_.back().channels = registered->schema->channels;
@@ -341,7 +359,7 @@ class Import {
       for (const ImportedRows& rows : imports_.back()) noted_.back().insert(id_of(rows));
     }
     SensorSpec& sensor = sensors_[found->second];
-    auto common = formats::common_channels(sensor.channels, given.channels);
+    auto common = formats::common_channels(sensor.channels, narrowest_channels(recording));
     if (common && registered != nullptr && layout_of(*common) != layout_of(sensor.channels)) {
       common = fail(ErrorCode::invalid, "some of its values need a wider type");
     }
@@ -385,7 +403,7 @@ class Import {
       const auto sensor = sensor_by_name_.find(recording.sensor.name);
       if (sensor == sensor_by_name_.end()) return changed();
       const std::vector<Channel>& channels = sensors_[sensor->second].channels;
-      if (formats::common_channels(channels, recording.sensor.channels) != channels) {
+      if (formats::common_channels(channels, narrowest_channels(recording)) != channels) {
         return changed();
       }
       auto pieces = cut_into_pieces(std::move(recording), imports_[sensor->second]);
@@ -436,6 +454,8 @@ class Import {
 
   const std::vector<ImportSource>& sources_;
   const ImportOptions& options_;
+  Admin& admin_;
+  std::optional<bool> may_use_counts_;
   CapturedNames names_;
   std::vector<Input> inputs_;
   std::vector<SensorSpec> sensors_;
@@ -464,10 +484,10 @@ Result<ImportReport> import_sources(const std::string& cluster_file,
   const Dataset* existing = catalog->find(options.dataset);
   if (existing != nullptr) TRY(check_open(*admin, *existing));
 
-  Import import(sources, options, existing);
+  Import import(sources, options, existing, *admin);
   TRY(import.survey(existing));
   if (existing == nullptr) TRY(admin->create_dataset(options.dataset, true));
-  ImportReport report = TRY(import.write(cluster_file, *admin));
+  ImportReport report = TRY(import.write(cluster_file));
   if (!options.keep_open) TRY(admin->finish_dataset(options.dataset));
   return report;
 }

@@ -34,7 +34,7 @@ void adopt_namesake(formats::Recording& recording, const formats::Namesakes& nam
       const auto own = std::ranges::find(given, channel.name, &Channel::name);
       if (own == given.end() || (!own->unit.empty() && own->unit != unit_label(channel.in_units())))
         continue;
-      channels.push_back(channel);
+      channels.push_back(channel.scaling.of_a_file ? channel.in_units() : channel);
       recording.sensor.channels[own - given.begin()].unit = channel.unit;
     }
     if (fit(recording, channels)) return formats::take_facts(recording.sensor, known);

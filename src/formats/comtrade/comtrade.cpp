@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "base/scaling.h"
 #include "formats/characters.h"
 #include "formats/comtrade/timeline.h"
 #include "formats/csv/date.h"
@@ -252,6 +253,28 @@ void add_facts(const RecordConfig& config, const Zone& zone, Contents& contents)
   for (std::uint32_t& flags : recording.flags) flags |= clock;
 }
 
+// A summary would average an angle's counts as plain numbers, so an angle stays as it is.
+void find_counts(const RecordConfig& config, Recording& recording) {
+  const ChannelType type =
+      config.encoding == Encoding::binary ? ChannelType::int16 : ChannelType::int32;
+  for (std::size_t place = 0; place < config.analogs.size(); ++place) {
+    Channel channel = recording.sensor.channels[place];
+    const Analog& analog = config.analogs[place];
+    bool fits = channel.angle_unit() == AngleUnit::none && std::isnormal(analog.scale) &&
+                std::isfinite(std::abs(analog.scale) * 0x1p31 + std::abs(analog.offset));
+    channel.field = field_of(type);
+    channel.scaling = {analog.scale, analog.offset, true};
+    const Scaler scaler(channel.scaling);
+    std::array<std::uint8_t, sizeof(double)> count{};
+    for (std::size_t row = 0; fits && row < recording.size(); ++row) {
+      const auto bits = load<std::uint64_t>(&recording.values_of(row)[place * sizeof(double)]);
+      fits = scaler.store_count(std::bit_cast<double>(bits), type, count.data()) &&
+             std::bit_cast<std::uint64_t>(scaler.value_of(number_at(count.data(), type))) == bits;
+    }
+    if (fits) recording.as_counts.push_back(std::move(channel));
+  }
+}
+
 struct Part {
   std::string_view bytes;
   std::size_t first_line = 1;
@@ -279,6 +302,7 @@ Result<Contents> read_record(Part cfg, Part dat, std::string_view dat_name, cons
   if (!read) return fail(ErrorCode::invalid, "{}: {}", dat_name, read.error().message);
   apply_leap_second(config, *start, contents);
   add_facts(config, zone, contents);
+  find_counts(config, contents.recordings.front());
   if (samples.missing > 0)
     contents.notes.push_back(
         fmt::format("values marked as missing, stored as NaN: {}", samples.missing));
