@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/object_store.h"
 #include "bench/run/coordinator.h"
 #include "bench/run/forced_stop.h"
 #include "scenario_options.h"
@@ -15,6 +16,7 @@ constexpr std::uint16_t default_port = 7399;
 struct Options {
   ScenarioOptions scenario;
   std::string folder;
+  std::string tier;
   bool tls = false;
   bool dry_run = false;
   bool keep = false;
@@ -65,6 +67,7 @@ Result<> run(const Options& options) {
   bench::Scenario scenario =
       TRY(options.scenario.load(sized_by_guess ? bench::largest_even_load() : bench::Scenario{}));
   scenario.cluster.tls |= options.tls;
+  if (!options.tier.empty()) scenario.cluster.tier = TRY(StoreUrl::parse(options.tier)).text();
   for (const bench::Event& event : scenario.events) {
     if (event.at < scenario.duration) continue;
     fmt::print(stderr, "the run ends before the {} at {}\n", name_of(event.fault),
@@ -96,6 +99,9 @@ Action define(CLI::App& app) {
   options->scenario.add_to(app, "the largest even load that this machine holds");
   auto* folder = app.add_option("--dir", options->folder,
                                 "Keep the nodes' files under this folder; by default, on tmpfs");
+  app.add_option("--tier", options->tier,
+                 "Upload the history to s3://BUCKET/PREFIX or file:///PATH, and leave it there")
+      ->type_name("URL");
   app.add_flag("--tls", options->tls, "Use mutual TLS on every connection");
   app.add_flag("--dry-run", options->dry_run, "Only check the scenario, and say what it needs");
   auto* keep = app.add_flag("--keep", options->keep, "Leave the nodes' logs and data behind");

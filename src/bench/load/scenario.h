@@ -42,6 +42,7 @@ struct ClusterShape {
   std::optional<Duration> retention = 2s;  // None: for ever.
   Between<Duration> clock_offset;
   bool rewrite = false;  // `HistoryShape::rewrites_all` says when to turn it on.
+  std::string tier;      // A URL, if the dataset has one.
 
   std::uint32_t nodes() const { return groups * 3 + spares; }
 };

@@ -155,6 +155,11 @@ std::string describe_writes(const Report& report) {
       findings.rejected(), itemise(rejections(findings)), findings.on_time_rejected);
   if (findings.rejected() > 0)
     text += fmt::format("         such as: {}\n", report.writes.rejection);
+  if (!report.scenario.cluster.tier.empty()) {
+    text += fmt::format(
+        "         {} MB uploaded; at the end the tier's blocks were at most {} behind\n",
+        report.groups.uploaded_bytes / 1'000'000, describe_duration(report.groups.upload_lag));
+  }
   if (report.unaccounted() + findings.stored_unacked + findings.rejected_in_outage > 0) {
     text += fmt::format(
         "         {} got no verdict, {} were stored with no ack, {} rejected in a gateway's "
@@ -302,6 +307,9 @@ std::vector<std::string> Report::failures() const {
   if (scenario.cluster.rewrite && groups.blocks_overdue > 1) {
     reasons.push_back(fmt::format("rewriting fell behind, by {} blocks", groups.blocks_overdue));
   }
+  if (!groups.tier_trouble.empty()) reasons.push_back(groups.tier_trouble);
+  if (scenario.cluster.retention && groups.upload_lag >= *scenario.cluster.retention)
+    reasons.emplace_back("uploads fell behind, so records expired before they were in the tier");
   if (!kept_its_rate()) {
     reasons.push_back(fmt::format("the simulator could not keep its rate: it ran {} behind",
                                   describe_duration(writes.behind.quantile(0.5))));
@@ -390,6 +398,8 @@ std::string as_json(const Report& report) {
                   {"cpu_cores", cores(report, product_cpu(report))},
                   {"cpu_ns_per_record", cpu_ns_per_record(report)},
                   {"blocks_overdue", report.groups.blocks_overdue},
+                  {"uploaded_bytes", report.groups.uploaded_bytes},
+                  {"upload_lag_ms", report.groups.upload_lag / 1ms},
                   {"cpu_cores_of",
                    {{"nodes", cores(report, report.usage.node_cpu)},
                     {"gateways", cores(report, report.usage.gateway_cpu)},

@@ -18,6 +18,11 @@ struct GroupFigures {
   Duration time_as_learner{};
   std::uint64_t written_bytes = 0;   // By one replica of each group.
   std::uint32_t blocks_overdue = 0;  // The most, as the load ended, of a replica that none struck.
+  // With a tier, as the load ended. The lag is the age of the oldest record that no block there
+  // has.
+  std::uint64_t uploaded_bytes = 0;
+  Duration upload_lag{};
+  std::string tier_trouble;
 };
 
 // The steps from an instant to its answer. Each ends when the slowest process has taken it.

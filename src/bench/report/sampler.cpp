@@ -24,6 +24,22 @@ ReplicaStatus since(const ClusterStatus& first, GroupId group, NodeId node, Repl
   return last;
 }
 
+// The directory has no blocks, and neither has a group whose log is still short.
+void add_uploads(const ClusterStatus& loaded, Instant origin, GroupFigures& figures) {
+  for (const auto& [group, replicas] : loaded) {
+    std::optional<Duration> lag;
+    for (const auto& [node, status] : replicas) {
+      if (!status.tier) continue;
+      figures.uploaded_bytes += status.tier->uploaded_bytes;
+      if (!status.tier->trouble.empty()) figures.tier_trouble = status.tier->trouble;
+      if (status.tier->local_bytes.value_or(0) == 0) continue;
+      lag = std::min(lag.value_or(Duration::max()),
+                     status.clock - std::max(status.tier->stored_through, origin));
+    }
+    figures.upload_lag = std::max(figures.upload_lag, lag.value_or(0ns));
+  }
+}
+
 }  // namespace
 
 Sampler::Sampler(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags,
@@ -55,7 +71,8 @@ void Sampler::watch(const std::stop_token& stop) {
     for (const LiveAnswer& answer : lags_.take_samples()) {
       if (local_ != nullptr) break_down(answer);
     }
-    if (scenario_.cluster.rewrite && time < scenario_.end() && time + period >= scenario_.end())
+    const bool has_upkeep = scenario_.cluster.rewrite || !scenario_.cluster.tier.empty();
+    if (has_upkeep && time < scenario_.end() && time + period >= scenario_.end())
       loaded_ = admin_.status();
     if ((time - scenario_.warmup) % weighing_period != 0s) continue;
     weigh(time);
@@ -103,6 +120,7 @@ void Sampler::finish(const std::set<NodeId>& struck, Report& report) {
   report.memory = memory_;
   report.early_memory = early_memory_;
   GroupFigures& figures = report.groups;
+  add_uploads(loaded_, origin_, figures);
   const ClusterStatus last = admin_.status(last_reading_patience);
   for (const ClusterStatus* reading : {&std::as_const(loaded_), &last}) {
     for (const auto& [group, replicas] : *reading) {

@@ -153,6 +153,7 @@ class Coordinator {
     DatasetOptions options{.lateness = scenario_.cluster.lateness};
     options.retention.emplace(scenario_.cluster.retention);
     options.majority_frontier = scenario_.cluster.majority_frontier;
+    if (!scenario_.cluster.tier.empty()) options.tier = scenario_.cluster.tier;
     TRY(admin_->bootstrap(scenario_.cluster.groups, options));
     if (!TRY(admin_->catalog())->find(dataset)->sensors.empty()) {
       return fail(ErrorCode::unsafe,
