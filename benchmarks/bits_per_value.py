@@ -23,10 +23,14 @@ def newest_group(cluster: Cluster) -> Path:
     return max(cluster.data_dir(0).glob("group-[0-9]*"), key=lambda path: int(path.name[6:]))
 
 
-def stored_bits(group: Path) -> int:
-    """Once the log has been rewritten, when the base starts with the end of time."""
+def await_blocks(group: Path) -> None:
+    """A finished archive's log has been rewritten once its base starts with the end of time."""
     end = struct.pack("<q", 2**62 - 1)
     eventually(lambda: any(end in path.read_bytes()[:32] for path in group.glob("base")))
+
+
+def stored_bits(group: Path) -> int:
+    await_blocks(group)
     return 8 * sum(path.stat().st_size for path in [*group.glob("history/*"), *group.glob("base*")])
 
 

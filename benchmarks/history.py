@@ -23,6 +23,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
 
+from bits_per_value import await_blocks  # noqa: E402
 from harness import Cluster, eventually  # noqa: E402
 from python_package import freezeframe  # noqa: E402
 from tiers import Site  # noqa: E402
@@ -101,9 +102,10 @@ def time_freezeframe(cluster: Cluster, data: Data, repeats: int) -> None:
             total += rows[one].sum(dtype=float)
     cluster("dataset", "finish", "past")
     pids = [cluster.pid(node) for node in cluster.nodes]
-    used = 0.0
-    while used + 0.05 < (used := cpu_seconds(pids)) - 0.01 * len(pids):  # Until it is rewritten.
-        time.sleep(2)
+    for node in cluster.nodes:
+        for group in cluster.data_dir(node).glob("group-[0-9]*"):
+            if int(group.name[6:]) >= data.sensors // 400:
+                await_blocks(group)
     files = [path for node in cluster.nodes for path in cluster.data_dir(node).glob("*/history/*")]
     size = sum(path.stat().st_size for path in files) / 3
     print(f"freezeframe: {size / data.records:.1f} bytes a record")

@@ -22,6 +22,8 @@ struct Options {
   std::optional<std::string> frontier;
   std::optional<std::string> tier;
   std::optional<std::string> local_retention;
+  std::optional<std::string> rollup;
+  std::optional<std::string> rollup_retention;
   std::optional<std::string> sensor_class;
   bool archive = false;
   bool yes = false;
@@ -41,6 +43,12 @@ Result<DatasetOptions> settings_in(const Options& options) {
     settings.local_retention.emplace(
         TRY(parse_limit("--local-retention", *options.local_retention, "forever")));
   }
+  if (options.rollup)
+    settings.rollup.emplace(TRY(parse_limit("--rollup", *options.rollup, "none")));
+  if (options.rollup_retention) {
+    settings.rollup_retention.emplace(
+        TRY(parse_limit("--rollup-retention", *options.rollup_retention, "forever")));
+  }
   if (options.frontier) settings.majority_frontier = *options.frontier == "majority";
   return settings;
 }
@@ -56,6 +64,10 @@ std::string retention_of(const Dataset& dataset) {
 
 std::string local_retention_of(const Dataset& dataset) {
   return dataset.local_retention ? format_duration(*dataset.local_retention) : "forever";
+}
+
+std::string rollup_retention_of(const Dataset& dataset) {
+  return dataset.rollup_retention ? format_duration(*dataset.rollup_retention) : "forever";
 }
 
 const char* frontier_of(const Dataset& dataset) {
@@ -113,6 +125,8 @@ Json json_of(const Dataset& dataset) {
           {"tier", dataset.tier.empty() ? Json() : Json(dataset.tier)},
           {"local_retention", dataset.tier.empty() ? Json() : Json(local_retention_of(dataset))},
           {"tier_folders", tier_folders_of(dataset)},
+          {"rollup", dataset.rollup ? Json(format_duration(*dataset.rollup)) : Json()},
+          {"rollup_retention", dataset.rollup ? Json(rollup_retention_of(dataset)) : Json()},
           {"lost", lost}};
 }
 
@@ -140,6 +154,11 @@ std::string table_of(const std::vector<const Dataset*>& datasets) {
   }
   std::string text = table.take();
   for (const Dataset* dataset : datasets) {
+    if (const std::optional<Duration>& every = dataset->rollup) {
+      text += fmt::format("'{}' has rollups of {}, and their retention is {}.\n",
+                          printable(dataset->name), format_duration(*every),
+                          rollup_retention_of(*dataset));
+    }
     if (dataset->tier.empty()) continue;
     text += fmt::format("The tier of '{}' is {}, and its local retention is {}.\n",
                         printable(dataset->name), printable(dataset->tier),
@@ -157,6 +176,7 @@ Result<> show(const Options& options, const Admin& admin) {
 
 Result<> create(const Options& options) {
   TRY(check_not_months("--retention", options.retention.value_or("")));
+  TRY(check_not_months("--rollup-retention", options.rollup_retention.value_or("")));
   const DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin =
       TRY(options.common.connect(options.archive ? Role::writer : Role::admin));
@@ -248,12 +268,26 @@ Result<> confirm_retention(const Options& options, Admin& admin, Duration retent
       format_duration(retention), dataset.holds.empty() ? "" : ", but for those in a hold,"));
 }
 
+Result<> confirm_rollups(const Options& options, const DatasetOptions& settings, Admin& admin) {
+  const CatalogPtr catalog = TRY(admin.catalog());
+  const Dataset& dataset = *TRY(catalog->dataset(options.name));
+  DatasetHead next = dataset;
+  next.rollup = settings.rollup.value_or(next.rollup);
+  next.rollup_retention = settings.rollup_retention.value_or(next.rollup_retention);
+  const Duration kept = directory::rollups_last(next);
+  if (kept >= directory::rollups_last(dataset))
+    return check_not_months("--rollup-retention", options.rollup_retention.value_or(""));
+  return confirm_deletion(
+      fmt::format("any rollups of '{}'{}", dataset.name,
+                  next.rollup ? " that are older than " + format_duration(kept) : ""));
+}
+
 Result<> set(const Options& options) {
   if (!options.lateness && !options.max_skew && !options.retention && !options.frontier &&
-      !options.tier && !options.local_retention) {
-    return fail(
-        ErrorCode::usage,
-        "give --lateness, --max-skew, --retention, --tier, --local-retention or --frontier");
+      !options.tier && !options.local_retention && !options.rollup && !options.rollup_retention) {
+    return fail(ErrorCode::usage,
+                "give --lateness, --max-skew, --retention, --tier, --local-retention, --rollup, "
+                "--rollup-retention or --frontier");
   }
   DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
@@ -264,6 +298,8 @@ Result<> set(const Options& options) {
     const Duration lateness = *std::exchange(settings.lateness, std::nullopt);
     TRY(admin->set_class(options.name, {*options.sensor_class, lateness}, options.groups));
   }
+  if (!options.yes && (settings.rollup || settings.rollup_retention))
+    TRY(confirm_rollups(options, settings, *admin));
   TRY(admin->set_dataset(options.name, settings));
   return show(options, *admin);
 }
@@ -324,6 +360,13 @@ void add_settings(CLI::App& app, Options& options) {
          "How long the nodes keep what is in the tier, such as 1h; or `forever`, as at first")
       ->type_name("D");
   app.add_option(
+         "--rollup", options.rollup,
+         "The step at which summaries outlive the records, such as 1s; or `none`, as at first")
+      ->type_name("D");
+  app.add_option("--rollup-retention", options.rollup_retention,
+                 "How long those are kept, such as 3650d; or `forever`, as at first")
+      ->type_name("D");
+  app.add_option(
          "--frontier", options.frontier,
          "Who must hold an instant before it is stable: all members, as at first, or any majority")
       ->check(CLI::IsMember({"members", "majority"}));
@@ -355,7 +398,7 @@ Action define(CLI::App& app) {
       ->capture_default_str()
       ->needs(of_class);
   setting.add_flag("--yes", options->yes,
-                   "Do not ask, even if --retention deletes history at once");
+                   "Do not ask, even if history or rollups are deleted at once");
   CLI::App& dropping =
       verbs.add("drop", "Delete a dataset and all its history",
                 "freezeframe dataset drop event --yes", [options] { return drop(*options); });

@@ -53,6 +53,7 @@ and the part of a job that is repeated is small, since the oldest files come fir
 
 - A block that expired before it was uploaded held up its index for ever. The cuts then stopped, so the manifest never let the span go. A receipt now says which spans it vouches for.
 - A replica could see a receipt, and then evict after another had mended the object, which no other host had yet read. It now looks for the receipt again after reading.
+- A hold brought a span back from a disk that had gone back to an old copy, after the tier had let that span go. Every later snapshot needed it, and was refused. A snapshot now leaves such a span out.
 - Only the first chunk of a copy carried the file's place in the tier.
 
 A group learns its life from the directory's polls, which a group under restore does not get. So the life that names its folder travels in its settings.

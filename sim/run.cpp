@@ -36,6 +36,9 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, bool always_tiered)
     plan.settings.kind = DatasetKind::archive;
   } else if (random.one_in(3)) {
     plan.settings.retention = random.any_scale(40ms, 1s);
+    if (random.one_in(3)) plan.settings.rollup = random.pick<Duration>({50us, 250us});
+    if (plan.settings.rollup && random.one_in(2))
+      plan.settings.rollup_retention = random.any_scale(200ms, 2s);
     if (random.one_in(2)) plan.settings.holds = {{start_of_run + 40ms, start_of_run + 90ms}};
   }
   plan.settings.majority_frontier = plan.settings.kind == DatasetKind::live && random.one_in(5);

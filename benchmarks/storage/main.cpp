@@ -40,6 +40,52 @@ void report(std::string_view what, std::vector<Duration> times) {
       in_us(times.back()), times.size());
 }
 
+// Each sensor has six channels, and one record a second, which fills every rollup of a second.
+void rollups(const Options& options) {
+  constexpr Instant first{std::chrono::days(20'000)};
+  constexpr std::uint32_t points = 1000;
+  LoneReplica replica(options.folder, {.retention = 1s, .rollup = 1s}, options.shape);
+  const Layout layout(6, field_of(ChannelType::float32));
+  const auto value_in = [](std::uint64_t second) {
+    return 1000.25F + static_cast<float>(second % 4099);
+  };
+  const Instant last = first + 1s * static_cast<std::int64_t>(options.seconds / points * points);
+  for (std::int64_t minute = 0; replica->horizon() < last; ++minute) {
+    BatchContent content;
+    for (std::uint32_t sensor = 0; sensor < options.sensors; ++sensor) {
+      for (std::int64_t second = 60 * minute + 1; second <= 60 * minute + 60; ++second) {
+        Bytes values;
+        while (values.size() < size_of(layout)) codec::Writer(values).put(value_in(second));
+        const Key key{SensorId{sensor}, 0, static_cast<std::uint64_t>(second)};
+        content.saved.push_back({key, {first + 1s * second}, {}, 0, &layout, values});
+      }
+    }
+    replica.take(
+        encode_batch(LoneReplica::stream, minute + 1, first + 1min * (minute + 1), content));
+  }
+  fmt::print("{} MB of files\n", replica.bytes_in("history") >> 20);
+  const std::uint64_t window = options.seconds / points;
+  for (const bool cold : {false, true}) {
+    std::vector<Duration> times;
+    QueryAnswer answer;
+    while (times.size() < 3) {
+      if (cold) replica.make_cold();
+      times.push_back(timed([&] {
+        answer = replica.ask(SummaryQuery{first, last, points, std::vector{SensorId{}}});
+      }));
+    }
+    const std::vector<Aggregate>& cells = std::get<SummaryAnswer>(answer.body).sensors.at(0).cells;
+    for (std::uint64_t point = 0; point < points; ++point) {
+      double sum = 0;
+      for (std::uint64_t second = 1; second <= window; ++second)
+        sum += value_in(point * window + second);
+      CHECK(cells.at(point * layout.size()).mean() == sum / static_cast<double>(window),
+            "a mean is wrong");
+    }
+    report(cold ? "1,000 windows, cold" : "1,000 windows, warm", times);
+  }
+}
+
 void report_memory() {
   std::ifstream status("/proc/self/status");
   for (std::string line; std::getline(status, line);) {
@@ -313,6 +359,8 @@ int main(int argc, char** argv) {
       ->callback([&] { compare_sizes(options.folder, paths); })
       ->add_option("paths", paths);
   app.add_subcommand("squeeze", "Compression of a live batch")->callback([&] { squeeze(options); });
+  app.add_subcommand("rollups", "One sensor's summary, once its records have expired")
+      ->callback([&] { rollups(options); });
   app.add_subcommand("live", "The cost of a batch and of a recent picture")
       ->callback([&] { live(options); })
       ->add_option("--replicas", options.replicas);

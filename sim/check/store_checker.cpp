@@ -45,6 +45,7 @@ void StoreChecker::spot_check(const Subject& subject) {
   if (subject.frontier == beginning_of_time) return;
   const Instant at = draw_instant(subject.frontier);
   const Action nothing = [] {};
+  if (subject.checker->latest().settings.rollup && at > start_of_run) check_summary(subject, at);
   switch (world_.random().below(4)) {
     case 0:
       return check_digest(subject, at, nothing);
@@ -122,6 +123,32 @@ void StoreChecker::check_range(const Subject& subject, const RangeQuery& query,
                  truth_.range(subject.group, query.from, query.to, query.sensors, query.revision),
                  name(subject, "range", query.to) + show(query.revision));
     passed();
+  });
+}
+
+// Its windows are on the grid of any rollups.
+void StoreChecker::check_summary(const Subject& subject, Instant by) {
+  const Instant to = std::chrono::floor<std::chrono::milliseconds>(by);
+  const auto points = static_cast<std::uint32_t>(1 + world_.random().below(5));
+  const Duration window = 1ms * static_cast<int>(1 + world_.random().below(300));
+  const SummaryQuery query{to - points * window, to, points};
+  const std::optional<Duration> kept = subject.checker->latest().settings.rollup_retention;
+  subject.history->query(query, [=, this](const Result<QueryAnswer>& answer) {
+    const std::string what = name(subject, "summary", to);
+    REQUIRE(answer || kept || answer.error().code != ErrorCode::expired, "P3: {} lacks its rollups",
+            what);
+    if (!answer) return;
+    std::map<std::pair<SensorId, std::uint32_t>, std::uint64_t> given;
+    auto wanted = given;
+    for (const SensorSummary& each : std::get<SummaryAnswer>(answer->body).sensors) {
+      for (std::size_t i = 0; i < each.windows.size(); ++i)
+        given[{each.sensor, each.windows[i]}] =
+            each.bad[i] + each.cells[i * each.layout.size()].count;
+    }
+    const Records records = truth_.range(subject.group, query.from, to, {});
+    for (std::size_t row = 0; row < records.size(); ++row)
+      ++wanted[{records.sensor[row], query.window_of(records.stamp[row])}];
+    REQUIRE(given == wanted, "P3/P4: {} counts other records", what);
   });
 }
 

@@ -95,8 +95,7 @@ void TierChecker::check(const tier::Cut& cut) const {
     REQUIRE(snapshot != nullptr, "O4: {} has lost its snapshot", what);
     const auto head = load<tier::SnapshotHead>(key_of(home.snapshots(), piece));
     const storage::Base& base = head.base;
-    check_files(home, base, base.roots);
-    check_files(home, base, base.late.refs());
+    check_files(home, base, base.all_roots());
 
     storage::Checkpoint checkpoint = storage::Checkpoint::from(base.checkpoint).value();
     std::map<StreamId, std::uint64_t> counts;

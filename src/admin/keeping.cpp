@@ -1,6 +1,7 @@
 // Holds and retention: a command succeeds only once the replicas have said what they keep.
 #include "admin/admin.h"
 #include "admin/directory_link.h"
+#include "admin/releases.h"
 #include "admin/tiers.h"
 #include "admin/timing.h"
 #include "base/fail.h"
@@ -25,7 +26,8 @@ bool keeps_as(const GroupStatus& status, const Dataset* dataset, GroupId group) 
   if (best == nullptr || dataset == nullptr) return false;
   const Settings wanted = directory::settings_for(*dataset, group);
   const Settings& held = best->config->settings;
-  return held.retention == wanted.retention && held.holds == wanted.holds;
+  return held.retention == wanted.retention && held.holds == wanted.holds &&
+         directory::rollups_last(held) == directory::rollups_last(wanted);
 }
 
 // A replica that is away deletes only what had outlived the old settings when they ended, and gets
@@ -124,14 +126,16 @@ Result<> Admin::try_tier(const std::string& dataset) {
 }
 
 Result<> Admin::set_options(const std::string& name, const DatasetOptions& options) {
-  if (!options.retention) {
+  if (options.rollup) TRY(check_upgraded_to({0, 7}, status()));
+  if (!options.retention && !options.rollup && !options.rollup_retention) {
     TRY(change(SetDataset{name, options}));
     return await_settings(name);
   }
   const CatalogPtr before = TRY(catalog());
   const Dataset* dataset = before->find(name);
-  const bool shortens = dataset != nullptr && options.retention->value_or(Duration::max()) <
-                                                  dataset->retention.value_or(Duration::max());
+  const bool shortens =
+      dataset != nullptr && options.retention &&
+      options.retention->value_or(Duration::max()) < dataset->retention.value_or(Duration::max());
   if (shortens && !dataset->archive) TRY(check_none_keeps_less(*dataset, **options.retention));
   TRY(change(SetDataset{name, options}));
   if (shortens) {

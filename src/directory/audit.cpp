@@ -160,6 +160,12 @@ class Auditor {
       return each.local_retention ? show_.duration(*each.local_retention) : "forever";
     };
     add("local_retention", local_retention(*old), local_retention(head));
+    const auto limit = [this](std::optional<Duration> span, const char* word) {
+      return span ? show_.duration(*span) : word;
+    };
+    add("rollup", limit(old->rollup, "none"), limit(head.rollup, "none"));
+    add("rollup_retention", limit(old->rollup_retention, "forever"),
+        limit(head.rollup_retention, "forever"));
     add("lateness", show_.duration(old->lateness), show_.duration(head.lateness));
     add("max_skew", show_.duration(old->max_skew), show_.duration(head.max_skew));
     const auto frontier = [](bool majority) { return majority ? "majority" : "all"; };

@@ -92,6 +92,25 @@ Result<> take_lateness(const std::string& sensor_class, Duration lateness, Datas
   return {};
 }
 
+Result<> take_rollup(const DatasetOptions& options, DatasetHead& head) {
+  using namespace std::chrono_literals;
+  if (head.archive && (options.rollup || options.rollup_retention))
+    return fail(ErrorCode::usage, "an archive keeps all its records, so it has no rollups");
+  head.rollup = options.rollup.value_or(head.rollup);
+  if (!head.rollup) head.rollup_retention.reset();
+  head.rollup_retention = options.rollup_retention.value_or(head.rollup_retention);
+  if (head.rollup && (*head.rollup < 1ms || 24h % *head.rollup != 0ns))
+    return fail(ErrorCode::usage,
+                "a rollup must be 1ms or more, and divide a day, as 1s and 10m do");
+  if (!head.rollup_retention) return {};
+  if (!head.rollup)
+    return fail(ErrorCode::usage, "a rollup retention needs rollups: give --rollup 1s");
+  if (*head.rollup_retention <= 0ns || *head.rollup_retention > end_of_time.time_since_epoch())
+    return fail(ErrorCode::usage,
+                "rollup retention must be above 0 and under 146 years, or `forever`");
+  return {};
+}
+
 Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   if (head.archive && (options.lateness || options.max_skew || options.retention)) {
     return fail(ErrorCode::usage, "an archive has no lateness, skew or retention");
@@ -100,6 +119,7 @@ Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
     return fail(ErrorCode::usage, "an archive has no frontier");
   }
   TRY(take_tier(options, head));
+  TRY(take_rollup(options, head));
   head.majority_frontier = options.majority_frontier.value_or(head.majority_frontier);
   if (options.lateness) TRY(take_lateness(options.sensor_class, *options.lateness, head));
   head.max_skew = options.max_skew.value_or(head.max_skew);
@@ -500,6 +520,8 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
   for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   for (const auto& [after, through] : dataset.lost) settings.lost.push_back({after, through});
+  settings.rollup = dataset.rollup;
+  settings.rollup_retention = dataset.rollup_retention;
   settings.tier = {dataset.tier, dataset.local_retention};
   for (const auto& [life, groups, pin] : dataset.tier_sources) {
     const std::size_t place = std::ranges::find(dataset.groups, group) - dataset.groups.begin();
@@ -523,7 +545,8 @@ Settings settings_for(const Dataset& dataset, GroupId group) {
 bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
     return std::tie(each.idle, each.lateness, each.max_skew, each.retention, each.holds,
-                    each.groups, each.labels_version, each.majority_frontier, each.tier, each.lost);
+                    each.groups, each.labels_version, each.majority_frontier, each.tier,
+                    each.rollup, each.rollup_retention, each.lost);
   };
   return held.version >= wanted.version || content(held) == content(wanted);
 }

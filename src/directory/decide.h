@@ -24,4 +24,10 @@ std::uint32_t next_group_id(const Catalog& catalog);
 // A hold forbids dropping a dataset.
 Result<const Dataset*> dataset_to_drop(const Catalog& catalog, const std::string& name);
 
+// How long a dataset, or a group with these settings, keeps rollups. Zero if it has none.
+template <class HeadOrSettings>
+Duration rollups_last(const HeadOrSettings& each) {
+  return each.rollup ? each.rollup_retention.value_or(Duration::max()) : Duration::zero();
+}
+
 }  // namespace freezeframe::directory

@@ -12,7 +12,10 @@ namespace {
 constexpr std::uint32_t ids_skipped_in_doubt = 1000;
 
 std::uint64_t checksum_of(const std::string& dataset, const Settings& settings) {
-  const Settings keeping{.retention = settings.retention, .holds = settings.holds};
+  const Settings keeping{.retention = settings.retention,
+                         .holds = settings.holds,
+                         .rollup = settings.rollup,
+                         .rollup_retention = settings.rollup_retention};
   return checksum(serialize(keeping), checksum(serialize(dataset)));
 }
 
@@ -21,6 +24,11 @@ std::uint64_t checksum_of(const std::string& dataset, const Settings& settings) 
 bool keep_all_of(const Settings& lost, DatasetHead& dataset) {
   bool more = dataset.retention && lost.retention.value_or(Duration::max()) > *dataset.retention;
   if (more) dataset.retention = lost.retention;
+  if (rollups_last(lost) > rollups_last(dataset)) {
+    dataset.rollup = lost.rollup;
+    dataset.rollup_retention = lost.rollup_retention;
+    more = true;
+  }
   for (const Hold& hold : lost.holds) {
     const auto is_same = [&](const EventHold& each) { return hold == Hold{each.from, each.to}; };
     if (std::ranges::any_of(dataset.holds, is_same)) continue;

@@ -181,7 +181,8 @@ bool has_sane_durations(const Settings& settings) {
     return span >= 0ns && span <= end_of_time.time_since_epoch();
   };
   return sane(settings.lateness) && sane(settings.max_skew) &&
-         sane(settings.retention.value_or(0ns));
+         sane(settings.retention.value_or(0ns)) && sane(settings.rollup_retention.value_or(0ns)) &&
+         (!settings.rollup || (*settings.rollup > 0ns && *settings.rollup <= 24h));
 }
 
 void Requests::add(Open open, Now now) {

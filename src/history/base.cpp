@@ -40,7 +40,15 @@ std::uint64_t LateFiles::bytes() const {
   return sum;
 }
 
+std::vector<FileRef> Base::all_roots() const {
+  std::vector<FileRef> all = roots;
+  for (const LateRef& each : late.files) all.push_back(each.file);
+  all.insert(all.end(), rollups.roots.begin(), rollups.roots.end());
+  return all;
+}
+
 bool Base::keeps(const FileRef& file) const {
+  if (file.is_rollup()) return file.to > rollups.horizon;
   if (file.is_late()) {
     return std::ranges::any_of(late.files,
                                [&](const LateRef& each) { return each.file.name == file.name; });

@@ -67,6 +67,17 @@ struct TieredFiles {
   std::vector<FileRef> files;
 };
 
+// Totals that outlive the records, in a tree of their own.
+struct Rollups {
+  std::vector<FileRef> roots;           // Oldest first.
+  Spans covered;                        // They have the totals of every record of these.
+  Instant through = beginning_of_time;  // The next are made from here on.
+  Instant horizon = beginning_of_time;  // Files that end by this have expired.
+  std::uint64_t bytes = 0;
+
+  Spans kept() const { return {{horizon, end_of_time}}; }
+};
+
 struct Base {
   CheckpointEntry checkpoint;
   SensorTails sensor_tails;  // Of every batch beneath the base, and maybe of more.
@@ -93,6 +104,7 @@ struct Base {
   std::vector<EarlyLapse> early_lapses;  // A few for each sensor, by sensor and then by time.
   std::vector<KeySpan> lapsed_spans;  // Rising. One for each count, but that old ones are joined.
   TieredFiles in_tier;  // Only in a base that is offered to a peer, which need not copy these.
+  Rollups rollups;
 
   void add_lapsed(Key key);  // It stands for the lower keys of its count too.
   void add_lapsed(KeySpan span);
@@ -120,6 +132,11 @@ struct Base {
 
   // Any other file has been deleted, or soon will be.
   bool keeps(const FileRef& file) const;
+  // The spans whose files are kept, in that file's tree.
+  Spans kept_beside(const FileRef& file) const { return file.is_rollup() ? rollups.kept() : kept; }
+
+  // Every file that no other lists: of the records, of the late log, and of the rollups.
+  std::vector<FileRef> all_roots() const;
 
   // Whether an entry of the late log is within retention or a hold.
   bool keeps_entry(Instant logged, Instant base_time, bool shown) const {

@@ -56,6 +56,14 @@ Result<> change_late_log(ChangeInputs& inputs, BaseChange& change) {
   return {};
 }
 
+Result<BaseChange> change_rollups(Tree& tree, const RollupStep& step) {
+  BaseChange change{tree.base(), TRY(Checkpoint::from(tree.base().checkpoint))};
+  auto expired = roll_up(tree, step, change.checkpoint.latest.rows(), change.base.rollups);
+  if (!expired && tree.damaged()) return BaseChange{.damaged = tree.damaged(), .postponed = true};
+  change.dropped = TRY(std::move(expired));
+  return change;
+}
+
 // A block that cannot be read has expired all the same.
 void note_lapsed(Tree& tree, const FileRef& ref, const Lapses& lapses, Base& next) {
   if (ref.level > 0 || ref.rejected == TimeSpan() || ref.to <= next.late.through) return;
@@ -140,6 +148,7 @@ Spans kept_after(const Base& base, Spans holds, Instant horizon) {
 
 Result<BaseChange> make_change(ChangeInputs& inputs) {
   Tree& tree = inputs.sources.tree;
+  if (inputs.step.rollup) return change_rollups(tree, *inputs.step.rollup);
   BaseChange change{tree.base()};
   BatchReader reader;
   if (inputs.step.rewrite) {

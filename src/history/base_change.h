@@ -2,14 +2,16 @@
 // Whatever has a Tree or a Folder blocks.
 #pragma once
 
+#include "history/rollup_writer.h"
 #include "history/sources.h"
 
 namespace freezeframe::storage {
 
 struct BaseStep {
-  Instant to;            // The new base; but a block may end sooner.
-  bool rewrite = false;  // Otherwise the records up to there are dropped.
-  Instant horizon;       // Or the new base, if that is earlier.
+  Instant to;                        // The new base; but a block may end sooner.
+  bool rewrite = false;              // Otherwise the records up to there are dropped.
+  Instant horizon;                   // Or the new base, if that is earlier.
+  std::optional<RollupStep> rollup;  // Such a step changes nothing else.
 };
 
 // Notes the keys of rejections that expire. Past a few runs of them, the least stands for all lower
@@ -40,7 +42,7 @@ struct BaseChange {
   Base base;
   Checkpoint checkpoint;
   std::optional<FileRef> damaged;
-  std::vector<FileRef> dropped;  // Of the late log.
+  std::vector<FileRef> dropped;  // Of the late log, or of the rollups.
   bool postponed = false;        // Nothing can be done until the damaged file is repaired.
 };
 

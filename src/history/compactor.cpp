@@ -51,14 +51,45 @@ std::optional<BaseStep> Compactor::plan(Instant limit) const {
     return BaseStep{base.at(), false, base.horizon};
   const std::optional<BaseStep> expiry =
       expiry_awaits_tier_ && is_tier_down() ? std::nullopt : plan_expiry(limit);
-  return expiry ? expiry : plan_rewrite(limit);
+  if (expiry) return expiry;
+  // Rewriting comes first, but neither may keep the other waiting by failing again and again.
+  const std::optional<BaseStep> rewrite = plan_rewrite(limit);
+  if (rewrite && (trouble_.empty() || rolled_last_)) return rewrite;
+  const std::optional<BaseStep> rollup = plan_rollup(limit);
+  return rollup ? rollup : rewrite;
+}
+
+std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
+  const Base& base = *holdings_.base;
+  const Instant stable = std::max(holdings_.below_frontier(), base.at());
+  const Instant horizon = std::min(retention_.rollup_expiry(stable), base.rollups.through);
+  const auto step = [&](Duration every, Instant through) {
+    return BaseStep{base.at(), false, base.horizon, RollupStep{every, through, horizon}};
+  };
+  const std::optional<Duration> every = retention_.rollup();
+  if (horizon >= base.rollups.horizon + (every ? retention_.stride() : 1ns)) return step({}, {});
+
+  const Instant from = std::max(base.rollups.through, base.horizon);
+  const Instant expiry = retention_.expiry(stable);
+  if (!every || expiry <= from || expiry < base.horizon + retention_.stride()) return {};
+  const Duration span = leaf_span(*every);
+  const Instant goal =
+      std::min(round_up(expiry, span), round_down(std::max(limit, base.at()), span));
+  if (goal <= from || (expiry_awaits_tier_ && is_tier_down())) return {};
+  if (const Instant ready = round_down(base.at(), span); ready > from)
+    return step(*every, std::min(goal, ready));
+  // They are made only from blocks.
+  const std::optional<Instant> block_end = holdings_.index.cut(base.at(), shape_.block_bytes, true);
+  return BaseStep{std::min(block_end.value_or(goal), goal), true, base.horizon};
 }
 
 std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   const Base& base = *holdings_.base;
   if (limit == end_of_time) return {};
   const Instant stable = std::max(holdings_.below_frontier(), base.at());
-  const Instant expiry = std::min(std::max(limit, base.at()), retention_.expiry(stable));
+  // Records expire only once their rollups are durable.
+  const Instant expiry = std::min({std::max(limit, base.at()), retention_.expiry(stable),
+                                   retention_.rollup() ? base.rollups.through : end_of_time});
   if (expiry < base.horizon + retention_.stride()) return {};
   // What is beneath the base goes first, since that needs no room, and makes some for the rest.
   if (base.horizon < base.at()) return BaseStep{base.at(), false, std::min(expiry, base.at())};
@@ -187,6 +218,7 @@ void Compactor::build(const BaseStep& step) {
     first_stamp = std::min(first_stamp, batch.stamps.least);
   busy_ = true;
   began_under_ = retention_.version();
+  rolled_last_ = step.rollup.has_value();
   const Folder files = inputs.sources.tree.folder();
   run_on_files(
       holdings_.jobs, files, [inputs = std::move(inputs)]() mutable { return make_change(inputs); },
@@ -195,8 +227,10 @@ void Compactor::build(const BaseStep& step) {
         if (change->damaged) on_damaged_(*change->damaged);
         if (change->postponed) {
           expiry_awaits_tier_ = is_tier_down();
-          return rest(expiry_awaits_tier_ ? "the late log waits for the tier"
-                                          : "the late log waits for a file to be repaired");
+          return rest(
+              fmt::format("{} waits for {}",
+                          rolled_last_ ? "the next rollup, and so the retention," : "the late log",
+                          expiry_awaits_tier_ ? "the tier" : "a file to be repaired"));
         }
         Base& next = change->base;
         if (next.at() > holdings_.base->at()) {

@@ -59,6 +59,7 @@ class Compactor {
   void note_rewrite(const Base& next, Instant first_stamp);
   std::optional<BaseStep> plan(Instant limit) const;
   std::optional<BaseStep> plan_expiry(Instant limit) const;
+  std::optional<BaseStep> plan_rollup(Instant limit) const;
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
   std::size_t log_budget() const;
   bool is_tier_down() const { return holdings_.remote && holdings_.remote->outage(); }
@@ -88,6 +89,7 @@ class Compactor {
   std::deque<Rewrite> rewrites_;     // As many as make an index.
   Duration stamps_ahead_max_{};      // Of the seal of their batch.
   bool expiry_awaits_tier_ = false;  // The log is still rewritten meanwhile.
+  bool rolled_last_ = false;         // The last step that was tried was one of the rollups.
   bool busy_ = false;
   bool swept_ = false;  // Whether files that a crash or a copy left behind have been removed.
   std::string trouble_;

@@ -303,8 +303,7 @@ void Copier::find_lacking() {
       [tree = Tree(holdings_.tree_folder, copy_->plan->from_peer), complete = copy_->complete,
        unsound = copy_->unsound]() mutable {
         std::vector<FileRef> lacking;
-        list_lacking(tree, tree.base().roots, *complete, unsound, lacking);
-        list_lacking(tree, tree.base().late.refs(), *complete, unsound, lacking);
+        list_lacking(tree, tree.base().all_roots(), *complete, unsound, lacking);
         return lacking;
       },
       [this](std::vector<FileRef> lacking) {

@@ -51,6 +51,7 @@ class Merger {
   void describe_spans() {
     next_.kept = plan_.kept;
     next_.late = plan_.late;
+    next_.rollups = plan_.rollups;
     if (const Instant start = next_.kept.back().from; start < peers_.kept.back().from)
       next_.horizon = std::max(own_.horizon, start);
     // All that is after the horizon is whole.

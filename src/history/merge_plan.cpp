@@ -39,6 +39,8 @@ class Planner {
     Base part = peers_;
     part.kept = TRY(fill_gaps());
     part.late.files = goal_.rises ? take_peers_late_log() : TRY(mend_late_log());
+    plan_.rollups = takes_peers_rollups() ? peers_.rollups : own_.rollups;
+    if (!takes_peers_rollups()) part.rollups = {};
     plan_.from_peer = std::make_shared<const Base>(std::move(part));
     if (in_doubt_ && !plan_.better_elsewhere.empty())
       return fail(ErrorCode::unavailable, "the disk will not read a file that the peer lacks");
@@ -46,6 +48,14 @@ class Planner {
   }
 
  private:
+  // They all come from one history. Any that the peer has yet to make are made again here.
+  bool takes_peers_rollups() const {
+    const Instant through = peers_.rollups.through;
+    if (goal_.rises && through > own_.rollups.through) return true;
+    return std::ranges::any_of(goal_.damaged, &FileRef::is_rollup) && through >= own_.horizon &&
+           through <= own_.at();
+  }
+
   Result<> check_that_entries_stay() const {
     const bool log_is_for_blocks = goal_.log_has_entries && peers_.late.through < peers_.at();
     if (log_is_for_blocks || has_entries_in_blocks(own_) || has_entries_in_blocks(peers_))
@@ -196,16 +206,15 @@ Result<MergePlan> plan_one_gap(const Base& own, const MergeGoal& goal) {
                    .kept = peers.kept,
                    .damaged = goal.damaged,
                    .from_peer = goal.peers,
-                   .late = peers.late};
+                   .late = peers.late,
+                   .rollups = peers.rollups};
 }
 
 }  // namespace
 
 bool has_any(const FileRef& ref, std::span<const FileRef> files) {
-  return std::ranges::any_of(files, [&](const FileRef& each) {
-    return each.name == ref.name || (!each.is_late() && each.level < ref.level &&
-                                     ref.from <= each.from && each.to <= ref.to);
-  });
+  return std::ranges::any_of(
+      files, [&](const FileRef& each) { return each.name == ref.name || ref.is_above(each); });
 }
 
 Result<MergePlan> plan_merge(const Tree& own, const MergeGoal& goal) {

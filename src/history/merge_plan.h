@@ -40,6 +40,8 @@ struct MergePlan {
   std::vector<LateRef> late_sources;  // The other's files, which may have entries that it lacks.
   std::optional<Instant> late_from;   // Set if entries that were logged up to here may be missing.
 
+  Rollups rollups;
+
   Losses losses;
   Spans better_elsewhere;  // Another peer that keeps some of this would leave less missing.
 };

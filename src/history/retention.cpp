@@ -10,7 +10,12 @@ namespace freezeframe::storage {
 Retention::Rules Retention::rules_of(const Settings& settings) {
   const bool live = settings.kind == DatasetKind::live;
   // A finished archive's frontier is plus infinity, so any retention would expire all of it.
-  return {settings.version, live, live ? settings.retention : std::nullopt, merged(settings.holds)};
+  return {settings.version,
+          live,
+          live ? settings.retention : std::nullopt,
+          merged(settings.holds),
+          settings.rollup,
+          settings.rollup_retention};
 }
 
 void Retention::set(const Settings& settings) {
@@ -51,11 +56,18 @@ void Retention::heed(const Base& base) {
   ages_.settings_version = std::max(ages_.settings_version, base.ages->settings_version);
 }
 
-Instant Retention::expiry(Instant stable) const {
-  if (!rules().span || is_outdated()) return beginning_of_time;
-  const Instant aged = ages_.older_than(*rules().span);
+Instant Retention::expiry_after(const std::optional<Duration>& span, Instant stable) const {
+  if (!span || is_outdated()) return beginning_of_time;
+  const Instant aged = ages_.older_than(*span);
   // Else a backlog would expire while it is still being worked off.
-  return pressed_ || stable - aged >= *rules().span ? aged : stable - *rules().span;
+  return pressed_ || stable - aged >= *span ? aged : stable - *span;
+}
+
+Instant Retention::expiry(Instant stable) const { return expiry_after(rules().span, stable); }
+
+Instant Retention::rollup_expiry(Instant stable) const {
+  if (rules().live && !rollup() && !is_outdated()) return end_of_time;
+  return expiry_after(rules().rollup_span, stable);
 }
 
 Spans Retention::spans_in_force(const Base& peers) const {

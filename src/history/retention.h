@@ -28,6 +28,9 @@ class Retention {
 
   // Everything before this has outlived the retention, with the frontier at `stable`.
   Instant expiry(Instant stable) const;
+  // The same for rollups. It is plus infinity if none are wanted.
+  Instant rollup_expiry(Instant stable) const;
+  const std::optional<Duration>& rollup() const { return rules().rollup; }
   // Everything up to this has been stable for so long.
   Instant older_than(Duration age) const { return ages_.older_than(age); }
 
@@ -59,8 +62,11 @@ class Retention {
     bool live = false;
     std::optional<Duration> span;
     Spans holds;
+    std::optional<Duration> rollup;
+    std::optional<Duration> rollup_span;
   };
 
+  Instant expiry_after(const std::optional<Duration>& span, Instant stable) const;
   static Rules rules_of(const Settings& settings);
   const Rules& rules() const {
     return pressed_ && pressed_->version > version() ? *pressed_ : committed_;

@@ -12,7 +12,7 @@ namespace {
 void list_readable(const Tree& tree, const std::vector<FileRef>& files, std::set<FileName>& names) {
   for (const FileRef& ref : files) {
     names.insert(ref.name);
-    if (ref.level == 0 || !tree.base().keeps(ref)) continue;
+    if (!ref.has_children() || !tree.base().keeps(ref)) continue;
     if (const Result<TreeFile> index = TreeFile::open(tree.folder(), ref))
       list_readable(tree, index->contents().children, names);
   }
@@ -35,7 +35,8 @@ Result<FileRef> find_contents(const Folder& folder, FileName name) {
     if (codec::Reader(table).next<std::uint32_t>() == length - length_bytes &&
         FileName{checksum(table)} == name) {
       const FileContents contents = TRY(deserialize<FileContents>(table));
-      const int level = contents.children.empty() ? 0 : contents.children.front().level + 1;
+      const int lowest = contents.slice_starts.empty() ? rollup_level : 0;
+      const int level = contents.children.empty() ? lowest : contents.children.front().level + 1;
       FileRef ref{name, static_cast<std::uint8_t>(level),  contents.from, contents.to, {},
                   size, static_cast<std::uint32_t>(length)};
       for (const FileRef& child : contents.children) ref.rejected.cover(child.rejected);
@@ -98,8 +99,7 @@ Result<Spans> sound_spans(const Folder& folder, const FileRef& block) {
 
 Result<Unlisted> Unlisted::in(const Tree& tree) {
   std::set<FileName> listed;
-  list_readable(tree, tree.base().roots, listed);
-  list_readable(tree, tree.base().late.refs(), listed);
+  list_readable(tree, tree.base().all_roots(), listed);
   Unlisted unlisted;
   const std::vector<std::string> names = TRY(tree.folder().disk->list(tree.folder().path));
   for (const std::string& name : names) {

@@ -23,17 +23,17 @@ bool is_for_the_tier(const Folder& folder, const FileRef& ref) {
   return folder.tier && is_absent(folder, ref.name);
 }
 
-// Checks the first block that reaches past `after`, and any index that starts with it.
-FileCheck check_after(const Tree& tree, Instant after) {
+// Checks the first block or leaf that reaches past `after`, and any index that starts with it.
+FileCheck check_after(const Tree& tree, std::vector<FileRef> files, Instant after) {
   FileCheck check{tree.base().at()};
-  for (std::vector<FileRef> files = tree.base().roots; !files.empty();) {
+  while (!files.empty()) {
     const auto next = std::ranges::find_if(
         files, [&](const FileRef& ref) { return ref.to > after && tree.base().keeps(ref); });
     if (next == files.end()) break;
     const FileRef ref = *next;
     check.through = ref.to;
     if (is_for_the_tier(tree.folder(), ref)) break;
-    const bool unchecked = ref.from >= after || ref.level == 0;
+    const bool unchecked = ref.from >= after || !ref.has_children();
     if (unchecked) check.bytes += ref.size;
     Result<TreeFile> file = TreeFile::open(tree.folder(), ref);
     if (!file || (unchecked && !TreeFile::check(tree.folder(), ref))) {
@@ -67,9 +67,12 @@ Uptime Scrubber::on_turn(Now now) {
 
   if (!pass_ends_) pass_ends_ = holdings_.base->at();
   if (checked_through_ < *pass_ends_) {
-    check_next_file();
+    check_next_file(holdings_.base->roots, checked_through_);
+  } else if (const Rollups& rollups = holdings_.base->rollups;
+             rollups_checked_through_ < std::min(*pass_ends_, rollups.through)) {
+    check_next_file(rollups.roots, rollups_checked_through_);
   } else if (!check_next_late_file() && !check_next_batches()) {
-    checked_through_ = beginning_of_time;
+    checked_through_ = rollups_checked_through_ = beginning_of_time;
     late_checked_.reset();
     pass_ends_.reset();
     stream_ = {};
@@ -85,16 +88,18 @@ Uptime Scrubber::on_turn(Now now) {
   return never;
 }
 
-void Scrubber::check_next_file() {
+void Scrubber::check_next_file(const std::vector<FileRef>& roots, Instant& checked_through) {
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [tree = holdings_.tree(), after = checked_through_] { return check_after(tree, after); },
-      [this, adoptions = holdings_.adoptions](const FileCheck& check) {
+      [tree = holdings_.tree(), roots, after = checked_through] {
+        return check_after(tree, roots, after);
+      },
+      [this, &checked_through, adoptions = holdings_.adoptions](const FileCheck& check) {
         job_ = false;
         pause_ = time_for(check.bytes);
         if (check.damaged && holdings_.may_have_dropped(*check.damaged, adoptions)) return;
-        checked_through_ = check.through;
+        checked_through = check.through;
         if (!check.damaged) return;
         RARE_PATH("the scrubber finds a damaged file");
         on_damaged_(*check.damaged);

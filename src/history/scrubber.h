@@ -14,7 +14,7 @@ class Scrubber {
   Uptime on_turn(Now now);
 
  private:
-  void check_next_file();
+  void check_next_file(const std::vector<FileRef>& roots, Instant& checked_through);
   bool check_next_late_file();
   bool check_next_batches();
 
@@ -25,6 +25,7 @@ class Scrubber {
   bool job_ = false;
 
   // A pass goes through the tree by time, and then through the log by stream.
+  Instant rollups_checked_through_ = beginning_of_time;
   Instant checked_through_ = beginning_of_time;
   std::optional<Instant> pass_ends_;
   std::optional<FileName> late_checked_;

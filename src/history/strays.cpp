@@ -8,17 +8,14 @@
 namespace freezeframe::storage {
 namespace {
 
-bool is_above(const FileRef& index, const FileRef& file) {
-  return !file.is_late() && index.level > file.level && index.from <= file.from &&
-         file.to <= index.to;
-}
-
 // Lists what is on the disk, and adds to `absent` the indexes at which that has to stop.
 Result<std::vector<FileRef>> list_local(Tree tree, const Tree::Wanted& wanted,
                                         std::vector<FileRef>& absent) {
-  return tree.list([&](const FileRef& ref) {
+  std::vector<FileRef> roots = tree.base().roots;
+  std::ranges::copy(tree.base().rollups.roots, std::back_inserter(roots));
+  return tree.list(roots, [&](const FileRef& ref) {
     if (!wanted(ref)) return false;
-    if (ref.level == 0 || !is_absent(tree.folder(), ref.name)) return true;
+    if (!ref.has_children() || !is_absent(tree.folder(), ref.name)) return true;
     absent.push_back(ref);
     return false;
   });
@@ -43,7 +40,7 @@ Result<Leftovers> find_leftovers(const Tree& tree) {
     const Result<FileRef> file =
         absent.empty() ? fail({ErrorCode::not_found, {}}) : describe_file(folder, name);
     if (!file && !is_for_good(file.error())) return fail(file.error());
-    const auto may_list_it = [&](const FileRef& index) { return is_above(index, *file); };
+    const auto may_list_it = [&](const FileRef& index) { return index.is_above(*file); };
     if (file && tree.base().keeps(*file) && std::ranges::any_of(absent, may_list_it)) {
       leftovers.strays.push_back(*file);
     } else {
@@ -56,7 +53,7 @@ Result<Leftovers> find_leftovers(const Tree& tree) {
 Result<bool> is_beneath_absent_index(const Tree& tree, const FileRef& file) {
   std::vector<FileRef> absent;
   TRY(list_local(
-      tree, [&](const FileRef& ref) { return is_above(ref, file); }, absent));
+      tree, [&](const FileRef& ref) { return ref.is_above(file); }, absent));
   return !absent.empty();
 }
 

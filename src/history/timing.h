@@ -21,6 +21,12 @@ constexpr Duration brief_retention = 1min;
 // A longer step of the count is a stall or a pause, and is left out.
 constexpr Duration count_step_max = 2 * slow_tick;
 
+// --- rollup_writer.cpp
+
+// A busy group's leaf is then a few megabytes, and a year has half a million of them.
+constexpr Duration rollup_leaf_span = 1min;
+constexpr Duration rollup_file_span_max = 366 * 24h;
+
 // --- copier.cpp, copy_source.cpp
 
 constexpr Duration chunk_pause = 4ms;

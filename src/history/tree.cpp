@@ -47,9 +47,9 @@ Result<> Tree::with_block_at(Instant at, const std::function<Result<>(Block&)>& 
   return {};
 }
 
-Result<std::vector<FileRef>> Tree::list(const Wanted& wanted) {
+Result<std::vector<FileRef>> Tree::list(const std::vector<FileRef>& roots, const Wanted& wanted) {
   std::vector<FileRef> found;
-  TRY(list(base_->roots, wanted, found));
+  TRY(list(roots, wanted, found));
   return found;
 }
 
@@ -57,7 +57,7 @@ Result<> Tree::list(const std::vector<FileRef>& files, const Wanted& wanted,
                     std::vector<FileRef>& found) {
   for (const FileRef& ref : files) {
     if (!base_->keeps(ref) || !wanted(ref)) continue;
-    if (ref.level > 0) {
+    if (ref.has_children()) {
       TRY(open(ref, [&](TreeFile& file) { return list(file.contents().children, wanted, found); }));
     }
     found.push_back(ref);

@@ -41,7 +41,8 @@ class Tree {
   Result<> with_block_at(Instant at, const std::function<Result<>(Block&)>& use);
 
   // The wanted files under wanted indexes, children first.
-  Result<std::vector<FileRef>> list(const Wanted& wanted);
+  Result<std::vector<FileRef>> list(const Wanted& wanted) { return list(base_->roots, wanted); }
+  Result<std::vector<FileRef>> list(const std::vector<FileRef>& roots, const Wanted& wanted);
 
  private:
   Result<bool> walk(const std::vector<FileRef>& files, const Wanted& wanted, const Visit& visit);

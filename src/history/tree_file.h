@@ -8,6 +8,9 @@
 
 namespace freezeframe::storage {
 
+// The level of a leaf of the rollups. Those above it count on from there.
+constexpr std::uint8_t rollup_level = 128;
+
 struct FileRef {
   FileName name{};
   std::uint8_t level = 0;  // Zero for a block; an index is one above its children.
@@ -19,6 +22,13 @@ struct FileRef {
   std::uint32_t contents_size = 0;
 
   bool is_late() const { return from > to; }  // See LateRef.
+  bool is_rollup() const { return level >= rollup_level; }
+  bool has_children() const { return level % rollup_level > 0; }
+  // Whether this could list that, or a file that does.
+  bool is_above(const FileRef& other) const {
+    return !other.is_late() && is_rollup() == other.is_rollup() && level > other.level &&
+           from <= other.from && other.to <= to;
+  }
 };
 
 std::string file_name(FileName name);

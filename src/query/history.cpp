@@ -250,14 +250,14 @@ class StoredHistory final : public History {
   Instant horizon() const override { return holdings_.base->horizon; }
 
   Usage usage() const override {
-    Usage usage{
-        holdings_.log.stored_bytes() + holdings_.base->tree_bytes + holdings_.base->late.bytes(),
-        free_bytes_,
-        holdings_.log.written_bytes(),
-        copier_.trouble(),
-        is_full(),
-        compactor_.growth(),
-        compactor_.blocks_overdue()};
+    Usage usage{holdings_.log.stored_bytes() + holdings_.base->tree_bytes +
+                    holdings_.base->late.bytes() + holdings_.base->rollups.bytes,
+                free_bytes_,
+                holdings_.log.written_bytes(),
+                copier_.trouble(),
+                is_full(),
+                compactor_.growth(),
+                compactor_.blocks_overdue()};
     if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
     usage.tier = tier_.status();
     if (usage.tier && usage.tier->local_bytes)

@@ -60,9 +60,7 @@ Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Qu
                     .knows_given_way = true};
   if (const auto* range = std::get_if<RangeQuery>(&query);
       range == nullptr || !picks_as_it_reads(sources, *range))
-    if (const auto* range = std::get_if<RangeQuery>(&query);
-        range == nullptr || !picks_as_it_reads(sources, *range))
-      TRY(keep_picked_channels(whole.body, channels_of(query)));
+    TRY(keep_picked_channels(whole.body, channels_of(query)));
   if (picture == nullptr) return whole;
   if (picture->last_only && picture->revision) {
     whole.late_sensors = TRY(LateLog(sources, sources.tree, reader).last_sensor());
@@ -287,7 +285,15 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
 }
 
 Result<Sources> Queries::gather(const SummaryQuery& query) const {
-  TRY(check_kept(query.from, query.to));
+  const Rollups& rollups = holdings_.base->rollups;
+  const Instant rolled_to = std::min(query.to, rollups.through);
+  const auto has_start = [&](Hold span) { return span.from <= query.from && rolled_to <= span.to; };
+  if (query.revision || query.from >= rolled_to ||
+      std::ranges::none_of(rollups.covered, has_start)) {
+    TRY(check_kept(query.from, query.to));
+  } else if (rolled_to < query.to) {
+    TRY(check_kept(rolled_to, query.to));
+  }
   const Instant from = std::max(query.from, holdings_.base->at());
   if (from >= query.to) return holdings_.sources_of({});
   return holdings_.sources_of(holdings_.index.overlapping(from, query.to));

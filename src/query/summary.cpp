@@ -1,9 +1,10 @@
 // Summaries: totals from the indexes where a whole file lies in one window and they tell enough,
-// and records elsewhere.
+// and records elsewhere; or rollups, where the records have expired.
 #include <map>
 
 #include "history/index.h"
 #include "history/late_log.h"
+#include "history/rollup_file.h"
 #include "query/answers.h"
 
 namespace freezeframe::storage {
@@ -103,6 +104,27 @@ struct Grid {
     }
   }
 
+  // Returns false if it lacks the mean of an angle.
+  bool add(std::uint32_t window, const RollupRow& rollup) {
+    used[window] = true;
+    bad[window] += rollup.bad;
+    Aggregate* cell = row(window);
+    for (const auto& [channel, angle] : picks) {
+      const RollupCell& own = rollup.cells[channel];
+      std::optional<Direction> direction = cell->direction;
+      if (angle != AngleUnit::none && !direction) direction.emplace();
+      if (direction && own.totals.count > 0) {
+        const std::optional<Direction>& more = own.direction_in(angle);
+        if (!more) return false;
+        direction->merge(*more);
+      }
+      if (layout[channel].type == ChannelType::int64) integers_of(cell).cover(own.integers);
+      cell->merge(own.totals);
+      (cell++)->direction = direction;
+    }
+    return true;
+  }
+
   Layout layout;  // As stored.
   std::vector<PickedChannel> picks;
   std::vector<std::size_t> offsets{0};  // Of each channel of the layout, and of its end.
@@ -144,11 +166,17 @@ class Summarizer {
         query_(query),
         first_window_(first),
         windows_(last - first),
-        from_(query.edge(first)),
+        start_(query.edge(first)),
         to_(query.edge(last)),
+        from_(tree.base().keeps(query.from, query.to)
+                  ? start_
+                  : std::clamp(tree.base().rollups.through, start_, to_)),
         candidates_(query.sensors ? *query.sensors : stored) {}
 
   Result<SummaryAnswer> run(const Sources& sources) {
+    for (const FileRef& root : tree_.base().rollups.roots) {
+      if (start_ < from_) TRY(add_rollups(root, candidates_));
+    }
     if (from_ == to_) return finish();
     for (const FileRef& root : tree_.base().roots) TRY(add_file(root, candidates_));
     const Instant after = std::max(from_, tree_.base().at());
@@ -162,6 +190,54 @@ class Summarizer {
   }
 
  private:
+  Result<> add_rollups(const FileRef& ref, const std::vector<SensorId>& sensors) {
+    if (ref.to <= start_ || ref.from >= from_) return {};
+    std::vector<FileRef> children;
+    std::map<Instant, std::vector<SensorId>> deeper;  // By the end of a child.
+    Result<> added;                                   // No fault of the file's.
+    TRY(tree_.open(ref, [&](TreeFile& file) -> Result<> {
+      children = file.contents().children;
+      for (const SensorId sensor : sensors) {
+        if (!added || !wants(sensor)) continue;
+        const std::vector<RollupRow> rows = TRY(read_rollup_rows(file, sensor));
+        for (const RollupRow& row : rows) {
+          if (!added || row.to <= start_ || row.from >= from_) continue;
+          if (is_in_one_window(row) || children.empty()) {
+            added = add_rollup(sensor, row);
+          } else if (auto& listed = deeper[row.to]; listed.empty() || listed.back() != sensor) {
+            listed.push_back(sensor);
+          }
+        }
+      }
+      return {};
+    }));
+    for (const FileRef& child : children) {
+      if (added && deeper.contains(child.to)) added = add_rollups(child, deeper[child.to]);
+    }
+    return added;
+  }
+
+  bool is_in_one_window(const RollupRow& row) const {
+    return row.to <= from_ && row.from >= query_.edge(query_.window_of(row.to));
+  }
+
+  Result<> add_rollup(SensorId sensor, const RollupRow& row) {
+    if (!is_in_one_window(row)) {
+      return fail(
+          ErrorCode::expired,
+          "only rollups are kept there, and a window would cut the one of {} s that ends at "
+          "@{}. Have each window start and end on their grid",
+          std::chrono::duration<double>(row.to - row.from).count(),
+          row.to.time_since_epoch().count());
+    }
+    Grid* grid = TRY(grid_of(sensor, *row.layout));
+    if (grid == nullptr || grid->add(query_.window_of(row.to) - first_window_, row)) return {};
+    return fail(ErrorCode::expired,
+                "only rollups are kept there, and they have no mean for an angle of sensor {} that "
+                "is an integer or passes a full turn. Select its other channels",
+                raw(sensor));
+  }
+
   Result<> add_file(const FileRef& ref, const std::vector<SensorId>& candidates) {
     if (ref.to <= from_ || ref.from >= to_) return {};
     // Only this page's, so that a page need not read the bands of all the others.
@@ -351,8 +427,9 @@ class Summarizer {
   const SummaryQuery& query_;
   const std::uint32_t first_window_;
   const std::uint32_t windows_;
-  const Instant from_;
+  const Instant start_;
   const Instant to_;
+  const Instant from_;  // Rollups stand for the records up to here.
   const std::vector<SensorId>& candidates_;
   std::map<SensorId, Grid> grids_;
   std::size_t cells_ = 0;

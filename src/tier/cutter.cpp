@@ -14,14 +14,17 @@ constexpr std::size_t catalogue_piece_bytes = 1 << 20;
 // The count of a dropped dataset is saved so many times in its grace: once an hour.
 constexpr int saves_per_grace = 168;
 
-std::vector<Hold> holds_of(const DatasetHead& head) {
-  return directory::settings_for(head, head.groups.front()).holds;
+Cut under_rules_of(const DatasetHead& head, Cut cut = {}) {
+  cut.retention = head.retention;
+  cut.holds = directory::settings_for(head, head.groups.front()).holds;
+  cut.rollups_last = directory::rollups_last(head);
+  return cut;
 }
 
-bool keeps_less(const Cut& cut, const std::optional<Duration>& retention,
-                const std::vector<Hold>& holds) {
-  return cut.retention.value_or(Duration::max()) < retention.value_or(Duration::max()) ||
-         !storage::without(storage::merged(holds), storage::merged(cut.holds)).empty();
+bool keeps_less(const Cut& cut, const Cut& before) {
+  return cut.retention.value_or(Duration::max()) < before.retention.value_or(Duration::max()) ||
+         cut.rollups_last < before.rollups_last ||
+         !storage::without(storage::merged(before.holds), storage::merged(cut.holds)).empty();
 }
 
 // A change of a name that the group has heard of may be in force before the cut. Until the
@@ -95,9 +98,7 @@ Result<> Cutter::run(const DatasetEntries& dataset, Now now) {
     std::erase_if(next.earlier,
                   [&](const Cuts::Earlier& each) { return each.until <= next.count; });
     // The first cut is the earliest, and so has the most of what was shortened before it.
-    if (next.latest
-            ? keeps_less(*cut, next.latest->retention, next.latest->holds)
-            : keeps_less(*cut, dataset.when_tiered.retention, holds_of(dataset.when_tiered))) {
+    if (keeps_less(*cut, next.latest ? *next.latest : under_rules_of(dataset.when_tiered))) {
       keep_for_grace(next, next.latest.value_or(*cut), now);
     }
     next.latest = cut;
@@ -125,9 +126,7 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
   if (!cut) return cut;
   RARE_PATH("tier: a cut is made");
   cut->catalogue = TRY(upload_catalogue(dataset));
-  cut->retention = whole->retention;
-  cut->holds = holds_of(*whole);
-  return cut;
+  return under_rules_of(*whole, *cut);
 }
 
 // They are cut from the start, so all but the last stay the same.

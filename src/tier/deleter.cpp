@@ -13,8 +13,8 @@ constexpr std::size_t page_keys = 256;
 // Keys are in order of their last instants, so all that follow such a file are kept too.
 bool is_past_all_gaps(const FileRef& file, const Need& kept) {
   if (file.is_late()) return kept.covers_span_of(file);
-  return !kept.spans.empty() && kept.spans.back().to == end_of_time &&
-         file.to > kept.spans.back().from;
+  const std::vector<Hold>& spans = kept.spans_beside(file);
+  return !spans.empty() && spans.back().to == end_of_time && file.to > spans.back().from;
 }
 
 }  // namespace
@@ -23,7 +23,7 @@ Result<bool> Deleter::step(ObjectStore& store, const Home& home, Chain<Manifest>
   if (!pass_ && manifests.latest().kept == done_) return false;
   Pass& pass = pass_ ? *pass_ : pass_.emplace(Pass{manifests.latest().kept});
   const std::vector<std::string> keys =
-      TRY(store.list(home.files(pass.late), pass.after, page_keys));
+      TRY(store.list(home.files(pass.kind), pass.after, page_keys));
   // A file of the late log may be claimed by name just before it is uploaded.
   TRY(manifests.refresh());
   const Need& kept = manifests.latest().kept;
@@ -31,14 +31,18 @@ Result<bool> Deleter::step(ObjectStore& store, const Home& home, Chain<Manifest>
   bool ended = keys.size() < page_keys;
   // A receipt comes after its file, and goes first.
   for (const std::string& key : boost::adaptors::reverse(keys)) {
-    const std::optional<FileRef> file = file_in(key, pass.late);
+    const std::optional<FileRef> file = file_in(key, pass.kind);
     ended = ended || (file && is_past_all_gaps(*file, kept));
     if (!file || kept.covers(*file)) continue;
     RARE_PATH("tier: an object is deleted");
     TRY(store.remove(key));
   }
   pass.after = ended ? "" : keys.back();
-  if (!ended || !std::exchange(pass.late, true)) return true;
+  if (!ended) return true;
+  if (pass.kind != FileKind::rollups) {
+    pass.kind = static_cast<FileKind>(raw(pass.kind) + 1);
+    return true;
+  }
   done_ = std::move(pass.kept);
   pass_.reset();
   return false;

@@ -14,7 +14,7 @@ class Deleter {
  private:
   struct Pass {
     Need kept;  // When it began.
-    bool late = false;
+    FileKind kind = FileKind::history;
     std::string after;
   };
 

@@ -54,13 +54,15 @@ class Evictor::Walk {
     Found all;
     for (const FileRef& root : round_.in.base->roots) all.add(TRY(visit(root)));
     for (const LateRef& late : round_.in.base->late.files) all.add(TRY(visit(late)));
+    for (const FileRef& root : round_.in.base->rollups.roots) all.add(TRY(visit(root)));
     round_.out.status.has_all_files = !all.any_absent;
     if (saw_everything_) round_.out.status.local_bytes = all.local_bytes;
     return {};
   }
 
   Result<Found> visit(const FileRef& file) {
-    const Instant limit = round_.in.evict_through;
+    // A long summary reads a little of thousands of rollups, so they stay on the nodes.
+    const Instant limit = file.is_rollup() ? beginning_of_time : round_.in.evict_through;
     return visit(file, file.from < limit, file.to <= limit && !has_entries(file));
   }
 

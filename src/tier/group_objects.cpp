@@ -35,7 +35,7 @@ Result<std::optional<std::string>> GroupObjects::find(const FileRef& file, Witne
 // Its uploader may have let a child expire that this replica still keeps.
 Result<bool> GroupObjects::has_whole(const FileRef& file, Witness least, const Spans& kept) {
   const std::optional<Found> found = TRY(find_receipt(file, least));
-  if (!found || file.level == 0) return found.has_value();
+  if (!found || !file.has_children()) return found.has_value();
   const auto receipt = deserialize<Receipt>(unwrap(found->receipt).value_or(ByteSpan()));
   return receipt && without(common(kept, {span_of(file)}), receipt->upload.spans).empty();
 }
@@ -59,6 +59,7 @@ Result<> GroupObjects::tend_pins(const Need& kept) {
       if (pin == next.pins.end()) return {};
       pin->snapshot.reset();
       pin->spans = common(pin->spans, kept.spans);
+      pin->rollups = common(pin->rollups, kept.rollups);
       std::erase_if(pin->late_files, [&](const FileRef& file) { return !kept.covers(file); });
       source.pinned = pin->need();
       if (source.pinned == Need()) next.pins.erase(pin);

@@ -42,11 +42,18 @@ std::optional<Life> life_in_mark(std::string_view key) {
 
 std::string Home::folder() const { return fmt::format("{}group-{}/", folder_of(life), raw(group)); }
 
+std::string Home::files(FileKind kind) const {
+  return folder() + std::array{"history/", "late/", "rollups/"}.at(raw(kind));
+}
+
 // A folder for each three days, and in that for each 18 minutes, so that none grows large.
 std::string Home::key_of(const FileRef& file) const {
   const auto span = file.is_late() ? file.rejected : storage::TimeSpan{file.from, file.to};
   const std::uint64_t end = order_of(span.greatest);
-  return fmt::format("{}{:04x}/{:02x}/{:016x}-{:016x}-{:016x}", files(file.is_late()), end >> 48,
+  const FileKind kind = file.is_late()     ? FileKind::late
+                        : file.is_rollup() ? FileKind::rollups
+                                           : FileKind::history;
+  return fmt::format("{}{:04x}/{:02x}/{:016x}-{:016x}-{:016x}", files(kind), end >> 48,
                      end >> 40 & 0xff, end, order_of(span.least), raw(file.name));
 }
 
@@ -54,12 +61,14 @@ std::string receipt_of(const std::string& key, Witness witness) {
   return key + (witness == Witness::another_host ? ".read" : ".read-on-one-host");
 }
 
-std::optional<FileRef> file_in(std::string_view key, bool late) {
+std::optional<FileRef> file_in(std::string_view key, FileKind kind) {
   const auto end = field_in(key, 0);
   const auto start = field_in(key, 1);
   const auto name = field_in(key, 2);
   if (!end || !start || !name) return std::nullopt;
-  if (!late) return FileRef{FileName{*name}, 0, instant_of(*start), instant_of(*end)};
+  const std::uint8_t level = kind == FileKind::rollups ? storage::rollup_level : 0;
+  if (kind != FileKind::late)
+    return FileRef{FileName{*name}, level, instant_of(*start), instant_of(*end)};
   return FileRef{
       FileName{*name}, 0, end_of_time, beginning_of_time, {instant_of(*start), instant_of(*end)}};
 }

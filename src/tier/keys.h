@@ -7,6 +7,9 @@ namespace freezeframe::tier {
 
 using storage::FileRef;
 
+// Each has a folder of its own.
+enum class FileKind : std::uint8_t { history, late, rollups };
+
 // Where one group's objects are. The life keeps any two datasets apart, a restored one included.
 struct Home {
   Life life{};
@@ -16,7 +19,7 @@ struct Home {
   std::string manifests() const { return folder() + "manifests/"; }
   std::string snapshots() const { return folder() + "snapshots/"; }
   // Their keys are in order of their last instants.
-  std::string files(bool late) const { return folder() + (late ? "late/" : "history/"); }
+  std::string files(FileKind kind) const;
   std::string key_of(const FileRef& file) const;
 };
 
@@ -37,7 +40,7 @@ std::string receipt_of(const std::string& key, Witness witness);
 
 // As much of a file as its key shows: its name and its span. The key may go on, as a receipt's
 // does.
-std::optional<FileRef> file_in(std::string_view key, bool late);
+std::optional<FileRef> file_in(std::string_view key, FileKind kind);
 
 // An object that is named by the checksum of its bytes, after a number that shows its age.
 struct Piece {

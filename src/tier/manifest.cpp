@@ -19,6 +19,7 @@ const Item* find_in(const std::vector<Item>& items, const Key& key, Key Item::*f
 
 void shrink(Need& kept, Need needed) {
   needed.spans = common(kept.spans, needed.spans);
+  needed.rollups = common(kept.rollups, needed.rollups);
   needed.late_after = std::max(kept.late_after, needed.late_after);
   kept = std::move(needed);
 }
@@ -26,7 +27,7 @@ void shrink(Need& kept, Need needed) {
 }  // namespace
 
 Need Manifest::Pin::need() const {
-  Need need{spans};
+  Need need{.spans = spans, .rollups = rollups};
   std::ranges::transform(late_files, std::back_inserter(need.late_files), &FileRef::name);
   std::ranges::sort(need.late_files);
   return need;
@@ -91,6 +92,7 @@ bool Manifest::add(const Snapshot& snapshot) {
   };
   if (snapshot.through < closed_before || !std::ranges::all_of(snapshot.log, is_safe) ||
       !without(snapshot.need.spans, kept.spans).empty() ||
+      !without(snapshot.need.rollups, kept.rollups).empty() ||
       snapshot.need.late_after < kept.late_after) {
     return false;
   }

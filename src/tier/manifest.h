@@ -22,6 +22,7 @@ struct Cut {
       catalogue;  // Lists of the directory's entries, with only this dataset's edits.
   std::optional<Duration> retention;  // As those entries have it.
   std::vector<Hold> holds;
+  Duration rollups_last{};
 };
 
 // The directory's chain for one dataset.
@@ -79,6 +80,7 @@ struct Manifest {
     std::vector<Hold> spans;
     std::vector<FileRef> late_files;
     std::optional<Piece> snapshot;  // Until the restored group runs.
+    std::vector<Hold> rollups;
 
     Need need() const;
   };

@@ -5,7 +5,7 @@ namespace freezeframe::tier {
 using namespace storage;
 
 Need Need::of(const Base& base) {
-  Need need{base.kept, base.horizon};
+  Need need{base.kept, base.horizon, {}, base.rollups.kept()};
   for (const LateRef& late : base.late.files) {
     if (!need.covers_span_of(late.file)) need.late_files.push_back(late.file.name);
   }
@@ -20,12 +20,13 @@ bool Need::covers(const FileRef& file) const {
 
 bool Need::covers_span_of(const FileRef& file) const {
   if (file.is_late()) return file.rejected.greatest > late_after;
-  return std::ranges::any_of(spans,
+  return std::ranges::any_of(spans_beside(file),
                              [&](Hold span) { return span.from < file.to && file.from < span.to; });
 }
 
 void Need::add(const Need& other) {
   spans = either(std::move(spans), other.spans);
+  rollups = either(std::move(rollups), other.rollups);
   late_after = std::min(late_after, other.late_after);
   std::vector<FileName> both;
   std::ranges::set_union(late_files, other.late_files, std::back_inserter(both));

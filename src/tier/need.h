@@ -13,11 +13,15 @@ struct Need {
   // Files of the late log with a base time past this, and any others by name, in order.
   Instant late_after = end_of_time;
   std::vector<FileName> late_files;
+  std::vector<Hold> rollups;  // Their files that meet these.
 
-  static Need everything() { return {{{beginning_of_time, end_of_time}}, beginning_of_time}; }
+  static Need everything() { return of({}); }
   // With all that is yet to be written.
   static Need of(const storage::Base& base);
 
+  const std::vector<Hold>& spans_beside(const FileRef& file) const {
+    return file.is_rollup() ? rollups : spans;
+  }
   bool covers(const FileRef& file) const;
   // Not by name. Such a file has been needed ever since it was made, so nobody is deleting it.
   bool covers_span_of(const FileRef& file) const;

@@ -51,6 +51,7 @@ Result<PinnedSnapshot> pin_snapshot(const std::shared_ptr<ObjectStore>& store, c
   const storage::Base& base = pinned.head.base;
   wanted.spans = storage::common(base.kept, {{beginning_of_time, base.at()}});
   wanted.late_files = base.late.refs();
+  if (!base.rollups.roots.empty()) wanted.rollups = {{base.rollups.horizon, base.rollups.through}};
   TRY(manifests.change(put_pin));
   return pinned;
 }

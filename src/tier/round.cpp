@@ -33,7 +33,7 @@ bool Round::is_absent(const FileRef& file) const {
 
 // A snapshot is whole only once every file beneath its base has a receipt.
 bool Round::was_evicted(const FileRef& file) const {
-  Instant made = file.is_late() ? end_of_time : file.to;
+  Instant made = file.is_late() || file.is_rollup() ? end_of_time : file.to;
   for (const storage::LateRef& late : in.base->late.files) {
     if (late.file.name == file.name) made = late.logged.greatest;
   }
@@ -66,7 +66,7 @@ std::optional<Bytes> Round::read_local(const FileRef& file) {
 }
 
 std::optional<std::vector<FileRef>> Round::children_of(const FileRef& file) {
-  if (file.level == 0) return std::vector<FileRef>();
+  if (!file.has_children()) return std::vector<FileRef>();
   if (const auto index = storage::TreeFile::open(in.files, file)) return index->contents().children;
   out.damaged.push_back(file);
   return std::nullopt;

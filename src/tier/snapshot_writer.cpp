@@ -14,15 +14,16 @@ constexpr std::size_t awaited_max = 128;
 // if that cannot be done.
 Result<bool> list_awaited(Round& round, const Uploader& uploader, const storage::Base& base,
                           const std::vector<FileRef>& files, std::vector<FileRef>& awaited) {
-  const auto expired_since = storage::without(base.kept, round.in.base->kept);
   for (const FileRef& file : files) {
+    const storage::Spans kept = base.kept_beside(file);
+    const auto expired_since = storage::without(kept, round.in.base->kept_beside(file));
     const bool is_known =
         uploader.has_stored(file) &&
-        (file.level == 0 || storage::common(expired_since, {span_of(file)}).empty());
+        (!file.has_children() || storage::common(expired_since, {span_of(file)}).empty());
     if (!base.keeps(file) || is_known ||
-        TRY(round.objects.has_whole(file, Witness::another_node, base.kept)))
+        TRY(round.objects.has_whole(file, Witness::another_node, kept)))
       continue;
-    if (file.level > 0) {
+    if (file.has_children()) {
       const auto index = storage::TreeFile::open(round.in.files, file);
       // An index is evicted only after all that is beneath it.
       if (!index && round.in.base->keeps(file) && round.is_absent(file) &&
@@ -113,16 +114,18 @@ Result<bool> SnapshotWriter::write_log(Round& round, const Capture& capture) {
 
 Result<> SnapshotWriter::write(Round& round, Uploader& uploader, const Capture& capture) {
   GroupObjects& objects = round.objects;
-  const storage::Base& base = *capture.base;
+  // A late hold may bring back, from a replica that was away, a span that the tier has let go. That
+  // stays on the nodes alone, and must not stop the snapshots.
+  storage::Base base = *capture.base;
+  base.kept = storage::common(
+      base.kept, storage::either(objects.manifest().kept.spans, {{base.horizon, end_of_time}}));
   Manifest::Snapshot snapshot{.base = base.at(),
                               .through = capture.through,
                               .need = Need::of(base),
                               .settings_version = capture.config.settings.version,
                               .labels_version = capture.config.settings.labels_version,
                               .sensors = capture.config.sensors_claimed};
-  for (const std::vector<FileRef>& files : {base.roots, base.late.refs()}) {
-    if (!TRY(list_awaited(round, uploader, base, files, snapshot.awaited))) return {};
-  }
+  if (!TRY(list_awaited(round, uploader, base, base.all_roots(), snapshot.awaited))) return {};
   for (const FileRef& file : snapshot.awaited) {
     if (capture.late_files.contains(file.name)) TRY(uploader.upload(round, file));
   }

@@ -35,7 +35,8 @@ class Uploader::Walk {
     // The tier has let its span go, so it stays on the nodes.
     if (!manifest().kept.covers(file)) return true;
     const bool stored = budget_.allows_more() && TRY(look_at(file));
-    if (!stored && !file.is_late() && (file.level == 0 || !budget_.allows_more())) {
+    if (!stored && !file.is_late() && !file.is_rollup() &&
+        (file.level == 0 || !budget_.allows_more())) {
       Instant& through = round_.out.status.stored_through;
       through = std::min(through, file.from);
     }
@@ -53,8 +54,9 @@ class Uploader::Walk {
     const bool absent = round_.is_absent(file);
     budget_.spend_a_request();
     GroupObjects& objects = round_.objects;
-    if (absent ? TRY(objects.find(file, Witness::another_node)).has_value()
-               : TRY(objects.has_whole(file, round_.witness(), round_.in.base->kept))) {
+    if (absent
+            ? TRY(objects.find(file, Witness::another_node)).has_value()
+            : TRY(objects.has_whole(file, round_.witness(), round_.in.base->kept_beside(file)))) {
       note_stored(file);
       return true;
     }
@@ -63,7 +65,7 @@ class Uploader::Walk {
     if (!children) return false;
     bool whole = true;
     for (const FileRef& child : *children) whole = TRY(visit(child)) && whole;
-    if (whole && file.level > 0 && TRY(objects.find(file, round_.witness()))) {
+    if (whole && file.has_children() && TRY(objects.find(file, round_.witness()))) {
       note_stored(file);
       return true;
     }
@@ -75,11 +77,7 @@ class Uploader::Walk {
   }
 
   void note_stored(const FileRef& file) {
-    std::erase_if(own_.stored_, [&](const auto& each) {
-      const FileRef& other = each.second;
-      return other.level < file.level && !other.is_late() && file.from <= other.from &&
-             other.to <= file.to;
-    });
+    std::erase_if(own_.stored_, [&](const auto& each) { return file.is_above(each.second); });
     own_.stored_.emplace(file.name, file);
     own_.passed_ = std::max(own_.passed_, file.to);
     moved_ = true;
@@ -115,9 +113,8 @@ Result<> Uploader::run(Round& round) {
   Walk walk(*this, round);
   round.out.status.stored_through = base.at();
   Result<bool> visited = true;
-  for (const std::vector<FileRef>& files : {base.roots, base.late.refs()}) {
-    for (auto file = files.begin(); visited && file != files.end(); ++file)
-      visited = walk.visit(*file);
+  for (const FileRef& root : base.all_roots()) {
+    if (visited) visited = walk.visit(root);
   }
   unlisted_ = walk.take_unlisted();
   if (!walk.got_anywhere()) round.out.has_more = had_more;
@@ -133,7 +130,7 @@ void Uploader::report(Round& round) const {
   const Spans only_here = without(round.in.base->kept, kept.spans);
   for (const auto& [name, file] : stored_) {
     if (round.witness() == Witness::another_host && kept.covers_span_of(file) &&
-        (file.is_late() || common(only_here, {span_of(file)}).empty())) {
+        (file.is_late() || file.is_rollup() || common(only_here, {span_of(file)}).empty())) {
       round.out.stored.push_back(file);
     }
   }
@@ -163,8 +160,9 @@ Result<> Uploader::upload(Round& round, const FileRef& file) {
     TRY(objects.store->replace(key, *bytes));
     round.out.status.uploaded_bytes += file.size;
   }
-  uploaded_.push_back({file, round.in.node, round.in.host,
-                       file.level > 0 ? common(round.in.base->kept, {span_of(file)}) : Spans()});
+  uploaded_.push_back(
+      {file, round.in.node, round.in.host,
+       file.has_children() ? common(round.in.base->kept_beside(file), {span_of(file)}) : Spans()});
   return {};
 }
 

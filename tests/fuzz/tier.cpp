@@ -12,9 +12,10 @@ void read_as_text(const std::string& text) {
   if (const Result<StoreUrl> url = StoreUrl::parse(text))
     CHECK(StoreUrl::parse(url->text()).value().text() == url->text(), "a URL has one form");
   const tier::Home home;
-  if (const auto file = tier::file_in(text, true))
-    CHECK(tier::file_in(home.key_of(*file), true).value().rejected == file->rejected,
-          "a key has its span");
+  if (const auto file = tier::file_in(text, tier::FileKind::late))
+    CHECK(
+        tier::file_in(home.key_of(*file), tier::FileKind::late).value().rejected == file->rejected,
+        "a key has its span");
   if (const auto piece = tier::piece_in(text))
     CHECK(tier::piece_in(key_of("", *piece)) == piece, "a key has its piece");
   std::ignore = tier::number_in(text);

@@ -180,14 +180,13 @@ Result<Bytes> BackupFolder::get(GroupId group, const storage::FileRef& file) con
 Result<> BackupFolder::walk(GroupId group, const storage::Base& base, const Prepare& prepare,
                             const std::set<FileName>& skipped) const {
   // The oldest go last, since they are the likeliest to expire and be needed no more.
-  std::vector<storage::FileRef> left = base.roots;
-  std::ranges::copy(base.late.refs(), std::back_inserter(left));
+  std::vector<storage::FileRef> left = base.all_roots();
   while (!left.empty()) {
     const storage::FileRef file = left.back();
     left.pop_back();
     if (!base.keeps(file) || skipped.contains(file.name)) continue;
     TRY(prepare(file));
-    if (file.level == 0 || file.is_late()) continue;
+    if (!file.has_children()) continue;
     const Result<storage::TreeFile> index = storage::TreeFile::open(of(group), file);
     if (!index) return blame(group, file.name, index.error().message);
     std::ranges::copy(index->contents().children, std::back_inserter(left));

@@ -59,7 +59,7 @@ bool may_have_more(const BackupFolder& folder, const GroupCopy& copy, Instant re
   const auto exceeds = [reach](const storage::Spans& own, const storage::Spans& others) {
     return !storage::without(storage::common(own, {{beginning_of_time, reach}}), others).empty();
   };
-  return exceeds(base.kept, next->kept) ||
+  return exceeds(base.kept, next->kept) || exceeds(base.rollups.covered, next->rollups.covered) ||
          exceeds(base.kept_with_late_view(), next->kept_with_late_view());
 }
 

@@ -62,7 +62,8 @@ std::unique_ptr<BackupFolder> folder_over(const std::shared_ptr<ObjectStore>& st
     copy.base = {FileName{checksum(base)}, base.size()};
     copy.base_at = listed.base;
     copy.whole_to = listed.through;
-    copy.bytes = head.base.tree_bytes + head.base.late.bytes() + listed.log_bytes;
+    copy.bytes =
+        head.base.tree_bytes + head.base.late.bytes() + head.base.rollups.bytes + listed.log_bytes;
     pieces[{copy.id, copy.base.name}] = std::move(base);
     for (const tier::Piece& piece : listed.log) {
       copy.log.push_back({.file = {FileName{piece.checksum}}});

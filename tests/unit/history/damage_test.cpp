@@ -421,11 +421,11 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   // A base has only gained fields at its end, so the sum starts from that of the first release.
   Bytes first_base = serialize(Base());
-  first_base.resize(first_base.size() - serialize(LateFiles()).size() -
-                    serialize(std::optional<Ages>()).size() - serialize(KeyRuns()).size() -
-                    serialize(ExpiredCounts()).size() -
-                    serialize(std::vector<EarlyLapse>()).size() -
-                    serialize(std::vector<KeySpan>()).size() - serialize(TieredFiles()).size());
+  first_base.resize(
+      first_base.size() - serialize(LateFiles()).size() - serialize(std::optional<Ages>()).size() -
+      serialize(KeyRuns()).size() - serialize(ExpiredCounts()).size() -
+      serialize(std::vector<EarlyLapse>()).size() - serialize(std::vector<KeySpan>()).size() -
+      serialize(TieredFiles()).size() - serialize(Rollups()).size());
   // So have its sensor tails, which follow its checkpoint: one list.
   const std::size_t tails_at = sizeof(std::uint32_t) + serialize(CheckpointEntry()).size();
   const auto tails_size = load<std::uint32_t>(&first_base[tails_at]);

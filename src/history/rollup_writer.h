@@ -1,0 +1,31 @@
+// Making rollups from the blocks that are about to expire, and letting old rollups go.
+//
+// Files end on a grid of the clock. So replicas write the same ones, whenever each gets there.
+#pragma once
+
+#include "history/tree.h"
+
+namespace freezeframe::storage {
+
+struct RollupStep {
+  Duration every{};  // Zero if none are to be made.
+  Instant through;   // The end of a leaf, at or beneath the base. It may stop at an earlier one.
+  Instant horizon;
+};
+
+// Sixty steps, or fewer if they would pass a minute. Records outlive their retention by up to this.
+Duration leaf_span(Duration every);
+
+Instant round_down(Instant at, Duration step);
+inline Instant round_up(Instant at, Duration step) { return round_down(at - 1ns, step) + step; }
+
+// These block. The new files are durable when they return, but no base lists them yet.
+
+// `picture` has every sensor. Returns the files that have expired.
+Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const Records& picture,
+                                     Rollups& rollups);
+
+// Puts a file over the roots of each span of the grid that `rollups.through` has passed.
+Result<> index_rollups(Tree& tree, Duration every, Rollups& rollups);
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,23 @@
+// Any bytes, as a tile of a block or a band of a rollup, do no harm.
+#include "history/interleave.h"
+#include "history/rollup_file.h"
+
+using namespace freezeframe;
+using namespace freezeframe::storage;
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using enum ChannelType;
+  const std::array layouts{Layout{field_of(int32)},
+                           Layout{field_of(int16), field_of(blob, 3), field_of(float64)}};
+  std::vector<RunColumns> runs;
+  codec::Reader tile({data, size});
+  for (RunColumns columns; runs.size() < 4; runs.push_back(columns)) {
+    const Result<SensorRun> run = RunCodec::next(tile);
+    if (!run || !RunCodec().get_columns(*run, layouts, columns) || columns.count == 0) break;
+  }
+  Records table;
+  append_interleaved(runs, {}, {}, table);
+  std::ignore = decode_rollup_rows({data, size}, {});
+  return 0;
+}

@@ -1,0 +1,47 @@
+"""Summaries that outlive their records, on a running cluster and in what it leaves behind."""
+
+from harness import Cluster, eventually
+from tiers import Site, await_cut, site
+from usage import EXPIRED, SECOND, digests, nanos, now, save
+
+__all__ = ["site"]
+
+
+def test_a_summary_outlives_its_records_and_its_cluster(site: Site) -> None:
+    store = site.folder()
+    cluster = site.cluster(store)
+    stamps = [save(cluster, "relay", value) for value in (0.1, 7.5, -3)]
+    span = [f"@{(nanos(stamps[0]) // SECOND - 1) * SECOND}",
+            f"@{(nanos(stamps[-1]) // SECOND + 1) * SECOND}"]
+    read = ("summary", *span, "--points", 100, "--wait", "60s")
+    before = cluster(*read).stdout
+    assert "7.5" in before
+    cluster("dataset", "set", "live", "--rollup", "10ms", "--retention", "1s", "--yes",
+            "--tier", store.url, "--local-retention", "0s")
+    eventually(lambda: digests(cluster, span[1]) == [EXPIRED] * 3)
+    for replica in range(3):
+        assert cluster(*read, "--replica", replica).stdout == before
+    inside = f"@{(nanos(stamps[0]) - 1) | 1}"
+    assert "on their grid" in cluster("summary", inside, span[1], expect=4).stderr
+    cluster(*read, "--with-late", expect=4)
+
+    # A backup must be quicker than the retention.
+    cluster("dataset", "set", "live", "--retention", "1h")
+    cluster("backup", "--to", site.path / "vault")
+    await_cut(cluster, store, now())
+    cluster.close()
+    heir = site.cluster(store)
+    for name, source in ("tiered", store.url), ("copied", site.path / "vault"):
+        heir("restore", "--from", source, "--dataset", "live", "--as", name)
+        assert heir(*read, "--dataset", name).stdout == before
+
+
+def test_rollups_are_checked_and_not_deleted_unasked(trio: Cluster) -> None:
+    for wrong in ("--rollup", "7s"), ("--rollup", "1us"), ("--rollup-retention", "9d"):
+        trio("dataset", "set", "live", *wrong, expect=2)
+    trio("dataset", "create", "old", "--archive", "--rollup", "1s", expect=2)
+    shown = trio.json("dataset", "set", "live", "--rollup", "1s", "--json")
+    assert (shown["rollup"], shown["rollup_retention"]) == ("1s", "forever")
+    for less in ("--rollup", "none"), ("--rollup-retention", "9d"):
+        assert "--yes" in trio("dataset", "set", "live", *less, expect=None).stderr
+    assert not trio.json("dataset", "set", "live", "--rollup", "none", "--yes", "--json")["rollup"]
