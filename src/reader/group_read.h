@@ -7,7 +7,8 @@
 //
 // If two replicas hold the instant and a member trails, those two are asked to adopt the view
 // without it (V5). Their next rows end the wait, and one of them brings the data if that is
-// missing.
+// missing. An asker that has their proxies does not wait for those rows (V7). Where asking again
+// takes long, two members send the data at once, so that any two replies have it.
 //
 // A group that has many live readers says so. Each of those then asks one replica alone for a final
 // answer, and goes on as below if that takes longer than usual.
@@ -30,6 +31,8 @@ namespace freezeframe::reads {
 struct MessageSaving {
   Duration slack{};  // As in a Read.
   bool subscribes = false;
+  bool spare = false;  // Another asks the same, and its answer is the one that is awaited.
+  bool far = false;    // Whatever the link has measured.
 };
 
 class GroupRead {
@@ -60,8 +63,16 @@ class GroupRead {
   bool is_fast() const { return fast_; }
   bool is_live() const { return fast_ || alone_; }
 
+  // Whether it could finish at once, by leaving a member out (V7).
+  bool lacks_only_a_member() const;
+
+  // Until this is called, other groups keep its picture waiting, so it may as well wait too. Gives
+  // the time by which to advance it.
+  Uptime on_picture_ready(Now now);
+
   // The epoch that it asked for, unless it then gave up on the fast path.
   std::optional<Epoch> eviction() const { return fast_ ? wanted_ : std::nullopt; }
+  bool evicted_by_proxy() const { return by_proxy_; }
 
  private:
   // What a replica is asked to send, and when: as soon as it holds the instant, or once it is
@@ -113,12 +124,15 @@ class GroupRead {
   bool reached(Uptime when, Now now);
 
   bool fast_path_failed(Now now);
+  bool wants_second_source() const;
   void advance_fast(Now now);
   bool eviction_declined() const;
   bool is_stable() const;
   bool is_confirmed(const Unconfirmed& provisional) const;
   Nodes holders() const;
   void pass_straggler(Now now);
+  void confirm(Now now);
+  void press(const Nodes& holding, Now now);
   void ask_alone(Now now);
   void advance_plain(Now now);
   void advance_each(const Nodes& nodes, Now now);
@@ -147,12 +161,15 @@ class GroupRead {
   MessageSaving saving_;
   Duration straggle_;  // How long a member may trail.
   Uptime held_by_two_ = never;
+  Uptime proxy_due_ = never;
   Uptime pressed_at_ = never;  // When those two were told to go on without the third.
   std::optional<Epoch> wanted_;
   NodeId first_source_{};
   NodeId data_source_{};  // On the fast path.
+  std::optional<NodeId> second_source_;
   Duration leeway_{};
   bool hedged_ = false;
+  bool by_proxy_ = false;
   boost::container::small_vector<Leg, 4> legs_;
   Uptime first_reply_ = never;
   Uptime last_progress_;

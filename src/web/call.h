@@ -2,6 +2,7 @@
 #pragma once
 
 #include "text/cells.h"
+#include "web/guest.h"
 #include "web/query.h"
 #include "web/site.h"
 
@@ -13,23 +14,35 @@ struct Read {
   std::vector<Instant> instants;
   Notation notation = Notation::json;
   bool raw = false;
+  bool arrow = false;
   Allowance::Share room;
 };
 
 // What a read gives, which decides its formats.
 enum class Shape {
-  picture,   // json, csv or raw.
-  pictures,  // Lines of json, csv or raw.
-  rows,      // Lines of json, or csv.
-  object,    // json or csv.
+  picture,        // json, csv, arrow or raw.
+  pictures,       // Lines of json, csv or raw.
+  rows,           // Lines of json, csv or arrow.
+  rejected_rows,  // The same, of a span that need not be stable.
+  endless_rows,   // Lines of json, or csv.
+  object,         // json or csv.
 };
 
 struct Call {
   Site& site;
   Query query;
   Response& response;
+  std::optional<Guest> guest;
 
   std::string take_dataset();
+
+  // A guest cannot tell a dataset or a class in which it has no sensor from one that does not
+  // exist.
+  Result<std::shared_ptr<Reader>> reader_of(const std::string& dataset,
+                                            const std::vector<std::string>& classes = {}) const;
+
+  // Before each further part of a stream.
+  Result<> check_still_allowed(const Read& read);
 
   // Takes the parameters that all reads have, and the instants with these names, and sets the
   // response's type. It refuses any other, so a page takes its own first.
