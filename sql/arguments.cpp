@@ -20,7 +20,7 @@ class Value {
   }
 
   Result<std::string> instant() const {
-    const std::string given = TRY(text());
+    std::string given = TRY(text());
     switch (type()) {
       case DUCKDB_TYPE_TIMESTAMP_TZ:
         return fmt::format("@{}000", duckdb_get_timestamp_tz(value_).micros);
@@ -37,6 +37,7 @@ class Value {
   Result<std::vector<std::string>> items() const {
     if (type() != DUCKDB_TYPE_LIST) return std::vector(1, TRY(text()));
     std::vector<std::string> texts;
+    texts.reserve(duckdb_get_list_size(value_));
     for (idx_t i = 0; i < duckdb_get_list_size(value_); ++i)
       texts.push_back(TRY(Value(duckdb_get_list_child(value_, i)).text()));
     return texts;
@@ -50,6 +51,7 @@ class Value {
 
 Result<std::vector<std::string>> instants_given(duckdb_bind_info info) {
   std::vector<std::string> texts;
+  texts.reserve(duckdb_bind_get_parameter_count(info));
   for (idx_t i = 0; i < duckdb_bind_get_parameter_count(info); ++i)
     texts.push_back(TRY(Value(duckdb_bind_get_parameter(info, i)).instant()));
   return texts;

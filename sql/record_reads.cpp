@@ -120,7 +120,7 @@ Result<TableRead> read_records(Use use, RecordKind kind, const ReadRecords& read
     const auto table = std::make_shared<const RecordTable>(view, kind, is_long);
     return Scan{table->specs(), [=](const Give& give) { return read(chosen, *table, give); }};
   };
-  const Scan whole = scan_of(options, catalog);
+  Scan whole = scan_of(options, catalog);
   if (is_long) return TableRead{whole};
   return TableRead{whole, [=](std::span<const std::size_t> columns) -> Result<Scan> {
                      std::set<std::string> names;

@@ -605,7 +605,7 @@ class TwoGroups : public LateView, public reads::Dispatcher {
     Result<T> result = fail(ErrorCode::failed, "no answer");
     begin([&](Result<T> given) { result = std::move(given); });
     for (; !waiting.empty(); waiting.pop_front()) {
-      const auto& [question, terms, done] = waiting.front();
+      const auto& [question, terms, done, spare] = waiting.front();
       const Result<QueryAnswer> answer =
           (question.group == GroupId{1} ? rig : far).ask(question.query);
       if (answer) rivalled += answer->rivalled.size();
