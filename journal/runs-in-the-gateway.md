@@ -30,8 +30,6 @@ So over half is not work on records at all, and only fewer batches would reach i
 | The benchmark sends sensors with like paths together, and samples its histogram of acks | 24 ns became 15, and 5 became 1. The records and their arrivals are the same. |
 | A line that has emptied serves the next sensor that is overtaken | Finding and tidying lines fell from 17 ns to about 4 on `real-paths`. |
 
-@SCALE@
-
 ## What failed
 
 - **Finding a sensor's run through its last row** (never committed). The guess was that a row which is a millisecond old is still in the cache. The two misses took the door from 27 ns to 96. The run's end now lies with the sensor.
