@@ -31,3 +31,25 @@ We had expected fewer batches to be enough. They were not, since scans and the c
 Asking the laggard first after refusals for a full link kept that link full, so only `unstable` counts.
 
 **Cost.** While a stream is behind, acks of its other sensors take up to 64 ms longer. A node that catches up competes with live ones on its machine, a turn at a time.
+
+One slow budget for all repeats about causes was wrong too. On 20 hosts a link whose report was missed waited most of a second for its repeat. Questions that are unanswered, or hold a frontier, now have 1,000 a second of their own.
+
+## Missed read-backs
+
+Runs with a long pause, and `thousand-nodes`, failed for read-backs that were missed. Those hide no lost record that we could find.
+The checker counts a refusal as `lost`, or as `expired` within the retention, as a lost record, and there was none. A read-back is missed when the machine is so full that ranges, which have the least priority, are not answered before their records expire.
+
+| Run, on five cores | Missed |
+|---|---|
+| 15 groups with chains, all paused for 5 s, retention 2 s | 457 and 454 |
+| The same with a retention of 30 s | 0 |
+| The 133,600 sensors of `thousand-nodes` in 40 groups, at a fifth of the rate | 0 |
+
+At its full size, beside compilers, `thousand-nodes` took 29 of 32 cores and missed 2,259. Its instants were stable after 22 ms, but the reader took 2 s to put each picture together. We did not trace that, nor run it with a long retention.
+
+## What is not mended
+
+- **Two disks that are 500 ms slower** keep the lag under 1,070 ms, but for one stall of 1.3 s at the start. Listening for 20 or 50 ms after the first slow sync, so that the second takes all that has come, gave 1.23 and 1.54 s, and was taken out.
+  Each run had two or three evictions, and a new view waits for one more sync, which may be the rest.
+- **A gateway that wakes from 5 s** still stalls reads while it reads its 10 million late records: 1.36 s.
+- **After a pause of 5 s** at 15 groups with chains, which is about 85% of what five cores hold, reads were back after 5.4, 6.6 and 7.0 s. A burst of 2.11 times that load for 10 s refused no read. One of 3.5 times was not back 14 s later, though nothing was rejected.

@@ -54,6 +54,8 @@ void CauseWatch::pass_on(Peer from, const AskWriter& ask, Now now) {
       reports_.watch(from, stream->id, key, detail.age < timing::recent_cause, now);
     if (!detail.is_passed_on) continue;
     (writer ? asks[*writer].keys : news.unknown).push_back(key);
+    news.stalled = news.stalled || (!writer && stream != nullptr &&
+                                    context_.replica.current()->settings.kind == DatasetKind::live);
     if (!writer || nth >= ask.details.size()) continue;
     asks[*writer].details.push_back(detail);
     context_.replica.on_writer_asked(stream->id, detail.age);

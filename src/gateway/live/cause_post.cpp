@@ -16,7 +16,7 @@ constexpr int repeats_at_once = 64;
 // If more letters wait, no one fault is the reason, and it may be that the cores or links are full.
 constexpr std::size_t letters_many = 24;
 constexpr Duration per_repeat_of_many = 1ms;
-constexpr Duration per_reminder = 4ms;
+constexpr Duration per_reminder = 2500us;  // Each of 300 replicas gets one while a question lasts.
 
 constexpr Duration round_trip_step = 100us;
 
@@ -36,10 +36,15 @@ void CausePost::on_answer(GroupId group, NodeId node) {
   // A first question is answered only at the cause's ack, so that time says nothing of the way.
   const Duration round_trip = replica.repeated ? context_.now.steady - replica.asked_at : 0ns;
   replica.free_at = replica.asked_at + std::min(round_trips_apart * round_trip, wait_max_);
-  if (!replica.repeated) return;
+}
+
+void CausePost::on_writers_answer(GroupId group, NodeId via) {
+  on_answer(group, via);
+  const Uptime asked = std::exchange(replicas_[{group, via}].unanswered_from, never);
+  if (asked == never) return;
   // It settles at the median, on which a replica that was paused has no bearing.
   const Duration step = round_trip_ / 8 + round_trip_step;
-  round_trip_ += context_.now.steady > replica.unanswered_from + round_trip_ ? step : -step;
+  round_trip_ += context_.now.steady > asked + round_trip_ ? step : -step;
   round_trip_ = std::clamp<Duration>(round_trip_, 0ns, wait_max_);
 }
 
@@ -95,13 +100,14 @@ Uptime CausePost::send(Budget& budget, Duration price, const Goes& goes) {
 }
 
 void CausePost::note_sent(const Letter& letter, Replica& replica) {
-  if (replica.wait == 0ns || !replica.repeated) replica.unanswered_from = context_.now.steady;
   const Duration longer = letter.only_repeats ? 2 * replica.wait : replica.wait;
   replica.wait = std::clamp(longer, wait_min_, wait_max_);
   replica.asked_at = context_.now.steady;
   replica.repeated = std::ranges::any_of(
       letter.questions, [](const auto& each) { return each.second.of_writer.repeated; });
   replica.free_at = replica.asked_at + replica.wait;
+  if (replica.repeated)
+    replica.unanswered_from = std::min(replica.unanswered_from, replica.asked_at);
 }
 
 void CausePost::send(const Place& to, const Letter& letter) {

@@ -25,6 +25,7 @@ class CausePost {
   // A repeat waits for the replica's turn. Anything else goes with the next `send`.
   void add(GroupId group, NodeId node, const Key& key, Question question, bool is_repeat);
   void on_answer(GroupId group, NodeId node);
+  void on_writers_answer(GroupId group, NodeId via);
 
   // This gateway could reach nobody, so what went unanswered says nothing of the replicas.
   void on_outage_ended();
@@ -40,7 +41,7 @@ class CausePost {
 
   struct Replica {
     Uptime asked_at = long_ago;
-    Uptime unanswered_from = long_ago;
+    Uptime unanswered_from = never;  // The first repeat that no writer has answered.
     Uptime free_at = long_ago;
     Duration wait{};        // Zero once it has answered.
     bool repeated = false;  // It was last asked something that is answered at once.

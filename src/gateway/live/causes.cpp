@@ -305,7 +305,7 @@ void Causes::on_expired(const Key& key, Inquiry& inquiry, Evidence& evidence) {
 }
 
 void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
-  post_.on_answer(group, from);
+  post_.on_writers_answer(group, from);
   on_delivered(from, group, news.acked);
   // An answer may be to the question of an earlier effect, for which the cause was due sooner.
   for (std::size_t nth = 0; nth < news.lost.size(); ++nth) {
@@ -344,7 +344,8 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
   for (const Key& key : news.unknown) {
     with_evidence(key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       if (news.stream != StreamId{}) evidence.with_a_mute_writer = {};
-      evidence.disowned = true;
+      // A replica that has only lost touch with the writer cannot tell what that remembers.
+      evidence.disowned = evidence.disowned || news.stream != StreamId{} || !news.stalled;
       if (std::exchange(evidence.in_log, true)) return;
       RARE_PATH("gateway: a cause's writer no longer has it");
       ask_by(key, inquiry, long_ago);

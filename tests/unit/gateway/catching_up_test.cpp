@@ -237,6 +237,31 @@ TEST_F(CatchingUp, ABacklogWithChainsShrinksOnAFullMachine) {
   EXPECT_GT(gain_after_an_outage(hop_on_a_full_machine, true), 1s);
 }
 
+// As when it is cut off from the gateways, or has just restarted.
+TEST(ExpiredCause, IsNotGivenUpOnTheWordOfAReplicaThatCannotReachItsWriter) {
+  Rig rig({.groups = 2, .retention = 1s});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(1);
+  Station& writer = rig.add_gateway({cause}, {.slot = "north"});
+  Station& asker = rig.add_gateway({effect}, {.slot = "south"});
+  writer.send({cause, 1, rig.now()});
+  asker.write({effect, 1, rig.now(), 0, {rig.token({cause, 1})}});
+  for (std::uint64_t seq = 2; seq < 50; ++seq, rig.run_for(100ms))
+    writer.send({cause, seq, rig.now()});
+  writer.seat.paused = true;
+  rig.run_for(1ms);
+  for (std::uint32_t id = 0; id < 3; ++id)
+    rig.node(id).machine->on_disconnect(writer.seat.peer, rig.node(id).now());
+  const std::uint64_t ticket = asker.send({effect, 2, rig.now(), 0, {rig.token({cause, 2})}});
+  rig.run_for(200ms);
+  writer.seat.paused = false;
+  EXPECT_EQ(name_of(asker.answer(ticket).verdict), "saved");
+
+  writer.kill();
+  EXPECT_EQ(name_of(asker.write({effect, 3, rig.now(), 0, {rig.token({cause, 3})}}).verdict),
+            "cause_rejected");
+}
+
 // Or else one group's stall would make every other dearer, and take the cores that could end it.
 TEST_F(CatchingUp, AStreamThatWaitsForAStalledGroupCutsFewBatches) {
   run(60);
