@@ -28,6 +28,7 @@ We sampled each thread's time on a core and its wait for one, and each stream's 
 We had expected fewer batches to be enough. They were not, since scans and the checker took what was freed, and the starved nodes got no more. The rows about links were not measured apart.
 
 **What failed.** A first rest of up to 125 ms let an open draft wait long enough to be spooled twice. It also slowed a stream that was gaining quickly, so there is no rest once the seal can gain as much as the rest is long.
+Resting also put off ruling out a dead gateway's causes, which is counted in delivered batches: drawn scenario 8831003 stalled for 619 ms in place of 531. So nothing rests while a cause has no writer.
 Asking the laggard first after refusals for a full link kept that link full, so only `unstable` counts.
 
 **Cost.** While a stream is behind, acks of its other sensors take up to 64 ms longer. A node that catches up competes with live ones on its machine, a turn at a time.

@@ -393,6 +393,7 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
         return each.first != group && each.second.released && !each.second.elsewhere;
       });
   if ((cause.writer_answers && !is_settled_elsewhere) || outdated) return;
+  if (!has_writer) absence_seen_at_ = now;
   const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
   const Witness before = entry->second;
   if (before.said.progress != cause.progress || before.said.stream != cause.stream) {

@@ -63,6 +63,9 @@ class Causes {
   // What a record that waits for these has last been told that it waits behind, nearest first.
   std::span<const Key> chain_of(std::span<const Token> causes) const;
 
+  // Whether a cause has no writer. It is then ruled out only as fast as batches are delivered.
+  bool counts_an_absence() const { return context_.now.steady < absence_seen_at_ + ask_every_max; }
+
   // Whether any outcome may have changed since the last call.
   bool take_news() { return std::exchange(news_, false); }
 
@@ -178,6 +181,7 @@ class Causes {
   std::deque<std::pair<Uptime, Key>> settled_order_;
   boost::container::flat_map<NodeId, NodeClock> node_clocks_;
   Uptime hastened_at_ = long_ago;
+  Uptime absence_seen_at_ = long_ago;
   bool awaits_clocks_ = false;
   bool news_ = false;
 };

@@ -33,6 +33,7 @@ class Questions {
   // Of this group's own oldest effect: its base time, and for how long it has been the oldest.
   Instant oldest_effect() const { return oldest_effect_; }
   Instant seal_held_at() const { return oldest_is_timed_ ? oldest_effect_ : end_of_time; }
+  bool counts_an_absence() const { return causes_.counts_an_absence(); }
   Duration stuck_for() const { return context_.now.steady - moved_at_; }
 
   // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.

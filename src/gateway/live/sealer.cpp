@@ -125,8 +125,9 @@ Instant Sealer::furthest_seal() {
 Pacer::State Sealer::pace(bool prompt) {
   const Instant held_at = std::min(questions_.seal_held_at(), context_.clock) + lateness();
   const Instant stuck_at = std::max(std::min(group_.backlog.drained(), held_at), seal());
-  const Duration stuck_behind =
-      prompt || guard_ ? 0ns : std::max(context_.clock - stuck_at, group_.drafts.waited());
+  const Duration stuck_behind = prompt || guard_ || questions_.counts_an_absence()
+                                    ? 0ns
+                                    : std::max(context_.clock - stuck_at, group_.drafts.waited());
   prompt = prompt || group_.drafts.open().large() || questions_.come_slowly();
   return {
       seal(),

@@ -262,6 +262,21 @@ TEST(ExpiredCause, IsNotGivenUpOnTheWordOfAReplicaThatCannotReachItsWriter) {
             "cause_rejected");
 }
 
+TEST(RestingStream, DoesNotPutOffRulingOutADeadGatewaysCause) {
+  Rig rig({.lateness = 25ms});
+  rig.on_demand = true;
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({cause}, {.slot = "north"});
+  Station& asker = rig.add_gateway({effect}, {.slot = "south"});
+  rig.run_for(600ms);
+  writer.kill();
+  const Instant died = rig.now();
+  EXPECT_EQ(asker.write({effect, 1, died, 0, {rig.token({cause, 1})}}).verdict,
+            Verdict::cause_rejected);
+  EXPECT_LT(rig.now() - died, 500ms + 25ms + 30ms);
+}
+
 // Or else one group's stall would make every other dearer, and take the cores that could end it.
 TEST_F(CatchingUp, AStreamThatWaitsForAStalledGroupCutsFewBatches) {
   run(60);

@@ -29,6 +29,7 @@ class Glutton final : public Machine {
   }
 
   static constexpr Duration turn = 1ms;
+  std::atomic<int> turns = 0;
   std::atomic<bool> upkeep_borrowed = false;
   std::atomic<int> ordinary_turns = 0;
 
@@ -45,6 +46,7 @@ class Glutton final : public Machine {
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
   Uptime on_turn(Now now) override {
     while (steady_now() < now.steady + turn) continue;
+    ++turns;
     if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_RR) ++ordinary_turns;
     std::this_thread::sleep_for(turn / 3);
     return now.steady;
@@ -63,6 +65,11 @@ TEST(FullCore, LiveThreadsLeaveTimeForTheirWorkersAndKeepTheirPriority) {
   const Glutton first(cluster.file, cpu);
   const Glutton second(cluster.file, cpu);
   EXPECT_TRUE(eventually([&] { return first.upkeep_borrowed && second.upkeep_borrowed; }));
+  EXPECT_TRUE(eventually([&] {
+    const int before = first.turns + second.turns;
+    std::this_thread::sleep_for(1s);
+    return (first.turns + second.turns - before) * Glutton::turn < 750ms;
+  }));
   EXPECT_EQ(first.ordinary_turns + second.ordinary_turns, 0);
 }
 

@@ -36,6 +36,5 @@ TEST(WorkerThreads, AGatewaysSpoolHasItsPriority) {
   }
 }
 
-// They share a core, on which upkeep gets a tenth of what an ordinary thread does.
 }  // namespace
 }  // namespace freezeframe::runtime
