@@ -4,7 +4,6 @@
 
 #include "runtime/clock.h"
 #include "runtime/event_ring.h"
-#include "runtime/input_pace.h"
 #include "runtime/lock_watch.h"
 #include "runtime/monitoring_pages.h"
 #include "runtime/scheduling.h"
@@ -36,7 +35,6 @@ class EventLoop::State final : public Network {
         endpoint(cluster, options.node, std::move(tls), *poller, errands,
                  [this](Peer from, Message&& message) {
                    if (ring) ring->add(EventRing::Step::received, now().wall, from, message);
-                   pace_.on_message(from, message, now_.steady);
                    machine_->on_message(from, std::move(message), now_);
                  }),
         transport(endpoint,
@@ -123,9 +121,6 @@ class EventLoop::State final : public Network {
 
   // A machine judges its peers by the clock, so it must first see all that came before that time.
   void take_input(Uptime due) {
-    if (const Uptime until = std::min(pace_.gather_until(), due);
-        until > now_.steady && !has_local_work())
-      std::this_thread::sleep_for(until - steady_now());
     const Uptime began = now_.steady;
     const Uptime woke = wait_and_dispatch(has_local_work() ? long_ago : due);
     if (now_.steady - std::min(woke, std::max(due, began)) > timing::pause_suspected) {
@@ -157,7 +152,6 @@ class EventLoop::State final : public Network {
   }
 
   bool is_node_;
-  InputPace pace_;
   std::optional<LockWatch> lock_watch_;
   Machine* machine_ = nullptr;
   Now now_ = now();
