@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """Usage: neighbours.py PROGRAM [scans] [events] [scripts] [write] [backup] [archives]
+                            [analysts] [laggards]
 
 The lag of live pictures beside a careless neighbour, on two groups at Tidewater's load for each.
 Everything shares the cores that this script may use, so choose them with `taskset`.
@@ -18,6 +19,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -100,6 +102,33 @@ def scans(site: Site) -> None:
         time.sleep(SPELL_S)
 
 
+def analysts(site: Site) -> None:
+    end = time.time_ns() - 10**9
+
+    def pull(began: float) -> float:
+        with site.running("range", f"@{end - 10**9}", f"@{end}", "--format", "raw") as process:
+            os.setpriority(os.PRIO_PROCESS, process.pid, 19)  # Each would have a machine.
+            assert process.wait() == 0
+        return time.time() - began
+
+    alone = pull(time.time())
+    with site.measuring("200 analysts"), ThreadPoolExecutor(200) as pool:
+        took = sorted(pool.map(pull, [time.time()] * 200))
+    print(f"  alone {alone:.2f} s; first {took[0]:.2f}, median {took[100]:.2f}, "
+          f"last {took[-1]:.2f} s")
+
+
+def laggards(site: Site) -> None:
+    with contextlib.ExitStack() as stack:
+        watchers = [stack.enter_context(site.running("watch", "--every", "1ms", "--format", "raw",
+                                                     stdout=subprocess.PIPE)) for _ in range(16)]
+        with site.measuring("16 watchers that cannot keep up"):
+            for _ in range(10 * SPELL_S):
+                for watcher in watchers:
+                    watcher.stdout.read(1 << 18)
+                time.sleep(0.1)
+
+
 def events(site: Site) -> None:
     with site.measuring("a loop of events"):
         reads, until = 0, time.time() + SPELL_S
@@ -156,7 +185,8 @@ def backup(site: Site) -> None:
 
 
 def main() -> None:
-    neighbours = {each.__name__: each for each in (scans, events, scripts, write, backup)}
+    neighbours = {each.__name__: each for each in
+                  (scans, events, scripts, write, backup, analysts, laggards)}
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, contextlib.ExitStack() as stack:
         site = Site(sys.argv[1], Path(folder), stack)
         site.start_load()

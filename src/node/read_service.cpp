@@ -122,6 +122,7 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
 }
 
 void ReadService::on_disconnect(Peer peer, Now /*now*/) {
+  turns_.forget(peer);
   std::erase_if(subscribers_, [&](const Subscriber& each) { return each.peer == peer; });
   std::erase_if(combiners_, [&](const Combiner& each) { return each.peer == peer; });
   if (!parked_bytes_of_.contains(peer)) return;
@@ -322,7 +323,10 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
   if (running_bytes_ > 0 && running_bytes_ + bytes > running_bytes_max && !running_.contains(job)) {
     return refuse(ticket, ErrorCode::overloaded, "too many large reads are waiting for the disk");
   }
-  if (running_.insert(job).second) {
+  const auto* scan = std::get_if<RangeQuery>(&read.query);
+  const bool waits_its_turn = scan != nullptr && scan->after && !is_node(ticket.peer) &&
+                              !running_.contains(job) && !turns_.admits(ticket.peer, now_);
+  if (!waits_its_turn && running_.insert(job).second) {
     running_bytes_ += bytes;
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
     const std::uint64_t omissions = context_.replica.current()->settings.omissions_version;
@@ -354,16 +358,18 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       }
       if (!shareable.empty())
         last_ = {std::move(shareable), reply.term, now_ + timing::combining_lasts, *answer};
-      if (auto* page = std::get_if<RangeAnswer>(&answer->body))
+      if (auto* page = std::get_if<RangeAnswer>(&answer->body)) {
         page->absences = std::move(absences);
+        turns_.on_page_sent(job.first.peer, !page->next, now_);
+      }
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));
     };
     query_with_latest(context_.history, std::move(read.query), std::move(absent), std::move(done));
   }
-  if (!running_.contains(job)) return;
+  if (!waits_its_turn && !running_.contains(job)) return;
   ReadReply working = reply_to(ticket, Outcome::working);
-  working.progress = context_.history.progress();
+  working.progress = context_.history.progress() + (waits_its_turn ? turns_.progress() : 0);
   send(ticket.peer, std::move(working));
 }
 

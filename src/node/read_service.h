@@ -6,6 +6,7 @@
 
 #include "node/crowd.h"
 #include "node/proxy.h"
+#include "node/scan_turns.h"
 #include "node/service.h"
 #include "wire/read_messages.h"
 
@@ -100,6 +101,7 @@ class ReadService {
   std::vector<Subscriber> subscribers_;
   std::vector<Combiner> combiners_;
   Crowd crowd_;
+  ScanTurns turns_;
   Proxy proxy_;
   bool was_settling_ = false;
   LastPicture last_;
