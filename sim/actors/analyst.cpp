@@ -1,6 +1,7 @@
 #include "actors/analyst.h"
 
 #include <algorithm>
+#include "reader/last_picture.h"
 
 #include "base/check.h"
 
@@ -34,6 +35,10 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
       reader_(
           process, seed_, [this](reads::Placement& placement) { learn_rosters(placement); },
           saving_of(seed_), cluster.collectors()) {
+  if (seed_ / 64 % 2 == 0) {
+    reader_.pictures().last().rows_min = 1;
+    reader_.pictures().last().age_min = 0ns;
+  }
   reader_.gatherer().update([&](reads::Placement& placement) {
     learn_rosters(placement);
     workload.place_sensors(placement);

@@ -21,11 +21,13 @@ Result<std::vector<DigestSum>> Checkpoint::advance(Instant to, const std::vector
                                                    BatchReader& reader) {
   CHECK(to >= at, "a checkpoint cannot go back");
   std::vector<DigestSum> digests(batches.size());
+  Records newcomers;
   for (std::size_t i = batches.size(); i-- > 0;) {
     const auto view = TRY(reader.view(batches[i]));
     digest += digests[i] = digest_of(batches[i], *view, at, to);
-    latest.offer(*view, to);
+    latest.offer(*view, to, {}, newcomers);
   }
+  latest.admit(newcomers);
   at = to;
   return digests;
 }

@@ -11,6 +11,12 @@ namespace {
 constexpr Duration leap_second = 1s;
 constexpr std::ptrdiff_t closed_streams_max = 64;
 
+// Each step saves the whole base. With many sensors, expiry waits until it frees as much as that
+// writes, but only so long.
+constexpr std::size_t base_bytes_per_sensor = 100;
+constexpr std::size_t small_base_bytes = 1 << 20;
+constexpr Duration expiry_put_off_max = 10s;
+
 // The instant with the most zeros at the end of its binary form. Replicas whose bases differ soon
 // cut at the same one, given a third of a block to a whole one to choose from. Then they write the
 // same files again, and a tier stores those once.
@@ -91,6 +97,12 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   const Instant expiry = std::min({std::max(limit, base.at()), retention_.expiry(stable),
                                    retention_.rollup() ? base.rollups.through : end_of_time});
   if (expiry < base.horizon + retention_.stride()) return {};
+  const std::size_t base_bytes = base_bytes_per_sensor * holdings_.sensor_tails->keys.size();
+  if (base_bytes > small_base_bytes && !retention_.is_pressed() &&
+      expiry < base.horizon + expiry_put_off_max &&
+      holdings_.index.weight_between(base.at(), expiry) < base_bytes) {
+    return {};
+  }
   // What is beneath the base goes first, since that needs no room, and makes some for the rest.
   if (base.horizon < base.at()) return BaseStep{base.at(), false, std::min(expiry, base.at())};
   if (shape_.rewrites_all) return {};

@@ -1,9 +1,8 @@
 #include "history/latest.h"
 
-#include <numeric>
-
 #include "base/columns.h"
 #include "base/flattened.h"
+#include "base/latest_rows.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -58,8 +57,7 @@ constexpr std::size_t prefetch_ahead = 16;
 // `for_each(consider)` calls `consider(sensor, stamp, get)` for each candidate. `get()` gives the
 // record, if any, which is stamped no later than `stamp`, and is called only if that might win.
 template <class ForEach>
-FLATTENED void Latest::offer_each(const Selection& selection, ForEach for_each) {
-  Records unplaced;
+FLATTENED void Latest::offer_each(const Selection& selection, Records& unplaced, ForEach for_each) {
   const Layout* last_layout = nullptr;
   std::uint32_t layout = 0;
   std::size_t guess = 0;
@@ -75,11 +73,12 @@ FLATTENED void Latest::offer_each(const Selection& selection, ForEach for_each) 
     if (known && layout == rows_.layout[place]) return overwrite(rows_, place, record);
     unplaced.push_back(Record(record));  // A copy, so that the record can stay in registers.
   });
-  if (!unplaced.empty()) admit(unplaced);
+  if (2 * unplaced.size() > rows_.size()) admit(unplaced);
 }
 
 void Latest::offer(const Records& records, Instant through, const Selection& selection) {
-  offer_each(selection, [&](auto consider) {
+  Records newcomers;
+  offer_each(selection, newcomers, [&](auto consider) {
     for (std::size_t row = 0; row < records.size(); ++row) {
       if (records.stamp[row] > through) continue;
       const bool next_is_later = row + 1 < records.size() &&
@@ -89,10 +88,18 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
       consider(records.sensor[row], records.stamp[row], [&] { return records[row]; });
     }
   });
+  admit(newcomers);
 }
 
 void Latest::offer(const BatchView& batch, Instant through, const Selection& selection) {
-  offer_each({}, [&](auto consider) {
+  Records newcomers;
+  offer(batch, through, selection, newcomers);
+  admit(newcomers);
+}
+
+void Latest::offer(const BatchView& batch, Instant through, const Selection& selection,
+                   Records& newcomers) {
+  offer_each({}, newcomers, [&](auto consider) {
     const auto latest_of = [through](const Streak& streak) -> std::optional<Record> {
       const std::uint32_t count = streak.count_through(through);
       return count == 0 ? std::nullopt : std::optional(streak[count - 1]);
@@ -121,22 +128,12 @@ void Latest::offer(const BatchView& batch, Instant through, const Selection& sel
 }
 
 // New sensors, or new layouts, move the other rows, so the table is built again.
-[[gnu::noinline]] void Latest::admit(const Records& records) {
-  rows_.append(records, 0, records.size());
-  std::vector<std::uint32_t> order(rows_.size());
-  std::iota(order.begin(), order.end(), 0);
-  const auto before = [this](std::uint32_t a, std::uint32_t b) {
-    if (rows_.sensor[a] != rows_.sensor[b]) return rows_.sensor[a] < rows_.sensor[b];
-    return rows_.rank(a) > rows_.rank(b);
-  };
-  const auto added = order.end() - std::ssize(records);
-  std::sort(added, order.end(), before);
-  std::inplace_merge(order.begin(), added, order.end(), before);
-  const auto same_sensor = [this](std::uint32_t a, std::uint32_t b) {
-    return rows_.sensor[a] == rows_.sensor[b];
-  };
-  order.erase(std::unique(order.begin(), order.end(), same_sensor), order.end());
-  rows_ = pick(order);
+[[gnu::noinline]] void Latest::admit(Records& newcomers) {
+  if (newcomers.empty()) return;
+  const std::size_t sorted = rows_.size();
+  rows_.append(newcomers, 0, newcomers.size());
+  newcomers.clear();
+  rows_ = pick(latest_rows(rows_, sorted));
 }
 
 Records Latest::pick(std::span<const std::uint32_t> places) const {
@@ -184,6 +181,7 @@ Instant Latest::least_stamp(const std::vector<SensorId>& sensors) const {
   for (const SensorId sensor : sensors) {
     guess = place_of(rows_.sensor, sensor, guess);
     least = std::min(least, rows_.stamp[guess++]);
+    if (least == blank) break;
   }
   return least;
 }

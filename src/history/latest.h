@@ -29,6 +29,12 @@ class Latest {
   // The same for a batch. Offer the newest first: a streak of the others then needs only a glance.
   void offer(const BatchView& batch, Instant through, const Selection& selection = {});
 
+  // The same for one of many batches. A new sensor moves the other rows, so its records may be left
+  // in `newcomers`, which must go to `admit` after the last batch.
+  void offer(const BatchView& batch, Instant through, const Selection& selection,
+             Records& newcomers);
+  void admit(Records& newcomers);
+
   Latest only(const Selection& selection) const;
   Latest without(std::span<const Omission> omissions) const;
 
@@ -40,8 +46,7 @@ class Latest {
 
  private:
   template <class ForEach>
-  void offer_each(const Selection& selection, ForEach for_each);
-  void admit(const Records& records);
+  void offer_each(const Selection& selection, Records& unplaced, ForEach for_each);
   Records pick(std::span<const std::uint32_t> places) const;
 
   Records rows_;

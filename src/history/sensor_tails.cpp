@@ -140,6 +140,26 @@ FLATTENED void add_sheet(SensorTails& tails, const Sheet& sheet, bool live, Inst
   });
 }
 
+// Many slow sensors first report over many batches, and room is made for them all at once.
+Result<> add_new_sensors(std::vector<SensorTails::Keys>& all, std::span<const BatchRef> batches,
+                         BatchReader& reader) {
+  std::vector<SensorId> added;
+  for (const BatchRef& batch : batches) {
+    const auto view = TRY(reader.view(batch));
+    for (const Sheet& sheet : view->sheets()) {
+      for (std::size_t i = 0; i < sheet.size(); ++i) {
+        if (find(all, sheet.sensor(i)) == nullptr) added.push_back(sheet.sensor(i));
+      }
+    }
+  }
+  std::ranges::sort(added);
+  added.erase(std::unique(added.begin(), added.end()), added.end());
+  const std::ptrdiff_t known = std::ssize(all);
+  for (const SensorId sensor : added) all.push_back({sensor});
+  std::ranges::inplace_merge(all, all.begin() + known, {}, &SensorTails::Keys::sensor);
+  return {};
+}
+
 void add_rejected(std::vector<SensorTails::Keys>& all, const Records& records) {
   std::size_t guess = 0;
   for (std::size_t row = 0; row < records.size(); ++row) {
@@ -187,7 +207,12 @@ std::uint64_t SensorTails::count(StreamId stream) const {
 
 Result<> SensorTails::add(const std::vector<BatchRef>& batches, BatchReader& reader,
                           Instant horizon) {
+  const std::size_t known = keys.size();
+  bool made_room = false;
   for (const BatchRef& batch : batches) {
+    if (keys.size() > std::max(known, cached_sensors_max) && batch.recent && !reader.may_block() &&
+        !std::exchange(made_room, true))
+      TRY(add_new_sensors(keys, std::span(&batch, batches.data() + batches.size()), reader));
     const bool live = batch.seal != beginning_of_time;
     const auto view = TRY(reader.view(batch));
     for (const Sheet& sheet : view->sheets()) add_sheet(*this, sheet, live, horizon);

@@ -53,9 +53,11 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
                     [](const BatchRef& batch) { return batch.stamps.greatest; });
   if (sources.after) return picture_between(sources, reader, query);
   Latest latest = start_from(*TRY(sources.before.load(reader.may_block())), query);
+  Records newcomers;
   for (const BatchRef& batch : sources.batches) {
-    latest.offer(*TRY(reader.view(batch)), query.at, query.sensors);
+    latest.offer(*TRY(reader.view(batch)), query.at, query.sensors, newcomers);
   }
+  latest.admit(newcomers);
   return std::move(latest).rows();
 }
 
@@ -68,6 +70,10 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQu
   }
   if (!query.omissions.empty())
     picture = Latest(std::move(picture)).without(query.omissions).rows();
+  if (query.since && !query.last_only) {
+    const Omission known{SensorId{0}, SensorId{UINT32_MAX}, *query.since};
+    picture = Latest(std::move(picture)).without({&known, 1}).rows();
+  }
   return PictureAnswer{SharedBytes(encoded(picture))};
 }
 

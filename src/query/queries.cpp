@@ -16,11 +16,21 @@ constexpr std::size_t inline_bytes_max = 512 << 10;
 // A picture only glances at most of its batches, and those of a long lateness are many.
 constexpr std::size_t glanced_bytes_max = 4 * inline_bytes_max;
 
+// A whole picture of more sensors takes over a millisecond.
+constexpr std::size_t inline_rows_max = 16 << 10;
+
+// Up to this much of the log for each sensor is quicker to read than a whole picture is to copy.
+constexpr std::size_t changed_bytes_per_row = 256;
+
 // Each pins some of the log, and a longer queue would outlast any caller's patience.
 constexpr std::size_t jobs_max = 256;
 
 // The rest wait here and not in the lane, so that a node's groups take turns there.
 constexpr std::size_t started_max = 2;
+
+// A fault sends every analyst to the history at once. Were they all served in turn, none would be
+// done until all were. So further pages go first, and a new read gets one turn in this many.
+constexpr std::size_t continued_per_new = 16;
 
 // The most of the log that one page of a range looks at.
 constexpr std::size_t page_log_bytes_max = 16 << 20;
@@ -98,20 +108,24 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
   }
   const bool urgent = priority == Priority::urgent || paced;
   Line& line = lookup ? lookups_ : paced ? paced_ : urgent ? urgent_ : scans_;
-  if ((urgent ? line.started : lookups_.queued.size() + scans_.queued.size()) >= jobs_max)
+  if ((urgent
+           ? line.started
+           : lookups_.queued.size() + scans_.queued.size() + scans_.continued.size()) >= jobs_max)
     return done(too_many());
-  start(line, urgent, std::move(sources), std::move(work), std::move(again), std::move(done));
+  start(line, priority, std::move(sources), std::move(work), std::move(again), std::move(done));
 }
 
 template <class T, class Work, class Again>
-void Queries::start(Line& line, bool urgent, Sources sources, Work work, Again again,
+void Queries::start(Line& line, Priority priority, Sources sources, Work work, Again again,
                     Done<T> done) {
+  const bool urgent = priority == Priority::urgent || priority == Priority::paced;
   const std::shared_ptr<TierAccess> tier = sources.tree.folder().tier;
   std::function<void()> run_with_tier;
   if (tier) {
     run_with_tier = [=, this, &next = &line == &scans_ ? tier_scans_ : tier_lookups_] {
-      if (next.started + next.queued.size() >= jobs_max) return done(too_many());
-      start(next, urgent, sources, work, again, done);
+      if (next.started + next.queued.size() + next.continued.size() >= jobs_max)
+        return done(too_many());
+      start(next, priority, sources, work, again, done);
     };
   }
   sources.workers = &workers_;
@@ -160,7 +174,7 @@ void Queries::start(Line& line, bool urgent, Sources sources, Work work, Again a
     jobs_.run(line.lane, std::move(tidy_job), std::move(finish));
   };
   if (urgent) return begin();
-  line.queued.emplace_back(std::move(begin));
+  (priority == Priority::continued ? line.continued : line.queued).emplace_back(std::move(begin));
   line.start_jobs();
 }
 
@@ -175,15 +189,31 @@ std::uint64_t Queries::progress() {
 }
 
 void Queries::Line::start_jobs() {
-  for (; started < started_max && !queued.empty(); queued.pop_front()) queued.front()();
+  while (started < started_max && !(queued.empty() && continued.empty())) {
+    const bool is_new = continued.empty() || (!queued.empty() && passed_over >= continued_per_new);
+    passed_over = is_new ? 0 : passed_over + 1;
+    std::deque<std::function<void()>>& next = is_new ? queued : continued;
+    next.front()();
+    next.pop_front();
+  }
 }
 
 // Late records that are in the log may all be in memory too.
 Queries::Priority Queries::priority_of(const Query& query, const Sources& sources) const {
+  if (const auto* range = std::get_if<RangeQuery>(&query); range != nullptr && range->after)
+    return Priority::continued;
   if (!is_of_an_instant(query)) return Priority::ordinary;
   const auto* picture = std::get_if<PictureQuery>(&query);
   if (picture != nullptr && picture->last_only) return Priority::lookup;
-  std::size_t bytes = holdings_.edge->latest.rows().values.size();
+  const bool has_only_changes = picture != nullptr && picture->since == sources.before.at &&
+                                sources.before.loaded &&
+                                sources.before.loaded->latest.rows().empty();
+  if (has_only_changes) return Priority::lookup;
+  const Records& rows = holdings_.edge->latest.rows();
+  if (picture != nullptr && !picture->sensors && picture->omissions.empty() &&
+      rows.size() > inline_rows_max)
+    return Priority::large;
+  std::size_t bytes = rows.values.size();
   for (const auto& section : sources.rejected) {
     for (const Section::Member& member : section->members()) bytes += member.place.size;
   }
@@ -224,7 +254,16 @@ Result<> Queries::check_kept(Instant from, Instant to) const {
 
 Result<Sources> Queries::gather(const PictureQuery& query) const {
   TRY(check_kept(query.at, query.at));
-  return holdings_.sources_at(query.at);
+  if (!query.since || query.revision || query.last_only || *query.since < holdings_.base->at() ||
+      *query.since > query.at ||
+      holdings_.index.weight_between(*query.since, query.at) >
+          inline_bytes_max + changed_bytes_per_row * holdings_.edge->latest.rows().size()) {
+    return holdings_.sources_at(query.at);
+  }
+  RARE_PATH("a picture has only what has changed");
+  Sources sources = holdings_.sources_of(holdings_.index.overlapping(*query.since, query.at));
+  sources.before = {*query.since, std::make_shared<const Checkpoint>(), {}};
+  return sources;
 }
 
 Result<Sources> Queries::gather(const DigestQuery& query) const {

@@ -39,13 +39,16 @@ class Queries {
   // A `lookup` is short, and has a lane of its own. So has a `paced` search of keys, which never
   // runs on the machine's thread.
   // A `large` lookup would hold that thread up even if all were in memory.
-  enum class Priority { ordinary, lookup, large, urgent, paced };
+  // A further page of a range is `continued`.
+  enum class Priority { ordinary, continued, lookup, large, urgent, paced };
 
   // The jobs of one lane.
   struct Line {
     Lane lane;
     std::size_t started = 0;
     std::deque<std::function<void()>> queued;  // Each starts a job.
+    std::deque<std::function<void()>> continued;
+    std::size_t passed_over = 0;  // So many of those have started since one that was `queued`.
     // Results that have been given. The next job frees them: that takes the lock of the worker's
     // heap, which the machine's thread must not wait for, since the worker may be kept off the
     // cores.
@@ -65,7 +68,7 @@ class Queries {
   void run(Priority priority, Sources sources, Work work, Again again, Done<T> done);
   // The part of that which is on a worker.
   template <class T, class Work, class Again>
-  void start(Line& line, bool urgent, Sources sources, Work work, Again again, Done<T> done);
+  void start(Line& line, Priority priority, Sources sources, Work work, Again again, Done<T> done);
 
   template <class T, class Search>
   void search_keys(KeySought sought, Search search, Done<T> done);

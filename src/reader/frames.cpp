@@ -21,7 +21,7 @@ void Frames::set_shape(ShapePtr shape) {
 
 std::shared_ptr<Records> Frames::borrow(const ShapePtr& shape) {
   Frame frame = take_spare();
-  if (frame.shape != shape) shape->prepare(*frame.records);
+  if (shape && frame.shape != shape) shape->prepare(*frame.records);
   const auto give_back = [owner = weak_from_this(), shape](Records* records) {
     Frame returned{shape, std::unique_ptr<Records>(records)};
     if (const auto frames = owner.lock()) frames->take_back(std::move(returned));

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "reader/last_picture.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -25,6 +26,12 @@ std::size_t bytes_in(const Parts& parts) {
   return bytes;
 }
 
+// One that names a replica is a check of that replica.
+bool is_of_a_series(const PictureQuery& query, const ReadTerms& terms) {
+  return !query.sensors && !query.last_only && !query.revision && !terms.replica &&
+         !terms.frontier_only && query.at > beginning_of_time && query.at < end_of_time;
+}
+
 }  // namespace
 
 class Pictures::Assembly final : public Receiver, public std::enable_shared_from_this<Assembly> {
@@ -42,6 +49,11 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
   ~Assembly() override {
     --frames_->in_flight;
     frames_->filling_early -= early_ ? 1 : 0;
+  }
+
+  void offer_to(std::shared_ptr<LastPicture> last, Instant at, Bytes asked) {
+    last_ = std::move(last);
+    kept_ = {at, std::move(asked)};
   }
 
   void begin(const Parts& parts) override {
@@ -62,16 +74,24 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
   }
 
   void finish(Result<Parts> parts) override {
+    if (!parts && last_) last_->forget();
     if (!parts) return done_(fail(std::move(parts.error())));
     if (gathered_) gathered_();
-    if (all_placed() || bytes_in(*parts) <= quick_bytes_max) return done_(assemble(*parts));
+    if (all_placed() || bytes_in(*parts) <= quick_bytes_max) return give(*parts);
     // The Asker that is furthest behind finishes every picture, and this would keep it behind.
-    dispatcher_.offload([self = shared_from_this(), parts = std::move(*parts)] {
-      self->done_(self->assemble(parts));
-    });
+    dispatcher_.offload(
+        [self = shared_from_this(), parts = std::move(*parts)] { self->give(parts); });
   }
 
  private:
+  void give(const Parts& parts) {
+    Result<std::shared_ptr<const Records>> picture = assemble(parts);
+    if (picture && last_ && last_->is_worth_keeping(**picture, kept_.at)) {
+      last_->keep({kept_.at, std::move(kept_.asked), LastPicture::form_of(parts), *picture});
+    }
+    done_(std::move(picture));
+  }
+
   void guess(const Parts& parts) {
     const ShapePtr last = full_ ? frames_->shape() : nullptr;
     guess_ = last && last->parts() == parts.size() ? last : nullptr;
@@ -137,6 +157,9 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
   Done done_;
   std::function<void()> gathered_;
 
+  std::shared_ptr<LastPicture> last_;
+  LastPicture::Kept kept_;
+
   ShapePtr guess_;
   std::unique_ptr<std::once_flag> first_part_;
   bool early_ = false;
@@ -144,12 +167,80 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
   std::vector<std::uint8_t> placed_;  // Not bits, since parts arrive side by side.
 };
 
-Pictures::Pictures(Gatherer& gatherer) : gatherer_(gatherer), frames_(std::make_shared<Frames>()) {}
+// Receives the records stamped since an earlier picture.
+class Pictures::Update final : public Receiver, public std::enable_shared_from_this<Update> {
+ public:
+  struct Request {
+    PictureQuery query;
+    ReadTerms terms;
+    Done done;
+    std::function<void()> gathered;
+  };
+
+  Update(Pictures& pictures, LastPicture::KeptPtr base, Request request)
+      : pictures_(pictures), base_(std::move(base)), request_(std::move(request)) {}
+
+  void finish(Result<Parts> parts) override {
+    auto& [query, terms, done, gathered] = request_;
+    if (!parts) {
+      // The outage may end in a forced recovery, which can take records back.
+      pictures_.last_->forget();
+      return done(fail(std::move(parts.error())));
+    }
+    if (LastPicture::form_of(*parts) != base_->planned) {
+      RARE_PATH("read: the last picture was of other groups");
+      return pictures_.read_whole(std::move(query), terms, std::move(done), std::move(gathered));
+    }
+    RARE_PATH("read: a picture from its changes");
+    if (gathered) gathered();
+    pictures_.gatherer_.dispatcher().offload(
+        [self = shared_from_this(), parts = std::move(*parts)] { self->give(parts); });
+  }
+
+ private:
+  void give(const Parts& parts) {
+    std::vector<Records> changes(parts.size());
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      if (const Result<> decoded = decode_picture(parts[part].answer, changes[part]); !decoded)
+        return request_.done(fail(decoded.error()));
+    }
+    LastPicture& last = *pictures_.last_;
+    const Instant at = request_.query.at;
+    auto picture = last.update(*base_, at, changes, *pictures_.frames_);
+    last.keep({at, base_->asked, base_->planned, picture});
+    base_.reset();
+    request_.done(std::move(picture));
+    last.copy_ahead(*pictures_.frames_);
+  }
+
+  Pictures pictures_;  // A copy, which shares the original's state.
+  LastPicture::KeptPtr base_;
+  Request request_;
+};
+
+Pictures::Pictures(Gatherer& gatherer)
+    : gatherer_(gatherer),
+      frames_(std::make_shared<Frames>()),
+      last_(std::make_shared<LastPicture>()) {}
 
 void Pictures::read(PictureQuery query, const ReadTerms& terms, Done done,
                     std::function<void()> gathered) {
+  LastPicture::KeptPtr base =
+      is_of_a_series(query, terms) ? last_->base_for(query, terms) : nullptr;
+  if (!base) return read_whole(std::move(query), terms, std::move(done), std::move(gathered));
+  PictureQuery changes = query;
+  changes.since = base->at;
+  Update::Request request{std::move(query), terms, std::move(done), std::move(gathered)};
+  gatherer_.gather(std::move(changes), terms,
+                   std::make_shared<Update>(*this, std::move(base), std::move(request)));
+}
+
+void Pictures::read_whole(PictureQuery query, const ReadTerms& terms, Done done,
+                          std::function<void()> gathered) {
   auto assembly = std::make_shared<Assembly>(gatherer_.dispatcher(), frames_, !query.sensors,
                                              std::move(done), std::move(gathered));
+  if (is_of_a_series(query, terms))
+    assembly->offer_to(last_, query.at, LastPicture::form_of(query, terms));
   gatherer_.gather(std::move(query), terms, std::move(assembly));
 }
 

@@ -6,6 +6,8 @@
 
 namespace freezeframe::reads {
 
+class LastPicture;
+
 // Any thread may call it. A picture may outlive it.
 class Pictures {
  public:
@@ -18,12 +20,18 @@ class Pictures {
             std::function<void()> gathered = {});
 
   Frames& frames() { return *frames_; }
+  LastPicture& last() { return *last_; }
 
  private:
   class Assembly;
+  class Update;
+
+  void read_whole(PictureQuery query, const ReadTerms& terms, Done done,
+                  std::function<void()> gathered);
 
   Gatherer& gatherer_;
   std::shared_ptr<Frames> frames_;
+  std::shared_ptr<LastPicture> last_;
 };
 
 }  // namespace freezeframe::reads

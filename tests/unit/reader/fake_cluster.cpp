@@ -233,7 +233,13 @@ QueryAnswer FakeCluster::answer(const Shard& shard, const Query& query) {
     }
   }
   if (const auto* picture = std::get_if<PictureQuery>(&query)) {
-    answer.body = PictureAnswer{SharedBytes(encoded(picture_of(shard.records, *picture)))};
+    const Records whole = picture_of(shard.records, *picture);
+    Records part;
+    for (std::size_t row = 0; row < whole.size(); ++row) {
+      if (!knows_since || whole.stamp[row] > picture->since) part.push_back(whole[row]);
+    }
+    rows_sent += part.size();
+    answer.body = PictureAnswer{SharedBytes(encoded(part))};
     return answer;
   }
   RangeQuery range = std::get<RangeQuery>(query);

@@ -64,6 +64,8 @@ class FakeCluster final : public Network {
   CollectorHost& collector(std::uint32_t number) { return collectors_.at(number); }
   Now now() const { return now_; }
   std::size_t shares_sent = 0;
+  std::size_t rows_sent = 0;  // In parts of pictures.
+  bool knows_since = true;
   std::size_t requests_by_reader = 0;  // Straight to the replicas.
 
   GroupId add_group();
@@ -115,7 +117,7 @@ class FakeCluster final : public Network {
   bool is_paused(const Machine* machine) const;
   bool serve(NodeId id, const Read& read, Uptime until, Machine* asker);
   void send_news(NodeId id);
-  static QueryAnswer answer(const Shard& shard, const Query& query);
+  QueryAnswer answer(const Shard& shard, const Query& query);
   GroupId group_of(NodeId id) const;
 
   Now now_{start, Uptime(1h)};
