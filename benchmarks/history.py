@@ -110,13 +110,13 @@ def time_freezeframe(cluster: Cluster, data: Data, repeats: int) -> None:
     size = sum(path.stat().st_size for path in files) / 3
     print(f"freezeframe: {size / data.records:.1f} bytes a record")
 
-    def scan(use: Callable[[Any], float], **more: object) -> float:
+    def scan(use: Callable[[Any], Any], **more: Any) -> float:
         parts: list[float] = []
         store.range(START, data.end, dataset="past", **more).for_each_chunk(
             lambda chunk: parts.append(use(chunk)))
         return sum(parts)
 
-    def summed(**more: object) -> int:
+    def summed(**more: Any) -> int:
         table = store.summary(START, data.end, points=100, dataset="past", **more)
         return int(table["count"].sum())
 
