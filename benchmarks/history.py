@@ -110,7 +110,7 @@ def time_freezeframe(cluster: Cluster, data: Data, repeats: int) -> None:
     size = sum(path.stat().st_size for path in files) / 3
     print(f"freezeframe: {size / data.records:.1f} bytes a record")
 
-    def scan(use: Callable[[Any], float], **more: Any) -> float:
+    def scan(use: Callable[[Any], Any], **more: Any) -> float:
         parts: list[float] = []
         store.range(START, data.end, dataset="past", **more).for_each_chunk(
             lambda chunk: parts.append(use(chunk)))
