@@ -15,6 +15,8 @@ We measured them only together.
 
 With all three, on five cores of a busy machine, `slow-sensors` had a p99 of 13.3 and 10.2 ms in two runs, on 1.6 cores.
 
+On 32 cores, in one run, `million-sensors` had no refusal and a p99 of 33 ms. It took 6.9 cores and 11 GB, where we wanted 4 of each.
+
 ## Options for the pictures
 
 | Option | Why not, or why |
