@@ -30,8 +30,28 @@ So over half is not work on records at all, and only fewer batches would reach i
 | The benchmark sends sensors with like paths together, and samples its histogram of acks | 24 ns became 15, and 5 became 1. The records and their arrivals are the same. |
 | A line that has emptied serves the next sensor that is overtaken | Finding and tidying lines fell from 17 ns to about 4 on `real-paths`. |
 
+## All together
+
+The gateway's whole process, in ns a record, one run of each pair. The later build also has other changes, to the nodes and to the pacer. It cuts about 205 batches a second in a stream, where the earlier cut 175 to 195.
+
+| One or two gateways' share of | Before (5f0199f6) | After | Lag before, p50 and p99, ms | After |
+|---|---|---|---|---|
+| `real-fleet`, before the pacer's changes | 250 | 225 | 4.3, 5.7 | 4.2, 5.8 |
+| `real-fleet` | 255 | 250 | 4.5, 6.1 | 4.4, 6.3 |
+| `tidewater` | 155 | 150 | 2.0, 3.3 | 1.7, 3.2 |
+| `clock-drift` | 175 | 165 | 2.3, 3.5 | 2.1, 3.3 |
+| `real-paths` | 315 | 305 | 36, 58 | 33, 36 |
+| `paths-and-drift` | 365 | 345 | 39, 61 | 33, 36 |
+| `unaligned-many-sensors` | 345 | 280 | 67, 239 | 6, 63 |
+
+**So the whole gained far less than its parts suggest.** At 300 nodes, in one run each beside other work, gateways took 210 ns on `real-fleet` without rewriting, and 142 on `tidewater`.
+
+Lock step is still dearer than with the frames of 0.6.0: with 4,000 sensors in one group, 130 ns against 108. Letting such a stream's batches grow from 11,000 records to about 20,000 then took 10% off the gateway and 17% off the nodes, for 0.5 ms of lag.
+
 ## What failed
 
+- **An estimate of the seal's delay that rose by a sixteenth with each picture.** With devices at 60 frames a second it overshot, and gathering added up to 4 ms to the median lag. It is now the least of the last 16 to 32.
+- **Fetching each sensor 16 records ahead,** in place of a pass for 128. It gained nothing.
 - **Finding a sensor's run through its last row** (never committed). The guess was that a row which is a millisecond old is still in the cache. The two misses took the door from 27 ns to 96. The run's end now lies with the sensor.
 - **A turn that only takes rows,** and polls no source (in 7b43f529). Half of all turns are for acks, but it gained 2%. And the seal's p99 rose from 4.1 ms to 4.6, presumably since effects were found later.
 - **Sleeping for 0.6 ms after each send,** so that acks come together. It gained 1%.

@@ -60,9 +60,9 @@ constexpr double between_pictures = 7.0 / 4;
 constexpr Duration period_per_writer = 1400us;
 
 // Sources are read promptly from this long before an awaited seal has lately been reachable. That
-// estimate rises by the step with each seal that comes later.
+// is the soonest in this round of pictures and the last, since slow sensors make it vary widely.
 constexpr Duration seal_delay_margin = 300us;
-constexpr Duration seal_delay_step = 50us;
+constexpr unsigned pictures_per_round = 16;
 
 // Batches queue when cores, disks or links are short, and much of their work is for each batch. So
 // the period is at least this many times what an ack usually takes beyond the quickest. Not while
@@ -171,7 +171,10 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) {
   const Uptime now = context_.now.steady;
   if (reachable_seal >= state.awaited && std::exchange(pictured_, state.awaited) != state.awaited) {
     const Duration took = std::min(context_.clock - state.awaited, state.lateness);
-    seal_delay_ = std::min(took, seal_delay_ + seal_delay_ / 16 + seal_delay_step);
+    seal_delay_ = std::min(seal_delay_, took);
+    next_seal_delay_ = std::min(next_seal_delay_, took);
+    if (++pictures_ % pictures_per_round == 0)
+      seal_delay_ = std::exchange(next_seal_delay_, Duration::max());
   }
   if (state.awaited < end_of_time && std::min(reachable_seal, context_.clock) <=
                                          state.awaited + context_.setup.options.batch_period)

@@ -75,6 +75,8 @@ class Pacer {
   Duration shorter_by_{};                 // Than the unawaited period, until the next batch.
   Instant pictured_ = beginning_of_time;  // The last awaited instant that could be sealed,
   Duration seal_delay_{};                 // and about the least time that such have taken.
+  Duration next_seal_delay_ = Duration::max();
+  unsigned pictures_ = 0;
 };
 
 }  // namespace freezeframe::gateway

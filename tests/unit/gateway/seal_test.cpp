@@ -144,6 +144,24 @@ TEST(Seal, NothingGathersForAScriptOrAPromptSourceOrWithNoTimes) {
   }
 }
 
+// Devices at 60 frames a second, on a path of 80 ms, under 50 pictures a second.
+TEST(Seal, GatheringEndsBeforeTheSoonestOfSealsThatVary) {
+  Rig rig({});
+  Context context(rig.node(0), {}, rig.catalog());
+  Pacer pacer(context);
+  for (int picture = 0; picture < 100; ++picture) {
+    const Instant awaited = context.clock = rig.now() + picture * 1s;
+    const Pacer::State state{.seal = awaited - 80ms, .awaited = awaited, .lateness = 200ms};
+    const Duration takes = 72ms + picture % 5 * 3333us;
+    context.records_awaited_at = never;
+    pacer.next(state);
+    EXPECT_LE(context.records_awaited_at, context.now.steady + takes);
+    EXPECT_GE(context.records_awaited_at, context.now.steady + (picture < 40 ? 0ms : 70ms));
+    context.clock += takes;
+    pacer.is_due(state, awaited);
+  }
+}
+
 TEST(Seal, AGapHoldsTheSealUntilItIsFilledOrLatenessHasPassed) {
   Rig rig({.lateness = 20ms});
   const SensorId sensor = rig.add_sensor(0, rising);
