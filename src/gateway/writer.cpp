@@ -155,15 +155,19 @@ void Writer::on_opened(const StreamWriter& writer) {
   context_.log({Event::Kind::stream_opened, group_.id});
 }
 
-// G3. What was acked has been taken by now, unless it is shelved.
+// G3. What was acked has been taken by now, unless it is shelved, or the group has forgotten where
+// the stream ended.
 void Writer::on_closed() {
   if (!group_.stream.closing()) context_.log({Event::Kind::stream_closed, group_.id});
   flowing_ = loaded_ = false;
   put_waiting_back();
   const StreamWriter& writer = *group_.stream.writer();
   const bool given_up = writer.state() == StreamWriter::State::open && group_.drafts.any_shelved();
+  const bool forgotten =
+      writer.config() != nullptr && writer.config()->find(writer.stream()) == nullptr;
   group_.backlog.push_front(
-      group_.drafts.take_back_unacked(given_up ? writer.sent().count : writer.acked()));
+      group_.drafts.take_back_unacked(given_up || forgotten ? writer.sent().count : writer.acked(),
+                                      forgotten ? Origin::in_doubt : Origin::unacked));
   group_.stream.on_closed();
   group_.sensors.set_writable(false);
   group_.claims.on_closed();

@@ -1,5 +1,7 @@
 #include "gateway/live/main_stream.h"
 
+#include <cmath>
+
 #include "gateway/outbox/outbox.h"
 
 namespace freezeframe::gateway {
@@ -7,6 +9,12 @@ namespace {
 
 // After a refusal, such as for too many writers.
 constexpr Duration reopen_after = 20ms;
+
+// Each takeover makes both gateways judge their backlogs again, so two that are short of CPU would
+// stall each other for ever. With these, the wait grows if a group is lost more often than every 2
+// s.
+constexpr int back_off_growth = 4;
+constexpr std::chrono::duration<double> back_off_halves_every = 1s;
 
 // For a stream of its slot. A request that was held up can open one long after its writer has gone
 // on to another nonce. One of a pair cannot tell, and takes it over as it would the other's.
@@ -120,6 +128,12 @@ void MainStream::finish() {
 }
 
 void MainStream::on_closed() {
+  if (opened_ && !closing_) {
+    back_off_ =
+        std::max(context_.setup.options.takeover_after,
+                 std::min(back_off_growth * back_off(), back_off_growth * context_.grace()));
+    lost_at_ = context_.now.steady;
+  }
   last_stream_ = writer_->stream();
   writer_.reset();
   nonce_ = {};
@@ -164,6 +178,12 @@ Duration MainStream::lateness() const {
   const Config* config = writer_ ? writer_->config() : nullptr;
   return std::max(context_.dataset->lateness_of(group_),
                   config != nullptr ? config->settings.lateness : 0ns);
+}
+
+Duration MainStream::back_off() const {
+  if (lost_at_ == long_ago) return {};
+  const double halvings = (context_.now.steady - lost_at_) / back_off_halves_every;
+  return std::chrono::duration_cast<Duration>(back_off_ * std::exp2(-std::min(halvings, 64.0)));
 }
 
 std::optional<Error> MainStream::trouble() const {

@@ -60,6 +60,10 @@ class MainStream {
   Nodes replicas() const;
   Uptime asked_at() const { return asked_at_; }
   Duration lateness() const;
+
+  // How long one of a pair should wait before it takes the group back, for having lost it often.
+  Duration back_off() const;
+
   std::optional<Error> trouble() const;
   const std::optional<Error>& fatal() const { return fatal_; }
 
@@ -80,6 +84,8 @@ class MainStream {
   Term term_seen_;
   Uptime asked_at_;  // For the latest stream.
   Uptime start_at_ = long_ago;
+  Uptime lost_at_ = long_ago;  // When a stream last closed against its will.
+  Duration back_off_{};        // As of then.
   std::optional<Error> trouble_;
   std::optional<Error> fatal_;
 };

@@ -95,11 +95,11 @@ std::optional<Judged> Outbox::find(Link latest, const Key& key) const {
   return std::nullopt;
 }
 
-std::vector<Parcel> Outbox::take_back_unacked(std::uint64_t in_doubt) {
+std::vector<Parcel> Outbox::take_back_unacked(std::uint64_t in_doubt, Origin origin) {
   std::vector<Parcel> parcels;
   const auto add = [&](Parcel parcel, std::size_t part, std::uint64_t number, Instant seal_before) {
     if (parcel.count == 0) return;
-    if (number <= in_doubt && part + 1 < Draft::parts) parcel.arrival.origin = Origin::unacked;
+    if (number <= in_doubt && part + 1 < Draft::parts) parcel.arrival.origin = origin;
     // Whatever came later was late if it was beneath that seal, so the next may go as far.
     parcel.drained = seal_before;
     parcels.push_back(std::move(parcel));

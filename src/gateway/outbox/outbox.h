@@ -51,7 +51,8 @@ class Outbox {
 
   // G3: the records of all that have not been through `ack`, oldest first. The first `in_doubt`
   // batches of the stream may have been delivered. Then it forgets everything.
-  std::vector<Parcel> take_back_unacked(std::uint64_t in_doubt = 0);
+  std::vector<Parcel> take_back_unacked(std::uint64_t in_doubt = 0,
+                                        Origin origin = Origin::unacked);
 
   // Copies to the spool each that has a record which had arrived by then, and is not there yet.
   void spool(Uptime arrived_by);

@@ -14,13 +14,14 @@ constexpr Instant instant_of(SensorTime time) { return Instant{time.time_since_e
 enum class Origin : std::uint8_t {
   own,
   unacked,    // Its own too, of a batch that was given up. A verdict that it has is no repeat.
+  in_doubt,   // The same, but the other of a pair may as well have stored it, and told of it.
   recovered,  // From an earlier run's spool. It is owed a verdict too, but few such have one yet.
   // The other of a pair had it too. If its key has a verdict, nobody is owed that.
   overheard,
   lacking,  // The same, but the group may well lack it, so it is worth a whole search.
 };
 
-constexpr bool is_own(Origin origin) { return origin <= Origin::unacked; }
+constexpr bool is_own(Origin origin) { return origin <= Origin::in_doubt; }
 constexpr bool is_owed_a_verdict(Origin origin) { return origin <= Origin::recovered; }
 
 // Of one record, or of several that are kept together.
@@ -35,9 +36,10 @@ struct Arrival {
 
   Uptime came_by() const { return latest - sooner_by; }
 
-  // The other of a pair may tell of them. But it cannot of what an earlier run had logged itself.
+  // The other of a pair may tell of them. But it cannot of what this gateway, or an earlier run,
+  // may have stored itself.
   void stand_by(Origin as = Origin::overheard) {
-    if (origin != Origin::recovered) origin = std::max(origin, as);
+    if (origin == Origin::own || !is_owed_a_verdict(origin)) origin = std::max(origin, as);
   }
 
   void include(const Arrival& other) {

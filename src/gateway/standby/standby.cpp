@@ -166,7 +166,7 @@ Duration Standby::patience() const {
       context_.now.steady >= took_over_at_ + rest_after_takeover) {
     return 0ns;
   }
-  Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);
+  Duration wanted = std::max(group_.stream.back_off(), (context_.clock - lateness - frontier) / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   // Taking over before it hears everything would make late what only the other has.
   if (may_be_deaf_ || std::max(frontier, watch_.slot_sealed()) < hears_from())
