@@ -2,7 +2,9 @@
 
 #include "base/fail.h"
 #include "base/host.h"
+#include "client/dataset_reads.h"
 #include "client/first_record.h"
+#include "client/moved_sensors.h"
 
 namespace freezeframe {
 namespace {
@@ -32,25 +34,13 @@ Result<Found> first_in(Reader& reader, const ReadOptions& options, Instant from,
   return first_in_whole(reader, options, from, to);
 }
 
-// A picture of all sensors leaves out those that were retired long enough ago.
-Result<Found> last_record(Reader& reader, Instant stable, ReadOptions options) {
-  Found last;
-  const auto take = [&]() -> Result<> {
-    const Picture picture = TRY(reader.at(stable, options));
-    if (!picture.records->empty())
-      last = std::max(last, Found(std::ranges::max(picture.records->stamp)));
-    return {};
+// It may be of a sensor that pictures leave out, since it was retired or has changed class.
+Result<Found> last_record(Reader& reader, Instant stable, const ReadOptions& options) {
+  const auto read = [&](auto done) {
+    ReaderInside::of(reader).read_at(stable, options, true, done);
   };
-  TRY(take());
-  if (options.sensors) return last;
-  std::vector<SensorId> left_out;
-  const auto dataset = reader.dataset();
-  for (const Sensor& sensor : dataset->sensors) {
-    if (sensor.pictured_until) left_out.push_back(sensor.id);
-  }
-  options.sensors = std::move(left_out);
-  if (!options.sensors->empty()) TRY(take());
-  return last;
+  const Picture picture = TRY(reads::launch<Picture>(read).get());
+  return picture.records->empty() ? Found() : Found(std::ranges::max(picture.records->stamp));
 }
 
 }  // namespace

@@ -95,7 +95,7 @@ Result<> Placement::check_known(const Classes& classes) const {
   return {};
 }
 
-Result<Parts> Placement::plan(Query query, const Classes& classes) const {
+Result<Parts> Placement::plan(Query query, const Classes& classes, bool with_departed) const {
   TRY(check_known(classes));
   const auto is_left_out = [&](GroupId group) { return is_outside(group, classes); };
   Selection* selection = selection_of(query);
@@ -126,7 +126,8 @@ Result<Parts> Placement::plan(Query query, const Classes& classes) const {
   }
 
   const auto departures = departures_.find(classes);
-  const bool has_departures = picture != nullptr && departures != departures_.end();
+  const bool has_departures =
+      picture != nullptr && !with_departed && departures != departures_.end();
 
   Parts parts;
   parts.reserve(wanted ? shares.size() : rosters_.size());
@@ -170,7 +171,7 @@ bool Placement::all_were_asked(SensorId sensor, const Parts& parts, const Classe
          });
 }
 
-bool Placement::confirm(const Parts& parts, const Classes& classes) {
+bool Placement::confirm(const Parts& parts, const Classes& classes, bool with_departed) {
   bool whole = true;
   for (const Part& part : parts) {
     for (const GroupId group : part.answer.groups) {
@@ -194,7 +195,7 @@ bool Placement::confirm(const Parts& parts, const Classes& classes) {
       if (groups_of(move.sensor) != nullptr) place(move.sensor, move.group);
     }
   }
-  if (!whole || classes.empty()) return whole;
+  if (!whole || classes.empty() || with_departed) return whole;
   const std::vector<Departure> missed =
       missed_departures(parts, [&](GroupId group) { return is_outside(group, classes); });
   for (const Departure& departure : missed) departures_[classes].add(departure);

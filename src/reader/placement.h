@@ -41,13 +41,13 @@ class Placement {
   // The query's selection is sorted. Fails with `unavailable` if a group's roster is not known, and
   // with `not_found` if a class is not. A group has two parts if only some of its sensors have
   // thresholds.
-  Result<Parts> plan(Query query, const Classes& classes = {}) const;
+  Result<Parts> plan(Query query, const Classes& classes = {}, bool with_departed = false) const;
 
   // Those of the selection that may have records in more than one group. Rising.
   std::vector<SensorId> moved_among(const Selection& sensors) const;
 
   // Learns from the answers, and returns whether every group that matters was asked.
-  bool confirm(const Parts& parts, const Classes& classes = {});
+  bool confirm(const Parts& parts, const Classes& classes = {}, bool with_departed = false);
 
  private:
   using Groups = boost::container::small_vector<GroupId, 2>;

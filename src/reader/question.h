@@ -17,6 +17,7 @@ struct ReadTerms {
   bool collected = false;  // The group has answered this reader before, by way of a collector.
   bool relayed = false;    // By a collector, whose clock is as likely to be wrong as the nodes'.
   std::vector<std::string> classes;  // Ask only the groups of these, if any are given.
+  bool with_departed = false;        // Their pictures also show the sensors that have left them.
 };
 
 }  // namespace freezeframe::reads

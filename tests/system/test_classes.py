@@ -64,6 +64,12 @@ def test_a_change_of_class_changes_no_answer_and_outlives_a_restore(
                 for at in stamps]
 
     assert answers(trio) == [[0, None, 0], [None, 1, 1], [2, None, 2]]
+    # The class that it has left still has its records.
+    kept = rows(trio, "range", stamps[0], stamps[-1], *SLOW)
+    assert stamps[1] in [each["stamp"] for each in kept]
+    assert rows(trio, "extent", *SLOW)[0]["last"] == kept[-1]["stamp"]
+    for read in (("range", "--format", "csv"), ("export", "--bundle", tmp_path / "bundle")):
+        assert "mover" in trio(*read, stamps[0], stamps[-1], *SLOW, "--wait", "60s").stdout
     assert trio("audit").stdout.count("slow") == 3
     trio("backup", "--to", tmp_path / "vault")
     new = make_cluster(groups=1)
