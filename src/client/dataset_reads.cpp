@@ -191,7 +191,7 @@ void DatasetReads::read_without_retired(PictureQuery query, const ReadTerms& ter
 void DatasetReads::read_at(Instant at, const ReadOptions& options, bool with_retired,
                            Done<Picture> done) {
   ReadTerms terms = terms_of(options);
-  terms.with_departed = with_retired;
+  terms.classes.with_departed = with_retired;
   with_retired = with_retired || options.sensors || !options.filter.takes_all();
   cover(at, options, terms,
         [this, at, terms, shown = options.revision, with_retired,

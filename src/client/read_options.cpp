@@ -22,7 +22,7 @@ ReadTerms terms_of(Duration wait, std::optional<unsigned> replica,
           .replica = replica,
           .wait = std::max(wait, Duration{}),
           .relayed = shows_no_clock,
-          .classes = std::move(classes)};
+          .classes = {std::move(classes)}};
 }
 
 ReadTerms terms_of(const ReadOptions& options) {

@@ -80,11 +80,11 @@ const Placement::Groups* Placement::groups_of(SensorId sensor) const {
 bool Placement::is_outside(GroupId group, const Classes& classes) const {
   if (classes.empty()) return false;
   const auto known = classes_.find(group);
-  return known != classes_.end() && std::ranges::count(classes, known->second) == 0;
+  return known != classes_.end() && std::ranges::count(classes.names, known->second) == 0;
 }
 
 Result<> Placement::check_known(const Classes& classes) const {
-  for (const std::string& name : classes) {
+  for (const std::string& name : classes.names) {
     if (std::ranges::any_of(classes_, [&](const auto& each) { return each.second == name; }))
       continue;
     std::set<std::string_view> known;
@@ -95,7 +95,7 @@ Result<> Placement::check_known(const Classes& classes) const {
   return {};
 }
 
-Result<Parts> Placement::plan(Query query, const Classes& classes, bool with_departed) const {
+Result<Parts> Placement::plan(Query query, const Classes& classes) const {
   TRY(check_known(classes));
   const auto is_left_out = [&](GroupId group) { return is_outside(group, classes); };
   Selection* selection = selection_of(query);
@@ -125,9 +125,9 @@ Result<Parts> Placement::plan(Query query, const Classes& classes, bool with_dep
     for (const GroupId group : *groups) omissions[group].push_back(each);
   }
 
-  const auto departures = departures_.find(classes);
+  const auto departures = departures_.find(classes.names);
   const bool has_departures =
-      picture != nullptr && !with_departed && departures != departures_.end();
+      picture != nullptr && !classes.with_departed && departures != departures_.end();
 
   Parts parts;
   parts.reserve(wanted ? shares.size() : rosters_.size());
@@ -171,7 +171,7 @@ bool Placement::all_were_asked(SensorId sensor, const Parts& parts, const Classe
          });
 }
 
-bool Placement::confirm(const Parts& parts, const Classes& classes, bool with_departed) {
+bool Placement::confirm(const Parts& parts, const Classes& classes) {
   bool whole = true;
   for (const Part& part : parts) {
     for (const GroupId group : part.answer.groups) {
@@ -195,10 +195,10 @@ bool Placement::confirm(const Parts& parts, const Classes& classes, bool with_de
       if (groups_of(move.sensor) != nullptr) place(move.sensor, move.group);
     }
   }
-  if (!whole || classes.empty() || with_departed) return whole;
+  if (!whole || classes.empty() || classes.with_departed) return whole;
   const std::vector<Departure> missed =
       missed_departures(parts, [&](GroupId group) { return is_outside(group, classes); });
-  for (const Departure& departure : missed) departures_[classes].add(departure);
+  for (const Departure& departure : missed) departures_[classes.names].add(departure);
   return missed.empty();
 }
 

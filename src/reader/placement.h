@@ -21,8 +21,6 @@ using Parts = std::vector<Part>;
 // It only ever grows: asking one group too many changes no answer.
 class Placement {
  public:
-  using Classes = std::vector<std::string>;  // None stands for all.
-
   // For a known group, this replaces the roster.
   void add_group(GroupId group, const Nodes& roster, std::string_view sensor_class = default_class);
 
@@ -41,13 +39,13 @@ class Placement {
   // The query's selection is sorted. Fails with `unavailable` if a group's roster is not known, and
   // with `not_found` if a class is not. A group has two parts if only some of its sensors have
   // thresholds.
-  Result<Parts> plan(Query query, const Classes& classes = {}, bool with_departed = false) const;
+  Result<Parts> plan(Query query, const Classes& classes = {}) const;
 
   // Those of the selection that may have records in more than one group. Rising.
   std::vector<SensorId> moved_among(const Selection& sensors) const;
 
   // Learns from the answers, and returns whether every group that matters was asked.
-  bool confirm(const Parts& parts, const Classes& classes = {}, bool with_departed = false);
+  bool confirm(const Parts& parts, const Classes& classes = {});
 
  private:
   using Groups = boost::container::small_vector<GroupId, 2>;
@@ -64,7 +62,7 @@ class Placement {
   std::uint64_t omissions_version_ = 0;
   std::map<GroupId, std::string> classes_;   // Of those that have a roster.
   std::map<GroupId, std::uint32_t> listed_;  // How many groups each anchor has listed.
-  std::map<Classes, Departures> departures_;
+  std::map<std::vector<std::string>, Departures> departures_;  // By the classes that are read.
   std::vector<Groups> groups_by_sensor_;
   std::set<SensorId> moved_;
   SharedVector<Sensor> absorbed_;

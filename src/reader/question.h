@@ -6,6 +6,15 @@
 
 namespace freezeframe::reads {
 
+// Those whose groups a read asks.
+struct Classes {
+  std::vector<std::string> names;  // None stands for all.
+  bool with_departed = false;      // Their pictures also show the sensors that have left them.
+  bool operator==(const Classes&) const = default;
+
+  bool empty() const { return names.empty(); }
+};
+
 // What a caller asks of a read, whatever its query.
 struct ReadTerms {
   Uptime deadline = long_ago;       // For the instant to become stable.
@@ -16,8 +25,7 @@ struct ReadTerms {
   Duration wait{};         // If the caller chose the deadline, and so wants to hear soon after it.
   bool collected = false;  // The group has answered this reader before, by way of a collector.
   bool relayed = false;    // By a collector, whose clock is as likely to be wrong as the nodes'.
-  std::vector<std::string> classes;  // Ask only the groups of these, if any are given.
-  bool with_departed = false;        // Their pictures also show the sensors that have left them.
+  Classes classes;
 };
 
 }  // namespace freezeframe::reads

@@ -30,8 +30,8 @@ struct ClassReads : testing::Test {
   }
 
   Placement placement;
-  const Placement::Classes quick{"default"};
-  const Placement::Classes slow{"slow"};
+  const Classes quick{.names = {"default"}};
+  const Classes slow{.names = {"slow"}};
 };
 
 TEST_F(ClassReads, AskOnlyTheirGroupsButAnyThatMayBeNewAmongThem) {
@@ -45,7 +45,8 @@ TEST_F(ClassReads, AskOnlyTheirGroupsButAnyThatMayBeNewAmongThem) {
   placement.add_group(GroupId{3}, {NodeId{0}});
   EXPECT_THAT(asked(placement.plan(DigestQuery{}, quick).value()), ElementsAre(0, 3));
   EXPECT_EQ(placement.plan(PictureQuery{}, slow).value()[0].question.groups_known, 0);
-  EXPECT_EQ(placement.plan(PictureQuery{}, {"absent"}).error().code, ErrorCode::not_found);
+  EXPECT_EQ(placement.plan(PictureQuery{}, {.names = {"absent"}}).error().code,
+            ErrorCode::not_found);
 }
 
 TEST_F(ClassReads, SeekASensorThatHasLeftInAllTheirGroups) {
