@@ -76,7 +76,7 @@ void Analyst::read(Now now) {
   const auto& checkers = cluster_.checkers();
   if (class_of(checkers.rbegin()->second) != default_class && !cluster_.has_directory() &&
       random.one_in(2))
-    terms.classes = {class_of(cluster_.checker(GroupId(random.below(checkers.size()))))};
+    terms.classes.names = {class_of(cluster_.checker(GroupId(random.below(checkers.size()))))};
   ++reading_;
   if (random.one_in(5)) {
     read_range({at - random.any_scale(1ms, 100ms), at, store_checker.draw_filter(), {}, 16}, terms);
@@ -117,7 +117,7 @@ void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms)
 std::set<GroupId> Analyst::groups_in(const reads::ReadTerms& terms) {
   std::set<GroupId> groups;
   for (const auto& [group, checker] : cluster_.checkers()) {
-    if (std::ranges::count(terms.classes, class_of(checker)) > 0) groups.insert(group);
+    if (std::ranges::count(terms.classes.names, class_of(checker)) > 0) groups.insert(group);
   }
   return groups;
 }

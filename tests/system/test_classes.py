@@ -79,6 +79,13 @@ def test_a_change_of_class_changes_no_answer_and_outlives_a_restore(
     assert verdict(new, record("far"), *SLOW) == "saved" and sensors(new)["far"]["class"] == "slow"
 
 
+def test_a_sensor_with_no_writer_has_its_next_record_in_its_new_class(trio: Cluster) -> None:
+    set_slow(trio, "10ms")
+    trio("sensors", "breaker", "--add", "v", *SLOW)
+    trio("sensors", "breaker", "--move-to-class", "default")
+    assert shown(trio, save(trio, "breaker", 1), *QUICK) == {"breaker": 1}
+
+
 def test_a_gateway_names_a_slow_device_and_lowers_the_lateness_once_it_has_moved(
         trio: Cluster, make_device: MakeDevice) -> None:
     def lateness_ms() -> float:
