@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from .frames import PMU_LATENESS, PMUS
 from .jobs import start
-from .record import Breach, Record
+from .record import EXPIRED, Breach, Record
 from .site import Client
 from .writers import MS
 
@@ -20,7 +20,8 @@ def _ask(client: Client, *read: object) -> list[bytes] | None:
     return done.stdout.splitlines() if done.returncode == 0 else None
 
 
-def _compare(client: Client, record: Record, draw: random.Random) -> bool:
+def _compare(client: Client, record: Record, draw: random.Random,
+             refused: list[tuple[str, ...]]) -> bool:
     """The classes are asked first, so that neither has waited for the other."""
     end = time.time_ns()
     options = ("--dataset", draw.choice(["live", PMUS]), *draw.choice([(), ("--channels", "*")]))
@@ -28,6 +29,7 @@ def _compare(client: Client, record: Record, draw: random.Random) -> bool:
     reads = [(*read, *options, "--class", name) for read in (span, picture) for name in CLASSES]
     answers = [_ask(client, *read) for read in reads]
     whole = _ask(client, *span, *options)
+    refused += [read for read, answer in zip(reads, answers) if answer is None]
     for read, first in zip(reads, answers):
         again = _ask(client, *read, "--replica", draw.randrange(3))
         if None not in (first, again) and first != again:
@@ -43,9 +45,15 @@ def _compare(client: Client, record: Record, draw: random.Random) -> bool:
 def classes(client: Client, record: Record, seed: int) -> Iterator[None]:
     def read() -> None:
         draw, compared = random.Random(seed), 0
+        refused: list[tuple[str, ...]] = []
         while not stopping.wait(0.2):
-            compared += _compare(client, record, draw)
-        client.note(f"the classes were compared {compared} times")
+            compared += _compare(client, record, draw, refused)
+        if not compared:
+            record.troubles.append("the classes were never compared")
+        for each in draw.sample(refused, min(len(refused), 20)):
+            done = client.run(*each, "--wait", "20s")
+            if done.returncode not in (0, EXPIRED):
+                record.troubles.append(f"{each} is refused after the faults: {done.stderr!r}")
 
     for dataset, lateness in ("live", 300 * MS), (PMUS, PMU_LATENESS):
         client.run("dataset", "set", dataset, "--class", CLASSES[1],
