@@ -3,7 +3,7 @@
 #include "base/fail.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
-#include "frontend/triggers/timing.h"
+#include "frontend/triggers/stretch.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
@@ -60,8 +60,8 @@ Result<> Watcher::check_more() {
   }
   const Instant from = stream_->position();
   const Instant stable = TRY(reader.stable(options_));
-  const Instant to = std::clamp(stable, from, from + timing::stretch_max);
-  is_behind_ = to < stable;
+  const Instant to = end_of_stretch(*reader.fetch_dataset(), from, stable);
+  is_behind_ = from < to && to < stable;
   Result<> read = stream_->read_to(to, [this](std::span<const Event> events) -> Result<> {
     for (const Event& event : events) add(event);
     return {};
