@@ -86,9 +86,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later sensor](a-later-sensor.md)
+- [A leap second could close a writer's stream](a-leap-second-could-close-a-stream.md)
 - [A leap second on any day](a-leap-second-on-any-day.md)
 - [A leaver erased the last copy of a span](a-leaver-erased-the-last-copy.md)
-- [A leap second could close a writer's stream](a-leap-second-could-close-a-stream.md)
 - [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
