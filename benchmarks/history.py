@@ -23,6 +23,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
 
+from bits_per_value import await_blocks  # noqa: E402
 from harness import Cluster, eventually  # noqa: E402
 from python_package import freezeframe  # noqa: E402
 from tiers import Site  # noqa: E402
@@ -101,20 +102,21 @@ def time_freezeframe(cluster: Cluster, data: Data, repeats: int) -> None:
             total += rows[one].sum(dtype=float)
     cluster("dataset", "finish", "past")
     pids = [cluster.pid(node) for node in cluster.nodes]
-    used = 0.0
-    while used + 0.05 < (used := cpu_seconds(pids)) - 0.01 * len(pids):  # Until it is rewritten.
-        time.sleep(2)
+    for node in cluster.nodes:
+        for group in cluster.data_dir(node).glob("group-[0-9]*"):
+            if int(group.name[6:]) >= data.sensors // 400:
+                await_blocks(group)
     files = [path for node in cluster.nodes for path in cluster.data_dir(node).glob("*/history/*")]
     size = sum(path.stat().st_size for path in files) / 3
     print(f"freezeframe: {size / data.records:.1f} bytes a record")
 
-    def scan(use: Callable[[Any], float], **more: object) -> float:
+    def scan(use: Callable[[Any], Any], **more: Any) -> float:
         parts: list[float] = []
         store.range(START, data.end, dataset="past", **more).for_each_chunk(
             lambda chunk: parts.append(use(chunk)))
         return sum(parts)
 
-    def summed(**more: object) -> int:
+    def summed(**more: Any) -> int:
         table = store.summary(START, data.end, points=100, dataset="past", **more)
         return int(table["count"].sum())
 

@@ -15,7 +15,7 @@ class CausePost {
   struct Question {
     AskWriter::Detail of_writer;
     std::optional<Instant> of_log;  // If it is sought there too: not before this.
-    bool has_no_writer = false;     // Then only repeats can settle it.
+    bool presses = false;           // Otherwise its writer has it, and will answer unasked.
   };
 
   // An unanswered replica is asked again after a wait that doubles between these.
@@ -25,6 +25,7 @@ class CausePost {
   // A repeat waits for the replica's turn. Anything else goes with the next `send`.
   void add(GroupId group, NodeId node, const Key& key, Question question, bool is_repeat);
   void on_answer(GroupId group, NodeId node);
+  void on_writers_answer(GroupId group, NodeId via);
 
   // This gateway could reach nobody, so what went unanswered says nothing of the replicas.
   void on_outage_ended();
@@ -40,7 +41,7 @@ class CausePost {
 
   struct Replica {
     Uptime asked_at = long_ago;
-    Uptime unanswered_from = long_ago;
+    Uptime unanswered_from = never;  // The first repeat that no writer has answered.
     Uptime free_at = long_ago;
     Duration wait{};        // Zero once it has answered.
     bool repeated = false;  // It was last asked something that is answered at once.
@@ -49,12 +50,21 @@ class CausePost {
   struct Letter {
     std::map<Key, Question> questions;
     bool only_repeats = true;
-    bool may_wait = true;  // Writers will answer all its questions unasked.
+    bool presses = false;
   };
 
+  // The replicas take turns at it, from the one that was last kept waiting.
+  struct Budget {
+    Uptime paid_until = long_ago;
+    Place first;
+  };
+
+  using Goes = std::function<bool(GroupId, const Key&)>;
+
+  Uptime send(Budget& budget, Duration price, const Goes& goes);
   void send(const Place& to, const Letter& letter);
   void note_sent(const Letter& letter, Replica& replica);
-  Duration price_of(const Letter& letter) const;
+  Budget& budget_for(const Letter& letter);
 
   Context& context_;
   Duration wait_min_;
@@ -62,8 +72,9 @@ class CausePost {
   Uptime outage_ended_at_ = long_ago;
   std::map<Place, Replica> replicas_;
   std::map<Place, Letter> letters_;
-  Place first_;
-  Uptime paid_until_ = long_ago;
+  Budget usual_;
+  Budget reminders_;  // While there are many letters, for those that do not press.
+  bool has_many_ = false;
   Duration round_trip_{};
 };
 
