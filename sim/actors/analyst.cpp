@@ -1,6 +1,7 @@
 #include "actors/analyst.h"
 
 #include <algorithm>
+#include "reader/last_picture.h"
 
 #include "base/check.h"
 
@@ -34,6 +35,10 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
       reader_(
           process, seed_, [this](reads::Placement& placement) { learn_rosters(placement); },
           saving_of(seed_), cluster.collectors()) {
+  if (seed_ / 64 % 2 == 0) {
+    reader_.pictures().last().rows_min = 1;
+    reader_.pictures().last().age_min = 0ns;
+  }
   reader_.gatherer().update([&](reads::Placement& placement) {
     learn_rosters(placement);
     workload.place_sensors(placement);
@@ -76,7 +81,7 @@ void Analyst::read(Now now) {
   const auto& checkers = cluster_.checkers();
   if (class_of(checkers.rbegin()->second) != default_class && !cluster_.has_directory() &&
       random.one_in(2))
-    terms.classes = {class_of(cluster_.checker(GroupId(random.below(checkers.size()))))};
+    terms.classes.names = {class_of(cluster_.checker(GroupId(random.below(checkers.size()))))};
   ++reading_;
   if (random.one_in(5)) {
     read_range({at - random.any_scale(1ms, 100ms), at, store_checker.draw_filter(), {}, 16}, terms);
@@ -117,7 +122,7 @@ void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms)
 std::set<GroupId> Analyst::groups_in(const reads::ReadTerms& terms) {
   std::set<GroupId> groups;
   for (const auto& [group, checker] : cluster_.checkers()) {
-    if (std::ranges::count(terms.classes, class_of(checker)) > 0) groups.insert(group);
+    if (std::ranges::count(terms.classes.names, class_of(checker)) > 0) groups.insert(group);
   }
   return groups;
 }
