@@ -46,6 +46,18 @@ The gateway's whole process, in ns a record, one run of each pair. The later bui
 
 **So the whole gained far less than its parts suggest.** At 300 nodes, in one run each beside other work, gateways took 210 ns on `real-fleet` without rewriting, and 142 on `tidewater`.
 
+At full size on 32 cores, with other tests still running: one run of 3 s each, with no rewriting and a retention of 1 s, except that `unaligned-many-sensors` kept its own.
+
+| | Gateways, ns | Nodes, ns | Lag p50, p99, ms | Refused |
+|---|---|---|---|---|
+| `tidewater` | 172 | 342 | 4.5, 12.3 | 0 |
+| `clock-drift` | 175 | 333 | 3.9, 6.7 | 0 |
+| `uneven` | 170 | 348 | 4.3, 9.8 | 0 |
+| `real-paths` | 286 | 412 | 52, 126 | 0 |
+| `unaligned-many-sensors` | 380 | 724 | 15.0, 30.6 | 0 |
+| 80 M a second in 20 groups | 138 | 164 | 5.6, 12.6 | 0 |
+| 120 M a second in 20 groups | It collapses, and the gateways fill the machine | | | All |
+
 Lock step is still dearer than with the frames of 0.6.0: with 4,000 sensors in one group, 130 ns against 108. Letting such a stream's batches grow from 11,000 records to about 20,000 then took 10% off the gateway and 17% off the nodes, for 0.5 ms of lag.
 
 ## What failed
