@@ -1,13 +1,99 @@
 # The last milliseconds
 
+**The goal of 10 ms on 300 machines is missed, and so is 1.4 times the floor.** This entry has every run, and where the time went.
+
 ## The questions that only separate machines can answer
 
-On one machine a hop takes 20 µs, and a straggler is whatever we inject. So before choosing a design we ask 30 nodes on machines of their own:
+On one machine a hop takes 20 µs, and a straggler is whatever we inject. So we first asked 30 nodes which stage is late in the slowest pictures. A second sitting of that size asked what
+[each candidate](a-straggler-by-proxy.md) gains. Then we asked 300 nodes, once, whether the p99 is within 10 ms when every picture waits for the slowest of 100 groups.
 
-1. In the slowest pictures, which stage is late: the word to the gateway, the seal, the second row, the third row, the data, or the last hop?
-2. How far does the third row trail the second, and how often is the data's one source the last of the three? The rows' times of arrival let us replay other rules.
-3. What do standbys, rewriting, TLS, subscribers and chains each add, beside the floor on the same hosts?
+## The hosts
 
-Then 300 nodes, once: is the p99 within 10 ms, or within 1.4 times the floor, when every picture waits for the slowest of 100 groups?
+There were 300 nodes of two cores with synced disks, 50 pairs of gateways on 50 machines of three, ten collectors of three, and a reader of six. All were virtual, with tunnelled links that use those cores, and a least round trip of 1 to 2 ms.
+Retention was an hour, so the log was rewritten into blocks. We started 45 machines more than that, and before most runs left out those of each role that had lost most time, for the floor as for the store.
 
-The first sitting showed hosts on which each wake-up costs milliseconds, which one machine cannot imitate. So a second, as small, asks what each candidate gains there by itself.
+| Machines that lost over an eighth of a core to their host | Nodes | Gateways | The worst gateway lost |
+|---|---|---|---|
+| Idle, waking every 0.3 ms | 21 to 32% | 23 to 35% | 0.4 to 1.1 cores |
+| Under the floor | 36 to 52% | 30 to 58% | 0.4 to 1.4 |
+| Under the store | About half | 48 to 74% | 0.8 to 2.0 |
+
+Which machines those were changed within a minute, so choosing helped little. A core that spins loses almost nothing, and our first probe, which spun, called these hosts quiet. The loss is in waking.
+
+## The runs
+
+57bfd760, three rounds in turn, 10 s each after 5 of warm-up. No run gave a wrong answer or rejected an on-time record. The floor has twin collectors and parts of 6.5 kB, the store's compressed size. With 10.4 kB its p99 was 103.
+
+| ms | p50 | p99 | Worst | Refused |
+|---|---|---|---|---|
+| The floor | 8.5, 17.0, 12.6 | 21, 76, 54 | 28, 90, 66 | |
+| **In lock step** | 19, 41, 27 | **72, 237, 103** | 101, 280, 136 | 0 |
+| With the majority frontier | 18, 23, 30 | 156, 81, 279 | 210, 100, 337 | 0 |
+| A replica or collector paused or killed each second | 25, 27, 29 | 109, 100, 184 | 139, 140, 243 | 0 |
+| `many-machines-fleet` | 105, over 1,000, 965 | 255, over 1,000 twice | | 0, 1,027 and 485 of 1,050 |
+| TLS and 20 subscribers, with 18 collectors | 3,053, 146, 7,617 | 5,062, 363, 12,281 | | 0 |
+| The same after the fix below, once | 146 | 612 | 656 | 0 |
+
+Before those rounds, and before the worst machines were known, lock step had p99s of 357, 264 and 323, the older rules for stragglers 244, and the floor 22 to 33. Lone gateways had 558 and 608, and one subscriber without TLS 106, and later 310.
+The fleet refused nearly every read then, and did so once more without its chains.
+
+**One run of the fleet ended with 124,587 records that had no verdict.** Both gateways of a pair were starved, up to 8 s behind, and took over from each other several times a second. We do not know whether those records were dropped or were still waiting when the benchmark gave up.
+
+The clock of the usual reader's machine, which is true time, was 65 to 85 ms ahead of the nodes'. Gateways followed the nodes at their start and then returned. The one run with the other machine was no quicker.
+
+## Where the time goes
+
+From `benchmarks/lag_stages.py`, for the second run in lock step, in ms after the instant. The floor ran just before it.
+
+| | Any group, p50 | The slowest, p50 | p99 | The floor's slowest, p50 | p99 |
+|---|---|---|---|---|---|
+| A replica has been asked | 0.4 | 10.0 | 51 | | |
+| The gateway has sealed the instant | 1.1 | 4.0 | 21 | 2.5 | 31 |
+| Two replicas have the batch | 2.8 | 9.5 | 36 | | |
+| Two have synced it | 3.7 | 19.8 | 230 | | |
+| A collector has two rows | 5.4 | 28.6 | 240 | | |
+| The share leaves | 12.7 | 39.3 | 250 | | |
+| The reader has it | 14.7 | 42.5 | 251 | 17.0 | 76 |
+
+A sound node takes 0.6 ms from a batch to its row. One on a starved host takes 5 to 8, and 30 to 260 at the p99. The slowest groups were those with two such nodes, which no frontier can pass.
+In the two other traced runs the tail was one starved gateway's. The store suffers more than the floor because it is busier: 0.6 cores on a node against 0.39, and 0.85 on a gateway's machine against 0.43, tunnels included.
+
+A node takes and sends about 2,300 messages a second, where the floor's handles about 900. The largest part that could go is 300 to 700 rows a second from its peers, and as many to them, which follow each change of view. That is what we would try next.
+
+## A subscriber that never caught up
+
+A subscriber that fell 50 ms behind was reading the past, so it left the collectors. The replicas sent it ten times the messages, uncompressed, and under TLS its machine could not take them at the pace of the present.
+A lone subscriber was 4.7 s behind after 10 s. It now stays with its collectors. Alone, its median was then 143 ms and its worst 267. So it no longer runs away, but it did not catch up either, which is not traced.
+Of the 19 other subscribers, which had the machines that were left out, eight kept up.
+
+## The pacer on one machine
+
+At 300 nodes on one machine, lag is the time that the cores need for the awaited batches, which all come at once. Seals had come 0.6 ms later than in 0.6.0. We suspected that sources were gathering for too long, but polling them
+up to 1.2 ms sooner changed nothing. The seal follows the size of the awaited batch. One run each of 3 s, on 32 cores with AVX-512:
+
+| Period between pictures | Seal, p50 ms | Lag, p50 | p99 | ns a record |
+|---|---|---|---|---|
+| 5 ms | 1.0 | 3.4 | 7.1 | 570 |
+| 7 to 8 ms | 1.25 | 3.9 | 6.6 | 510 |
+| Only the pictures' batches | 1.5 | 5.6 | 10.4 | 481 |
+
+Then on two slower machines, three runs each. There this code cost more than 0.6.0's. Its vector loops were later found to be slow without AVX-512, which is the likely reason.
+
+| | p50 ms | p99 | ns a record |
+|---|---|---|---|
+| 0.6.0, which also refused every read in two runs of six | 4.9 to 5.2 | 8.3 to 9.2 | 659 to 678 |
+| A period of four times the acks' queueing, up to 14 ms (967e97b5) | 8.1 to 8.2 | 15 to 19 | 648 to 654 |
+| 7 ms (a123dde4, kept) | 7.0 to 10.1 | 51 to 74 | 702 to 739 |
+| 5 ms; 4 ms | 7 to 39 | 71 to 160 | 722 to 780 |
+| 7 ms with no gathering; with no chores while a read waits; or sending each batch at once | 8 to 13 | 46 to 118 | 714 to 744 |
+
+This is a real trade-off. Stretching is better on a machine that is full. But awaited batches queue behind each other, so it feeds itself and stays. On three crowded cores it had the higher median in both of two runs, 5.1 ms against 3.9 in the calmer.
+So the period stretches only while nobody reads, and a stream that is really behind [rests](catching-up.md) in any case. A period of 5 ms would take 0.2 ms off `real-fleet`'s lag, for 8% more CPU. **The goal of 5 ms is missed.**
+
+The pacer had halved its period whenever the replicas were far off and anybody read. On real machines that made 660 batches a second, though the word came in time. It now does so only if the word is late, and they are 300.
+
+## Wrong guesses
+
+- That TCP's pacing delayed batches. The sockets have long asked for cubic.
+- That rewriting caused the slow syncs. They were as slow with a retention of 6 s.
+- That real-time priority starved the tunnels. Without it acks were quicker in two runs on 30 machines, and slower in one on 300.
