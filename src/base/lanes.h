@@ -1,4 +1,4 @@
-// Eight numbers that are worked on at once, in a function that is VECTORISED.
+// Numbers that are worked on at once, in a function that is VECTORISED.
 #pragma once
 
 #include <cstddef>
@@ -9,13 +9,29 @@
 
 namespace freezeframe {
 
-constexpr std::size_t lanes = 8;
+template <class Number, std::size_t count>
+struct LaneVector {
+  using Type [[gnu::vector_size(count * sizeof(Number))]] = Number;
+};
+template <class Number, std::size_t count>
+using LanesOf = typename LaneVector<Number, count>::Type;
 
-using Lanes = std::uint64_t __attribute__((vector_size(lanes * 8)));
-using SignedLanes = std::int64_t __attribute__((vector_size(lanes * 8)));
-using DoubleLanes = double __attribute__((vector_size(lanes * 8)));
-using NarrowLanes = std::uint32_t __attribute__((vector_size(lanes * 4)));
-using SignedNarrowLanes = std::int32_t __attribute__((vector_size(lanes * 4)));
-using FloatLanes = float __attribute__((vector_size(lanes * 4)));
+// How many of 64 bits fit one of this processor's vectors: 8, 4 or 2. The compiler takes any longer
+// vector through memory, which is ten times as slow.
+inline std::size_t native_lanes() {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512dq")) return 8;
+  if (__builtin_cpu_supports("avx2")) return 4;
+#endif
+  return 2;
+}
+
+// Calls `use.operator()<count>()`.
+template <class Use>
+void with_lanes(std::size_t count, Use use) {
+  if (count == 8) return use.template operator()<8>();
+  if (count == 4) return use.template operator()<4>();
+  use.template operator()<2>();
+}
 
 }  // namespace freezeframe

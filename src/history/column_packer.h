@@ -30,6 +30,9 @@ class ColumnPacker {
  public:
   static constexpr std::size_t columns_max = 8;
 
+  ColumnPacker();
+  explicit ColumnPacker(std::size_t lanes) : lanes_(lanes) {}  // As on a processor with so many.
+
   // Each has `count` values, and at least one.
   void pack(std::span<const Strided> columns, std::size_t count);
 
@@ -46,11 +49,12 @@ class ColumnPacker {
     std::vector<Row> rows;    // The values, then levels, then residuals, then words to write.
     std::vector<Row> widths;  // Of each frame.
     std::size_t count = 0;
-    bool in_pairs = false;  // A word has two residuals, and not one.
+    std::array<bool, columns_max> in_pairs{};  // A word has two residuals, and not one.
   };
 
  private:
   Work work_{};
+  std::size_t lanes_;
 };
 
 }  // namespace freezeframe::storage

@@ -65,7 +65,10 @@ void get_words(ByteSpan values, const LayoutFacts& facts, ValueWords& words) {
 }
 
 // The low halves are added in two parts, which need no carry.
+template <std::size_t lanes>
 struct LaneSums {
+  using Lanes = LanesOf<std::uint64_t, lanes>;
+
   Lanes records{};
   Lanes bottom{};
   Lanes middle{};
@@ -89,6 +92,7 @@ struct LaneSums {
 };
 
 // Spreads records over columns, and hashes those whenever they are full.
+template <std::size_t lanes>
 class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
  public:
   void add(Streak streak) {
@@ -133,6 +137,14 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   }
 
  private:
+  using Lanes = LanesOf<std::uint64_t, lanes>;
+
+  static Lanes lane_numbers() {
+    Lanes numbers{};
+    for (std::size_t lane = 0; lane < lanes; ++lane) numbers[lane] = lane;
+    return numbers;
+  }
+
   // In the order in which they are absorbed.
   enum Word : std::uint8_t {
     seed,
@@ -152,7 +164,7 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   // It sets whole vectors, and the next streak writes over the rows that were too many.
   void spread(const Streak& streak, std::size_t count) {
     const std::size_t first = rows_;
-    Lanes nth{0, 1, 2, 3, 4, 5, 6, 7};
+    Lanes nth = numbers_;
     for (std::size_t row = first; row < first + count; row += lanes, nth += lanes) {
       const auto set = [&](Word word, const Lanes& entries) {
         std::memcpy(&columns_[word][row], &entries, sizeof entries);
@@ -235,7 +247,7 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
       }
 #pragma GCC unroll 4
       for (std::size_t i = 0; i < abreast; ++i) {
-        const Lanes counts = -((Lanes{0, 1, 2, 3, 4, 5, 6, 7} + (first + i * lanes - rows_)) >> 63);
+        const Lanes counts = -((numbers_ + (first + i * lanes - rows_)) >> 63);
         sums_.add(low[i], high[i], counts);
       }
     }
@@ -243,7 +255,8 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   }
 
   alignas(sizeof(Lanes)) std::array<std::array<std::uint64_t, chunk_rows + lanes>, words> columns_;
-  LaneSums sums_;
+  const Lanes numbers_ = lane_numbers();
+  LaneSums<lanes> sums_;
   const Layout* layout_ = nullptr;
   LayoutFacts facts_;
   std::size_t rows_ = 0;
@@ -251,36 +264,48 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   const std::uint8_t* values_end_ = nullptr;  // Of the other rows.
 };
 
+// Of what `give(digester)` adds.
+template <class Give>
+DigestSum digest_given(Give give) {
+  DigestSum sum;
+  with_lanes(native_lanes(), [&]<std::size_t lanes> {
+    Digester<lanes> digester;
+    give(digester);
+    sum = digester.finish();
+  });
+  return sum;
+}
+
 VECTORISED DigestSum digest_table(const Records& records, Instant after, Instant through) {
-  Digester digester;
-  for (std::size_t first = 0; first < records.size();) {
-    std::size_t end = first;
-    while (end < records.size() && records.stamp[end] > after && records.stamp[end] <= through &&
-           records.layout[end] == records.layout[first]) {
-      ++end;
+  return digest_given([&](auto& digester) {
+    for (std::size_t first = 0; first < records.size();) {
+      std::size_t end = first;
+      while (end < records.size() && records.stamp[end] > after && records.stamp[end] <= through &&
+             records.layout[end] == records.layout[first]) {
+        ++end;
+      }
+      digester.add(records, first, end);
+      first = std::max(end, first + 1);
     }
-    digester.add(records, first, end);
-    first = std::max(end, first + 1);
-  }
-  return digester.finish();
+  });
 }
 
 VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant through) {
-  Digester digester;
-  for (const Sheet& sheet : batch.sheets()) {
-    if (sheet.greatest() <= after || sheet.least() > through) continue;
-    const bool whole = sheet.least() > after && sheet.greatest() <= through;
-    sheet.for_each([&](const Streak& streak, std::size_t) {
-      digester.add(whole ? streak : streak.within(after, through));
-    });
-  }
-  return digester.finish();
+  return digest_given([&](auto& digester) {
+    for (const Sheet& sheet : batch.sheets()) {
+      if (sheet.greatest() <= after || sheet.least() > through) continue;
+      const bool whole = sheet.least() > after && sheet.greatest() <= through;
+      sheet.for_each([&](const Streak& streak, std::size_t) {
+        digester.add(whole ? streak : streak.within(after, through));
+      });
+    }
+  });
 }
 
 VECTORISED DigestSum digest_streaks(std::span<const Streak> streaks) {
-  Digester digester;
-  for (const Streak& streak : streaks) digester.add(streak);
-  return digester.finish();
+  return digest_given([&](auto& digester) {
+    for (const Streak& streak : streaks) digester.add(streak);
+  });
 }
 
 }  // namespace

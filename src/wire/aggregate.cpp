@@ -184,21 +184,33 @@ bool add_if_alike(Aggregate& into, const OneSpread& spread, double sum) {
   return true;
 }
 
-// For up to eight channels.
+constexpr std::size_t lanes = 8;
+using NarrowLanes = LanesOf<std::uint32_t, lanes>;
+using SignedNarrowLanes = LanesOf<std::int32_t, lanes>;
+using HalfOfFloats = LanesOf<float, lanes / 2>;
+using HalfOfSums = LanesOf<double, lanes / 2>;
+
+// For up to so many channels.
 VECTORISED void add_float_lanes(std::span<Aggregate> channels, const std::uint8_t* first,
                                 std::size_t stride, std::size_t count,
                                 std::array<bool, lanes>& added) {
   FloatSpread<SignedNarrowLanes, NarrowLanes> spread;
-  DoubleLanes one{};
-  DoubleLanes other{};
+  HalfOfSums low{};
+  HalfOfSums high{};
+  const auto add = [](HalfOfSums& sums, const std::uint8_t* from) {
+    HalfOfFloats floats;
+    std::memcpy(&floats, from, sizeof floats);
+    sums += HalfOfSums{floats[0], floats[1], floats[2], floats[3]};
+  };
 #pragma GCC unroll 2
   for (std::size_t i = 0; i < count; ++i) {
     SignedNarrowLanes bits;
     std::memcpy(&bits, first + i * stride, sizeof bits);
     spread.cover(bits);
-    one = std::exchange(other, one + __builtin_convertvector(FloatLanes(bits), DoubleLanes));
+    add(low, first + i * stride);
+    add(high, first + i * stride + sizeof(HalfOfFloats));
   }
-  const DoubleLanes sum = one + other;
+  const std::array sum{low[0], low[1], low[2], low[3], high[0], high[1], high[2], high[3]};
   const auto [least, greatest, below_smallest] = spread;
   for (std::size_t i = 0; i < channels.size(); ++i)
     added[i] = add_if_alike(channels[i], {least[i], greatest[i], below_smallest[i]}, sum[i]);

@@ -48,10 +48,11 @@ Values drawn_column(std::mt19937_64& random, std::size_t count, std::uint64_t ki
   return values;
 }
 
-TEST(Column, HasTheSameBytesBesideAnyOthers) {
+TEST(Column, HasTheSameBytesBesideAnyOthersAndOnAnyProcessor) {
   std::mt19937_64 random(1);
-  ColumnPacker packer;
-  for (int round = 0; round < 5000; ++round) {
+  std::array packers{ColumnPacker(2), ColumnPacker(4), ColumnPacker(8)};
+  for (int round = 0; round < 15000; ++round) {
+    ColumnPacker& packer = packers.at(round % 3);
     const std::size_t count = 1 + random() % 70;
     std::vector<Values> all(1 + random() % ColumnPacker::columns_max);
     std::vector<Strided> columns;
