@@ -93,12 +93,12 @@ TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
                                       "NoteImports",
                                       "CreateDataset of an archive"};
   const Kinds admin =
-      writer + Kinds{"Create",         "Amend",          "PutNodes",        "CreateDataset",
-                     "SetDataset",     "RenameSensor",   "RetireSensors",   "MoveSensors",
-                     "AddGroup",       "ReplaceReplica", "AddHold",         "AskChunk",
-                     "Fetch",          "NoteRecovery",   "RestoreEntry",    "Seed",
-                     "DropDataset",    "DropHold",       "SetReplaceAfter", "RemoveGroup",
-                     "NoteCredentials"};
+      writer + Kinds{"Create",          "Amend",          "PutNodes",        "CreateDataset",
+                     "SetDataset",      "RenameSensor",   "RetireSensors",   "MoveSensors",
+                     "AddGroup",        "ReplaceReplica", "AddHold",         "AskChunk",
+                     "Fetch",           "NoteRecovery",   "RestoreEntry",    "Seed",
+                     "DropDataset",     "DropHold",       "SetReplaceAfter", "RemoveGroup",
+                     "NoteCredentials", "AddTrigger",     "DropTrigger"};
   EXPECT_EQ(accepted_from(Role::reader), reader);
   EXPECT_EQ(accepted_from(Role::writer), writer);
   EXPECT_EQ(accepted_from(Role::admin), admin);
