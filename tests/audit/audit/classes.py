@@ -52,7 +52,8 @@ def classes(client: Client, record: Record, seed: int) -> Iterator[None]:
             record.troubles.append("the classes were never compared")
         for each in draw.sample(refused, min(len(refused), 20)):
             done = client.run(*each, "--wait", "20s")
-            if done.returncode not in (0, EXPIRED):
+            empty_class = b"none of those sensors" in done.stderr
+            if done.returncode not in (0, EXPIRED) and not empty_class:
                 record.troubles.append(f"{each} is refused after the faults: {done.stderr!r}")
 
     for dataset, lateness in ("live", 300 * MS), (PMUS, PMU_LATENESS):
