@@ -25,6 +25,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Stray names](stray-names.md) | How do names written by mistake stop slowing pictures? | Once retired and past retention they are left out, at the nodes. |
 | [Placing sensors](placement.md) | Which group gets a sensor? | A gateway fills one group before the next, so streams stay few. |
 | [A crash is no lost disk](a-crash-is-no-lost-disk.md) | When may a crashed replica be trusted? | When its disk has all that it noted in memory that outlives the process. |
+| [A straggler by proxy](a-straggler-by-proxy.md) | Can a straggler be passed with no round trip? | Yes, by one asker that holds two proxies, if two replicas also send the data. |
 
 ## Gateways
 
@@ -45,6 +46,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Quick causes](quick-causes.md) | How few messages can a link take? | Two, if the cause's replicas report to the effect's gateway. |
 | [Classes](classes.md) | How does a slow source stop delaying the others? | Each class has its own lateness and groups, on the same nodes. |
 | [Catching up](catching-up.md) | Why did a busy cluster stay behind? | Eight loops made being behind dearer, such as starved learners and tiny batches. |
+| [Runs in the gateway](runs-in-the-gateway.md) | Does finding streaks as records come make a gateway cheap? | It gains 2 to 10%. |
+| [Many gateways](many-gateways.md) | How do hundreds of gateways share a group? | They seal ahead, and share short acks. |
 
 ## Devices and files
 
@@ -98,6 +101,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Tables that scale](tables-that-scale.md) | Why did a small range take gigabytes in pandas? | Each channel's name was a column. Long tables and aliases are linear. |
 | [SQL in DuckDB](sql-in-duckdb.md) | How does SQL reach the store? | By an extension on DuckDB's stable interface. |
 | [Credentials for some sensors](credentials-for-some-sensors.md) | Where is a guest kept to its sensors? | In `serve`. Nodes refuse its credential. |
+| [Pictures of slow sensors](pictures-of-slow-sensors.md) | What does a picture of a million sensors cost? | What has changed since the reader's last. |
+| [A rush of analysts](a-rush-of-analysts.md) | How are 200 scans served? | A few at a time. |
 
 ## Operations
 
@@ -141,6 +146,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Quick CI](quick-ci.md) | How did the whole of CI become quick? | Stages side by side, and idle priority for what only computes. The entry says what each change gained. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Why did most whole runs of CI fail? | Rare races in the tests and the audit's checker, and not a busy machine. |
+| [The last milliseconds](the-last-milliseconds.md) | Where does the time go on 300 machines? | To starved gateways, and to groups with two starved replicas. |
+| [The hour of faults](the-hour-of-faults.md) | Why has it not been run? | Five minutes failed in each of five tries. |
 
 ## Bugs
 

@@ -33,6 +33,16 @@ The last also takes the hash off an awaited batch's way. One run each of `tidewa
 
 The first listed queue forgot to drop the times of records that it had given away. The benchmark's checker reported wrong answers in its first run.
 
+**It was tuned on one processor only.** On another machine none of these gains showed. Without AVX-512, the compiler takes vectors of 64 bytes through memory. We forced that here:
+
+| | AVX-512 | AVX2, with eight lanes | AVX2, with four |
+|---|---|---|---|
+| Packing | 16 to 21 | 201 | 42 |
+| Totals | 7 | 38 | 8 |
+| The digest | 31 | 89 | 70 |
+
+So each is now compiled for eight, four and two lanes. AVX2 has no multiplication of 64 bits, which is most of the digest. Two lanes have not been timed.
+
 ## The cold turn
 
 A node's turn takes about 60 µs in its own code, and runs about 30,000 instructions. Under a simulated cache it touches some 1,000 lines of code and 400 of data.

@@ -190,6 +190,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A standby that had lost a device took over at a short stall](a-deaf-standby-took-over-at-a-stall.md)
 - [A standby waited for a dead elder, though there was no stream to take over](a-standby-waited-for-a-dead-elder.md)
 - [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
+- [A starved pair stored records and told nobody](a-starved-pair-gave-no-verdicts.md)
 - [A step back hid in the delay that it had swollen](a-step-back-hid-in-its-own-spread.md)
 - [A step in the console passed over records](console-step.md)
 - [A step of the machine's clock made every record late](a-step-of-the-machines-clock-made-every-record-late.md)
@@ -227,6 +228,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
 - [An empty mount point became the tier](an-empty-mount-point-became-the-tier.md)
+- [An expired cause and a cut-off replica](an-expired-cause-and-a-cut-off-replica.md)
 - [An expired key was logged as `late`, since its count seemed to have begun later](a-counts-first-record-was-skipped.md)
 - [An expired key was saved again](an-expired-key-saved-again.md)
 - [An idle client lost a cluster that had moved](an-idle-client-lost-a-cluster-that-moved.md)
