@@ -64,6 +64,12 @@ def test_a_change_of_class_changes_no_answer_and_outlives_a_restore(
                 for at in stamps]
 
     assert answers(trio) == [[0, None, 0], [None, 1, 1], [2, None, 2]]
+    # The class that it has left still has its records.
+    kept = rows(trio, "range", stamps[0], stamps[-1], *SLOW)
+    assert stamps[1] in [each["stamp"] for each in kept]
+    assert rows(trio, "extent", *SLOW)[0]["last"] == kept[-1]["stamp"]
+    for read in (("range", "--format", "csv"), ("export", "--bundle", tmp_path / "bundle")):
+        assert "mover" in trio(*read, stamps[0], stamps[-1], *SLOW, "--wait", "60s").stdout
     assert trio("audit").stdout.count("slow") == 3
     trio("backup", "--to", tmp_path / "vault")
     new = make_cluster(groups=1)
@@ -71,6 +77,16 @@ def test_a_change_of_class_changes_no_answer_and_outlives_a_restore(
     assert answers(new) == [[0, None, 0], [None, 1, 1], [2, None, 2]]
     assert digest(new, stamps[-1], *SLOW) == digest(trio, stamps[-1], *SLOW)
     assert verdict(new, record("far"), *SLOW) == "saved" and sensors(new)["far"]["class"] == "slow"
+
+
+def test_a_sensor_with_no_writer_has_its_next_record_in_its_new_class(trio: Cluster) -> None:
+    def is_moved_at_once() -> bool:
+        trio("sensors", name := f"breaker{now()}", "--add", "v", *SLOW)
+        trio("sensors", name, "--move-to-class", "default")
+        return name in shown(trio, save(trio, name), *QUICK)
+
+    set_slow(trio, "10ms")
+    eventually(is_moved_at_once)  # The command gives up on groups that stall for half a second.
 
 
 def test_a_gateway_names_a_slow_device_and_lowers_the_lateness_once_it_has_moved(
