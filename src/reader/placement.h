@@ -21,8 +21,6 @@ using Parts = std::vector<Part>;
 // It only ever grows: asking one group too many changes no answer.
 class Placement {
  public:
-  using Classes = std::vector<std::string>;  // None stands for all.
-
   // For a known group, this replaces the roster.
   void add_group(GroupId group, const Nodes& roster, std::string_view sensor_class = default_class);
 
@@ -64,7 +62,7 @@ class Placement {
   std::uint64_t omissions_version_ = 0;
   std::map<GroupId, std::string> classes_;   // Of those that have a roster.
   std::map<GroupId, std::uint32_t> listed_;  // How many groups each anchor has listed.
-  std::map<Classes, Departures> departures_;
+  std::map<std::vector<std::string>, Departures> departures_;  // By the classes that are read.
   std::vector<Groups> groups_by_sensor_;
   std::set<SensorId> moved_;
   SharedVector<Sensor> absorbed_;
