@@ -42,6 +42,7 @@ The first listed queue forgot to drop the times of records that it had given awa
 | The digest | 31 | 89 | 70 |
 
 So each is now compiled for eight, four and two lanes. AVX2 has no multiplication of 64 bits, which is most of the digest. Two lanes have not been timed.
+The first version with four let the second pass overwrite the first's leading values. The benchmark's noise has none, and passed; the test of all three widths found it.
 
 ## The cold turn
 

@@ -180,7 +180,8 @@ class LanePacker {
     const Lanes differs = changes_win | bends_win;
     set_row(work_.shift, shift);
     set_row(work_.leaders, -differs - bends_win);
-    work_.leading_levels = {rows[0], rows[1]};
+    set_row(work_.leading_levels[0], level(0));
+    set_row(work_.leading_levels[1], level(1));
 #pragma GCC unroll 16
     for (std::size_t i = 0; i < frame_size; ++i) set_row(rows[count + i], Lanes{});
     if (!is_any_set(differs)) return;
