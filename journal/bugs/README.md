@@ -239,6 +239,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
 - [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
 - [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
+- [An old catalogue called a group lost](an-old-catalogue-called-a-group-lost.md)
 - [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)

@@ -58,7 +58,17 @@ std::string why_untrusted(const Group& group, const GroupStatus& status) {
                      describe_nodes(restarted));
 }
 
-Holdup without_majority(const Group& group, const GroupStatus& status) {
+// With no writer, the catalogue may be from before any number of replacements. A node that was
+// replaced has an empty folder too, so only a replica's own word shows that the roster stands.
+bool is_roster_known(const Survey& survey, const Group& group, const GroupStatus& status) {
+  return survey.has_writer || group.id == directory_group || best_informed(status) != nullptr ||
+         std::ranges::any_of(status, [&](const auto& each) {
+           return each.second.config &&
+                  std::ranges::is_permutation(each.second.config->roster, group.roster);
+         });
+}
+
+Holdup without_majority(const Survey& survey, const Group& group, const GroupStatus& status) {
   const std::string name = describe_group(group.id);
   const Nodes out = replicas_where(group, status, is_out);
   const bool can_trust = trusting_disks_would_help(group, status);
@@ -76,7 +86,8 @@ Holdup without_majority(const Group& group, const GroupStatus& status) {
     return !is_intact(replica) &&
            (replica == nullptr || replica->role != ReplicaStatus::Role::retired);
   });
-  if (group.state == Group::State::forming || spoiled.size() < majority) {
+  if (group.state == Group::State::forming || spoiled.size() < majority ||
+      !is_roster_known(survey, group, status)) {
     const Nodes late = replicas_where(group, status, is_unverified);
     return {.group = group.id,
             .kind = Kind::replica,
@@ -251,7 +262,8 @@ std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
   if (best != nullptr && best->config->finished()) return std::nullopt;
   if (std::optional<Holdup> holdup = held_by_disks(group, status)) return holdup;
   if (waits_on_a_split(group, status)) return held_by_split(group, status);
-  if (best == nullptr || lacks_majority(group, status)) return without_majority(group, status);
+  if (best == nullptr || lacks_majority(group, status))
+    return without_majority(survey, group, status);
   if (group.id == directory_group) return std::nullopt;
   if (best->config->settings.kind == DatasetKind::live) {
     if (std::optional<Holdup> holdup = held_by_clocks(group, status)) return holdup;

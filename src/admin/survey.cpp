@@ -10,17 +10,21 @@
 namespace freezeframe {
 namespace {
 
-// With no catalogue to be had, the directory's own replicas can still say where it is.
-CatalogPtr directory_alone(const GroupStatus& answers, const Nodes& nodes) {
-  const auto first = static_cast<std::ptrdiff_t>(std::min(nodes.size(), directory::roster_size));
-  Group group{.id = directory_group,
-              .state = Group::State::ready,
-              .roster{nodes.begin(), nodes.begin() + first}};
+// With no current catalogue to be had, the directory's own replicas can still say where it is.
+void follow_directory(Group& group, const GroupStatus& answers) {
   for (const auto& [node, replica] : answers) {
     if (!replica.config || replica.config->term.counter < group.roster_term) continue;
     group.roster.assign(replica.config->roster.begin(), replica.config->roster.end());
     group.roster_term = replica.config->term.counter;
   }
+}
+
+CatalogPtr directory_alone(const GroupStatus& answers, const Nodes& nodes) {
+  const auto first = static_cast<std::ptrdiff_t>(std::min(nodes.size(), directory::roster_size));
+  Group group{.id = directory_group,
+              .state = Group::State::ready,
+              .roster{nodes.begin(), nodes.begin() + first}};
+  follow_directory(group, answers);
   return std::make_shared<Catalog>(Catalog{.groups{{directory_group, group}}});
 }
 
@@ -54,6 +58,7 @@ std::map<GroupId, Nodes> follow_replacements(Survey& survey) {
   if (survey.has_writer) return moved;
   const auto catalog = std::make_shared<Catalog>(*survey.catalog);
   for (auto& [id, group] : catalog->groups) {
+    if (id == directory_group) follow_directory(group, survey.status[id]);
     const ReplicaStatus* best = best_informed(survey.status[id]);
     if (id == directory_group || best == nullptr) continue;
     if (const std::optional<Group> changed = directory::with_roster_of(*best->config, group))
@@ -101,9 +106,10 @@ Result<Survey> take_survey(Admin& admin) {
   if (survey.catalog->find(directory_group) == nullptr) {
     survey.catalog = directory_alone(answers, nodes);
   }
+  const std::map<GroupId, Nodes> moved = follow_replacements(survey);
   const Nodes replicas = replicas_of(*survey.catalog->find(directory_group));
   std::erase_if(answers, [&](const auto& each) { return !contains(replicas, each.first); });
-  if (const std::map<GroupId, Nodes> moved = follow_replacements(survey); !moved.empty()) {
+  if (!moved.empty()) {
     ClusterStatus again = admin.ask_replicas(moved, AskStatus{}, timing::answer_wait);
     for (const auto& [id, asked_again] : moved) survey.status[id] = std::move(again[id]);
   }

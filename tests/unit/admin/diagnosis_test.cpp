@@ -77,6 +77,30 @@ TEST_F(Diagnose, AGroupIsJudgedByItsOwnRosterWhileTheDirectoryIsDown) {
   EXPECT_FALSE(held_by());
 }
 
+TEST_F(Diagnose, AnOldCatalogueAloneDoesNotShowThatAGroupIsLost) {
+  replica(0) = replica(1) = replica(2) = {.role = ReplicaStatus::Role::recovering};
+  const auto kind = [&] { return holdup_of(survey, *survey.catalog->find(group)).value().kind; };
+  survey.has_writer = true;
+  EXPECT_EQ(kind(), Holdup::Kind::lost);
+  survey.has_writer = false;
+  EXPECT_EQ(kind(), Holdup::Kind::replica);
+}
+
+TEST_F(Diagnose, WithAnOldCatalogueTheDirectoryIsWhereItsReplicasSay) {
+  const auto catalog = std::make_shared<Catalog>();
+  catalog->groups[directory_group] = {.id = directory_group,
+                                      .roster{NodeId{0}, NodeId{1}, NodeId{5}}};
+  survey.catalog = catalog;
+  survey.has_writer = false;
+  Config config;
+  config.term.counter = 9;
+  config.roster = {NodeId{0}, NodeId{2}, NodeId{7}};
+  survey.status[directory_group][NodeId{7}] = {.role = ReplicaStatus::Role::recovering,
+                                               .config = config};
+  follow_replacements(survey);
+  EXPECT_TRUE(std::ranges::equal(survey.catalog->find(directory_group)->roster, config.roster));
+}
+
 TEST_F(Diagnose, ReplicasThatWereReplacedHaveLostNoDisk) {
   survey.has_writer = false;
   replica(0) = replica(1) = {.role = ReplicaStatus::Role::retired};
