@@ -65,8 +65,8 @@ constexpr Duration seal_delay_margin = 300us;
 constexpr unsigned pictures_per_round = 16;
 
 // Batches queue when cores, disks or links are short, and much of their work is for each batch. So
-// the period is at least this many times what an ack usually takes beyond the quickest. Not while
-// anybody reads: awaited batches all come at once, so larger ones queue for longer.
+// the period is at least this many times what an ack usually takes beyond the quickest. Awaited
+// batches are then larger, and so later, but a full machine gets the room that its tail needs.
 constexpr int period_per_queueing = 4;
 constexpr int acks_averaged = 8;
 constexpr int acks_to_forget_quickest = 4096;
@@ -99,12 +99,11 @@ Duration Pacer::unawaited_period(const State& state) const {
   }
   // The other of a pair takes a longer silence for a death.
   if (context_.policy.shares_slot) return set;
-  const Duration queueing =
-      read_at_ > lately ? 0ns : usual_ack_time_ - quickest_ack_time_.value_or(0ns);
-  const Duration own = state.seal < pictured_ + times(set, pictures_apart)
-                           ? times(set, between_pictures)
-                           : period_per_queueing * queueing;
-  return std::clamp(std::max(own, shared), set, times(set, stretch_max));
+  const Duration queueing = usual_ack_time_ - quickest_ack_time_.value_or(0ns);
+  const bool is_between_pictures = state.seal < pictured_ + times(set, pictures_apart);
+  return std::clamp(std::max(period_per_queueing * queueing, shared),
+                    times(set, is_between_pictures ? between_pictures : 1),
+                    times(set, stretch_max));
 }
 
 Duration Pacer::period(const State& state) const {
