@@ -83,12 +83,15 @@ Then on two slower machines, three runs each. There this code cost more than 0.6
 |---|---|---|---|
 | 0.6.0, which also refused every read in two runs of six | 4.9 to 5.2 | 8.3 to 9.2 | 659 to 678 |
 | A period of four times the acks' queueing, up to 14 ms (967e97b5) | 8.1 to 8.2 | 15 to 19 | 648 to 654 |
-| 7 ms (a123dde4, kept) | 7.0 to 10.1 | 51 to 74 | 702 to 739 |
+| 7 ms (a123dde4) | 7.0 to 10.1 | 51 to 74 | 702 to 739 |
 | 5 ms; 4 ms | 7 to 39 | 71 to 160 | 722 to 780 |
 | 7 ms with no gathering; with no chores while a read waits; or sending each batch at once | 8 to 13 | 46 to 118 | 714 to 744 |
 
 This is a real trade-off. Stretching is better on a machine that is full. But awaited batches queue behind each other, so it feeds itself and stays. On three crowded cores it had the higher median in both of two runs, 5.1 ms against 3.9 in the calmer.
 So the period stretches only while nobody reads, and a stream that is really behind [rests](catching-up.md) in any case. A period of 5 ms would take 0.2 ms off `real-fleet`'s lag, for 8% more CPU. **The goal of 5 ms is missed.**
+
+**That choice was later reversed.** In three more rounds on the full machine, stretching gave a p99 of 17, 14 and 20 ms at 639 to 664 ns, against 18, 90 and 76 at 700 to 729.
+On a machine with room, its medians were 3.7 to 4.1 ms, against 4.1 in one run without. So the period now stretches whoever reads.
 
 The pacer had halved its period whenever the replicas were far off and anybody read. On real machines that made 660 batches a second, though the word came in time. It now does so only if the word is late, and they are 300.
 

@@ -42,7 +42,9 @@ The first listed queue forgot to drop the times of records that it had given awa
 | The digest | 31 | 89 | 70 |
 
 So each is now compiled for eight, four and two lanes. AVX2 has no multiplication of 64 bits, which is most of the digest. Two lanes have not been timed.
-The first version with four let the second pass overwrite the first's leading values. The benchmark's noise has none, and passed; the test of all three widths found it.
+The first version with four let the second pass overwrite the first's leading values. The test of all three widths found that.
+Only slow sensors' short runs have such values in the benchmark, and it seldom reads blocks, so five of six runs passed. The sixth, which was overloaded, had five wrong answers, whose details were not kept.
+With a reader of old pictures, that build gave eleven changed values in 8 s, and the mended one none.
 
 ## The cold turn
 
@@ -69,3 +71,8 @@ Cutting only the awaited batches, and none between pictures, saved 9% of all CPU
 | Each group rewrites at a moment of its own, since all fill their logs together | Built. At 60 and at 90 groups, neither CPU nor p99 changed by more than the noise. |
 | One replica rewrites, and the others fetch its block | Not built. From the measured parts, a fetch would cost 20 to 36 ns against 62, since the file's pages must still be found and freed. It adds half as much again to each link, and one machine's bad memory would spoil all three copies. |
 | Keeping the log in memory until it is rewritten | Not built. It would save about 25 ns, for 8 GB more of fresh memory in the first seconds at 300 nodes. |
+
+## Not explained
+
+With rewriting, `tidewater` had a p99 of 6 ms at 90 groups, before other changes to scheduling. At 100 it later had 82 to 365, with a median of 4 to 5, and the wait is mostly for seals.
+Letting the upkeep starve for 2 s before it borrows the priority gave 132 and 447. Rewriting at different moments gave 273 and 373. So it is neither of those.
