@@ -42,7 +42,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-EVENT = struct.Struct("<qqQIHBc")  # As in src/runtime/event_ring.h.
+EVENT = struct.Struct("<qqQIHBc")  # As in src/runtime/monitoring/event_ring.h.
 NUMBER = struct.Struct("<q")
 PORTS_PER_RUN = 400
 RUN_SECONDS_MAX = 120

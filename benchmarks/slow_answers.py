@@ -23,7 +23,7 @@ KINDS = {"b": "batch", "r": "row", "q": "read", "p": "plain read", "e": "evictio
 
 
 class Event(NamedTuple):
-    """As in src/runtime/event_ring.h."""
+    """As in src/runtime/monitoring/event_ring.h."""
 
     time: int
     instant: int

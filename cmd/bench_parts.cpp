@@ -2,7 +2,7 @@
 #include "bench/run/host.h"
 #include "bench/run/parts.h"
 #include "command.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 
 namespace freezeframe {
 namespace {

@@ -6,8 +6,8 @@
 #include "base/glob.h"
 #include "command.h"
 #include "directory/names.h"
-#include "runtime/certificates.h"
-#include "runtime/serial_numbers.h"
+#include "runtime/security/certificates.h"
+#include "runtime/security/serial_numbers.h"
 #include "text/json_line.h"
 #include "text/table.h"
 

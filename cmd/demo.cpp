@@ -8,7 +8,7 @@
 #include "bench/run/schedule.h"
 #include "command.h"
 #include "freezeframe/reader.h"
-#include "runtime/local_cluster.h"
+#include "runtime/cluster/local_cluster.h"
 #include "text/table.h"
 #include "text/time_text.h"
 #include "wire/records_encoding.h"

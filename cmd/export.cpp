@@ -4,7 +4,7 @@
 #include "frontend/span_start.h"
 #include "operator.h"
 #include "reading.h"
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
 

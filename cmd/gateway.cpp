@@ -3,8 +3,8 @@
 #include "bench/run/schedule.h"
 #include "command.h"
 #include "devices/device_gateway.h"
-#include "runtime/log.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/monitoring/log.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
 

@@ -12,7 +12,7 @@
 #include "import/stranded_spool.h"
 #include "operator.h"
 #include "runtime/clock.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 #include "text/json_line.h"
 #include "text/table.h"
 

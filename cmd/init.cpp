@@ -4,9 +4,9 @@
 #include "admin/holdup.h"
 #include "admin/spread_report.h"
 #include "command.h"
-#include "runtime/certificates.h"
-#include "runtime/host_list.h"
-#include "runtime/whole_file.h"
+#include "runtime/cluster/host_list.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/security/certificates.h"
 #include "text/json_line.h"
 #include "text/table.h"
 

@@ -6,9 +6,9 @@
 
 #include "admin/admin.h"
 #include "command.h"
+#include "runtime/cluster/local_cluster.h"
 #include "runtime/descriptor.h"
-#include "runtime/local_cluster.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 #include "text/json_line.h"
 
 namespace freezeframe {

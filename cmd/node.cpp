@@ -1,7 +1,7 @@
 #include "command.h"
 #include "frontend/triggers/watchers.h"
-#include "runtime/certificates.h"
 #include "runtime/run_server.h"
+#include "runtime/security/certificates.h"
 
 namespace freezeframe {
 namespace {

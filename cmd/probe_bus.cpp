@@ -5,7 +5,7 @@
 
 #include "devices/feed.h"
 #include "operator.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 #include "text/json_line.h"
 #include "text/table.h"
 #include "text/time_text.h"

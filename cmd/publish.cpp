@@ -5,8 +5,8 @@
 #include "bench/run/schedule.h"
 #include "devices/publish/publisher.h"
 #include "reading.h"
-#include "runtime/listening.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
+#include "runtime/network/listening.h"
 #include "text/json_line.h"
 
 namespace freezeframe {

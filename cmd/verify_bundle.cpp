@@ -6,7 +6,7 @@
 #include "group/absences.h"
 #include "operator.h"
 #include "reading.h"
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
 

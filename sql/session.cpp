@@ -1,6 +1,6 @@
 #include "session.h"
 
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 #include "tables/answer_tables.h"
 #include "web/read_arguments.h"
 

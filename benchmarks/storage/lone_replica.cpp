@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "runtime/data_folder.h"
+#include "runtime/files/data_folder.h"
 
 namespace freezeframe::storage_bench {
 

@@ -5,8 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "history/planes.h"
-#include "history/run.h"
+#include "history/blocks/planes.h"
+#include "history/blocks/run.h"
 #include "readings.h"
 #include "real_files.h"
 #include "wire/records_encoding.h"

@@ -6,7 +6,7 @@ while two of its replicas paused for half a second. About 10,000 on-time records
 **Cause.** A stream that is far behind [gets longer than its grace](a-slow-restart-made-a-backlog-late.md). Each replica worked that out from the last batch that it heard, and kept it with its count of the silence.
 An outage starts that count again, and so erased it. A replica that had fetched the last batch from a peer, or had restarted, never had it. One such replica was enough, since its peers back a proposer by the bare silence.
 
-**Fix.** It is kept apart (`group/reprieves.h`), until a later batch replaces it. A Hello tells it, and a replica that did not hear that batch takes a peer's word. The same three runs rejected none.
+**Fix.** It is kept apart (`group/grace_extensions.h`), until a later batch replaces it. A Hello tells it, and a replica that did not hear that batch takes a peer's word. The same three runs rejected none.
 
 **Tests.** `CatchingUp.AnOutageOfItsGroupTakesNoneOfThatTimeAway` and `NorDoesAReplicaThatMissedItsLastBatches`. `AReplicaThatWasPausedGivesAGatewayThatKeptUpNoLonger` guards the other side.
 

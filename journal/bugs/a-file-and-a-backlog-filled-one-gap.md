@@ -4,7 +4,7 @@
 
 **Cause.** Only the import looked for records at its rows' times. A row's key is not the frame's, so the late log took both, and the row's sorts last.
 
-**Fix.** A row gives way, from the revision at which the sensor's own record of that time is logged (`src/history/rivals.h`). `late` still lists both.
+**Fix.** A row gives way, from the revision at which the sensor's own record of that time is logged (`src/history/late/rivals.h`). `late` still lists both.
 Rows that 0.3.0 added do not, since a revision must keep its answer: new rows have keys in a range that was unused. Expiry keeps a record that a row has given way to for as long as the row.
 
 **Not taken.** The frame's key for the row: the PMU's own value would then be a `conflict`, and lost. Refusing rows while their gateway is away: that is when they are needed, and nothing shows when its backlog has ended.

@@ -5,7 +5,7 @@ In an outage longer than the retention, a backlog expired as it was saved, and e
 
 **Cause.** The horizon followed the later of the frontier and the middle wall clock, and a dead peer's last clock counted for ever. The simulator's check had the same rule.
 
-**Fix.** A replica counts monotonic time, and notes the count at which each instant became stable (`history/ages`). An instant expires once it has been stable for the
+**Fix.** A replica counts monotonic time, and notes the count at which each instant became stable (`history/upkeep/ages`). An instant expires once it has been stable for the
 retention. The ages are in the base, so they outlast a restart and a copy inherits them. A stall is not counted unless the disk is nearly full.
 
 **Tests.** `test_wrong_clocks.py`, `retention_test.cpp`, `ages_test.cpp`, the stories `age-outlasts-restarts` and `group-that-was-off-for-a-day-comes-back`, and `model/expiry.pml`.

@@ -3,7 +3,7 @@
 #include "binding.h"
 #include "freezeframe/token.h"
 #include "runtime/clock.h"
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 #include "text/time_text.h"
 
 namespace freezeframe::python {

@@ -9,7 +9,7 @@
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe {
 namespace {

@@ -1,7 +1,7 @@
 #include "admin/credential_notes.h"
 
 #include "base/fail.h"
-#include "runtime/certificates.h"
+#include "runtime/security/certificates.h"
 
 namespace freezeframe {
 

@@ -5,7 +5,7 @@
 #include "directory/placement.h"
 #include "directory/reconciler.h"
 #include "runtime/clock.h"
-#include "runtime/local_cluster.h"
+#include "runtime/cluster/local_cluster.h"
 
 namespace freezeframe {
 namespace {

@@ -4,7 +4,7 @@
 #include "client/gateway_spool.h"
 #include "client/timing.h"
 #include "formats/characters.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::gateway {
 namespace {

@@ -12,7 +12,7 @@
 #include "client/gateway_thread.h"
 #include "client/timing.h"
 #include "runtime/clock.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 #include "stream/opening.h"
 #include "text/time_text.h"
 

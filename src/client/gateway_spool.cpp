@@ -11,8 +11,8 @@
 #include "gateway/spool/marker.h"
 #include "gateway/spool/spool.h"
 #include "runtime/clock.h"
-#include "runtime/data_folder.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/data_folder.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::gateway {
 namespace {

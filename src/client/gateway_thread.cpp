@@ -4,7 +4,7 @@
 
 #include "client/timing.h"
 #include "runtime/clock.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::gateway {

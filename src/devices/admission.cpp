@@ -2,7 +2,7 @@
 
 #include "devices/timing.h"
 #include "directory/registration.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 #include "stream/opening.h"
 
 namespace freezeframe::devices {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "freezeframe/records.h"
-#include "runtime/address.h"
 #include "runtime/descriptor.h"
+#include "runtime/network/address.h"
 
 namespace freezeframe::devices {
 

@@ -1,7 +1,7 @@
 #include "devices/device.h"
 
 #include "formats/c37/data.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {

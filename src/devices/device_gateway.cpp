@@ -2,9 +2,9 @@
 
 #include "client/catalog_copy.h"
 #include "devices/timing.h"
-#include "runtime/log.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/monitoring/log.h"
 #include "runtime/scheduling.h"
-#include "runtime/whole_file.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "devices/feed.h"
-#include "runtime/metrics.h"
+#include "runtime/monitoring/metrics.h"
 
 namespace freezeframe::devices {
 

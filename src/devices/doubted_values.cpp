@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "formats/characters.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::devices {
 

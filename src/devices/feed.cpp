@@ -1,7 +1,7 @@
 #include "devices/feed.h"
 
 #include "devices/timing.h"
-#include "runtime/socket.h"
+#include "runtime/network/socket.h"
 
 namespace freezeframe::devices {
 namespace {

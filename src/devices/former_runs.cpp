@@ -8,8 +8,8 @@
 #include "client/gateway_spool.h"
 #include "devices/waiting_files.h"
 #include "formats/characters.h"
-#include "runtime/log.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/monitoring/log.h"
 
 namespace freezeframe::devices {
 namespace {

@@ -3,8 +3,8 @@
 #include "base/codec.h"
 #include "devices/held_entries.h"
 #include "formats/characters.h"
-#include "runtime/log.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/monitoring/log.h"
 
 namespace freezeframe::devices {
 namespace {

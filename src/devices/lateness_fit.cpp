@@ -2,7 +2,7 @@
 
 #include "devices/timing.h"
 #include "runtime/clock.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 #include "runtime/user.h"
 #include "text/time_text.h"
 

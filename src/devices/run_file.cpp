@@ -7,7 +7,7 @@
 #include <map>
 
 #include "runtime/clock.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::devices {
 

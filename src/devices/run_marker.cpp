@@ -4,7 +4,7 @@
 
 #include "devices/entry_file.h"
 #include "formats/characters.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::devices {
 namespace {

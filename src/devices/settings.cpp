@@ -9,8 +9,8 @@
 
 #include "formats/characters.h"
 #include "formats/iec61850/sample_rate.h"
-#include "runtime/toml_fields.h"
-#include "runtime/whole_file.h"
+#include "runtime/cluster/toml_fields.h"
+#include "runtime/files/whole_file.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {

@@ -5,7 +5,7 @@
 
 #include "formats/iec61850/stream.h"
 #include "freezeframe/catalog.h"
-#include "runtime/address.h"
+#include "runtime/network/address.h"
 
 namespace freezeframe::devices {
 

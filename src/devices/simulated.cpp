@@ -9,8 +9,8 @@
 #include "devices/measurement.h"
 #include "formats/c37/config.h"
 #include "runtime/clock.h"
+#include "runtime/network/socket.h"
 #include "runtime/poller.h"
-#include "runtime/socket.h"
 
 namespace freezeframe::devices {
 namespace {

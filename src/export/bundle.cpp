@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "formats/parallel.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::bundle {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/fail.h"
 #include "formats/comtrade/writer.h"
 #include "formats/parallel.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 #include "text/time_text.h"
 
 namespace freezeframe {

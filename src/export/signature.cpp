@@ -5,7 +5,7 @@
 
 #include "export/output.h"
 #include "formats/characters.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "runtime/openssl.h"
+#include "runtime/security/openssl.h"
 
 namespace freezeframe {
 

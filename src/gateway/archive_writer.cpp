@@ -93,7 +93,7 @@ Uptime ArchiveWriter::judge(bool cause_news) {
 }
 
 Uptime ArchiveWriter::ask_for_waiting() {
-  return doubts_.on_turn(group_.waiting.any_waits_for(Wait::look_up));
+  return key_lookup_.on_turn(group_.waiting.any_waits_for(Wait::look_up));
 }
 
 void ArchiveWriter::cut() {
@@ -114,7 +114,7 @@ Uptime ArchiveWriter::on_turn(bool /*any_guarded*/) {
   group_.stream.pass_on_hearing();
   if (!stream().closing()) next = std::min(next, tend_claims());
   if (stream().is_open() && !group_.drafts.open().empty()) {
-    const bool awaited = questions_.want_a_batch() || !doubts_.idle();
+    const bool awaited = questions_.want_a_batch() || !key_lookup_.idle();
     const Uptime due = cut_at_ + (awaited ? 0 : 2) * context_.setup.options.batch_period;
     if (context_.now.steady >= due) cut();
     if (context_.now.steady < due) next = std::min(next, due);

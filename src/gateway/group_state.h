@@ -20,8 +20,8 @@ struct GroupState {
         waiting(shared, sensors, drafts),
         claims(shared, group, sensors, waiting),
         late(shared, group),
-        untold(shared, sensors),
-        side(shared, group, untold) {}
+        rejections(shared, sensors),
+        side(shared, group, rejections) {}
   GroupState(const GroupState&) = delete;
   GroupState& operator=(const GroupState&) = delete;
 
@@ -90,7 +90,7 @@ struct GroupState {
     bool empty() const { return least > greatest; }
     bool has(Instant base) const { return least <= base && base <= greatest; }
   } put_off;
-  Untold untold;
+  PendingRejections rejections;
   SideStream side;
 };
 

@@ -22,7 +22,7 @@ constexpr Duration old_beyond = 1s;
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
     : Writer(context, causes, group, false),
       door_(group_),
-      live_(group_, door_, causes, doubts_),
+      live_(group_, door_, causes, key_lookup_),
       sealer_(group_, questions_),
       watch_(group_),
       late_(group_, watch_),
@@ -328,10 +328,10 @@ void GroupWriter::start_or_end_streams() {
 }
 
 void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
-  group_.untold.on_message(message);
+  group_.rejections.on_message(message);
   if (auto undelivered = group_.side.on_message(from, message)) {
     late_.restart();
-    doubts_.restart();
+    key_lookup_.restart();
     group_.late.push_front(std::move(*undelivered));
   }
   if (const auto* committed = std::get_if<Committed>(&message); committed && !stream().writer())
@@ -432,7 +432,7 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   }
   if (stream.is_open() || stream.standing_by()) next = std::min(next, late_.on_turn());
   if (stream.is_open()) {
-    const bool prompt = finishing_ || !noted_moves_.empty() || !doubts_.idle();
+    const bool prompt = finishing_ || !noted_moves_.empty() || !key_lookup_.idle();
     next = std::min(next, sealer_.cut_if_due(prompt));
     next = std::min(next, idle_at());
   }
@@ -509,7 +509,7 @@ void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {
 
 Migrant GroupWriter::release(const Departure& departure) {
   const std::uint32_t index = departure.index;
-  doubts_.restart();
+  key_lookup_.restart();
   standby_.on_sensors_changed();
   Migrant migrant = group_.sensors.take_out(index);
   migrant.waiting = group_.waiting.take(index);

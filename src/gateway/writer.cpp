@@ -32,7 +32,7 @@ Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_f
     : context_(context),
       causes_(causes),
       group_(context, group),
-      doubts_(group_, times_are_fixed),
+      key_lookup_(group_, times_are_fixed),
       questions_(group_, causes),
       active_at_(context.now.steady) {}
 
@@ -71,7 +71,7 @@ bool Writer::is_quiet() const {
 void Writer::stop(const std::string& why) {
   if (group_.claims.stopped()) return;
   group_.claims.stop(why);
-  doubts_.restart();
+  key_lookup_.restart();
 }
 
 // ---- Streams ----
@@ -139,7 +139,7 @@ void Writer::on_message(NodeId from, const GroupMessage& message) {
 }
 
 void Writer::on_message(NodeId from, GroupId group, const KeyMessage& message) {
-  doubts_.on_message(group, message);
+  key_lookup_.on_message(group, message);
   if (group != group_.id) return;
   if (const auto* tails = std::get_if<Tails>(&message)) on_tails(*tails);
   if (const auto* ask = std::get_if<AskWriter>(&message)) questions_.add(from, *ask);
@@ -171,7 +171,7 @@ void Writer::on_closed() {
   group_.stream.on_closed();
   group_.sensors.set_writable(false);
   group_.claims.on_closed();
-  doubts_.restart();
+  key_lookup_.restart();
   questions_.on_closed();
 }
 
@@ -185,8 +185,8 @@ void Writer::take_acks() {
     acked_at_ = context_.now.steady;
     Draft& draft = group_.drafts.ack();
     questions_.on_acked(*batch);
-    group_.untold.on_acked(*batch);
-    group_.untold.report(draft, group_.id);
+    group_.rejections.on_acked(*batch);
+    group_.rejections.report(draft, group_.id);
     const Duration kept = group_.stream.lateness() + duplicate_slack;
     const bool keeps = on_acked(*batch) || questions_.are_frequent();
     group_.drafts.forget_acked(keeps ? draft.sent_at() - kept : never);

@@ -2,7 +2,7 @@
 // sensors on, reports the verdicts of acked batches, and answers for its records as causes.
 #pragma once
 
-#include "gateway/live/doubts.h"
+#include "gateway/live/key_lookup.h"
 #include "gateway/live/questions.h"
 
 namespace freezeframe::gateway {
@@ -32,7 +32,7 @@ class Writer {
   virtual Uptime on_turn(bool any_guarded) = 0;
 
   // What waits must be judged afresh, as when the clock has been moved.
-  void reconsider() { doubts_.restart(); }
+  void reconsider() { key_lookup_.restart(); }
 
   // Opens a stream even with nothing to send; or closes it for good once all is acked.
   void wake() { active_at_ = context_.now.steady; }
@@ -98,7 +98,7 @@ class Writer {
   bool loaded_ = false;   // The open stream has the tails of the sensors that it began with.
   bool finishing_ = false;
   GroupState group_;
-  Doubts doubts_;
+  KeyLookup key_lookup_;
   Questions questions_;
 
  private:

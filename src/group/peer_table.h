@@ -4,8 +4,8 @@
 #include <map>
 
 #include "base/few.h"
+#include "group/disk_vouching.h"
 #include "group/distance.h"
-#include "group/farewells.h"
 #include "group/group_clock.h"
 #include "group/quorum.h"
 #include "group/silence.h"

@@ -252,15 +252,15 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                    clock_.on_hello(from, hello);
                    peers_.on_hello(from, hello, now);
                    silence_.on_hello(hello);
-                   farewells_.on_hello(from, hello);
+                   vouching_.on_hello(from, hello);
                    proposer_.review_soon();
                  },
                  [&](Fetched& fetched) { fetcher_.on_fetched(from, fetched, now); },
                  [&](Wedge& wedge) {
-                   farewells_.on_wedge(wedge);
+                   vouching_.on_wedge(wedge);
                    terms_.on_wedge(wedge, now);
                  },
-                 [&](Farewell& farewell) { farewells_.on_farewell(from, farewell); },
+                 [&](Farewell& farewell) { vouching_.on_farewell(from, farewell); },
                  [&](Vouch& vouch) {
                    if (vouch.to == state_.incarnation && !state_.trusted())
                      carry_on_from(vouch.pledges);
@@ -365,7 +365,7 @@ Uptime Replica::on_turn(Now now) {
       now.steady + advice_.review_in,
       state_.surveys ? never : survey_at_,
   });
-  if (state_.vote.promised != promised) farewells_.on_wedge({state_.vote.promised, peers_.names()});
+  if (state_.vote.promised != promised) vouching_.on_wedge({state_.vote.promised, peers_.names()});
   next_turn_ = std::max(next, now.steady);
   return next;
 }

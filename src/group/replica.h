@@ -7,7 +7,7 @@
 //   Lives      keeps out what belongs to another life   SpanExchange   saves last copies of spans
 #pragma once
 
-#include "group/farewells.h"
+#include "group/disk_vouching.h"
 #include "group/fetcher.h"
 #include "group/lives.h"
 #include "group/publisher.h"
@@ -130,7 +130,7 @@ class Replica final : public Standing {
   Proposer proposer_;
   Terms terms_{state_, peers_, silence_, proposer_};
   Lives lives_{state_, terms_};
-  Farewells farewells_{state_};
+  DiskVouching vouching_{state_};
   Resumption resumption_{state_.store.blank()};
   Intake intake_{state_, resumption_};
   Fetcher fetcher_{state_, peers_, intake_};

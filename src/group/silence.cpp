@@ -32,7 +32,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
     // its turns before, or the very term that is to close its stream would keep it open.
     return is_out && !(reachable && entry.second.spell.in_touch > stream->grace * 2 / 3);
   });
-  reprieves_.forget_closed();
+  extensions_.forget_closed();
   for (const Stream& stream : state_.current->streams) {
     if (stream.closed) continue;
     const auto [batches, seal] = state_.store.appended(stream.id);
@@ -42,7 +42,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
     const std::uint64_t shown = most_shown(stream.id);
     const Instant due = clock - state_.current->settings.lateness;
     const Duration seal_age = due - std::max({seal, stream.floor, due - 1h});
-    reprieves_.count(stream, {batches, seal}, seal_age);
+    extensions_.count(stream, {batches, seal}, seal_age);
     if (batches != entry.batches) {
       const bool fetched = entry.spell.length > 0ns;  // It says nothing of the writer's hearing.
       entry = {.batches = batches,
@@ -92,7 +92,7 @@ void Silence::on_batch(StreamId stream, Sign sign) {
   const Duration silent_for = std::exchange(entry.spell, {}).in_touch;
   if (sign == Sign::alive) {
     entry.heard_at = state_.running;
-    reprieves_.on_batch(stream);
+    extensions_.on_batch(stream);
     entry.deaf_for.reset();
     entry.question_age = {};
   } else if (!entry.deaf_for) {
@@ -110,7 +110,7 @@ void Silence::on_question(StreamId stream, Duration age) {
 }
 
 void Silence::tell(Hello& hello) const {
-  reprieves_.tell(hello);
+  extensions_.tell(hello);
   for (const auto& [stream, entry] : streams_) {
     if (!entry.heard_at || state_.running > *entry.heard_at + 2 * timing::heartbeat) continue;
     hello.heard.push_back(stream);
@@ -119,7 +119,7 @@ void Silence::tell(Hello& hello) const {
 }
 
 void Silence::on_hello(const Hello& hello) {
-  reprieves_.on_hello(hello);
+  extensions_.on_hello(hello);
   for (std::size_t nth = 0; nth < hello.heard.size(); ++nth) {
     const auto found = streams_.find(hello.heard[nth]);
     if (found == streams_.end() || found->second.stuck_by_own_fault) continue;
@@ -137,11 +137,11 @@ Duration Silence::of(StreamId stream) const {
   const Duration in_the_way = std::max(entry.seal_age, entry.question_age);
   const Duration silence =
       std::max(entry.spell.in_touch, std::min(entry.deaf_for.value_or(0ns), in_the_way));
-  const Duration reprieve = reprieves_.of(stream);
-  const Stream* open = reprieve > 0ns ? state_.current->find(stream) : nullptr;
+  const Duration extension = extensions_.of(stream);
+  const Stream* open = extension > 0ns ? state_.current->find(stream) : nullptr;
   if (open == nullptr) return silence;
   // The count rests short of the grace, but past the wait of a sound standby.
-  return std::max(std::min(silence, open->grace * 7 / 8), silence - reprieve);
+  return std::max(std::min(silence, open->grace * 7 / 8), silence - extension);
 }
 
 Duration Silence::unheard_for(StreamId stream) const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/few.h"
-#include "group/reprieves.h"
+#include "group/grace_extensions.h"
 #include "group/state.h"
 #include "group/timing.h"
 #include "wire/group_messages.h"
@@ -38,7 +38,7 @@ class Silence {
     unfit,  // To be stored. Its writer is not heard again until its stream moves.
   };
 
-  explicit Silence(const ReplicaState& state) : state_(state), reprieves_(state) {}
+  explicit Silence(const ReplicaState& state) : state_(state), extensions_(state) {}
 
   // Call on each turn. `reachable` says whether a majority of the group is up, and
   // `out_of_touch_for` how long ago all of it, or any client, was last heard; `alone_for`, any
@@ -71,7 +71,7 @@ class Silence {
   std::uint64_t most_shown(StreamId stream) const;
 
   const ReplicaState& state_;
-  Reprieves reprieves_;
+  GraceExtensions extensions_;
   FewByKey<StreamId, Entry, 2> streams_;
   Duration counted_to_{};
   Duration worked_at_{};

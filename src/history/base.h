@@ -2,10 +2,10 @@
 // commit point of retention, of rewriting and of a copy.
 #pragma once
 
-#include "history/ages.h"
-#include "history/outline.h"
-#include "history/sensor_tails.h"
-#include "history/tree_file.h"
+#include "history/blocks/tree_file.h"
+#include "history/keys/sensor_tails.h"
+#include "history/reading/outline.h"
+#include "history/upkeep/ages.h"
 #include "log/spans.h"
 #include "wire/key_runs.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "history/digest.h"
-#include "history/latest.h"
+#include "history/reading/latest.h"
 #include "log/batch_reader.h"
 
 namespace freezeframe::storage {

@@ -7,7 +7,7 @@
 
 #include "base/lanes.h"
 #include "base/vectorised.h"
-#include "history/prefetch.h"
+#include "history/blocks/prefetch.h"
 
 // Every replica hashes every record, so the hash is one that runs down columns, eight records to
 // an instruction. Calling XXH3 for each record took a third of all the time that storage used.

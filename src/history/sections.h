@@ -5,9 +5,9 @@
 
 #include <mutex>
 
-#include "history/bounds.h"
-#include "history/first_entries.h"
-#include "history/outline.h"
+#include "history/blocks/bounds.h"
+#include "history/reading/first_entries.h"
+#include "history/reading/outline.h"
 #include "log/batch_reader.h"
 
 namespace freezeframe::storage {

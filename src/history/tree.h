@@ -6,7 +6,7 @@
 #include <atomic>
 
 #include "history/base.h"
-#include "history/block.h"
+#include "history/blocks/block.h"
 
 namespace freezeframe::storage {
 

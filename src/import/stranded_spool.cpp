@@ -14,7 +14,7 @@
 #include "gateway/records/held.h"
 #include "gateway/spool/entry.h"
 #include "runtime/clock.h"
-#include "runtime/data_folder.h"
+#include "runtime/files/data_folder.h"
 #include "wire/frame_keys.h"
 
 namespace freezeframe {

@@ -2,7 +2,7 @@
 // Bounds that are missing are worked out here, side by side, and kept for later reads.
 #pragma once
 
-#include "history/sources.h"
+#include "history/reading/sources.h"
 
 namespace freezeframe::storage {
 

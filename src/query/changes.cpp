@@ -6,8 +6,8 @@
 // works out the events, and any record too many does no harm.
 #include "query/changes.h"
 
-#include "history/index.h"
-#include "history/page.h"
+#include "history/blocks/index.h"
+#include "history/reading/page.h"
 #include "query/answers.h"
 #include "query/bounded_parts.h"
 #include "wire/records_encoding.h"

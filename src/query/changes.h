@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "history/sources.h"
+#include "history/reading/sources.h"
 
 namespace freezeframe::storage {
 

@@ -1,10 +1,10 @@
 #include "query/history.h"
 
 #include "base/check.h"
-#include "history/copier.h"
-#include "history/log_cleaner.h"
-#include "history/scrubber.h"
+#include "history/repair/copier.h"
+#include "history/repair/scrubber.h"
 #include "history/timing.h"
+#include "history/upkeep/log_cleaner.h"
 #include "log/twin_file.h"
 #include "query/queries.h"
 #include "tier/group_tier.h"
@@ -59,50 +59,50 @@ class StoredHistory final : public History {
         send_([&network, group](Peer to, CopyMessage message) {
           network.send(to, {group, std::move(message)});
         }),
-        holdings_(
+        store_(
             shape, folder, workers, std::move(recovered.base), std::move(recovered.checkpoint),
             recovered.log, [this](const Result<>& flushed) { on_flushed(flushed); },
             [this](const Error& error) { on_failed(error); }),
         compactor_(
-            holdings_, retention_, [this] { on_installed(); }, repair_),
-        source_(holdings_, compactor_, send_),
-        copier_(holdings_, retention_, compactor_, send_, [this] { listener_.on_synced(); }),
-        tier_(seat, group, holdings_, retention_,
+            store_, retention_, [this] { on_installed(); }, repair_),
+        source_(store_, compactor_, send_),
+        copier_(store_, retention_, compactor_, send_, [this] { listener_.on_synced(); }),
+        tier_(seat, group, store_, retention_,
               [this](const FileRef& file, bool in_tier) { copier_.repair(file, in_tier); }),
-        scrubber_(holdings_, repair_),
-        queries_(holdings_, workers, repair_),
+        scrubber_(store_, repair_),
+        queries_(store_, workers, repair_),
         lane_(group == directory_group ? Lane::archive : Lane::log),
         reserve_bytes_(group == directory_group ? 0 : shape.reserve_bytes),
         free_bytes_(recovered.free_bytes) {}
 
-  const Bytes& vote() const override { return holdings_.log.vote(); }
-  void save_vote(Bytes vote) override { holdings_.log.save_vote(std::move(vote)); }
-  bool damaged() const override { return holdings_.log.damaged(); }
-  void mark_repaired() override { holdings_.log.set_damaged(false); }
+  const Bytes& vote() const override { return store_.log.vote(); }
+  void save_vote(Bytes vote) override { store_.log.save_vote(std::move(vote)); }
+  bool damaged() const override { return store_.log.damaged(); }
+  void mark_repaired() override { store_.log.set_damaged(false); }
 
-  Prefix held(StreamId stream) const override { return holdings_.index[stream].held; }
-  Prefix appended(StreamId stream) const override { return holdings_.index[stream].appended; }
+  Prefix held(StreamId stream) const override { return store_.index[stream].held; }
+  Prefix appended(StreamId stream) const override { return store_.index[stream].appended; }
   bool blank() const override {
     const auto has_some = [](const auto& each) { return each.second.appended.count > 0; };
-    return base() == beginning_of_time && std::ranges::none_of(holdings_.index.streams(), has_some);
+    return base() == beginning_of_time && std::ranges::none_of(store_.index.streams(), has_some);
   }
-  bool synced() const override { return holdings_.log.synced(); }
-  std::size_t unsynced_bytes() const override { return holdings_.log.unsynced_bytes(); }
+  bool synced() const override { return store_.log.synced(); }
+  std::size_t unsynced_bytes() const override { return store_.log.unsynced_bytes(); }
 
   using Store::append;
   Result<> append(const Batch& batch, std::shared_ptr<const BatchView> view) override {
     if (!batch.body.empty() && is_full()) return fail({ErrorCode::no_space, full_message()});
-    return holdings_.append(batch, std::move(view));
+    return store_.append(batch, std::move(view));
   }
 
   Result<> append_fetched(const Batch& batch, bool for_a_term) override {
-    if (!is_full()) return holdings_.append(batch);
+    if (!is_full()) return store_.append(batch);
     // Another program may be filling the disk, so one measure is trusted for little of the reserve.
     const std::uint64_t floor = reserve_bytes_ / (for_a_term ? 16 : 2);
-    const std::uint64_t written_since = holdings_.log.written_bytes() - free_as_of_;
+    const std::uint64_t written_since = store_.log.written_bytes() - free_as_of_;
     const bool fits = written_since <= reserve_bytes_ / 32 && free_bytes_ >= floor + written_since;
     if (free_bytes_ >= floor) measure_free_bytes();
-    return fits ? holdings_.append(batch) : append(batch);
+    return fits ? store_.append(batch) : append(batch);
   }
 
   Room room() const override {
@@ -113,32 +113,32 @@ class StoredHistory final : public History {
   void skip_to(StreamId stream, Prefix prefix) override {
     if (prefix.count <= appended(stream).count) return;
     const SkipEntry entry{stream, prefix};
-    holdings_.index.skip(entry, holdings_.log.append(entry));
+    store_.index.skip(entry, store_.log.append(entry));
   }
 
   void discard_after(StreamId stream, Prefix end) override {
-    if (appended(stream).count > end.count) holdings_.discard({stream, end});
+    if (appended(stream).count > end.count) store_.discard({stream, end});
   }
 
   bool rewind(StreamId stream, std::uint64_t count) override {
-    const BatchIndex::StreamState& state = holdings_.index[stream];
+    const BatchIndex::StreamState& state = store_.index[stream];
     count = std::max(count, state.delivered);
     if (state.appended.count <= count) return false;
     cleaner_.forget(stream, count);
-    holdings_.discard({stream, {count, state.seal_at(count)}, true});
+    store_.discard({stream, {count, state.seal_at(count)}, true});
     return true;
   }
 
   RunningSum sum_at(StreamId stream, std::uint64_t count) const override {
-    return holdings_.index[stream].sum_at(count);
+    return store_.index[stream].sum_at(count);
   }
   SealedSum first_sealing(StreamId stream, Instant at) const override {
-    const BatchIndex::StreamState& state = holdings_.index[stream];
+    const BatchIndex::StreamState& state = store_.index[stream];
     const std::uint64_t count = state.first_sealing(at);
     return {state.seal_at(count), state.sum_at(count)};
   }
   LastBatches last_batches(StreamId stream, std::size_t count_max, bool from_base) const override {
-    return holdings_.index.last_batches(stream, count_max, from_base);
+    return store_.index.last_batches(stream, count_max, from_base);
   }
 
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
@@ -163,19 +163,19 @@ class StoredHistory final : public History {
   }
 
   Keeping keeping(const Config* committed) const override {
-    const Instant expiry = retention_.expiry(std::max(holdings_.below_frontier(), base()));
+    const Instant expiry = retention_.expiry(std::max(store_.below_frontier(), base()));
     const Spans in_force = either(retention_.holds(), {{expiry, end_of_time}});
-    const Spans whole = holdings_.base->kept_with_late_view();
+    const Spans whole = store_.base->kept_with_late_view();
     return {compactor_.settings_in_force(), without(retention_.holds(), whole),
             horizon() > expiry ? horizon_less_older_spans() : beginning_of_time,
-            Inventory{expiry, horizon(), holdings_.whole_through(committed),
-                      without(in_force, holdings_.base->kept), without(in_force, whole)}};
+            Inventory{expiry, horizon(), store_.whole_through(committed),
+                      without(in_force, store_.base->kept), without(in_force, whole)}};
   }
 
   // One that was away while the retention was short has its peers' horizon, and its own spans
   // beneath that. They must count, or a backup would copy a peer that lacks them.
   Instant horizon_less_older_spans() const {
-    const Spans older = without(common(holdings_.base->kept, {{beginning_of_time, horizon()}}),
+    const Spans older = without(common(store_.base->kept, {{beginning_of_time, horizon()}}),
                                 retention_.spans_for_holds());
     Instant instant = horizon();
     for (const Hold& span : older) instant -= span.to - span.from;
@@ -183,38 +183,38 @@ class StoredHistory final : public History {
   }
 
   void deliver(StreamId stream, std::uint64_t count) override {
-    holdings_.index.deliver(stream, count);
+    store_.index.deliver(stream, count);
   }
   Instant delivered_seal(StreamId stream) const override {
-    return holdings_.index.delivered_seal(stream);
+    return store_.index.delivered_seal(stream);
   }
   // E2. Once disks are full a side stream may never be heard again, and nothing above its seal
   // could be freed. So it is kept near the frontier while there is still room.
   Instant revision_wanted() const override {
-    const bool trails = room() != Room::plenty &&
-                        holdings_.index.weight_between(late_settled(), holdings_.frontier) >=
-                            holdings_.shape.segment_bytes / 4;
-    return trails ? holdings_.below_frontier()
+    const bool trails =
+        room() != Room::plenty && store_.index.weight_between(late_settled(), store_.frontier) >=
+                                      store_.shape.segment_bytes / 4;
+    return trails ? store_.below_frontier()
                   : std::min(compactor_.revision_wanted(), tier_.revision_wanted());
   }
   void settle(Instant frontier, Instant late_frontier) override {
     late_frontier = std::min(frontier, late_frontier);
-    if (frontier <= holdings_.frontier && late_frontier <= holdings_.late_frontier) return;
-    holdings_.frontier = std::max(holdings_.frontier, frontier);
-    holdings_.late_frontier = std::max(holdings_.late_frontier, late_frontier);
-    holdings_.settled = std::max(holdings_.settled, frontier);
+    if (frontier <= store_.frontier && late_frontier <= store_.late_frontier) return;
+    store_.frontier = std::max(store_.frontier, frontier);
+    store_.late_frontier = std::max(store_.late_frontier, late_frontier);
+    store_.settled = std::max(store_.settled, frontier);
     upkeep_is_due_ = true;
   }
-  Instant settled() const override { return holdings_.settled; }
-  Instant late_settled() const override { return std::max(base(), holdings_.late_frontier); }
+  Instant settled() const override { return store_.settled; }
+  Instant late_settled() const override { return std::max(base(), store_.late_frontier); }
   void press(const Settings* latest) override { retention_.press(latest); }
 
-  Instant base() const override { return holdings_.base->at(); }
+  Instant base() const override { return store_.base->at(); }
   std::uint64_t beneath_base(StreamId stream) const override {
-    return holdings_.index[stream].base.count;
+    return store_.index[stream].base.count;
   }
   void copy_base(NodeId from, const Config* committed) override {
-    copier_.catch_up(from, holdings_.whole_through(committed));
+    copier_.catch_up(from, store_.whole_through(committed));
   }
   void copy_spans(NodeId from, Spans spans, Instant peer_through) override {
     copier_.fill(from, std::move(spans), peer_through);
@@ -240,22 +240,22 @@ class StoredHistory final : public History {
   }
   std::vector<MovedSensor> moves(Instant since, Instant before) const override {
     std::vector<MovedSensor> found;
-    std::ranges::copy_if(holdings_.moves, std::back_inserter(found), [&](const MovedSensor& move) {
+    std::ranges::copy_if(store_.moves, std::back_inserter(found), [&](const MovedSensor& move) {
       return move.after >= since && move.after < before;
     });
     return found;
   }
   void confirm_moves(const std::vector<MovedSensor>& real, Instant before) override {
-    holdings_.confirm_moves(real, before);
+    store_.confirm_moves(real, before);
   }
-  bool has_moves_in_base() const override { return !holdings_.base->moves.empty(); }
-  Instant horizon() const override { return holdings_.base->horizon; }
+  bool has_moves_in_base() const override { return !store_.base->moves.empty(); }
+  Instant horizon() const override { return store_.base->horizon; }
 
   Usage usage() const override {
-    Usage usage{holdings_.log.stored_bytes() + holdings_.base->tree_bytes +
-                    holdings_.base->late.bytes() + holdings_.base->rollups.bytes,
+    Usage usage{store_.log.stored_bytes() + store_.base->tree_bytes + store_.base->late.bytes() +
+                    store_.base->rollups.bytes,
                 free_bytes_,
-                holdings_.log.written_bytes(),
+                store_.log.written_bytes(),
                 copier_.trouble(),
                 is_full(),
                 compactor_.growth(),
@@ -263,7 +263,7 @@ class StoredHistory final : public History {
     if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
     usage.tier = tier_.status();
     if (usage.tier && usage.tier->local_bytes)
-      usage.stored_bytes = holdings_.log.stored_bytes() + *usage.tier->local_bytes;
+      usage.stored_bytes = store_.log.stored_bytes() + *usage.tier->local_bytes;
     return usage;
   }
 
@@ -281,12 +281,12 @@ class StoredHistory final : public History {
       return never;
     }
     // These chores look at every stream, and many streams bring many turns.
-    const bool tidies = holdings_.index.streams().size() < many_streams || now.steady >= tidy_at_ ||
+    const bool tidies = store_.index.streams().size() < many_streams || now.steady >= tidy_at_ ||
                         queries_.any_parked();
     // A live checkpoint rides along with a batch, so that it never costs a sync of its own.
-    if ((tidies && holdings_.log.waiting()) || lane_ == Lane::archive) holdings_.save_checkpoint();
-    holdings_.log.flush(lane_);
-    const bool behind = tidies && holdings_.advance(awaited_);
+    if ((tidies && store_.log.waiting()) || lane_ == Lane::archive) store_.save_checkpoint();
+    store_.log.flush(lane_);
+    const bool behind = tidies && store_.advance(awaited_);
     if (tidies && !behind && lane_ == Lane::log) tidy_at_ = now.steady + timing::tick / 2;
     const bool answered = queries_.resume();
     source_.on_turn();
@@ -302,7 +302,7 @@ class StoredHistory final : public History {
     std::set<StreamId> streams;
   };
 
-  bool is_finished() const { return holdings_.settled == end_of_time; }
+  bool is_finished() const { return store_.settled == end_of_time; }
   bool is_full() const { return free_bytes_ < reserve_bytes_ && !is_finished(); }
   std::string full_message() const {
     return fmt::format(
@@ -314,15 +314,15 @@ class StoredHistory final : public History {
     const bool thorough = now.steady >= next_slow_tick_;
     if (thorough) {
       next_slow_tick_ = now.steady + timing::slow_tick;
-      holdings_.reader.shrink();
+      store_.reader.shrink();
       const bool short_of_room = room() != Room::plenty;
-      holdings_.log.keep_spares(!short_of_room && !is_finished());
+      store_.log.keep_spares(!short_of_room && !is_finished());
       if (short_of_room) cleaner_.start(free_bytes_);
       // The directory or an open archive may write nothing more for days. This entry ends no
       // stream.
-      if (lane_ == Lane::archive && !is_full() && !is_finished() && holdings_.log.lacks_witness()) {
-        holdings_.log.append(EndEntry{});
-        holdings_.log.flush(lane_);
+      if (lane_ == Lane::archive && !is_full() && !is_finished() && store_.log.lacks_witness()) {
+        store_.log.append(EndEntry{});
+        store_.log.flush(lane_);
       }
     }
     const bool awaits_room = is_full() && retention_.is_pressed() && retention_.is_brief();
@@ -330,12 +330,12 @@ class StoredHistory final : public History {
     if (looks_for_room) next_full_tick_ = now.steady + timing::full_tick;
     upkeep_is_due_ |= looks_for_room;
     if (thorough || looks_for_room ||
-        holdings_.log.written_bytes() > measured_at_ + holdings_.shape.reserve_bytes / 8) {
+        store_.log.written_bytes() > measured_at_ + store_.shape.reserve_bytes / 8) {
       measure_free_bytes();
     }
     if (thorough || (upkeep_is_due_ && now.steady >= next_tick_)) {
       next_tick_ = now.steady + timing::tick;
-      retention_.count(std::max(holdings_.below_frontier(), base()), now.steady);
+      retention_.count(std::max(store_.below_frontier(), base()), now.steady);
       const bool copies = copier_.copying() && !copier_.awaits_room(now);
       upkeep_is_due_ = copies || source_.pins_base(now) || !compactor_.start_next(thorough);
     }
@@ -346,10 +346,10 @@ class StoredHistory final : public History {
   }
 
   void measure_free_bytes() {
-    measured_at_ = holdings_.log.written_bytes();
+    measured_at_ = store_.log.written_bytes();
     if (std::exchange(measuring_, true)) return;
-    holdings_.jobs.run(
-        Lane::upkeep, [disk = holdings_.folder.disk] { return disk->free_bytes(); },
+    store_.jobs.run(
+        Lane::upkeep, [disk = store_.folder.disk] { return disk->free_bytes(); },
         [this, written = measured_at_ - unsynced_bytes()](const Result<std::uint64_t>& bytes) {
           measuring_ = false;
           if (bytes) free_as_of_ = written;
@@ -364,15 +364,15 @@ class StoredHistory final : public History {
       return raw(stream) <= remembered_.streams_opened && !remembered_.streams.contains(stream);
     };
     std::vector<StreamId> forgotten;
-    for (const auto& [stream, state] : holdings_.index.streams()) {
+    for (const auto& [stream, state] : store_.index.streams()) {
       if (is_forgotten(stream)) forgotten.push_back(stream);
     }
-    for (const StreamId stream : forgotten) holdings_.forget(stream);
+    for (const StreamId stream : forgotten) store_.forget(stream);
   }
 
   void on_flushed(const Result<>& flushed) {
     if (!flushed) return on_failed(flushed.error());
-    holdings_.index.mark_synced(holdings_.log.synced_ordinal());
+    store_.index.mark_synced(store_.log.synced_ordinal());
     cleaner_.on_synced();
     listener_.on_synced();
   }
@@ -387,7 +387,7 @@ class StoredHistory final : public History {
 
   void on_failed(const Error& error) {
     if (std::exchange(failed_, true)) return;
-    holdings_.jobs.abandon();
+    store_.jobs.abandon();
     listener_.on_failed(error);
   }
 
@@ -396,14 +396,14 @@ class StoredHistory final : public History {
   const std::function<void(const FileRef&)> repair_ = [this](const FileRef& file) {
     tier_.on_read_failed(file);
   };
-  Holdings holdings_;
-  Retention retention_{*holdings_.base};
+  ReplicaStore store_;
+  Retention retention_{*store_.base};
   Compactor compactor_;
   CopySource source_;
   Copier copier_;
   tier::GroupTier tier_;
   Scrubber scrubber_;
-  LogCleaner cleaner_{holdings_};
+  LogCleaner cleaner_{store_};
   Queries queries_;
 
   Lane lane_;

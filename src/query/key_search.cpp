@@ -3,8 +3,8 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <map>
 
-#include "history/index.h"
-#include "history/late_log.h"
+#include "history/blocks/index.h"
+#include "history/late/late_log.h"
 #include "query/answers.h"
 #include "wire/frame_keys.h"
 

@@ -2,7 +2,7 @@
 // those sections and files whose outlines may have one of them.
 #pragma once
 
-#include "history/sources.h"
+#include "history/reading/sources.h"
 
 namespace freezeframe::storage {
 

@@ -1,7 +1,7 @@
 #include "query/late_changes.h"
 
-#include "history/late_log.h"
-#include "history/page.h"
+#include "history/late/late_log.h"
+#include "history/reading/page.h"
 
 namespace freezeframe::storage {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "history/late_log.h"
-#include "history/page.h"
+#include "history/late/late_log.h"
+#include "history/reading/page.h"
 #include "query/late_changes.h"
 #include "wire/records_encoding.h"
 

@@ -1,7 +1,7 @@
 #include "query/picture_pages.h"
 
 #include "base/fail.h"
-#include "history/latest.h"
+#include "history/reading/latest.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {

@@ -1,8 +1,8 @@
 #include "query/queries.h"
 
 #include "base/check.h"
-#include "history/late_log.h"
-#include "history/page.h"
+#include "history/late/late_log.h"
+#include "history/reading/page.h"
 #include "query/key_search.h"
 #include "query/late_view.h"
 #include "query/picture_pages.h"
@@ -100,9 +100,9 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
   const bool glances = lookup && std::ranges::all_of(sources.batches, [](const BatchRef& batch) {
                          return batch.recent != nullptr;
                        });
-  holdings_.reader.stay_in_memory(glances ? glanced_bytes_max : inline_bytes_max, lookup);
+  store_.reader.stay_in_memory(glances ? glanced_bytes_max : inline_bytes_max, lookup);
   const bool paced = priority == Priority::paced;
-  if (Result<T> result = paced || large ? would_block() : work(sources, holdings_.reader);
+  if (Result<T> result = paced || large ? would_block() : work(sources, store_.reader);
       result || result.error().code != ErrorCode::overloaded) {
     return done(std::move(result));
   }
@@ -138,7 +138,7 @@ void Queries::start(Line& line, Priority priority, Sources sources, Work work, A
   };
   using Outcome = std::pair<std::shared_ptr<Result<T>>, std::optional<FileRef>>;
   auto finish = [this, &line, sign, tier, run_with_tier = std::move(run_with_tier),
-                 adoptions = holdings_.adoptions, again = std::move(again),
+                 adoptions = store_.adoptions, again = std::move(again),
                  done = std::move(done)](const Outcome& outcome) {
     --line.started;
     std::erase(signs_, sign);
@@ -153,7 +153,7 @@ void Queries::start(Line& line, Priority priority, Sources sources, Work work, A
     if (!result && result.error().code == ErrorCode::unavailable)
       return done(fail({ErrorCode::damaged, result.error().message}));
     if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
-    if (damaged && holdings_.may_have_dropped(*damaged, adoptions)) {
+    if (damaged && store_.may_have_dropped(*damaged, adoptions)) {
       RARE_PATH("a query's file is deleted under it");
       return again(done);
     }
@@ -161,7 +161,7 @@ void Queries::start(Line& line, Priority priority, Sources sources, Work work, A
     done(std::move(result));
     if (damaged) return on_damaged_(*damaged);
     RARE_PATH("a read finds the log damaged");
-    holdings_.on_failed(error);
+    store_.on_failed(error);
   };
   auto begin = [this, &line, sign, urgent, job = std::move(job),
                 finish = std::move(finish)]() mutable {
@@ -185,7 +185,7 @@ std::uint64_t Queries::progress() {
     for (const auto& sign : signs_) *sign = false;
     ++rounds_;
   }
-  return rounds_ + (parked_.empty() ? 0 : holdings_.edge->at.time_since_epoch().count());
+  return rounds_ + (parked_.empty() ? 0 : store_.edge->at.time_since_epoch().count());
 }
 
 void Queries::Line::start_jobs() {
@@ -209,7 +209,7 @@ Queries::Priority Queries::priority_of(const Query& query, const Sources& source
                                 sources.before.loaded &&
                                 sources.before.loaded->latest.rows().empty();
   if (has_only_changes) return Priority::lookup;
-  const Records& rows = holdings_.edge->latest.rows();
+  const Records& rows = store_.edge->latest.rows();
   if (picture != nullptr && !picture->sensors && picture->omissions.empty() &&
       rows.size() > inline_rows_max)
     return Priority::large;
@@ -225,14 +225,14 @@ Queries::Priority Queries::priority_of(const Query& query, const Sources& source
 bool Queries::is_far_ahead(const Query& query) const {
   if (!edge_moves_ || !is_of_an_instant(query)) return false;
   const Instant at = instant_needed(query);
-  const std::size_t backlog_max = holdings_.shape.backlog_bytes * holdings_.scale();
+  const std::size_t backlog_max = store_.shape.backlog_bytes * store_.scale();
   // The edge may rest a little short of the frontier, which need never move again.
-  return holdings_.index.weight_between(holdings_.edge->at, at) > backlog_max &&
-         (at > holdings_.settled || holdings_.edge_is_due(true));
+  return store_.index.weight_between(store_.edge->at, at) > backlog_max &&
+         (at > store_.settled || store_.edge_is_due(true));
 }
 
 bool Queries::resume() {
-  const std::pair reached(holdings_.edge->at, holdings_.settled);
+  const std::pair reached(store_.edge->at, store_.settled);
   if (parked_.empty() || std::exchange(parked_at_, reached) == reached) return false;
   for (Parked& parked : std::exchange(parked_, {})) {
     query(std::move(parked.query), std::move(parked.done));
@@ -247,21 +247,21 @@ void Queries::do_without_edge() {
 }
 
 Result<> Queries::check_kept(Instant from, Instant to) const {
-  if (holdings_.base->keeps(from, to)) return {};
+  if (store_.base->keeps(from, to)) return {};
   return fail(ErrorCode::expired, "@{} is past the retention; the history starts at @{}",
-              from.time_since_epoch().count(), holdings_.base->horizon.time_since_epoch().count());
+              from.time_since_epoch().count(), store_.base->horizon.time_since_epoch().count());
 }
 
 Result<Sources> Queries::gather(const PictureQuery& query) const {
   TRY(check_kept(query.at, query.at));
-  if (!query.since || query.revision || query.last_only || *query.since < holdings_.base->at() ||
+  if (!query.since || query.revision || query.last_only || *query.since < store_.base->at() ||
       *query.since > query.at ||
-      holdings_.index.weight_between(*query.since, query.at) >
-          inline_bytes_max + changed_bytes_per_row * holdings_.edge->latest.rows().size()) {
-    return holdings_.sources_at(query.at);
+      store_.index.weight_between(*query.since, query.at) >
+          inline_bytes_max + changed_bytes_per_row * store_.edge->latest.rows().size()) {
+    return store_.sources_at(query.at);
   }
   RARE_PATH("a picture has only what has changed");
-  Sources sources = holdings_.sources_of(holdings_.index.overlapping(*query.since, query.at));
+  Sources sources = store_.sources_of(store_.index.overlapping(*query.since, query.at));
   sources.before = {*query.since, std::make_shared<const Checkpoint>(), {}};
   return sources;
 }
@@ -273,16 +273,16 @@ Result<Sources> Queries::gather(const DigestQuery& query) const {
 Result<Sources> Queries::gather(const RangeQuery& query) const {
   const Instant start = std::min(start_of(query), query.to);
   TRY(check_kept(start, query.to));
-  Sources sources = holdings_.sources_of({});
+  Sources sources = store_.sources_of({});
   sources.moves = moves_for(query);
-  if (start < holdings_.base->at()) return sources;
+  if (start < store_.base->at()) return sources;
   // Past the instant of the cursor, so that each page gets somewhere.
   const Instant reached = start + 1ns;
-  sources.through = holdings_.index.cut(reached, page_log_bytes_max).value_or(end_of_time);
+  sources.through = store_.index.cut(reached, page_log_bytes_max).value_or(end_of_time);
   CHECK(sources.through > start || start == end_of_time, "a page of the log gets somewhere");
-  sources.batches = holdings_.index.overlapping(start, std::min(query.to, sources.through));
+  sources.batches = store_.index.overlapping(start, std::min(query.to, sources.through));
   if (asks_for_changes(query) || !query.steps.empty()) {
-    sources.saved = holdings_.sections_in({start, std::min(query.to, sources.through)});
+    sources.saved = store_.sections_in({start, std::min(query.to, sources.through)});
   }
   return sources;
 }
@@ -292,19 +292,19 @@ Result<Sources> Queries::gather(const LateQuery& query) const {
     return gather(PictureQuery{query.range.to});
   if (query.want == LateQuery::Want::sensors_in_span)
     TRY(check_kept(query.range.from, query.range.to));
-  return holdings_.sources_of({});
+  return store_.sources_of({});
 }
 
 // An open archive has no frontier to wait for, and nothing of it is final. So its late log is
 // listed as it is held, and the answer tells which of two replicas holds more.
 bool Queries::lists_all_held(const Query& query) const {
-  return std::holds_alternative<LateQuery>(query) && holdings_.settled == beginning_of_time;
+  return std::holds_alternative<LateQuery>(query) && store_.settled == beginning_of_time;
 }
 
 Result<> Queries::add_late_log(const Query& query, Sources& sources) {
   const Revision revision = revision_of(query);
   if (!revision && !std::holds_alternative<LateQuery>(query)) return {};
-  const Base& base = *holdings_.base;
+  const Base& base = *store_.base;
   if (revision && base.late.through < base.at()) {
     return fail(ErrorCode::overloaded, "it is indexing its late log after an upgrade");
   }
@@ -323,13 +323,13 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
   }
   const bool is_notice = late_want_of(query) != LateQuery::Want::entries;
   sources.rejected =
-      is_notice || lists_all_held(query) ? holdings_.held_rejections() : holdings_.rejections();
-  sources.late_frontier = holdings_.late_frontier;
+      is_notice || lists_all_held(query) ? store_.held_rejections() : store_.rejections();
+  sources.late_frontier = store_.late_frontier;
   return {};
 }
 
 Result<Sources> Queries::gather(const SummaryQuery& query) const {
-  const Rollups& rollups = holdings_.base->rollups;
+  const Rollups& rollups = store_.base->rollups;
   const Instant rolled_to = std::min(query.to, rollups.through);
   const auto has_start = [&](Hold span) { return span.from <= query.from && rolled_to <= span.to; };
   if (query.revision || query.from >= rolled_to ||
@@ -338,9 +338,9 @@ Result<Sources> Queries::gather(const SummaryQuery& query) const {
   } else if (rolled_to < query.to) {
     TRY(check_kept(rolled_to, query.to));
   }
-  const Instant from = std::max(query.from, holdings_.base->at());
-  if (from >= query.to) return holdings_.sources_of({});
-  return holdings_.sources_of(holdings_.index.overlapping(from, query.to));
+  const Instant from = std::max(query.from, store_.base->at());
+  if (from >= query.to) return store_.sources_of({});
+  return store_.sources_of(store_.index.overlapping(from, query.to));
 }
 
 std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
@@ -348,7 +348,7 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
                            ? end_of_time
                            : instant_needed(query);
   std::vector<MovedSensor> moves;
-  for (const MovedSensor& move : holdings_.moves) {
+  for (const MovedSensor& move : store_.moves) {
     if (move.after < last && selects(selection_of(query), move.sensor)) moves.push_back(move);
   }
   return moves;
@@ -357,11 +357,11 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
 void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
   if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
   if (late_want_of(query) == LateQuery::Want::revision) {
-    const Instant revision = holdings_.last_logged(std::get<LateQuery>(query).range.to);
+    const Instant revision = store_.last_logged(std::get<LateQuery>(query).range.to);
     return done(QueryAnswer{.moves = moves_for(query), .revision = revision});
   }
   if (auto* picture = std::get_if<PictureQuery>(&query); picture != nullptr && picture->last_only) {
-    picture->at = std::max(picture->at, holdings_.edge->at);  // It is in memory.
+    picture->at = std::max(picture->at, store_.edge->at);  // It is in memory.
   }
   if (!urgent && is_far_ahead(query)) {
     RARE_PATH("a query waits for the edge");
@@ -378,13 +378,13 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
   std::shared_ptr<const Query> narrowed = shared;
   std::optional<SensorId> page_end;
   if (const auto* picture = std::get_if<PictureQuery>(&*shared);
-      picture != nullptr && has_pages(*picture, holdings_.edge->latest.rows())) {
+      picture != nullptr && has_pages(*picture, store_.edge->latest.rows())) {
     PictureQuery page = *picture;
-    page_end = narrow_to_page(page, holdings_.edge->latest.rows());
+    page_end = narrow_to_page(page, store_.edge->latest.rows());
     narrowed = std::make_shared<const Query>(std::move(page));
   }
   const Priority priority = urgent ? Priority::urgent : priority_of(*shared, *gathered);
-  const std::uint64_t held = lists_all_held(*shared) ? batches_held(holdings_.index) : 0;
+  const std::uint64_t held = lists_all_held(*shared) ? batches_held(store_.index) : 0;
   run(
       priority, std::move(*gathered),
       [narrowed, page_end, held, moves = moves_for(*shared)](Sources& sources,
@@ -400,10 +400,10 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
 }
 
 void Queries::tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) {
-  holdings_.infer_delivery();
+  store_.infer_delivery();
   run(
-      Priority::urgent, holdings_.sources_of(holdings_.not_in_tails()),
-      [sensor_tails = holdings_.sensor_tails, sensors = std::move(sensors)](
+      Priority::urgent, store_.sources_of(store_.not_in_tails()),
+      [sensor_tails = store_.sensor_tails, sensors = std::move(sensors)](
           Sources& sources, BatchReader& reader) -> Result<std::vector<SensorTail>> {
         if (sources.batches.empty()) return tails_in(*sensor_tails, sensors);
         SensorTails whole = *sensor_tails;
@@ -420,7 +420,7 @@ void Queries::search_keys(KeySought sought, Search search, Done<T> done) {
   const auto shared = std::make_shared<const KeySought>(std::move(sought));
   run(
       shared->paced ? Priority::paced : Priority::urgent,
-      holdings_.sources_for_keys({shared->since, shared->until}),
+      store_.sources_for_keys({shared->since, shared->until}),
       [shared, search](Sources& sources, BatchReader& reader) {
         return search(sources, reader, *shared);
       },
@@ -429,11 +429,11 @@ void Queries::search_keys(KeySought sought, Search search, Done<T> done) {
 }
 
 void Queries::find_keys(std::vector<Key> keys, KeySought where, Done<FoundKeys> done) {
-  if (!where.paced) holdings_.infer_delivery();
-  if (!where.paced && holdings_.not_in_tails(1).empty()) {
+  if (!where.paced) store_.infer_delivery();
+  if (!where.paced && store_.not_in_tails(1).empty()) {
     // A key above its sensor's last needs no worker.
     std::erase_if(keys, [this](const Key& key) {
-      const std::optional<SensorTail> tail = holdings_.sensor_tails->tail(key.sensor);
+      const std::optional<SensorTail> tail = store_.sensor_tails->tail(key.sensor);
       return !tail || key > tail->last_key;
     });
   }
@@ -448,14 +448,14 @@ void Queries::find_runs(KeySought sought, Done<FoundRuns> done) {
 
 void Queries::read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                            Done<std::vector<Batch>> done) {
-  const BatchIndex::StreamState& state = holdings_.index[stream];
+  const BatchIndex::StreamState& state = store_.index[stream];
   if (first <= state.base.count) {
     return done(
         fail(ErrorCode::expired, "batch {} of stream {} is beneath the base", first, raw(stream)));
   }
   run(
       Priority::urgent,
-      holdings_.sources_of(holdings_.index.slice(stream, first, state.held.count, bytes_max)),
+      store_.sources_of(store_.index.slice(stream, first, state.held.count, bytes_max)),
       [](Sources& sources, BatchReader& reader) -> Result<std::vector<Batch>> {
         std::vector<Batch> batches;
         for (const BatchRef& ref : sources.batches) {

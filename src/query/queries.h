@@ -1,7 +1,7 @@
 // Runs queries: at once if all that they need is in memory, and otherwise on a worker.
 #pragma once
 
-#include "history/holdings.h"
+#include "history/replica_store.h"
 #include "query/history.h"
 
 namespace freezeframe::storage {
@@ -11,11 +11,8 @@ class Queries {
   template <class T>
   using Done = History::Done<T>;
 
-  Queries(Holdings& holdings, Workers& workers, std::function<void(const FileRef&)> on_damaged)
-      : holdings_(holdings),
-        workers_(workers),
-        jobs_(workers),
-        on_damaged_(std::move(on_damaged)) {}
+  Queries(ReplicaStore& holdings, Workers& workers, std::function<void(const FileRef&)> on_damaged)
+      : store_(holdings), workers_(workers), jobs_(workers), on_damaged_(std::move(on_damaged)) {}
 
   // As in a History.
   void query(Query query, Done<QueryAnswer> done, bool urgent = false);
@@ -86,7 +83,7 @@ class Queries {
   Result<Sources> gather(const SummaryQuery& query) const;
   std::vector<MovedSensor> moves_for(const Query& query) const;
 
-  Holdings& holdings_;
+  ReplicaStore& store_;
   Workers& workers_;
   Jobs jobs_;  // Its own, since the others are abandoned when a write fails.
   const std::function<void(const FileRef&)> on_damaged_;

@@ -1,6 +1,6 @@
 // Pages of a range.
-#include "history/index.h"
-#include "history/page.h"
+#include "history/blocks/index.h"
+#include "history/reading/page.h"
 #include "query/changes.h"
 #include "query/late_view.h"
 #include "query/stretches.h"

@@ -2,8 +2,8 @@
 // Its index or its bounds give the first and last stamps, which may lie outside the span.
 #include "query/stretches.h"
 
-#include "history/index.h"
-#include "history/page.h"
+#include "history/blocks/index.h"
+#include "history/reading/page.h"
 #include "query/answers.h"
 #include "query/bounded_parts.h"
 #include "wire/records_encoding.h"

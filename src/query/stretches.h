@@ -1,7 +1,7 @@
 // A range that is asked for only to find its gaps.
 #pragma once
 
-#include "history/sources.h"
+#include "history/reading/sources.h"
 
 namespace freezeframe::storage {
 

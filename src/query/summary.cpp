@@ -2,9 +2,9 @@
 // and records elsewhere; or rollups, where the records have expired.
 #include <map>
 
-#include "history/index.h"
-#include "history/late_log.h"
-#include "history/rollup_file.h"
+#include "history/blocks/index.h"
+#include "history/late/late_log.h"
+#include "history/upkeep/rollup_file.h"
 #include "query/answers.h"
 
 namespace freezeframe::storage {

@@ -3,13 +3,13 @@
 #include <thread>
 
 #include "runtime/clock.h"
-#include "runtime/event_ring.h"
 #include "runtime/lock_watch.h"
-#include "runtime/monitoring_pages.h"
+#include "runtime/monitoring/event_ring.h"
+#include "runtime/monitoring/monitoring_pages.h"
+#include "runtime/network/socket.h"
+#include "runtime/network/transport.h"
 #include "runtime/scheduling.h"
-#include "runtime/socket.h"
 #include "runtime/timing.h"
-#include "runtime/transport.h"
 #include "runtime/worker_threads.h"
 
 namespace freezeframe {

@@ -4,10 +4,10 @@
 #include <future>
 
 #include "base/host.h"
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 #include "runtime/hooks.h"
-#include "runtime/metrics.h"
-#include "runtime/role.h"
+#include "runtime/monitoring/metrics.h"
+#include "runtime/security/role.h"
 
 namespace freezeframe {
 

@@ -1,7 +1,7 @@
 // A storage node or a collector as a process.
 #pragma once
 
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 #include "runtime/hooks.h"
 
 namespace freezeframe {

@@ -2,7 +2,8 @@
 
 namespace freezeframe::tier {
 
-Capture Capture::of(const storage::Holdings& holdings, Config config, Instant mark, Uptime now) {
+Capture Capture::of(const storage::ReplicaStore& holdings, Config config, Instant mark,
+                    Uptime now) {
   Capture capture{mark, holdings.below_late_frontier(), now, {}, holdings.base};
   std::erase_if(config.streams, [](const Stream& stream) { return stream.slot == clock_slot; });
   for (Stream& stream : config.streams) {

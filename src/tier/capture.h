@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "history/holdings.h"
+#include "history/replica_store.h"
 
 namespace freezeframe::tier {
 
@@ -22,7 +22,7 @@ struct Capture {
   };
 
   // For the machine's thread. The late frontier is past `mark`, and the base is not.
-  static Capture of(const storage::Holdings& holdings, Config config, Instant mark, Uptime now);
+  static Capture of(const storage::ReplicaStore& holdings, Config config, Instant mark, Uptime now);
 
   Instant mark;     // The multiple of `snapshot_every` that it is for.
   Instant through;  // It has every record and every revision up to here.

@@ -1,8 +1,8 @@
 #include "tier/evictor.h"
 
 #include "base/check.h"
-#include "history/remote_files.h"
-#include "history/strays.h"
+#include "history/reading/remote_files.h"
+#include "history/repair/strays.h"
 
 namespace freezeframe::tier {
 namespace {

@@ -16,11 +16,11 @@ std::int64_t whole_seconds(Duration duration) {
 
 }  // namespace
 
-GroupTier::GroupTier(Seat seat, GroupId group, storage::Holdings& holdings,
+GroupTier::GroupTier(Seat seat, GroupId group, storage::ReplicaStore& holdings,
                      const storage::Retention& retention, OnDamaged on_damaged)
     : seat_(seat),
       group_(group),
-      holdings_(holdings),
+      store_(holdings),
       retention_(retention),
       on_damaged_(std::move(on_damaged)) {
   if (seat_.host == nullptr || group == directory_group) return;
@@ -44,8 +44,8 @@ void GroupTier::configure(const Config& current) {
 
 // An idle side stream seals only when it is asked to.
 Instant GroupTier::revision_wanted() const {
-  const bool waits = worker_ && holdings_.below_frontier() >= next_mark_ &&
-                     holdings_.below_late_frontier() < next_mark_;
+  const bool waits =
+      worker_ && store_.below_frontier() >= next_mark_ && store_.below_late_frontier() < next_mark_;
   return waits ? next_mark_ : end_of_time;
 }
 
@@ -59,10 +59,10 @@ void GroupTier::attach(Note note) {
     for (const TierSettings::Source& source : note_.sources)
       homes.push_back({source.life, source.group});
     files_ = std::make_shared<TierFiles>(note_.url, store, std::move(homes), seat_.host->cache);
-    worker_ = std::make_shared<Worker>(note_, holdings_.folder, group_, store, files_);
+    worker_ = std::make_shared<Worker>(note_, store_.folder, group_, store, files_);
   }
-  holdings_.remote = files_;
-  holdings_.in_tier = {note_.url};
+  store_.remote = files_;
+  store_.in_tier = {note_.url};
   status_ = {note_.url};
   slowness_.clear();
   unobstructed_at_ = caught_up_at_ = cut_moved_at_ = never;
@@ -75,9 +75,9 @@ void GroupTier::attach(Note note) {
 
 void GroupTier::on_read_failed(const FileRef& file) {
   if (!worker_) return on_damaged_(file, false);
-  holdings_.jobs.run(
+  store_.jobs.run(
       Lane::upkeep,
-      [folder = holdings_.tree_folder, file] { return storage::is_absent(folder, file.name); },
+      [folder = store_.tree_folder, file] { return storage::is_absent(folder, file.name); },
       [this, file](bool absent) { absent ? suspect(file) : on_damaged_(file, false); });
 }
 
@@ -97,20 +97,20 @@ std::optional<TierStatus> GroupTier::status() const {
   if (status.trouble.empty()) status.trouble = slowness_;
   if (!status.trouble.empty())
     status.trouble = fmt::format("the tier {}: {}", status.url, status.trouble);
-  status.has_all_files = status.has_all_files && surveyed_adoptions_ == holdings_.adoptions;
+  status.has_all_files = status.has_all_files && surveyed_adoptions_ == store_.adoptions;
   return status;
 }
 
 Uptime GroupTier::tend(Now now, bool copying) {
   // O6. It stays with a tier for as long as it may need it.
-  const bool may_leave = !round_began_ && !copying && status_.has_all_files &&
-                         surveyed_adoptions_ == holdings_.adoptions;
+  const bool may_leave =
+      !round_began_ && !copying && status_.has_all_files && surveyed_adoptions_ == store_.adoptions;
   if (is_leaving() && (!worker_ || may_leave)) {
     if (worker_) {
       RARE_PATH("tier: a replica leaves its tier");
-      holdings_.jobs.run(
+      store_.jobs.run(
           Lane::tier,
-          [folder = holdings_.folder] { return folder.disk->remove(folder.path_of(note_name)); },
+          [folder = store_.folder] { return folder.disk->remove(folder.path_of(note_name)); },
           [](const Result<>&) {});
     }
     attach({settings_.url, settings_.life, settings_.sources});
@@ -136,26 +136,26 @@ Uptime GroupTier::tend(Now now, bool copying) {
 // The base is never past the late frontier. So at the first turn in which that is past a mark, the
 // log still reaches back to the mark, in every group.
 void GroupTier::capture_if_due(Now now) {
-  const Instant through = holdings_.below_late_frontier();
-  if (through < next_mark_ || !config_ || through < holdings_.base->at() || through == end_of_time)
+  const Instant through = store_.below_late_frontier();
+  if (through < next_mark_ || !config_ || through < store_.base->at() || through == end_of_time)
     return;
   const Duration every = seat_.host->timing.snapshot_every;
   const Instant mark = through - (through.time_since_epoch() % every + every) % every;
   next_mark_ = mark + every;
-  if (is_leaving() || holdings_.base->at() < config_->forgotten) return;
+  if (is_leaving() || store_.base->at() < config_->forgotten) return;
 
-  holdings_.infer_delivery();
-  std::vector<FileRef> late = holdings_.base->late.refs();
+  store_.infer_delivery();
+  std::vector<FileRef> late = store_.base->late.refs();
   std::erase_if(late, [this](const FileRef& file) {
     return std::ranges::binary_search(stored_, file.name, {}, &FileRef::name);
   });
   std::ranges::stable_sort(late, {}, &FileRef::size);
   late.resize(std::min(late.size(), late_files_held_max));
   // On this lane it comes before the compactor can delete them.
-  holdings_.jobs.run(
+  store_.jobs.run(
       Lane::upkeep,
-      [capture = Capture::of(holdings_, *config_, mark, now.steady), late = std::move(late),
-       folder = holdings_.tree_folder]() mutable {
+      [capture = Capture::of(store_, *config_, mark, now.steady), late = std::move(late),
+       folder = store_.tree_folder]() mutable {
         for (const FileRef& file : late) {
           if (auto opened = storage::open_file(folder, file))
             capture.late_files[file.name] = *opened;
@@ -170,7 +170,7 @@ void GroupTier::capture_if_due(Now now) {
 }
 
 void GroupTier::start_round(Now now) {
-  std::erase_if(suspects_, [this](const FileRef& file) { return !holdings_.base->keeps(file); });
+  std::erase_if(suspects_, [this](const FileRef& file) { return !store_.base->keeps(file); });
   const bool evicts = settings_.local_retention && !is_leaving();
   const auto inputs = std::make_shared<const RoundInputs>(
       RoundInputs{.timing = seat_.host->timing,
@@ -178,19 +178,19 @@ void GroupTier::start_round(Now now) {
                   .host = seat_.host->name,
                   .replicas = config_ ? config_->replicas() : Nodes(),
                   .term = config_ ? config_->term : Term(),
-                  .files = holdings_.tree_folder,
-                  .base = holdings_.base,
-                  .adoptions = holdings_.adoptions,
+                  .files = store_.tree_folder,
+                  .base = store_.base,
+                  .adoptions = store_.adoptions,
                   .evicts = evicts,
                   .evict_through = evicts ? retention_.older_than(*settings_.local_retention)
                                           : beginning_of_time,
-                  .reserve_bytes = holdings_.shape.reserve_bytes,
+                  .reserve_bytes = store_.shape.reserve_bytes,
                   .suspects = suspects_,
                   .captures = captures_,
                   .now = now.steady});
   round_began_ = now.steady;
   next_round_ = now.steady + seat_.host->timing.round_pause;
-  holdings_.jobs.run(
+  store_.jobs.run(
       Lane::tier, [worker = worker_, inputs] { return worker->run(*inputs); },
       [this, inputs, version = settings_version_.value_or(0)](RoundOutcome outcome) {
         round_began_.reset();
@@ -213,7 +213,7 @@ void GroupTier::take_findings(const RoundOutcome& outcome, const RoundInputs& in
   });
   for (const bool in_tier : {false, true}) {
     for (const FileRef& file : in_tier ? outcome.damaged_in_tier : outcome.damaged) {
-      if (holdings_.may_have_dropped(file, inputs.adoptions)) continue;
+      if (store_.may_have_dropped(file, inputs.adoptions)) continue;
       if (in_tier) suspect(file);
       on_damaged_(file, in_tier);
     }
@@ -229,7 +229,7 @@ void GroupTier::take_offer(const RoundOutcome& outcome, const RoundInputs& input
   for (const FileRef& file : outcome.evicted) evicted_[file.name] = file;
   // While the tier is in doubt, a newcomer copies all that there is to copy.
   const bool is_well = !outcome.failure && outcome.status.trouble.empty();
-  std::vector<FileRef>& offered = holdings_.in_tier.files;
+  std::vector<FileRef>& offered = store_.in_tier.files;
   offered = inputs.evicts && is_well ? stored_ : std::vector<FileRef>();
   for (const auto& [name, file] : evicted_) offered.push_back(file);
 }

@@ -2,8 +2,8 @@
 // report. docs/tier.md explains the whole.
 #pragma once
 
-#include "history/holdings.h"
-#include "history/retention.h"
+#include "history/replica_store.h"
+#include "history/upkeep/retention.h"
 #include "tier/host.h"
 #include "tier/worker.h"
 
@@ -14,7 +14,7 @@ class GroupTier {
   using OnDamaged = std::function<void(const FileRef&, bool in_tier)>;  // As `Copier::repair`.
 
   // It blocks, to read the replica's note.
-  GroupTier(Seat seat, GroupId group, storage::Holdings& holdings,
+  GroupTier(Seat seat, GroupId group, storage::ReplicaStore& holdings,
             const storage::Retention& retention, OnDamaged on_damaged);
 
   // As in a Store.
@@ -44,7 +44,7 @@ class GroupTier {
 
   const Seat seat_;
   const GroupId group_;
-  storage::Holdings& holdings_;
+  storage::ReplicaStore& store_;
   const storage::Retention& retention_;
   const OnDamaged on_damaged_;
 

@@ -1,7 +1,7 @@
 // The names of a tier's objects. docs/stored-formats.md has the layout.
 #pragma once
 
-#include "history/tree_file.h"
+#include "history/blocks/tree_file.h"
 
 namespace freezeframe::tier {
 

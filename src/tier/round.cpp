@@ -1,6 +1,6 @@
 #include "tier/round.h"
 
-#include "history/remote_files.h"
+#include "history/reading/remote_files.h"
 #include "tier/capture.h"
 
 namespace freezeframe::tier {

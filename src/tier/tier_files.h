@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/object_store.h"
-#include "history/remote_files.h"
+#include "history/reading/remote_files.h"
 #include "tier/chunk_cache.h"
 #include "tier/need.h"
 

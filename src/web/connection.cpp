@@ -13,8 +13,8 @@
 #include <thread>
 
 #include "runtime/clock.h"
-#include "runtime/http_text.h"
-#include "runtime/tls.h"
+#include "runtime/monitoring/http_text.h"
+#include "runtime/security/tls.h"
 
 namespace freezeframe::web {
 namespace {

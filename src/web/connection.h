@@ -4,7 +4,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <list>
 
-#include "runtime/openssl.h"
+#include "runtime/security/openssl.h"
 #include "web/http.h"
 
 namespace freezeframe::web {

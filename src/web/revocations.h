@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "base/host.h"
-#include "runtime/certificates.h"
+#include "runtime/security/certificates.h"
 
 namespace freezeframe::web {
 

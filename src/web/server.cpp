@@ -6,10 +6,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "runtime/listening.h"
-#include "runtime/socket.h"
+#include "runtime/network/listening.h"
+#include "runtime/network/socket.h"
+#include "runtime/security/tls.h"
 #include "runtime/timing.h"
-#include "runtime/tls.h"
 #include "web/connection.h"
 #include "web/revocations.h"
 

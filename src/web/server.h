@@ -1,7 +1,7 @@
 // The HTTP server. One thread does all the I/O, and each request being answered has another.
 #pragma once
 
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 #include "web/http.h"
 
 namespace freezeframe::web {

@@ -114,7 +114,7 @@ struct UptimeEcho {
 };
 
 // How much longer than its grace a stream may be silent after that batch, for its backlog.
-struct Reprieve {
+struct GraceExtension {
   StreamId stream{};
   std::uint64_t batches = 0;
   Duration length{};
@@ -172,7 +172,7 @@ struct Hello {
   bool knows_wide_rows = false;    // See `gives_way_widely`.
   std::optional<Duration> uptime;  // As `wall` was read, and so are the echoes.
   std::vector<UptimeEcho> echoes;
-  std::vector<Reprieve> reprieves;
+  std::vector<GraceExtension> grace_extensions;
   Instant recalled_ceiling = beginning_of_time;  // If it has none: as an earlier process left it.
   bool knows_given_way = false;                  // See `gives_way_across_groups`.
   bool has_left = false;  // R3. It is in no roster, and only offers what it keeps.

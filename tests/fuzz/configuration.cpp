@@ -2,9 +2,9 @@
 #include "base/check.h"
 #include "bench/load/scenario.h"
 #include "freezeframe/token.h"
-#include "runtime/cluster_file.h"
-#include "runtime/http_text.h"
-#include "runtime/serial_numbers.h"
+#include "runtime/cluster/cluster_file.h"
+#include "runtime/monitoring/http_text.h"
+#include "runtime/security/serial_numbers.h"
 #include "text/time_text.h"
 
 using namespace freezeframe;

@@ -1,5 +1,5 @@
 // Any bytes on a connection give the same frames, or the same error, however they are cut up.
-#include "runtime/frames.h"
+#include "runtime/network/frames.h"
 
 #include "base/check.h"
 

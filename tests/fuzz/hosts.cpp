@@ -1,6 +1,6 @@
 // Any text, as a list of hosts, gets an error or makes a cluster file that reads back the same.
 #include "base/check.h"
-#include "runtime/host_list.h"
+#include "runtime/cluster/host_list.h"
 #include "scratch_folder.h"
 
 using namespace freezeframe;

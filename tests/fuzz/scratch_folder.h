@@ -7,7 +7,7 @@
 
 #include "formats/characters.h"
 #include "harm.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe {
 

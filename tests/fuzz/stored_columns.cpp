@@ -1,6 +1,6 @@
 // Any bytes, as a tile of a block or a band of a rollup, do no harm.
-#include "history/interleave.h"
-#include "history/rollup_file.h"
+#include "history/reading/interleave.h"
+#include "history/upkeep/rollup_file.h"
 
 using namespace freezeframe;
 using namespace freezeframe::storage;

@@ -5,8 +5,8 @@
 #include <sys/stat.h>
 
 #include "node/hosted_group.h"
-#include "runtime/data_folder.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/data_folder.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::backup {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/fail.h"
 #include "bench/faults/tampering.h"
 #include "runtime/clock.h"
-#include "runtime/local_cluster.h"
+#include "runtime/cluster/local_cluster.h"
 #include "text/time_text.h"
 
 namespace freezeframe::bench {

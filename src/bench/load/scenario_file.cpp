@@ -9,7 +9,7 @@
 
 #include "base/fail.h"
 #include "bench/load/scenario.h"
-#include "runtime/toml_fields.h"
+#include "runtime/cluster/toml_fields.h"
 #include "text/time_text.h"
 
 #include "wire/collector_id.h"

@@ -7,8 +7,8 @@
 
 #include "bench/load/simulated_gateway.h"
 #include "bench/report/process_stats.h"
-#include "runtime/address.h"
 #include "runtime/descriptor.h"
+#include "runtime/network/address.h"
 
 namespace freezeframe::bench {
 

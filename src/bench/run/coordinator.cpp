@@ -11,8 +11,8 @@
 #include "bench/run/host.h"
 #include "bench/run/hosts.h"
 #include "bench/run/placement.h"
-#include "runtime/host_list.h"
-#include "runtime/local_cluster.h"
+#include "runtime/cluster/host_list.h"
+#include "runtime/cluster/local_cluster.h"
 #include "runtime/scheduling.h"
 #include "text/time_text.h"
 

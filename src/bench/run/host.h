@@ -5,7 +5,7 @@
 
 #include "bench/run/control_messages.h"
 #include "bench/run/schedule.h"
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 
 namespace freezeframe::bench {
 

@@ -6,7 +6,7 @@
 
 #include "bench/run/coordinator_link.h"
 #include "bench/run/local_processes.h"
-#include "runtime/socket.h"
+#include "runtime/network/socket.h"
 #include "text/time_text.h"
 
 namespace freezeframe::bench {

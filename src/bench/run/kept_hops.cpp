@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::bench {
 

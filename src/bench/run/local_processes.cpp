@@ -11,9 +11,9 @@
 #include "bench/report/cpu_time.h"
 #include "bench/run/placement.h"
 #include "runtime/clock.h"
-#include "runtime/data_folder.h"
-#include "runtime/local_cluster.h"
-#include "runtime/whole_file.h"
+#include "runtime/cluster/local_cluster.h"
+#include "runtime/files/data_folder.h"
+#include "runtime/files/whole_file.h"
 #include "text/time_text.h"
 
 namespace freezeframe::bench {

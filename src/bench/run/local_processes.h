@@ -7,7 +7,7 @@
 #include "bench/load/fleet.h"
 #include "bench/report/process_stats.h"
 #include "bench/run/schedule.h"
-#include "runtime/cluster_file.h"
+#include "runtime/cluster/cluster_file.h"
 
 namespace freezeframe::bench {
 

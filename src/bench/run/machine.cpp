@@ -7,8 +7,8 @@
 #include <fstream>
 
 #include "history/shape.h"
-#include "runtime/data_folder.h"
 #include "runtime/descriptor.h"
+#include "runtime/files/data_folder.h"
 
 namespace freezeframe::bench {
 namespace {

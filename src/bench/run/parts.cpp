@@ -9,7 +9,7 @@
 #include "bench/report/cpu_time.h"
 #include "bench/run/coordinator_link.h"
 #include "bench/run/kept_hops.h"
-#include "runtime/local_cluster.h"
+#include "runtime/cluster/local_cluster.h"
 #include "runtime/run_server.h"
 #include "runtime/scheduling.h"
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "bench/faults/fault_switches.h"
-#include "runtime/address.h"
+#include "runtime/network/address.h"
 
 namespace freezeframe::bench {
 

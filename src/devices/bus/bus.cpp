@@ -3,7 +3,7 @@
 #include <set>
 
 #include "devices/timing.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 
 namespace freezeframe::devices {
 namespace {

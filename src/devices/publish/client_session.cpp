@@ -8,7 +8,7 @@
 #include "base/version.h"
 #include "devices/publish/timing.h"
 #include "runtime/clock.h"
-#include "runtime/log.h"
+#include "runtime/monitoring/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {

@@ -10,8 +10,8 @@
 #include "devices/datagrams.h"
 #include "devices/publish/timing.h"
 #include "runtime/clock.h"
-#include "runtime/log.h"
-#include "runtime/socket.h"
+#include "runtime/monitoring/log.h"
+#include "runtime/network/socket.h"
 
 namespace freezeframe::devices {
 namespace {

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "devices/publish/client_session.h"
-#include "runtime/address.h"
+#include "runtime/network/address.h"
 
 namespace freezeframe::devices {
 

@@ -5,8 +5,8 @@
 #include "frontend/report_stream.h"
 #include "frontend/triggers/stretch.h"
 #include "runtime/clock.h"
-#include "runtime/log.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/monitoring/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::triggers {

@@ -56,7 +56,7 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
 }
 
 bool Door::has_room() const {
-  return group_.drafts.open().unsaved_bytes() < unsaved_bytes_max && !group_.untold.full();
+  return group_.drafts.open().unsaved_bytes() < unsaved_bytes_max && !group_.rejections.full();
 }
 
 // The late lane may have an earlier record with this key. A script's is short. A gateway's may be

@@ -28,21 +28,21 @@ struct Told {
 // L5. Only a side stream can log a sensor that a script holds, and one that opens later looks the
 // key up first. So it waits for no frontier, but on a node of an earlier release.
 bool Confirmer::awaits_only_sides() const {
-  return !context_.policy.has_side_streams && group_.untold.may_be_overtaken();
+  return !context_.policy.has_side_streams && group_.rejections.may_be_overtaken();
 }
 
 // One of a pair whose input has ended seals no more, so no revision might ever be final. Nor may a
 // script that its late records have filled.
 bool Confirmer::awaits_revision() const {
   if (context_.policy.has_callers && !context_.has_memory_to_spare) return false;
-  return group_.untold.may_be_overtaken() &&
+  return group_.rejections.may_be_overtaken() &&
          (!context_.input_ended || !context_.policy.shares_slot);
 }
 
 void Confirmer::start_lookup() {
   Lookup::Scope scope{.paced = true};
   std::vector<Key> keys;
-  const std::deque<Untold::Part>& parts = group_.untold.parts();
+  const std::deque<PendingRejections::Part>& parts = group_.rejections.parts();
   std::size_t bytes = 0;
   for (asked_ = 0; asked_ < parts.size() && bytes < lookup_bytes_max; ++asked_) {
     const RunTable& records = *parts[asked_].parcel.records;
@@ -61,7 +61,7 @@ Uptime Confirmer::on_turn() {
       lookup_.scope().revision != beginning_of_time) {
     lookup_.end();
   }
-  if (lookup_.idle() && !group_.untold.empty()) {
+  if (lookup_.idle() && !group_.rejections.empty()) {
     if (context_.now.steady < ask_at_) return ask_at_;
     start_lookup();
   }
@@ -71,7 +71,7 @@ Uptime Confirmer::on_turn() {
 // An entry that is not found has expired already, and then this gateway's own word is all there is.
 std::size_t Confirmer::step() {
   if (!lookup_.answered()) return 0;
-  Untold::Part part = group_.untold.pop_front();
+  PendingRejections::Part part = group_.rejections.pop_front();
   Told own;
   Told repeats;
   std::size_t row = 0;
@@ -101,7 +101,7 @@ std::size_t Confirmer::step() {
 
 void Confirmer::give_back() {
   lookup_.end();
-  while (!group_.untold.empty()) group_.late.push_back(group_.untold.pop_front().parcel);
+  while (!group_.rejections.empty()) group_.late.push_back(group_.rejections.pop_front().parcel);
 }
 
 }  // namespace freezeframe::gateway

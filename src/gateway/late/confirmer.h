@@ -1,4 +1,4 @@
-// Looks up the keys of untold rejections once no earlier entry can be logged, and tells the caller
+// Looks up the keys of pending rejections once no earlier entry can be logged, and tells the caller
 // the verdicts that stand.
 #pragma once
 

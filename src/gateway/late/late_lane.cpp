@@ -93,7 +93,7 @@ std::vector<Parcel> LateLane::take_if(const std::function<bool(Parcel&)>& take) 
 
 // With no side stream, as for a script or on nodes of the last release, the live batches take them.
 bool LateLane::has_room() const {
-  if (group_.untold.full()) return false;
+  if (group_.rejections.full()) return false;
   if (group_.side.is_open()) return group_.side.has_room();
   return !group_.is_saturated() && group_.drafts.unacked_bytes() < 8 * Parcel::bytes_max &&
          group_.drafts.open().unsaved_bytes() < Parcel::bytes_max;
@@ -451,7 +451,7 @@ KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& 
 
 void LateLane::spool(Uptime arrived_by) {
   if (context_.spool->closing()) confirmer_.give_back();
-  group_.untold.spool(group_.id, arrived_by);
+  group_.rejections.spool(group_.id, arrived_by);
   doubtful_.spool(arrived_by, false);
   deferred_.spool(arrived_by);
   group_.late.spool(arrived_by);
@@ -465,7 +465,7 @@ void LateLane::shed(std::size_t bytes) {
 
 Uptime LateLane::oldest() const {
   return std::min(
-      {group_.late.oldest(), doubtful_.oldest(), deferred_.oldest(), group_.untold.oldest()});
+      {group_.late.oldest(), doubtful_.oldest(), deferred_.oldest(), group_.rejections.oldest()});
 }
 
 }  // namespace freezeframe::gateway

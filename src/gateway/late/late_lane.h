@@ -37,13 +37,14 @@ class LateLane {
   void shed(std::size_t bytes);
 
   bool empty() const {
-    return group_.late.empty() && doubtful_.empty() && deferred_.empty() && group_.untold.empty();
+    return group_.late.empty() && doubtful_.empty() && deferred_.empty() &&
+           group_.rejections.empty();
   }
   std::size_t bytes() const {
-    return group_.late.bytes() + doubtful_.bytes() + deferred_.bytes() + group_.untold.bytes();
+    return group_.late.bytes() + doubtful_.bytes() + deferred_.bytes() + group_.rejections.bytes();
   }
   std::uint64_t count() const {
-    return group_.late.count() + doubtful_.count() + deferred_.count() + group_.untold.count();
+    return group_.late.count() + doubtful_.count() + deferred_.count() + group_.rejections.count();
   }
   Uptime oldest() const;
   const Misses& misses() const { return misses_; }

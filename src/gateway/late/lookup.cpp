@@ -130,7 +130,7 @@ bool Lookup::take(GroupId from, const FoundVerdicts& found) {
   Round& round = *round_;
   for (std::size_t row = 0; row < rejected.size(); ++row) {
     const Instant logged = row < found.logged.size() ? found.logged[row] : beginning_of_time;
-    group_.untold.on_logged(logged);
+    group_.rejections.on_logged(logged);
     const Found entry{found.reasons[row], round.rejected.size() + row, {logged, from}};
     Found& first = round.verdicts.try_emplace(rejected[row].key, entry).first->second;
     if (entry.logged < first.logged) first = entry;
@@ -296,7 +296,7 @@ bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
 }
 
 void Lookup::report() {
-  group_.untold.report(repeats_, group_.id);
+  group_.rejections.report(repeats_, group_.id);
   repeats_.start(0, group_.drafts.seal());
 }
 

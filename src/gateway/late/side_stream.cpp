@@ -58,8 +58,8 @@ std::optional<std::vector<Parcel>> SideStream::on_message(NodeId from,
   }
   while (const std::optional<Batch> batch = writer_->take_acked()) {
     if (batch->body.empty()) continue;
-    untold_.on_acked(*batch);
-    untold_.report(drafts_.ack(), group_);
+    rejections_.on_acked(*batch);
+    rejections_.report(drafts_.ack(), group_);
     drafts_.forget_acked(never);
   }
   const StreamWriter::State state = writer_->state();

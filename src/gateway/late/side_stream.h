@@ -2,15 +2,15 @@
 // holds no frontier, so a standby has one too.
 #pragma once
 
-#include "gateway/late/untold.h"
+#include "gateway/late/pending_rejections.h"
 #include "gateway/outbox/outbox.h"
 
 namespace freezeframe::gateway {
 
 class SideStream {
  public:
-  SideStream(Context& context, GroupId group, Untold& untold)
-      : context_(context), group_(group), untold_(untold), drafts_(context, group, false) {}
+  SideStream(Context& context, GroupId group, PendingRejections& rejections)
+      : context_(context), group_(group), rejections_(rejections), drafts_(context, group, false) {}
 
   // Asks for a stream of these nodes, unless it has one or was refused lately.
   void start(const Nodes& replicas);
@@ -56,7 +56,7 @@ class SideStream {
 
   Context& context_;
   const GroupId group_;
-  Untold& untold_;
+  PendingRejections& rejections_;
   std::optional<StreamWriter> writer_;
   Nonce nonce_{};
   Outbox drafts_;  // Not of the batches that the writer cuts by itself, which are empty.

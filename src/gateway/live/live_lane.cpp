@@ -238,7 +238,7 @@ Uptime LiveLane::on_turn() {
                         group_.stream.writer()->awaited() > gap_ends - group_.stream.lateness();
   if (gap_ends != end_of_time && !can_wait)
     next = std::min(next, now + (gap_ends - context_.clock));
-  return std::min(next, doubts_.on_turn(in_doubt));
+  return std::min(next, key_lookup_.on_turn(in_doubt));
 }
 
 }  // namespace freezeframe::gateway

@@ -4,15 +4,19 @@
 
 #include "gateway/door/door.h"
 #include "gateway/live/causes.h"
-#include "gateway/live/doubts.h"
+#include "gateway/live/key_lookup.h"
 
 namespace freezeframe::gateway {
 
 // The caller cuts the open draft whenever it is full.
 class LiveLane {
  public:
-  LiveLane(GroupState& group, Door& door, Causes& causes, Doubts& doubts)
-      : context_(group.context), group_(group), door_(door), causes_(causes), doubts_(doubts) {}
+  LiveLane(GroupState& group, Door& door, Causes& causes, KeyLookup& key_lookup)
+      : context_(group.context),
+        group_(group),
+        door_(door),
+        causes_(causes),
+        key_lookup_(key_lookup) {}
 
   // The usual record: it has no cause, is neither late nor future, and is its sensor's next.
   // `flags` replaces the offer's own. False if it is any other, and then nothing has changed.
@@ -65,7 +69,7 @@ class LiveLane {
   GroupState& group_;
   Door& door_;
   Causes& causes_;
-  Doubts& doubts_;
+  KeyLookup& key_lookup_;
   bool effect_judged_ = false;  // It may be the cause of another.
   std::size_t bytes_behind_gaps_ = 0;
   std::size_t bytes_blocked_ = 0;

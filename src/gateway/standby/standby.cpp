@@ -100,9 +100,9 @@ bool Standby::has_unwritten_record(const Parcel& parcel) {
 void Standby::review_misses() {
   const Uptime now = context_.now.steady;
   const std::vector<SensorId> missed = late_.misses().lasting(now);
-  if (missed.empty() && !relief_.listens()) return;
+  if (missed.empty() && !takeover_.listens()) return;
   const std::vector<SensorId> theirs = writers_sensors();
-  if (relief_.is_due(missed, theirs, now) && std::ranges::includes(own_sensors(), theirs))
+  if (takeover_.is_due(missed, theirs, now) && std::ranges::includes(own_sensors(), theirs))
     relieve_until_ = now + overlooked_for;
 }
 
@@ -115,7 +115,7 @@ void Standby::listen() {
     // A record that comes too late here would not be saved by a takeover.
     const Instant due = context_.clock_at(each->arrival.earliest) - group_.stream.lateness();
     each->records->for_each([&](const Offer& offer, Instant base, std::uint32_t) {
-      if (base >= due) relief_.hear(offer.key.sensor);
+      if (base >= due) takeover_.hear(offer.key.sensor);
     });
   }
 }
@@ -129,7 +129,7 @@ void Standby::on_frontier() {
   } else if (may_be_deaf_) {
     may_be_deaf_ = lacks_a_sensor();
   }
-  if (relief_.listens()) listen();
+  if (takeover_.listens()) listen();
   listened_at_ = context_.now.steady;
   Backlog& backlog = group_.backlog;
   while (!backlog.empty() && context_.greatest_base_of(backlog.front()) <= watch_.frontier()) {
@@ -146,7 +146,7 @@ void Standby::end() {
   if (!std::exchange(stood_by_, false)) return;
   RARE_PATH("gateway: a standby took over");
   took_over_at_ = context_.now.steady;
-  relief_.end(took_over_at_);
+  takeover_.end(took_over_at_);
   group_.backlog.mark_overheard();
 }
 

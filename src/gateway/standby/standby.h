@@ -7,7 +7,7 @@
 #pragma once
 
 #include "gateway/late/late_lane.h"
-#include "gateway/standby/relief.h"
+#include "gateway/standby/takeover_policy.h"
 
 namespace freezeframe::gateway {
 
@@ -57,7 +57,7 @@ class Standby {
   std::optional<Uptime> hearing_since_;
   std::optional<std::vector<SensorId>> unwritten_;  // Sorted. Found when first needed.
   Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.
-  Relief relief_;
+  TakeoverPolicy takeover_;
   Uptime listened_at_ = long_ago;
   Uptime relieve_until_ = long_ago;
   Uptime took_over_at_ = long_ago;

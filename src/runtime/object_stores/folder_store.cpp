@@ -8,7 +8,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/descriptor.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 #include "tier/keys.h"
 
 namespace freezeframe::runtime {

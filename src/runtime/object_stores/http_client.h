@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "runtime/address.h"
+#include "runtime/network/address.h"
 
 namespace freezeframe::runtime {
 

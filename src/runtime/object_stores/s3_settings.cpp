@@ -6,7 +6,7 @@
 #include <boost/property_tree/ini_parser.hpp>
 
 #include "base/fail.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::runtime {
 namespace {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "bench/run/machine.h"
-#include "runtime/data_folder.h"
+#include "runtime/files/data_folder.h"
 
 namespace freezeframe::bench {
 namespace {

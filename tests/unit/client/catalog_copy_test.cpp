@@ -6,8 +6,8 @@
 #include "base/codec.h"
 #include "client/gateway_spool.h"
 #include "directory/edit.h"
-#include "runtime/socket.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/network/socket.h"
 
 namespace freezeframe::gateway {
 namespace {

@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include "gateway/spool/marker.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::gateway {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "devices/waiting_files.h"
 #include "gateway/records/own_flags.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::devices {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "devices/former_runs.h"
 #include "devices/waiting_files.h"
-#include "runtime/whole_file.h"
+#include "runtime/files/whole_file.h"
 
 namespace freezeframe::devices {
 namespace {

@@ -1,4 +1,4 @@
-#include "history/ages.h"
+#include "history/upkeep/ages.h"
 
 #include <gtest/gtest.h>
 

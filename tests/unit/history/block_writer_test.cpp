@@ -1,12 +1,12 @@
 // A block, and its index, depend only on the records, and give exactly those back.
-#include "history/block_writer.h"
+#include "history/blocks/block_writer.h"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <random>
 
-#include "history/page.h"
+#include "history/reading/page.h"
 #include "support/memory_disk.h"
 #include "wire/records_encoding.h"
 

@@ -1,4 +1,4 @@
-#include "history/column.h"
+#include "history/blocks/column.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Batches of whole rounds, with one flaw now and then that must keep a picture off the quick way.
-#include "history/latest.h"
+#include "history/reading/latest.h"
 
 #include "unit/history/traffic.h"
 #include "wire/records_encoding.h"

@@ -1,4 +1,4 @@
-#include "history/late_part.h"
+#include "history/late/late_part.h"
 
 #include <gtest/gtest.h>
 

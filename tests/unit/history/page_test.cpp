@@ -1,4 +1,4 @@
-#include "history/page.h"
+#include "history/reading/page.h"
 
 #include <gtest/gtest.h>
 

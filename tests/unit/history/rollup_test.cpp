@@ -1,6 +1,6 @@
 // Summaries that outlive their records.
-#include "history/rollup_file.h"
-#include "history/rollup_writer.h"
+#include "history/upkeep/rollup_file.h"
+#include "history/upkeep/rollup_writer.h"
 #include "log/twin_file.h"
 #include "unit/history/traffic.h"
 

@@ -1,7 +1,7 @@
 // Packs a table of one sensor, in order, as one run.
 #pragma once
 
-#include "history/sensor_queue.h"
+#include "history/blocks/sensor_queue.h"
 
 namespace freezeframe::storage {
 

@@ -6,8 +6,8 @@
 #include <random>
 
 #include "history/digest.h"
-#include "history/latest.h"
-#include "history/sensor_tails.h"
+#include "history/keys/sensor_tails.h"
+#include "history/reading/latest.h"
 #include "wire/records_encoding.h"
 #include "wire/sheet_writer.h"
 

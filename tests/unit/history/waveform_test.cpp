@@ -1,4 +1,4 @@
-#include "history/waveform.h"
+#include "history/blocks/waveform.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "runtime/data_folder.h"
-#include "runtime/host_list.h"
-#include "runtime/whole_file.h"
+#include "runtime/cluster/host_list.h"
+#include "runtime/files/data_folder.h"
+#include "runtime/files/whole_file.h"
 #include "test_cluster.h"
 
 namespace freezeframe::runtime {

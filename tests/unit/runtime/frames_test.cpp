@@ -1,4 +1,4 @@
-#include "runtime/frames.h"
+#include "runtime/network/frames.h"
 
 #include "base/codec.h"
 #include "test_cluster.h"

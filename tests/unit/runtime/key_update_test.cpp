@@ -1,4 +1,4 @@
-#include "runtime/tls.h"
+#include "runtime/security/tls.h"
 #include "test_cluster.h"
 
 namespace freezeframe::runtime {

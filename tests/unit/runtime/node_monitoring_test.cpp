@@ -1,4 +1,4 @@
-#include "runtime/node_monitoring.h"
+#include "runtime/monitoring/node_monitoring.h"
 
 #include <gtest/gtest.h>
 

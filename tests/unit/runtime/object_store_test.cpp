@@ -4,10 +4,10 @@
 #include <filesystem>
 
 #include "runtime/clock.h"
+#include "runtime/files/whole_file.h"
 #include "runtime/object_stores/open_store.h"
 #include "runtime/object_stores/s3_answers.h"
 #include "runtime/object_stores/s3_signing.h"
-#include "runtime/whole_file.h"
 #include "tier/chain.h"
 
 namespace freezeframe::runtime {

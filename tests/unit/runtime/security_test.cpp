@@ -4,7 +4,7 @@
 #include <boost/mp11/algorithm.hpp>
 #include <future>
 
-#include "runtime/tls.h"
+#include "runtime/security/tls.h"
 #include "test_cluster.h"
 
 namespace freezeframe::runtime {

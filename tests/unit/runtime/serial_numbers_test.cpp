@@ -1,4 +1,4 @@
-#include "runtime/serial_numbers.h"
+#include "runtime/security/serial_numbers.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/shared_memory.h"
+#include "runtime/files/shared_memory.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

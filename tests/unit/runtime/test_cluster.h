@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "runtime/clock.h"
+#include "runtime/cluster/local_cluster.h"
 #include "runtime/event_loop.h"
-#include "runtime/local_cluster.h"
 #include "wire/message.h"
 
 namespace freezeframe::runtime {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
-#include "runtime/certificates.h"
-#include "runtime/writer_id.h"
+#include "runtime/network/writer_id.h"
+#include "runtime/security/certificates.h"
 #include "test_cluster.h"
 
 namespace freezeframe::runtime {

@@ -1,0 +1,59 @@
+// Changing the files of the late log as the base rises: adding entries, and dropping what expires.
+//
+// An entry is kept while its logging stamp is, so that a retry gets its verdict again. One that the
+// view shows is also kept while its base time is, or while a kept picture may show it.
+#pragma once
+
+#include "history/late/late_log.h"
+
+namespace freezeframe::storage {
+
+// For one job. Every call blocks.
+class LateWriter {
+ public:
+  // Is given entries that are dropped.
+  using OnExpired = std::function<void(const LateEntries&)>;
+
+  // `next` starts as a copy of the tree's base, but has its new horizon and spans.
+  LateWriter(const HistoryShape& shape, Sources& sources, Base& next, OnExpired on_expired)
+      : shape_(shape), sources_(sources), next_(next), on_expired_(std::move(on_expired)) {}
+
+  // Adds the rejected records of batches that are going beneath the base.
+  Result<> add(std::vector<BatchRef> batches);
+
+  // Adds the entries of another history's file that were logged by `next.late.through`.
+  Result<> add(const LateRef& file);
+
+  // What is added may be in the files already, so even a conflict can be a repeat.
+  void expect_overlap() { overlaps_ = true; }
+
+  // Adds those of the next few blocks that were written before the group had revisions.
+  Result<> add_from_blocks();
+
+  // Rewrites or drops the files whose entries may have expired. Call it last.
+  Result<> sift();
+
+  // The end of `sift`, which alone is enough while the horizon does not rise.
+  Result<> store_carried();
+
+  // Files that `next` no longer lists, some of which no base ever did.
+  std::vector<FileRef> dropped() const;
+
+ private:
+  Result<> add_new(LateEntries entries);
+  Result<> drop_repeats(LateEntries& entries);
+  Result<> store(LateEntries entries, bool shown);
+  Result<> take_file(std::size_t place, LateEntries& into);
+  Result<> write(const LateEntries& sorted, bool carried);
+  void sort_and_thin(LateEntries& entries);
+
+  const HistoryShape& shape_;
+  Sources& sources_;
+  Base& next_;
+  const OnExpired on_expired_;
+  std::vector<FileRef> dropped_;
+  LateEntries carried_;
+  bool overlaps_ = false;
+};
+
+}  // namespace freezeframe::storage

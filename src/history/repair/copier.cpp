@@ -1,0 +1,426 @@
+#include "history/repair/copier.h"
+
+#include "base/check.h"
+#include "history/repair/merge.h"
+#include "history/timing.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// 400,000 sensors in one group would need a tenth of this.
+constexpr std::uint64_t base_size_max = 512 << 20;
+
+// A file may expire at the peer in mid-copy. One that is missing each time is damaged there.
+constexpr unsigned setbacks_max = 3;
+
+// However polite, a copy takes a file this many times faster than its records were written.
+constexpr std::int64_t lead_over_ingest = 8;
+
+constexpr std::size_t lacking_max = 1024;
+constexpr std::size_t damaged_max = 64;
+
+// Lists the files that are not here, and returns whether there are none. It looks at tables of
+// contents only, and leaves the rest to the scrubber.
+bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileName>& complete,
+                  const std::set<FileName>& unsound, std::vector<FileRef>& lacking) {
+  bool all_here = true;
+  for (const FileRef& ref : files) {
+    if (!tree.base().keeps(ref) || complete.contains(ref.name)) continue;
+    if (lacking.size() >= lacking_max) return false;
+    const Result<TreeFile> file = TreeFile::open(tree.folder(), ref);
+    const bool is_here = file && !unsound.contains(ref.name);
+    if (!is_here) lacking.push_back(ref);
+    if (is_here && list_lacking(tree, file->contents().children, complete, unsound, lacking)) {
+      for (const FileRef& child : file->contents().children) complete.erase(child.name);
+      complete.insert(ref.name);
+    } else {
+      all_here = false;
+    }
+  }
+  return all_here;
+}
+
+Result<> check_room(const Folder& folder, std::uint64_t bytes) {
+  if (TRY(folder.disk->free_bytes()) >= bytes) return {};
+  return fail({ErrorCode::no_space, {}});
+}
+
+}  // namespace
+
+Copier::Copier(ReplicaStore& store, Retention& retention, Compactor& compactor,
+               CopySource::Send send, std::function<void()> on_stopped)
+    : store_(store),
+      retention_(retention),
+      compactor_(compactor),
+      send_(std::move(send)),
+      on_stopped_(std::move(on_stopped)) {}
+
+void Copier::catch_up(NodeId from, Instant whole_through) {
+  begin({.peer = from, .purpose = Purpose::catch_up, .whole_through = whole_through});
+}
+
+void Copier::fill(NodeId from, Spans wanted, Instant peer_through) {
+  begin({.peer = from,
+         .purpose = Purpose::fill,
+         .peer_through = peer_through,
+         .wanted = std::move(wanted)});
+}
+
+// Nothing after the horizon is missing here, so for a span the peer's base need not keep up with
+// this one, unless the blocks have the rejected records.
+Instant Copier::least_useful_base() const {
+  const Base& own = *store_.base;
+  if (!copy_ || copy_->purpose != Purpose::fill || own.late.through < own.at()) return own.at();
+  return std::min({own.horizon, own.at(), copy_->peer_through});
+}
+
+void Copier::begin(Copy copy) {
+  if (copy_) return;
+  copy_ = std::move(copy);
+  copy_->complete = std::make_shared<std::set<FileName>>();
+  download_.reset();
+  ++task_;
+}
+
+void Copier::on_installed() {
+  if (copy_ && copy_->adopting) {
+    std::erase_if(damaged_, [&](const FileRef& ref) {
+      return std::ranges::count(copy_->plan->damaged, ref.name, &FileRef::name) != 0;
+    });
+    peers_asked_ = 0;
+    repair_pause_ = damaged_.empty() ? timing::repair_pause
+                                     : std::min(2 * repair_pause_, timing::repair_pause_max);
+    copy_.reset();
+    missing_with_.clear();
+  }
+}
+
+void Copier::repair(const FileRef& file, bool in_tier) {
+  if (in_tier) damaged_in_tier_.insert(file.name);
+  if (damaged_.size() < damaged_max &&
+      std::ranges::find(damaged_, file.name, &FileRef::name) == damaged_.end()) {
+    damaged_.push_back(file);
+  }
+}
+
+std::string Copier::trouble() const {
+  if (damaged_.empty()) return {};
+  return fmt::format("{} is damaged or missing, and no peer has sent a good copy yet",
+                     store_.tree_folder.path_of(file_name(damaged_.front().name)));
+}
+
+void Copier::on_chunk(Peer from, const FileChunk& chunk, Now now) {
+  if (download_) download_->on_chunk(from, chunk, now);
+}
+
+Uptime Copier::on_turn(Now now) {
+  if (std::exchange(out_of_room_, false)) wait_for_room(now);
+  if (copy_ && awaits_room(now)) return room_at_;
+  while (!job_) {
+    if (!download_ && copy_) start_copy_step(now);
+    if (!download_ && !copy_ && !job_) start_repair_step(now);
+    if (!download_) break;
+    if (std::optional<AskChunk> ask = download_->on_turn(now)) {
+      ask->base = least_useful_base();
+      ask->can_wait = true;
+      ask->needs_no_batches = copy_ && copy_->purpose != Purpose::catch_up;
+      serial_ = download_->next_serial();
+      send_(peer_of(download_->peer()), *ask);
+    }
+    if (download_->state() == Download::State::running) return download_->due();
+    finish_download(now);
+  }
+  if (job_ || copy_ || damaged_.empty() || peers_.empty()) return never;
+  return next_repair_;
+}
+
+void Copier::download(NodeId peer, const FileRef& file, Duration pause) {
+  download_.emplace(peer, file.name, file.size, serial_++, pause, serialize(file));
+}
+
+void Copier::start_copy_step(Now now) {
+  // The compactor's sweep would remove the new files, which no base lists yet.
+  if (compactor_.busy() || copy_->adopting) return;
+  if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
+                        now.steady - timing::offer_life > copy_->offered)) {
+    download(copy_->peer, {.name = current_base, .size = base_size_max}, copy_->pause);
+  } else if (!copy_->lacking.empty()) {
+    copy_->offer_outdated = true;
+    const FileRef& file = copy_->lacking.back();
+    const auto chunks = static_cast<std::int64_t>(file.size / store_.shape.chunk_bytes + 1);
+    const Duration gaining =
+        file.is_late() ? copy_->pause : (file.to - file.from) / chunks / lead_over_ingest;
+    download(copy_->peer, file, std::min(copy_->pause, gaining));
+  } else if (!copy_->plan) {
+    plan_a_merge();
+  } else {
+    find_lacking();
+  }
+}
+
+void Copier::start_repair_step(Now now) {
+  while (!damaged_.empty() && !store_.base->keeps(damaged_.front())) damaged_.pop_front();
+  std::erase_if(damaged_in_tier_, [this](FileName name) {
+    return std::ranges::count(damaged_, name, &FileRef::name) == 0;
+  });
+  if (damaged_.empty() || peers_.empty() || now.steady < next_repair_) return;
+  if (peers_asked_ < peers_.size()) {
+    return download(peers_[peers_asked_++], damaged_.front(), timing::chunk_pause);
+  }
+  peers_asked_ = 0;
+  next_repair_ = now.steady + timing::repair_pause;
+  // A file that nobody has must not keep the others waiting.
+  std::rotate(damaged_.begin(), damaged_.begin() + 1, damaged_.end());
+  // A peer may only have been too busy to send the file, so the asking never slows down.
+  if (now.steady < next_copy_) return;
+  RARE_PATH("no peer has a damaged file, so its base is asked for");
+  // The peers nearly always share a damaged object, and then no merge can help.
+  const bool is_hopeless = damaged_in_tier_.size() == damaged_.size();
+  next_copy_ = now.steady + (is_hopeless ? timing::repair_pause_max : repair_pause_);
+  begin({peers_[repair_merges_++ % peers_.size()], Purpose::repair});
+  start_copy_step(now);
+}
+
+void Copier::finish_download(Now now) {
+  Download done = *std::exchange(download_, std::nullopt);
+  const bool complete = done.state() == Download::State::complete;
+  if (copy_ && done.state() == Download::State::silent) return stop_copy();
+  if (!complete) return on_file(fail({ErrorCode::not_found, {}}));
+  if (!copy_) return save(damaged_.front(), done.take());
+  if (!copy_->lacking.empty()) return save(copy_->lacking.back(), done.take());
+  take_offer(done.take(), now);
+}
+
+void Copier::take_offer(const Bytes& bytes, Now now) {
+  const auto parse = [&]() -> Result<Base> {
+    Base base = TRY(deserialize<Base>(TRY(unwrap(bytes))));
+    TRY(Checkpoint::from(base.checkpoint));
+    return base;
+  };
+  Result<Base> offer = parse();
+  const Base& own = *store_.base;
+  if (!offer || offer->at() < least_useful_base()) return stop_copy();
+  if (copy_->purpose == Purpose::catch_up) retention_.inherit(*offer);
+  // The files of whatever else has expired here are not needed.
+  offer->horizon = std::max(offer->horizon, own.horizon);
+  offer->kept = common(offer->kept, either(either(own.kept, retention_.holds()), copy_->wanted));
+  // The copy must gain on the ingest, however fast that is, so each further round is less polite.
+  if (copy_->offer_outdated)
+    copy_->pause = copy_->pause == timing::chunk_pause ? timing::chunk_pause / 4 : 0ns;
+  const TieredFiles tiered = std::exchange(offer->in_tier, {});
+  copy_->in_tier = tiered.url == store_.in_tier.url ? tiered.files : std::vector<FileRef>();
+  copy_->offer = std::make_shared<Base>(std::move(*offer));
+  copy_->offered = now.steady;
+  copy_->offer_outdated = false;
+  copy_->plan.reset();
+}
+
+// What this replica can answer for, of the retention and the holds.
+Spans Copier::own_spans() const {
+  const Instant end = std::max(copy_->whole_through, store_.settled);
+  return common(common(store_.base->kept, {{beginning_of_time, end}}),
+                retention_.spans_in_force(*copy_->offer));
+}
+
+bool Copier::would_lose(const Base& next) const {
+  const Losses& unavoidable = copy_->plan->losses;
+  const Spans records = without(own_spans(), unavoidable.records);
+  const Spans late_view =
+      without(records, either(store_.base->late.incomplete, unavoidable.late_view));
+  return !without(records, next.kept).empty() ||
+         !without(late_view, next.kept_with_late_view()).empty();
+}
+
+// E4. Every base but the compactor's own comes this way. Since the copy began, a hold may have been
+// added, or more of the log have become final.
+void Copier::adopt(Base next) {
+  if (would_lose(next)) return stop_copy();
+  retention_.heed(*copy_->offer);
+  copy_->adopting = true;
+  compactor_.adopt(std::move(next));
+}
+
+// Horizons stay apart once a retention has been lengthened. A repair can wait for the best peer.
+bool Copier::may_find_a_better_peer(const MergePlan& plan) {
+  const Spans& missing = missing_with_[copy_->peer] = common(plan.better_elsewhere, own_spans());
+  return !missing.empty() && std::ranges::any_of(peers_, [&](NodeId peer) {
+    const auto known = missing_with_.find(peer);
+    return known == missing_with_.end() ||
+           (known->second != missing && without(known->second, missing).empty());
+  });
+}
+
+std::vector<BatchRef> Copier::rejections_beneath_offer() const {
+  if (copy_->purpose != Purpose::catch_up) return {};
+  std::vector<BatchRef> batches = store_.index.with_rejections(copy_->offer->at());
+  std::erase_if(batches, [&streams = copy_->offer->streams](const BatchRef& batch) {
+    const auto beneath = std::ranges::find(streams, batch.stream, &StreamPrefix::stream);
+    return beneath == streams.end() || batch.number > beneath->prefix.count;
+  });
+  return batches;
+}
+
+void Copier::plan_a_merge() {
+  copy_->goal = {.peers = copy_->offer,
+                 .rises = copy_->purpose == Purpose::catch_up,
+                 .own = own_spans(),
+                 .wanted = copy_->wanted,
+                 .damaged{damaged_.begin(), damaged_.end()},
+                 .logged_through = std::max(store_.base->at(), store_.below_late_frontier()),
+                 .log_has_entries = !rejections_beneath_offer().empty()};
+  std::erase_if(copy_->goal.damaged, [this](const FileRef& file) {
+    return !repairs() && damaged_in_tier_.contains(file.name);
+  });
+  job_ = true;
+  const Tree own = store_.tree();
+  run_on_files(
+      store_.jobs, own.folder(), [own, goal = copy_->goal] { return plan_merge(own, goal); },
+      [this, tier = own.folder().tier](Result<MergePlan> plan) {
+        job_ = false;
+        if (!plan || (tier && tier->failure())) return stop_copy();
+        // If this copy fails, those that the plan has found are still to be repaired.
+        for (const FileRef& file : plan->damaged) repair(file);
+        if (!plan->rises && may_find_a_better_peer(*plan)) return stop_copy();
+        // The log stays, so the offer does not age.
+        if (!plan->rises) copy_->offered = never;
+        for (const FileRef& file : plan->damaged) copy_->unsound.insert(file.name);
+        // An index may have had all that the last plan needed of it, and lack what is needed now.
+        const Spans& needed = plan->from_peer->kept;
+        if (!copy_->unsound.empty() || !common(copy_->complete_without, needed).empty())
+          copy_->complete->clear();
+        for (const FileRef& file : copy_->in_tier) {
+          if (!has_any(file, plan->damaged)) copy_->complete->insert(file.name);
+        }
+        copy_->complete_without = without({{beginning_of_time, copy_->offer->at()}}, needed);
+        copy_->plan = std::make_shared<const MergePlan>(std::move(*plan));
+      });
+}
+
+void Copier::find_lacking() {
+  job_ = true;
+  store_.jobs.run(
+      Lane::upkeep,
+      [tree = Tree(store_.tree_folder, copy_->plan->from_peer), complete = copy_->complete,
+       unsound = copy_->unsound]() mutable {
+        std::vector<FileRef> lacking;
+        list_lacking(tree, tree.base().all_roots(), *complete, unsound, lacking);
+        return lacking;
+      },
+      [this](std::vector<FileRef> lacking) {
+        job_ = false;
+        copy_->lacking = std::move(lacking);
+        if (copy_->lacking.empty()) merge_offer();
+      });
+}
+
+void Copier::merge_offer() {
+  MergeInputs inputs{store_.shape,          copy_->goal, copy_->plan,
+                     store_.sources_of({}), {},          rejections_beneath_offer(),
+                     compactor_.lapses()};
+  for (const Hold span : copy_->plan->from_log) {
+    Sources& log = inputs.log.emplace_back(store_.sources_of({}));
+    log.before = store_.checkpoint_before(span.from);
+    log.batches = store_.index.overlapping(log.before.at, span.to);
+  }
+  job_ = true;
+  const Folder files = inputs.sources.tree.folder();
+  run_on_files(
+      store_.jobs, files,
+      [inputs = std::move(inputs)]() mutable {
+        Result<Base> next = merge(inputs);
+        return std::pair(std::move(next), inputs.sources.tree.damaged());
+      },
+      [this, tier = files.tier](std::pair<Result<Base>, std::optional<FileRef>> merged) {
+        job_ = false;
+        auto& [next, damaged] = merged;
+        if (damaged && !(tier && tier->failure())) repair(*damaged);
+        if (next) {
+          RARE_PATH("a peer's history is merged with this replica's");
+          if (!without(next->kept, store_.base->kept).empty())
+            RARE_PATH("a deleted span comes back from a peer");
+          return adopt(std::move(*next));
+        }
+        const ErrorCode code = next.error().code;
+        if (code == ErrorCode::no_space) return on_file(fail(next.error()));
+        if (code != ErrorCode::damaged && code != ErrorCode::unavailable &&
+            code != ErrorCode::not_found && code != ErrorCode::lost) {
+          return store_.on_failed(next.error());
+        }
+        stop_copy();
+      });
+}
+
+void Copier::save(const FileRef& file, Bytes bytes) {
+  // Such a gap is as large as all that is here, and must not cost the group a sound member.
+  const bool can_wait = repairs() && copy_->plan->rises;
+  const std::uint64_t reserve = store_.shape.reserve_bytes;
+  const std::uint64_t floor = can_wait ? 2 * reserve : reserve / 2;
+  job_ = true;
+  store_.jobs.run(
+      Lane::upkeep,
+      [folder = store_.tree_folder, file, bytes = std::move(bytes), floor]() -> Result<> {
+        if (!TreeFile::check(file, bytes)) return fail({ErrorCode::not_found, {}});
+        TRY(check_room(folder, floor + file.size));
+        return TreeFile::save_copy(folder, file, bytes);
+      },
+      [this, task = task_](const Result<>& saved) {
+        job_ = false;
+        if (!saved && saved.error().code != ErrorCode::not_found &&
+            saved.error().code != ErrorCode::no_space) {
+          return store_.on_failed(saved.error());
+        }
+        if (task == task_) on_file(saved);
+      });
+}
+
+void Copier::on_file(const Result<>& saved) {
+  if (!copy_) {
+    if (!saved) return;
+    RARE_PATH("a damaged file is repaired from a peer");
+    damaged_.pop_front();
+    peers_asked_ = 0;
+    repair_pause_ = timing::repair_pause;
+  } else if (saved) {
+    const bool was_here = copy_->unsound.erase(copy_->lacking.back().name) > 0;
+    if (repairs() && !was_here) copy_->added.push_back(copy_->lacking.back());
+    copy_->lacking.pop_back();
+    copy_->setbacks = 0;
+  } else if (saved.error().code == ErrorCode::no_space) {
+    out_of_room_ = true;
+  } else if (++copy_->setbacks < setbacks_max) {
+    copy_->offer.reset();
+    copy_->lacking.clear();
+  } else {
+    stop_copy();
+  }
+}
+
+// With the peer's ages, the compactor can now drop what that peer has dropped. A repair has no such
+// hope, so it gives the room back.
+void Copier::wait_for_room(Now now) {
+  RARE_PATH("a copy waits for room");
+  if (!repairs()) {
+    room_at_ = now.steady + timing::room_pause;
+    return stop_copy();
+  }
+  repair_pause_ = std::min(2 * repair_pause_, timing::repair_pause_max);
+  next_copy_ = now.steady + repair_pause_;
+  job_ = true;
+  store_.jobs.run(
+      Lane::upkeep,
+      [folder = store_.tree_folder, added = copy_->added] { return remove_all(folder, added); },
+      [this](const Result<>&) {
+        job_ = false;
+        stop_copy();
+      });
+}
+
+void Copier::stop_copy() {
+  RARE_PATH("the copy of a base is given up");
+  copy_.reset();
+  // A listener is never called inside a call to the store.
+  store_.jobs.run(
+      Lane::upkeep, [] { return true; }, [this](bool) { on_stopped_(); });
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,112 @@
+// Brings files from peers: one file to repair ours, or those that a merge of histories needs.
+#pragma once
+
+#include "history/repair/copy_source.h"
+#include "history/repair/download.h"
+#include "history/repair/merge_plan.h"
+#include "history/timing.h"
+
+namespace freezeframe::storage {
+
+class Copier {
+ public:
+  // `on_stopped` is called, from the `done` of a job, when the copy of a base ends with no change.
+  Copier(ReplicaStore& store, Retention& retention, Compactor& compactor, CopySource::Send send,
+         std::function<void()> on_stopped);
+
+  void set_peers(Nodes peers) { peers_ = std::move(peers); }
+
+  // Raises the base to the peer's. The log is final up to `whole_through`.
+  void catch_up(NodeId from, Instant whole_through);
+
+  void fill(NodeId from, Spans wanted, Instant peer_through);  // As `Store::copy_spans`.
+  bool copying() const { return copy_.has_value(); }
+
+  // The copy waits for the disk to have room, so the compactor should go on.
+  bool awaits_room(Now now) const { return now.steady < room_at_; }
+
+  // The compactor has installed a base, or given up.
+  void on_installed();
+
+  // Asks each peer in turn for the same file. Replicas nearly always write the same ones; if no
+  // peer has it, a peer's history is merged into ours.
+  // If it is the tier's object that is damaged, no copy for another purpose waits for the repair.
+  void repair(const FileRef& file, bool in_tier = false);
+  std::string trouble() const;
+
+  void on_chunk(Peer from, const FileChunk& chunk, Now now);
+  Uptime on_turn(Now now);
+
+ private:
+  enum class Purpose { catch_up, fill, repair };
+
+  struct Copy {
+    NodeId peer{};
+    Purpose purpose{};
+    Instant peer_through = end_of_time;
+    Instant whole_through = beginning_of_time;
+    Spans wanted;
+    std::shared_ptr<Base> offer;
+    std::vector<FileRef> in_tier;  // Of the offer. They stay there.
+    MergeGoal goal;
+    std::shared_ptr<const MergePlan> plan;
+    std::set<FileName> unsound;  // Files that are here, but must be fetched all the same.
+    Uptime offered;
+    bool offer_outdated = false;  // Files were fetched since, which may have taken long.
+    std::vector<FileRef> lacking;
+    std::vector<FileRef> added;                    // For a repair.
+    std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
+    Spans complete_without;  // Beneath those, the files of these spans were not looked for.
+    Duration pause = timing::chunk_pause;
+    unsigned setbacks = 0;
+    bool adopting = false;
+  };
+
+  void begin(Copy copy);
+  Instant least_useful_base() const;
+  void start_copy_step(Now now);
+  void start_repair_step(Now now);
+  void download(NodeId peer, const FileRef& file, Duration pause);
+  void finish_download(Now now);
+  void take_offer(const Bytes& bytes, Now now);
+  Spans own_spans() const;
+  bool would_lose(const Base& next) const;
+  bool may_find_a_better_peer(const MergePlan& plan);
+  void plan_a_merge();
+  void find_lacking();
+  std::vector<BatchRef> rejections_beneath_offer() const;
+  void merge_offer();
+  void adopt(Base next);
+  void save(const FileRef& file, Bytes bytes);
+  void on_file(const Result<>& saved);
+  void wait_for_room(Now now);
+  void stop_copy();
+  bool repairs() const { return copy_ && copy_->purpose == Purpose::repair; }
+
+  ReplicaStore& store_;
+  Retention& retention_;
+  Compactor& compactor_;
+  const CopySource::Send send_;
+  const std::function<void()> on_stopped_;
+  Nodes peers_;
+
+  std::optional<Copy> copy_;
+  std::map<NodeId, Spans> missing_with_;  // What a repair from each peer would leave missing.
+  bool out_of_room_ = false;
+  Uptime room_at_ = long_ago;
+  std::deque<FileRef> damaged_;
+  std::set<FileName> damaged_in_tier_;  // Of those.
+  std::size_t peers_asked_ = 0;         // For the first of `damaged_`.
+  std::size_t repair_merges_ = 0;
+  Duration repair_pause_ = timing::repair_pause;
+  Uptime next_repair_ = long_ago;
+  Uptime next_copy_ = long_ago;  // For a repair.
+
+  std::optional<Download> download_;
+  std::uint64_t serial_ = 0;
+  std::uint64_t task_ =
+      0;  // Changes when a copy starts, so that an earlier job's result is dropped.
+  bool job_ = false;
+};
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,88 @@
+#include "history/repair/copy_source.h"
+
+#include "history/timing.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// Further asks are dropped, and their senders try again.
+constexpr std::size_t reads_max = 4;
+
+// Far more than its peers try to repair at one time.
+constexpr std::size_t lacked_max = 1024;
+
+Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::size_t size_max) {
+  FileRef ref = deserialize<FileRef>(ask.ref).value_or(FileRef());
+  ref.name = ask.file;
+  // The asker is the one that checks it, so a damaged chunk must not stay in the cache.
+  const std::shared_ptr<File> file = TRY(open_file(folder, ref, false));
+  const std::uint64_t size = TRY(file->size());
+  Bytes bytes(std::min<std::uint64_t>(size - std::min(size, ask.offset), size_max));
+  if (!bytes.empty()) TRY(read_exactly(*file, ask.offset, bytes));
+  return FileChunk{ask.serial, ask.file, ask.offset, size, SharedBytes(std::move(bytes))};
+}
+
+}  // namespace
+
+void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
+  if (ask.file == current_base) {
+    // The peer could not take this base, and pinning it would keep it from rising. The peer's own
+    // stands while it asks again.
+    if (ask.base > store_.base->at()) {
+      compactor_.raise_to(ask.base);
+      if (ask.can_wait && ask.base <= store_.below_frontier())
+        send_(from, FileChunk{.serial = ask.serial, .rising = true});
+      return;
+    }
+    // A base that is not pinned would have moved on by the end of the copy. The peer asks again.
+    if (!ask.needs_no_batches && !pins_base(now)) {
+      if (now.steady < pinned_until_ + timing::pin_rest) return;
+      pinned_until_ = now.steady + timing::pin_time;
+    }
+    waiting_[from] = ask;
+  } else if (ask.file == offer_name_) {
+    send_base(from, ask);
+  } else if (reads_ < reads_max) {
+    serve(from, ask, ask.ref.empty() ? store_.tree_folder : store_.all_files(), Lane::upkeep,
+          reads_);
+  }
+}
+
+void CopySource::serve(Peer to, const AskChunk& ask, const Folder& folder, Lane lane,
+                       std::size_t& reads) {
+  ++reads;
+  store_.jobs.run(
+      lane,
+      [folder, ask, size_max = store_.shape.chunk_bytes] {
+        return read_chunk(folder, ask, size_max);
+      },
+      [this, to, ask, folder, &reads](Result<FileChunk> chunk) {
+        --reads;
+        if (folder.tier && folder.tier->needs_second_run()) {
+          if (tier_reads_ < reads_max) serve(to, ask, folder, Lane::tier_scan, tier_reads_);
+          return;
+        }
+        // It will ask for the base next. Once is enough, since nobody may have the file.
+        if (!chunk && lacked_.insert(ask.file).second) compactor_.raise_for_a_peer();
+        if (lacked_.size() > lacked_max) lacked_.clear();
+        send_(to, std::move(chunk).value_or(FileChunk{ask.serial, ask.file, ask.offset}));
+      });
+}
+
+void CopySource::on_turn() {
+  if (waiting_.empty() || compactor_.busy()) return;
+  Base offer = *store_.base;
+  offer.in_tier = store_.in_tier;
+  offer_ = wrap(serialize(offer));
+  offer_name_ = FileName{checksum(offer_)};
+  for (const auto& [peer, ask] : std::exchange(waiting_, {})) send_base(peer, ask);
+}
+
+void CopySource::send_base(Peer to, const AskChunk& ask) {
+  const ByteSpan rest =
+      ByteSpan(offer_).subspan(std::min<std::uint64_t>(ask.offset, offer_.size()));
+  send_(to, FileChunk{ask.serial, offer_name_, ask.offset, offer_.size(),
+                      SharedBytes(rest.first(std::min(rest.size(), store_.shape.chunk_bytes)))});
+}
+
+}  // namespace freezeframe::storage

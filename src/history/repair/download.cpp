@@ -1,0 +1,40 @@
+#include "history/repair/download.h"
+
+#include "history/timing.h"
+
+namespace freezeframe::storage {
+
+void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
+  if (state_ != State::running || from != peer_of(peer_) || chunk.serial != ask_.serial ||
+      chunk.offset != ask_.offset || (ask_.file != current_base && chunk.file != ask_.file)) {
+    return;
+  }
+  if (chunk.rising) {
+    if (waits_++ < timing::waits_for_a_base_max) unanswered_ = 0;
+    return;
+  }
+  if (chunk.bytes.empty() || chunk.file_size > size_max_ ||
+      bytes_.size() + chunk.bytes.size() > chunk.file_size) {
+    state_ = State::missing;
+    return;
+  }
+  bytes_.insert(bytes_.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
+  if (bytes_.size() == chunk.file_size) state_ = State::complete;
+  ++ask_.serial;
+  ask_.file = chunk.file;
+  ask_.offset = bytes_.size();
+  unanswered_ = 0;
+  due_ = std::max(now.steady, due_ - timing::retry_download_after + pause_);
+}
+
+std::optional<AskChunk> Download::on_turn(Now now) {
+  if (state_ != State::running || now.steady < due_) return {};
+  if (unanswered_++ == timing::unanswered_max) {
+    state_ = State::silent;
+    return {};
+  }
+  due_ = now.steady + timing::retry_download_after;
+  return ask_;
+}
+
+}  // namespace freezeframe::storage

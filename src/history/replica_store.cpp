@@ -1,0 +1,410 @@
+#include "history/replica_store.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "base/check.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// One step on the machine's thread takes about this much of the log: 50 ms of a group at full load,
+// in about 0.2 ms.
+constexpr std::size_t least_step_bytes = 512 << 10;
+
+// A group of 6,000 sensors or more then keeps 8 MB of final batches in memory.
+constexpr std::size_t scale_max = 8;
+
+std::size_t weight_of(const std::vector<BatchRef>& batches) {
+  std::size_t weight = 0;
+  for (const BatchRef& batch : batches) weight += batch.weight();
+  return weight;
+}
+
+// Whether they can be read here without holding up the next batch.
+bool at_hand(const std::vector<BatchRef>& batches, std::size_t step_bytes) {
+  return weight_of(batches) <= 3 * step_bytes &&
+         std::ranges::all_of(batches,
+                             [](const BatchRef& batch) { return batch.recent != nullptr; });
+}
+
+}  // namespace
+
+ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Workers& workers,
+                           Base base, Checkpoint checkpoint, RecoveredLog& recovered,
+                           std::function<void(Result<>)> on_flushed,
+                           std::function<void(Error)> on_failed)
+    : shape(shape),
+      folder(folder),
+      tree_folder{folder.disk, folder.path_of(tree_name)},
+      on_failed(std::move(on_failed)),
+      jobs(workers),
+      log(folder, jobs, shape.segment_bytes, recovered, std::move(on_flushed)),
+      index(base.streams, base.clocks, recovered.entries),
+      settled(base.at()),
+      edge(std::make_shared<Checkpoint>(checkpoint)),
+      sensor_tails(std::make_shared<SensorTails>(base.sensor_tails)),
+      caches_(std::make_shared<Caches>()) {
+  for (const RecoveredEntry& found : recovered.entries) {
+    if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
+      note_moves(*batch);
+    } else if (const auto* saved = std::get_if<CheckpointEntry>(&found.entry)) {
+      if (checkpoints_.empty() || saved->at > checkpoints_.back().at) {
+        checkpoints_.push_back({saved->at, nullptr, found.place});
+      }
+    }
+  }
+  install(std::make_shared<const Base>(std::move(base)), std::move(checkpoint));
+  if (checkpoints_.empty()) return;
+  // Recovery has just read it, so this can hardly fail; and if it does, the base will serve.
+  if (const auto newest = checkpoints_.back().load(true)) {
+    *edge = **newest;
+  } else {
+    checkpoints_.clear();
+  }
+}
+
+Instant ReplicaStore::whole_through(const Config* committed) const {
+  const Instant known = log.damaged() ? settled : std::max(settled, edge->at);
+  if (committed == nullptr || committed->forgotten > base->at() || index.weight() == 0)
+    return known;
+  for (const auto& [stream, state] : index.streams()) {
+    // They lie past an end that this replica never heard of.
+    if (!state.batches.empty() && committed->find(stream) == nullptr &&
+        raw(stream) <= committed->streams_opened) {
+      return known;
+    }
+  }
+  Instant whole = committed->bound;
+  for (const Stream& stream : committed->streams) {
+    const Prefix held = index[stream.id].held;
+    if (stream.side || stream.slot == clock_slot || held.count >= stream.cut.count) continue;
+    whole = std::min(whole, std::max(stream.floor, held.seal));
+  }
+  return std::max(known, whole);
+}
+
+Result<> ReplicaStore::append(const Batch& batch, std::shared_ptr<const BatchView> view) {
+  if (!view) view = TRY(BatchView::of(batch));
+  const BatchEntry entry = entry_for(*view);
+  index.add(entry, log.append(entry), view);
+  note_moves(entry);
+  return {};
+}
+
+void ReplicaStore::discard(const EndEntry& entry) {
+  index.discard(entry);
+  log.append(entry);
+  follow_moves();
+}
+
+void ReplicaStore::note_moves(const BatchEntry& entry) {
+  for (const MovedSensor& move : entry.moves) {
+    moves_in_log_.push_back({entry.batch.stream, entry.batch.number, move});
+    moves.insert(move);
+  }
+}
+
+// Once the index has lost batches, whether to the base or for good.
+void ReplicaStore::follow_moves() {
+  std::erase_if(moves_in_log_, [this](const MoveInLog& each) {
+    const BatchIndex::StreamState& state = index[each.stream];
+    return each.number <= state.base.count || each.number > state.appended.count;
+  });
+  moves = {base->moves.begin(), base->moves.end()};
+  for (const MovedSensor& move : false_moves_) moves.erase(move);
+  for (const MoveInLog& each : moves_in_log_) moves.insert(each.move);
+}
+
+void ReplicaStore::add_moves(Base& next) const {
+  std::ranges::copy(base->moves, std::back_inserter(next.moves));
+  std::erase_if(next.moves,
+                [this](const MovedSensor& move) { return false_moves_.contains(move); });
+  for (const auto& [stream, number, move] : moves_in_log_) {
+    const auto beneath = std::ranges::find(next.streams, stream, &StreamPrefix::stream);
+    if (beneath != next.streams.end() && number <= beneath->prefix.count)
+      next.moves.push_back(move);
+  }
+  std::ranges::sort(next.moves);
+  next.moves.erase(std::unique(next.moves.begin(), next.moves.end()), next.moves.end());
+}
+
+void ReplicaStore::confirm_moves(const std::vector<MovedSensor>& real, Instant before) {
+  for (const MovedSensor& move : base->moves) {
+    if (move.after < before && !std::ranges::binary_search(real, move)) false_moves_.insert(move);
+  }
+  follow_moves();
+}
+
+bool ReplicaStore::base_has_false_moves() const {
+  return !false_moves_.empty() && std::ranges::any_of(base->moves, [this](const MovedSensor& move) {
+    return false_moves_.contains(move);
+  });
+}
+
+void ReplicaStore::forget(StreamId stream) {
+  index.forget(stream);
+  follow_moves();
+  sections_.drop_missing(index);
+  std::erase_if(unshared(sensor_tails).progress,
+                [&](const SensorTails::Progress& progress) { return progress.stream == stream; });
+}
+
+CheckpointRef ReplicaStore::checkpoint_before(Instant at) const {
+  if (at >= edge->at) return {edge->at, edge, {}};
+  auto past = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
+  while (past != checkpoints_.begin()) {
+    if ((--past)->place.ordinal < log.synced_ordinal()) return *past;
+  }
+  return base_checkpoint_;
+}
+
+Folder ReplicaStore::all_files() const {
+  return {tree_folder.disk, tree_folder.path,
+          remote ? std::make_shared<TierAccess>(remote) : nullptr};
+}
+
+Sources ReplicaStore::sources_at(Instant at) const {
+  Sources sources = sources_of({});
+  if (at < base->at()) return sources;
+  sources.before = checkpoint_before(at);
+  if (sources.before.at == at) return sources;
+  sources.batches = index.overlapping(sources.before.at, at);
+  if (at <= edge->at) {
+    // The edge is in memory, so it is the better one if the instant is recent.
+    const auto next = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
+    const bool old = next != checkpoints_.end() && next->place.ordinal < log.synced_ordinal() &&
+                     (sources.batches.empty() || !sources.batches.back().recent);
+    sources.after = old ? *next : CheckpointRef{edge->at, edge, {}};
+  }
+  return sources;
+}
+
+Sources ReplicaStore::sources_of(std::vector<BatchRef> batches) const {
+  return {
+      .tree = tree(), .before = base_checkpoint_, .batches = std::move(batches), .caches = caches_};
+}
+
+// An outline has an entry or two for each sensor, and should be far smaller than its section.
+void ReplicaStore::follow_delivery() {
+  constexpr std::size_t bytes_per_sensor = 256;
+  sections_.follow(index,
+                   std::clamp(bytes_per_sensor * sensor_tails->keys.size(), shape.checkpoint_bytes,
+                              std::max(shape.checkpoint_bytes, shape.pending_bytes)));
+}
+
+Sources ReplicaStore::sources_for_keys(TimeSpan span) {
+  Sources sources = sources_of({});
+  sources.rejected = rejections();
+  sources.saved = sections_.saved(index, span, sources.batches);
+  return sources;
+}
+
+SectionList ReplicaStore::sections_in(TimeSpan span) const {
+  std::vector<BatchRef> newest;
+  return sections_.saved(index, span, newest);
+}
+
+SectionList ReplicaStore::rejections() {
+  index.deliver_through(below_frontier(), below_late_frontier());
+  follow_delivery();
+  return sections_.rejected();
+}
+
+SectionList ReplicaStore::held_rejections() {
+  SectionList all = rejections();
+  std::ranges::move(undelivered_rejections(index), std::back_inserter(all));
+  return all;
+}
+
+Instant ReplicaStore::last_logged(Instant through) {
+  // Whatever has expired here was logged by the horizon, and another replica may still give it.
+  Instant last = through < base->horizon ? base->horizon : beginning_of_time;
+  for (const LateRef& file : base->late.files) {
+    if (file.shown && file.times().least <= through) last = std::max(last, file.logged.greatest);
+  }
+  for (const auto& section : held_rejections()) {
+    if (section->times().least > through) continue;
+    for (const Section::Member& member : boost::adaptors::reverse(section->members())) {
+      if (member.times.least > through) continue;
+      last = std::max(last, member.logged);
+      break;
+    }
+  }
+  return last;
+}
+
+std::vector<BatchRef> ReplicaStore::not_in_tails(std::size_t bytes_max) const {
+  std::vector<BatchRef> batches;
+  for (const auto& [stream, state] : index.streams()) {
+    if (state.batches.empty()) continue;
+    std::ranges::move(
+        index.slice(stream, sensor_tails->count(stream) + 1, state.delivered, bytes_max),
+        std::back_inserter(batches));
+  }
+  return batches;
+}
+
+// Each step of the edge decodes a record of every sensor, so with many sensors it must be longer.
+std::size_t ReplicaStore::scale() const {
+  const std::size_t wanted = shape.checkpoint_spacing * checkpoint_size_ / shape.checkpoint_bytes;
+  return std::clamp<std::size_t>(wanted, 1, scale_max);
+}
+
+// A step of the edge or the sensor tails touches every sensor's row, so it waits for some batches.
+std::size_t ReplicaStore::stride(bool awaited) const {
+  return settled == end_of_time ? 0 : shape.checkpoint_bytes / 4 * (awaited ? 3 : 2) * scale();
+}
+
+bool ReplicaStore::edge_is_due(bool awaited) const {
+  return edge->at < settled && index.added_weight() >= weight_in_edge_ + stride(awaited) &&
+         index.weight_between(edge->at, settled) >= stride(awaited);
+}
+
+bool ReplicaStore::advance(bool awaited) {
+  // A turn that brings no batch answers no read, like the one in which a read is sent ahead.
+  awaited &= std::exchange(synced_at_last_turn_, log.synced_ordinal()) != log.synced_ordinal() ||
+             !log.synced();
+  follow_delivery();
+  // They read the same batches, so they go together while those are in the cache.
+  const bool moves_edge = edge_is_due(awaited);
+  const bool more_for_tails =
+      (moves_edge || index.delivered_weight() >= weight_in_tails_ + stride(true) * 4 / 3) &&
+      advance_tails();
+  const bool more_for_edge = moves_edge && advance_edge();
+  if (more_for_tails || more_for_edge) return true;
+  index.evict(edge->at, shape.recent_bytes * scale(), shape.pending_bytes * scale());
+  return false;
+}
+
+void ReplicaStore::infer_delivery() {
+  index.deliver_through(below_frontier(), below_late_frontier());
+  advance_tails();
+}
+
+bool ReplicaStore::advance_tails() {
+  reader.stay_in_memory(SIZE_MAX);
+  if (tails_job_) return false;
+  const std::size_t step_bytes = least_step_bytes * scale();
+  std::vector<BatchRef> batches = not_in_tails(step_bytes);
+  if (at_hand(batches, step_bytes)) {
+    CHECK(batches.empty() || unshared(sensor_tails).add(batches, reader, base->expired_through()),
+          "a batch that was checked does not decode");
+    const bool more = !batches.empty() && !not_in_tails(1).empty();
+    if (!more) weight_in_tails_ = index.delivered_weight();
+    return more;
+  }
+  tails_job_ = true;
+  jobs.run(
+      Lane::query,
+      [from = sensor_tails, batches = not_in_tails(16 * step_bytes),
+       horizon = base->expired_through()]() -> Result<SensorTails> {
+        SensorTails next = *from;
+        BatchReader reader;
+        TRY(next.add(batches, reader, horizon));
+        return next;
+      },
+      [this, from = sensor_tails](Result<SensorTails> next) {
+        tails_job_ = false;
+        if (!next) return on_failed(next.error());
+        // Otherwise a peer's has been put in its place.
+        if (sensor_tails == from) sensor_tails = std::make_shared<SensorTails>(std::move(*next));
+      });
+  return false;
+}
+
+bool ReplicaStore::advance_edge() {
+  if (edge_job_ || edge->at >= settled) return false;
+  const std::size_t step_bytes = least_step_bytes * scale();
+  const Instant to = index.weight_between(edge->at, settled) > step_bytes
+                         ? *index.cut(edge->at, step_bytes)
+                         : settled;
+  const std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  if (!at_hand(batches, step_bytes)) {
+    advance_edge_in_job();
+    return false;
+  }
+  reader.stay_in_memory(SIZE_MAX);
+  const auto digests = unshared(edge).advance(to, batches, reader);
+  CHECK(digests, "a batch that was checked does not decode");
+  for (std::size_t i = 0; i < batches.size(); ++i) index.add_hashed(batches[i], (*digests)[i]);
+  weight_in_edge_ =
+      index.added_weight() - std::min(index.added_weight(), index.weight_between(to, end_of_time));
+  return to < settled;
+}
+
+void ReplicaStore::advance_edge_in_job() {
+  RARE_PATH("the edge catches up from the log");
+  // An archive's batches may all overlap, and then short steps would read them again and again.
+  const std::size_t weight =
+      std::max(weight_of(index.overlapping(edge->at, edge->at + 1ns)), 4 * shape.checkpoint_bytes);
+  const Instant to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
+  const std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  struct Step {
+    Checkpoint next;
+    std::vector<DigestSum> digests;
+  };
+  edge_job_ = true;
+  jobs.run(
+      Lane::query,
+      [from = edge, to, batches]() -> Result<Step> {
+        Step step{*from};
+        BatchReader reader;
+        step.digests = TRY(step.next.advance(to, batches, reader));
+        return step;
+      },
+      [this, batches](Result<Step> step) {
+        edge_job_ = false;
+        if (!step) return on_failed(step.error());
+        if (step->next.at <= edge->at) return;
+        edge = std::make_shared<Checkpoint>(std::move(step->next));
+        for (std::size_t i = 0; i < batches.size(); ++i)
+          index.add_hashed(batches[i], step->digests[i]);
+      });
+}
+
+void ReplicaStore::save_checkpoint() {
+  const std::size_t gap =
+      std::max(shape.checkpoint_bytes, shape.checkpoint_spacing * checkpoint_size_);
+  if (index.added_weight() < weight_in_checkpoint_ + gap) return;
+  const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
+  if (edge->at <= last || index.weight_between(last, edge->at) < gap) return;
+  weight_in_checkpoint_ = weight_in_edge_;
+  checkpoints_.push_back({edge->at, nullptr, log.append(edge->entry())});
+  checkpoint_size_ = checkpoints_.back().place.size;
+}
+
+void ReplicaStore::describe_log(Base& next) const {
+  next.clocks = index.clocks();
+  next.first_ordinal =
+      std::min(log.synced_ordinal(), index.first_ordinal(next.streams).value_or(UINT64_MAX));
+  const auto first = std::ranges::upper_bound(checkpoints_, next.at(), {}, &CheckpointRef::at);
+  if (first != checkpoints_.end()) {
+    next.first_ordinal = std::min(next.first_ordinal, first->place.ordinal);
+  }
+}
+
+bool ReplicaStore::could_release_log() const {
+  // Each stream's first batch nearly always settles it, with no walk through all the others.
+  for (const auto& [stream, state] : index.streams()) {
+    if (!state.batches.empty() && !log.could_release(state.batches.front().place.ordinal))
+      return false;
+  }
+  Base same{{base->at()}, {}, {}, base->streams};
+  describe_log(same);
+  return log.could_release(same.first_ordinal);
+}
+
+void ReplicaStore::install(std::shared_ptr<const Base> next, Checkpoint checkpoint) {
+  CHECK(!base || next->at() >= base->at(), "the base is falling");
+  base = std::move(next);
+  base_checkpoint_ = {base->at(), std::make_shared<const Checkpoint>(std::move(checkpoint)), {}};
+  if (edge->at < base->at()) edge = std::make_shared<Checkpoint>(*base_checkpoint_.loaded);
+  while (!checkpoints_.empty() && checkpoints_.front().at <= base->at()) checkpoints_.pop_front();
+  settled = std::max(settled, base->at());
+  index.raise_base(base->streams);
+  follow_moves();
+  sections_.drop_missing(index);
+  log.release(base->first_ordinal);
+}
+
+}  // namespace freezeframe::storage

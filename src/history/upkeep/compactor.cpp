@@ -1,0 +1,360 @@
+#include "history/upkeep/compactor.h"
+
+#include <bit>
+#include "base/check.h"
+#include "history/timing.h"
+#include "log/twin_file.h"
+
+namespace freezeframe::storage {
+namespace {
+
+constexpr Duration leap_second = 1s;
+constexpr std::ptrdiff_t closed_streams_max = 64;
+
+// Each step saves the whole base. With many sensors, expiry waits until it frees as much as that
+// writes, but only so long.
+constexpr std::size_t base_bytes_per_sensor = 100;
+constexpr std::size_t small_base_bytes = 1 << 20;
+constexpr Duration expiry_put_off_max = 10s;
+
+// The instant with the most zeros at the end of its binary form. Replicas whose bases differ soon
+// cut at the same one, given a third of a block to a whole one to choose from. Then they write the
+// same files again, and a tier stores those once.
+Instant roundest_in(Instant least, Instant greatest) {
+  const std::int64_t low = least.time_since_epoch().count() - 1;
+  const std::int64_t high = greatest.time_since_epoch().count();
+  const std::uint64_t step = std::bit_floor(static_cast<std::uint64_t>(low ^ high));
+  return Instant(Duration(high & ~static_cast<std::int64_t>(step - 1)));
+}
+
+}  // namespace
+
+Compactor::Compactor(ReplicaStore& store, Retention& retention, std::function<void()> on_installed,
+                     std::function<void(const FileRef&)> on_damaged)
+    : store_(store),
+      retention_(retention),
+      on_installed_(std::move(on_installed)),
+      on_damaged_(std::move(on_damaged)) {}
+
+void Compactor::configure(const Config& config) {
+  const Settings& settings = config.settings;
+  configured_ = true;
+  has_revisions_ = config.has_side_streams();
+  retention_.set(settings);
+  retention_.note_absences(config.absences);
+  closed_seals_.clear();
+  for (const Stream& stream : config.streams) {
+    if (stream.closed && settings.kind == DatasetKind::live)
+      closed_seals_.push_back(stream.cut.seal);
+  }
+  std::ranges::sort(closed_seals_);
+  stamps_ahead_max_ = settings.lateness + settings.max_skew + leap_second;
+}
+
+std::optional<BaseStep> Compactor::plan(Instant limit) const {
+  const Base& base = *store_.base;
+  if (has_revisions_ && base.late.through < base.at())
+    return BaseStep{base.at(), false, base.horizon};
+  const std::optional<BaseStep> expiry =
+      expiry_awaits_tier_ && is_tier_down() ? std::nullopt : plan_expiry(limit);
+  if (expiry) return expiry;
+  // Rewriting comes first, but neither may keep the other waiting by failing again and again.
+  const std::optional<BaseStep> rewrite = plan_rewrite(limit);
+  if (rewrite && (trouble_.empty() || rolled_last_)) return rewrite;
+  const std::optional<BaseStep> rollup = plan_rollup(limit);
+  return rollup ? rollup : rewrite;
+}
+
+std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
+  const Base& base = *store_.base;
+  const Instant stable = std::max(store_.below_frontier(), base.at());
+  const Instant horizon = std::min(retention_.rollup_expiry(stable), base.rollups.through);
+  const auto step = [&](Duration every, Instant through) {
+    return BaseStep{base.at(), false, base.horizon, RollupStep{every, through, horizon}};
+  };
+  const std::optional<Duration> every = retention_.rollup();
+  if (horizon >= base.rollups.horizon + (every ? retention_.stride() : 1ns)) return step({}, {});
+
+  const Instant from = std::max(base.rollups.through, base.horizon);
+  const Instant expiry = retention_.expiry(stable);
+  if (!every || expiry <= from || expiry < base.horizon + retention_.stride()) return {};
+  const Duration span = leaf_span(*every);
+  const Instant goal =
+      std::min(round_up(expiry, span), round_down(std::max(limit, base.at()), span));
+  if (goal <= from || (expiry_awaits_tier_ && is_tier_down())) return {};
+  if (const Instant ready = round_down(base.at(), span); ready > from)
+    return step(*every, std::min(goal, ready));
+  // They are made only from blocks.
+  const std::optional<Instant> block_end = store_.index.cut(base.at(), shape_.block_bytes, true);
+  return BaseStep{std::min(block_end.value_or(goal), goal), true, base.horizon};
+}
+
+std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
+  const Base& base = *store_.base;
+  if (limit == end_of_time) return {};
+  const Instant stable = std::max(store_.below_frontier(), base.at());
+  // Records expire only once their rollups are durable.
+  const Instant expiry = std::min({std::max(limit, base.at()), retention_.expiry(stable),
+                                   retention_.rollup() ? base.rollups.through : end_of_time});
+  if (expiry < base.horizon + retention_.stride()) return {};
+  const std::size_t base_bytes = base_bytes_per_sensor * store_.sensor_tails->keys.size();
+  if (base_bytes > small_base_bytes && !retention_.is_pressed() &&
+      expiry < base.horizon + expiry_put_off_max &&
+      store_.index.weight_between(base.at(), expiry) < base_bytes) {
+    return {};
+  }
+  // What is beneath the base goes first, since that needs no room, and makes some for the rest.
+  if (base.horizon < base.at()) return BaseStep{base.at(), false, std::min(expiry, base.at())};
+  if (shape_.rewrites_all) return {};
+
+  const Spans holds = retention_.spans_for_holds();
+  const auto hold = std::ranges::upper_bound(holds, base.at(), {}, &Hold::to);
+  if (hold != holds.end() && hold->from <= base.at()) {
+    RARE_PATH("a hold is rewritten as it expires");
+    const Instant block_end =
+        store_.index.cut(base.at(), shape_.block_bytes, true).value_or(end_of_time);
+    return BaseStep{std::min({block_end, hold->to, expiry}), true, expiry};
+  }
+  Instant to = hold != holds.end() ? std::min(hold->from, expiry) : expiry;
+  // Stopping at a checkpoint saves hashing the records after it again.
+  if (const Instant saved = store_.checkpoint_before(to).at; saved > base.at()) to = saved;
+  return BaseStep{to, false, to};
+}
+
+std::size_t Compactor::log_budget() const {
+  return retention_.is_brief() && !shape_.rewrites_all ? shape_.brief_log_bytes : shape_.log_bytes;
+}
+
+std::uint32_t Compactor::blocks_overdue() const {
+  const std::size_t weight = store_.index.weight();
+  return (weight - std::min(weight, log_budget())) / shape_.block_bytes;
+}
+
+std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
+  const HistoryShape& shape = shape_;
+  const Base& base = *store_.base;
+  if (limit <= base.at()) return {};
+  const std::size_t budget = log_budget();
+  const bool finished = limit == end_of_time;
+  // An idle group's skips fill the log behind a few batches, which would never make a block.
+  const bool clogged =
+      store_.index.weight() > 0 && store_.log.stored_bytes() > 2 * budget + 8 * shape.segment_bytes;
+  const bool wanted = base.at() < peers_base_ ||
+                      (base.at() < wanted_by_peer_ && store_.index.weight() < shape.block_bytes);
+  const bool due = store_.index.weight() > budget || finished || clogged || wanted;
+  const std::optional<Instant> crowded = due ? std::nullopt : past_closed_streams();
+  if (!due && !crowded) return {};
+  std::optional<Instant> cut = store_.index.cut(base.at(), shape.block_bytes, true);
+  if (cut && *cut <= limit && store_.remote)
+    cut =
+        roundest_in(store_.index.cut(base.at(), shape.block_bytes / 3, true).value_or(*cut), *cut);
+  if (crowded) cut = std::min(cut.value_or(end_of_time), *crowded);
+  if (cut > limit && base.at() < peers_base_) cut = peers_base_;
+  if (cut && *cut > limit) return {};
+  return BaseStep{cut.value_or(limit), true, base.horizon};
+}
+
+// It goes by the base's picture, so that replicas still cut their blocks alike.
+void Compactor::fit_shape() {
+  const Instant at = store_.base->at();
+  if (std::exchange(fitted_at_, at) == at) return;
+  const auto checkpoint = store_.checkpoint_before(at).load(false);
+  if (checkpoint) shape_ = store_.shape.fitted_to((*checkpoint)->latest.rows());
+}
+
+// A config forgets a closed stream only beneath the base, which scripts alone would seldom raise.
+std::optional<Instant> Compactor::past_closed_streams() const {
+  const auto above = std::ranges::lower_bound(closed_seals_, store_.base->at());
+  if (closed_seals_.end() - above <= closed_streams_max) return std::nullopt;
+  return above[closed_streams_max * 3 / 4] + 1ns;
+}
+
+bool Compactor::keeps_too_much() const {
+  const Base& base = *store_.base;
+  return kept_after(base, retention_.spans_to_keep(base), base.horizon) != base.kept;
+}
+
+bool Compactor::needs_saving_again() const {
+  return keeps_too_much() || store_.could_release_log() || retention_.has_outrun(*store_.base) ||
+         store_.base_has_false_moves();
+}
+
+bool Compactor::start_next(bool thorough) {
+  if (busy_) return false;
+  // A replica with no room to catch up never has a current config. It knows no frontier either, so
+  // it can only let go of what is beneath its base.
+  if ((!configured_ && !retention_.is_pressed()) || (!trouble_.empty() && !thorough)) return true;
+  const Base& base = *store_.base;
+  fit_shape();
+  // An idle side stream seals only when it is asked to. Meanwhile only the disk's need of room is a
+  // reason to take a shorter step than the other replicas will.
+  std::optional<BaseStep> step = plan(store_.below_frontier());
+  const Instant limit = store_.below_late_frontier();
+  const bool must_wait = step && step->to > std::max(limit, base.at());
+  revision_wanted_ = must_wait ? step->to : end_of_time;
+  if (must_wait) step = thorough ? plan_expiry(limit) : std::nullopt;
+  // A block that has found no room must not keep a dropped hold from making some.
+  if (step && step->rewrite && !trouble_.empty() && configured_ && keeps_too_much()) step.reset();
+  if (!step && thorough && configured_ && needs_saving_again())
+    step = BaseStep{base.at(), false, base.horizon};
+  if (!step) return true;
+  // The new base's sensor tails must cover all that goes beneath it.
+  store_.infer_delivery();
+  const auto is_beneath = [&](const BatchRef& batch) { return batch.reach <= step->to; };
+  if (std::ranges::none_of(store_.not_in_tails(1), is_beneath)) build(*step);
+  return false;
+}
+
+void Compactor::build(const BaseStep& step) {
+  const Base& base = *store_.base;
+  CHECK(step.to >= base.at() && step.to <= std::max(base.at(), store_.below_late_frontier()),
+        "L3: only what is final goes beneath the base");
+  CHECK(step.rewrite || step.to == base.at() || step.to <= step.horizon,
+        "P2: only what has expired is dropped");
+  ChangeInputs inputs{shape_,
+                      step,
+                      step.rewrite ? store_.sources_of(store_.index.overlapping(base.at(), step.to))
+                                   : store_.sources_at(step.to),
+                      {},
+                      retention_.spans_to_keep(base),
+                      lapses(),
+                      has_revisions_,
+                      store_.frontier != end_of_time};
+  inputs.sources.after.reset();
+  if (step.to > base.at()) inputs.rejections = store_.index.with_rejections(step.to);
+  if (!store_.sensor_tails->others.empty())
+    inputs.expiring = store_.index.overlapping(beginning_of_time, step.to);
+  Instant first_stamp = step.to;
+  for (const BatchRef& batch : inputs.sources.batches)
+    first_stamp = std::min(first_stamp, batch.stamps.least);
+  busy_ = true;
+  began_under_ = retention_.version();
+  rolled_last_ = step.rollup.has_value();
+  const Folder files = inputs.sources.tree.folder();
+  run_on_files(
+      store_.jobs, files, [inputs = std::move(inputs)]() mutable { return make_change(inputs); },
+      [this, first_stamp](Result<BaseChange> change) {
+        if (!change) return stop(change.error());
+        if (change->damaged) on_damaged_(*change->damaged);
+        if (change->postponed) {
+          expiry_awaits_tier_ = is_tier_down();
+          return rest(
+              fmt::format("{} waits for {}",
+                          rolled_last_ ? "the next rollup, and so the retention," : "the late log",
+                          expiry_awaits_tier_ ? "the tier" : "a file to be repaired"));
+        }
+        Base& next = change->base;
+        if (next.at() > store_.base->at()) {
+          next.streams = store_.index.prefixes_through(next.at());
+        }
+        note_rewrite(next, first_stamp);
+        next.sensor_tails = *store_.sensor_tails;
+        commit(std::move(*change), false);
+      });
+}
+
+void Compactor::note_rewrite(const Base& next, Instant first_stamp) {
+  const Base& base = *store_.base;
+  if (next.tree_bytes <= base.tree_bytes || store_.frontier == end_of_time) return;
+  const Instant from = rewrites_.empty() ? std::max(base.at(), first_stamp) : base.at();
+  if (next.at() <= from) return;
+  if (rewrites_.size() == store_.shape.fanout) rewrites_.pop_front();
+  rewrites_.push_back({next.at() - from, next.tree_bytes - base.tree_bytes, store_.frontier});
+}
+
+double Compactor::growth() const {
+  if (rewrites_.empty()) return 0;
+  // Once the next block is overdue, the writers have slowed down or stopped.
+  const Rewrite& last = rewrites_.back();
+  std::chrono::duration<double> span = std::max(store_.frontier - last.frontier - last.span, 0ns);
+  double bytes = 0;
+  for (const Rewrite& rewrite : rewrites_) {
+    span += rewrite.span;
+    bytes += static_cast<double>(rewrite.bytes);
+  }
+  return bytes / span.count();
+}
+
+void Compactor::adopt(Base offered) {
+  const Base& own = *store_.base;
+  CHECK(!busy_ && offered.at() >= own.at(), "a peer's base cannot be adopted");
+  Result<Checkpoint> checkpoint = Checkpoint::from(offered.checkpoint);
+  CHECK(checkpoint, "a base was not checked before it was adopted");
+  for (const StreamPrefix& beneath : own.streams) {
+    const auto found = std::ranges::find(offered.streams, beneath.stream, &StreamPrefix::stream);
+    if (found == offered.streams.end()) offered.streams.push_back(beneath);
+  }
+  // The peer may still keep what has expired here, and those files were not copied.
+  offered.add_lapsed_of(own);
+  busy_ = true;
+  began_under_ = retention_.version();
+  commit({std::move(offered), std::move(*checkpoint), {}}, true);
+}
+
+void Compactor::commit(BaseChange change, bool adopted) {
+  Base& next = change.base;
+  store_.add_moves(next);
+  store_.describe_log(next);
+  next.ages = retention_.ages_to_save();
+  // The new files with the old spans: the difference is what can be deleted.
+  auto grown = std::make_shared<Base>();
+  grown->roots = next.roots;
+  grown->kept = adopted ? next.kept : store_.base->kept;
+  auto base = std::make_shared<Base>(std::move(next));
+  using Expired = Result<std::vector<FileRef>>;
+  const Folder files = store_.all_files();
+  run_on_files(
+      store_.jobs, files,
+      [folder = store_.folder, grown = Tree(files, grown), base, lapses = lapses()]() mutable {
+        Expired expired = drop_expired(*base, grown, lapses);
+        return std::pair(TwinFile(folder, base_name).save(serialize(*base)), std::move(expired));
+      },
+      [this, base, adopted, dropped = std::move(change.dropped),
+       checkpoint = std::move(change.checkpoint)](std::pair<Result<>, Expired> saved) mutable {
+        if (!saved.first) return store_.on_failed(saved.first.error());
+        if (adopted) {
+          store_.sensor_tails = std::make_shared<SensorTails>(base->sensor_tails);
+          ++store_.adoptions;
+        }
+        swept_ &= !adopted && saved.second;
+        trouble_.clear();
+        store_.install(base, std::move(checkpoint));
+        if (saved.second) std::ranges::copy(*saved.second, std::back_inserter(dropped));
+        tidy(std::move(dropped));
+        on_installed_();
+      });
+}
+
+// This follows the install, so a query that misses a file can see that its base is out of date.
+void Compactor::tidy(std::vector<FileRef> expired) {
+  busy_ = !swept_ || !expired.empty();
+  if (!busy_) return;
+  store_.jobs.run(
+      Lane::upkeep,
+      [tree = Tree(store_.tree_folder, store_.base), expired = std::move(expired), swept = swept_] {
+        return swept ? remove_all(tree.folder(), expired) : sweep(tree);
+      },
+      [this](const Result<>& removed) {
+        busy_ = false;
+        swept_ = removed.has_value();
+      });
+}
+
+// With no room to rewrite, the log simply stays as it is, and still serves.
+void Compactor::stop(const Error& error) {
+  if (error.code != ErrorCode::no_space) {
+    busy_ = false;
+    return store_.on_failed(error);
+  }
+  RARE_PATH("compactor finds the disk full");
+  rest(error.message);
+}
+
+void Compactor::rest(std::string trouble) {
+  busy_ = false;
+  swept_ = false;
+  trouble_ = std::move(trouble);
+  on_installed_();
+}
+
+}  // namespace freezeframe::storage

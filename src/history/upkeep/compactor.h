@@ -1,0 +1,98 @@
+// Raising the base: dropping what has expired, rewriting the rest of the old log into blocks, and
+// taking over a peer's base. One change is under way at a time.
+#pragma once
+
+#include "history/replica_store.h"
+#include "history/upkeep/base_change.h"
+#include "history/upkeep/retention.h"
+
+namespace freezeframe::storage {
+
+class Compactor {
+ public:
+  // `on_installed` follows each change, and `on_damaged` names a file that needs repair.
+  Compactor(ReplicaStore& store, Retention& retention, std::function<void()> on_installed,
+            std::function<void(const FileRef&)> on_damaged);
+
+  void configure(const Config& config);
+
+  // Starts the change that is due, if any. With `thorough` it also looks for segments to free.
+  // Returns whether there is nothing to do for now.
+  bool start_next(bool thorough);
+
+  // A peer can adopt only a base that is not beneath its own. A quiet group's may never get there
+  // by itself, so this raises it to the present frontier.
+  void raise_for_a_peer() { wanted_by_peer_ = store_.below_frontier(); }
+
+  // The same up to that peer's base, however much log there is. Whole blocks usually get there.
+  void raise_to(Instant base) {
+    if (base <= store_.below_frontier()) peers_base_ = std::max(peers_base_, base);
+  }
+
+  // The peer's files are all here, and its base is not beneath ours. Call it only when idle.
+  // Whatever that base lacks is deleted, so only `Copier::adopt` may call this.
+  void adopt(Base offered);
+
+  Lapses lapses() const { return {store_.sensor_tails, stamps_ahead_max_}; }
+
+  bool busy() const { return busy_; }
+
+  // No change that began under settings older than these is still under way.
+  std::uint64_t settings_in_force() const { return busy_ ? began_under_ : retention_.version(); }
+
+  Instant revision_wanted() const { return revision_wanted_; }  // As in a Store.
+  const std::string& trouble() const { return trouble_; }
+
+  // How many bytes a second the latest blocks have added. Zero until there is one.
+  double growth() const;
+
+  // How many whole blocks the log has beyond the size at which it is rewritten.
+  std::uint32_t blocks_overdue() const;
+
+ private:
+  struct Rewrite {
+    Duration span{};
+    std::uint64_t bytes = 0;
+    Instant frontier;  // When it was made.
+  };
+
+  void note_rewrite(const Base& next, Instant first_stamp);
+  std::optional<BaseStep> plan(Instant limit) const;
+  std::optional<BaseStep> plan_expiry(Instant limit) const;
+  std::optional<BaseStep> plan_rollup(Instant limit) const;
+  std::optional<BaseStep> plan_rewrite(Instant limit) const;
+  std::size_t log_budget() const;
+  bool is_tier_down() const { return store_.remote && store_.remote->outage(); }
+  void fit_shape();
+  std::optional<Instant> past_closed_streams() const;
+  bool keeps_too_much() const;
+  bool needs_saving_again() const;
+  void build(const BaseStep& step);
+  void commit(BaseChange change, bool adopted);
+  void tidy(std::vector<FileRef> expired);
+  void stop(const Error& error);
+  void rest(std::string trouble);  // Until the next thorough look.
+
+  ReplicaStore& store_;
+  Retention& retention_;
+  const std::function<void()> on_installed_;
+  const std::function<void(const FileRef&)> on_damaged_;
+  HistoryShape shape_ = store_.shape;
+  Instant fitted_at_ = beginning_of_time;
+  std::vector<Instant> closed_seals_;  // Of the config's closed streams, in order.
+  bool configured_ = false;
+  bool has_revisions_ = false;
+  Instant revision_wanted_ = end_of_time;
+  std::uint64_t began_under_ = 0;
+  Instant wanted_by_peer_ = beginning_of_time;
+  Instant peers_base_ = beginning_of_time;
+  std::deque<Rewrite> rewrites_;     // As many as make an index.
+  Duration stamps_ahead_max_{};      // Of the seal of their batch.
+  bool expiry_awaits_tier_ = false;  // The log is still rewritten meanwhile.
+  bool rolled_last_ = false;         // The last step that was tried was one of the rollups.
+  bool busy_ = false;
+  bool swept_ = false;  // Whether files that a crash or a copy left behind have been removed.
+  std::string trouble_;
+};
+
+}  // namespace freezeframe::storage

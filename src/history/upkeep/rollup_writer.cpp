@@ -1,0 +1,222 @@
+#include "history/upkeep/rollup_writer.h"
+
+#include <map>
+#include <set>
+
+#include "base/check.h"
+#include "history/blocks/index.h"
+#include "history/timing.h"
+#include "history/upkeep/rollup_file.h"
+
+namespace freezeframe::storage {
+namespace {
+
+constexpr std::int64_t leaf_steps_max = 60;
+constexpr std::int64_t fanout = 16;
+
+// A leaf is added up for so many channels at a time, which take 20 MB.
+constexpr std::size_t channels_at_once = 2048;
+
+// The log is not rewritten meanwhile, so a step ends with the leaf that passes either of these.
+constexpr std::size_t step_leaves_max = 64;
+constexpr std::uint64_t step_records_max = 4 << 20;
+
+// The last of the rows, which is a new one unless that has this span and layout.
+RollupRow& row_for(std::vector<RollupRow>& rows, Hold span, const Layout& layout) {
+  const bool is_alike = !rows.empty() && *rows.back().layout == layout;
+  if (is_alike && rows.back().to == span.to) return rows.back();
+  return rows.emplace_back(RollupRow{
+      span.from, span.to, is_alike ? rows.back().layout : std::make_shared<Layout>(layout), 0,
+      std::vector<RollupCell>(layout.size())});
+}
+
+Tree::Wanted meeting(Hold span) {
+  return [span](const FileRef& ref) { return ref.to > span.from && ref.from < span.to; };
+}
+
+// Plus infinity if the span has no record.
+Result<Instant> first_stamp_in(Tree& tree, Hold span) {
+  Instant first = end_of_time;
+  TRY(tree.walk(meeting(span), [&](const FileRef&, Block& block) {
+    return block.scan(span.from, span.to, {}, [&](const Records& records) {
+      if (!records.empty()) first = std::ranges::min(records.stamp);
+      return records.empty();
+    });
+  }));
+  return first;
+}
+
+Result<> save_root(TreeFileWriter& file, const Folder& folder, std::uint8_t level,
+                   Rollups& rollups) {
+  rollups.bytes += rollups.roots.emplace_back(TRY(file.save(folder, level, {}))).size;
+  return {};
+}
+
+class LeafWriter {
+ public:
+  LeafWriter(Tree& tree, Duration every, const Records& picture)
+      : tree_(tree), every_(every), picture_(picture) {}
+
+  std::uint64_t records() const { return records_; }
+
+  Result<> write(Hold span, Rollups& into) {
+    TreeFileWriter file;
+    file.contents.from = span.from;
+    file.contents.to = span.to;
+    for (std::size_t row = 0; row < picture_.size();) {
+      Selection sensors(std::in_place);
+      for (std::size_t channels = 0; row < picture_.size() && channels < channels_at_once; ++row) {
+        sensors->push_back(picture_.sensor[row]);
+        channels += 1 + picture_[row].layout->size();
+      }
+      TRY(add_bands(span, sensors, file));
+    }
+    return save_root(file, tree_.folder(), rollup_level, into);
+  }
+
+ private:
+  Result<> add_bands(Hold span, const Selection& sensors, TreeFileWriter& file) {
+    std::map<SensorId, std::vector<RollupRow>> bands;
+    TRY(tree_.walk(meeting(span), [&](const FileRef&, Block& block) -> Result<bool> {
+      TRY(block.scan_runs(span.from, span.to, sensors, [&](const RunColumns& run) -> Result<> {
+        add_run(span, run, bands[run.sensor]);
+        return {};
+      }));
+      return true;
+    }));
+    for (const auto& [sensor, rows] : bands) {
+      if (!rows.empty()) put_rollup_band(file, sensor, rows);
+    }
+    return file.write_some(tree_.folder());
+  }
+
+  void add_run(Hold span, const RunColumns& run, std::vector<RollupRow>& rows) {
+    const std::size_t last = run.count_through(span.to);
+    for (std::size_t first = std::max(run.first_own(), run.count_through(span.from));
+         first < last;) {
+      const Instant to = round_up(run.stamp(first), every_);
+      const std::size_t end = std::max(first + 1, run.count_through(to));
+      RollupRow& row = row_for(rows, {std::max(to - every_, span.from), to}, *run.layout);
+      row.bad += for_each_good_stretch(run, first, end, [&](std::size_t from, std::size_t until) {
+        const std::uint8_t* column = run.values.data();
+        for (RollupCell* cell = row.cells.data(); const Field& field : *run.layout) {
+          (cell++)->add(field, column + from * field.size, until - from);
+          column += run.count * field.size;
+        }
+      });
+      records_ += end - std::exchange(first, end);
+    }
+  }
+
+  Tree& tree_;
+  const Duration every_;
+  const Records& picture_;
+  std::uint64_t records_ = 0;
+};
+
+Result<> write_parent(Tree& tree, std::span<const FileRef> children, std::uint8_t level,
+                      Rollups& into) {
+  std::vector<TreeFile> files;
+  std::set<SensorId> sensors;
+  for (const FileRef& child : children) {
+    TRY(tree.open(child, [&](TreeFile& file) -> Result<> {
+      sensors.insert(file.contents().bands.begin(), file.contents().bands.end());
+      files.push_back(std::move(file));
+      return {};
+    }));
+  }
+  TreeFileWriter parent;
+  parent.contents.from = children.front().from;
+  parent.contents.to = children.back().to;
+  parent.contents.children.assign(children.begin(), children.end());
+  for (const SensorId sensor : sensors) {
+    std::vector<RollupRow> rows;
+    for (std::size_t child = 0; child < children.size(); ++child) {
+      const Result<std::vector<RollupRow>> parts = read_rollup_rows(files[child], sensor);
+      if (!parts) return tree.blame(children[child], fail(parts.error()));
+      for (const RollupRow& part : *parts) {
+        RollupRow& row = row_for(rows, span_of(children[child]), *part.layout);
+        row.bad += part.bad;
+        for (std::size_t i = 0; i < row.cells.size(); ++i) row.cells[i].merge(part.cells[i]);
+      }
+    }
+    put_rollup_band(parent, sensor, rows);
+    TRY(parent.write_some(tree.folder()));
+  }
+  return save_root(parent, tree.folder(), level, into);
+}
+
+Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, Rollups& rollups) {
+  const Instant start = rollups.through = std::max(rollups.through, tree.base().horizon);
+  CHECK(step.through <= tree.base().at() && tree.base().keeps(start, step.through),
+        "P3: a rollup is of all the records of its span");
+  const Duration span = leaf_span(step.every);
+  LeafWriter writer(tree, step.every, picture);
+  for (std::size_t leaves = 0; rollups.through < step.through && leaves < step_leaves_max &&
+                               writer.records() < step_records_max;
+       ++leaves) {
+    const Instant from = std::exchange(rollups.through, step.through);
+    const Instant first = TRY(first_stamp_in(tree, {from, step.through}));
+    if (first == end_of_time) break;
+    RARE_PATH("records are rolled up");
+    rollups.through = round_up(first, span);
+    TRY(writer.write({std::max(from, rollups.through - span), rollups.through}, rollups));
+  }
+  rollups.covered = either(rollups.covered, {{start, rollups.through}});
+  return index_rollups(tree, step.every, rollups);
+}
+
+// What lies beneath a damaged file is left to the next sweep.
+std::vector<FileRef> let_go(Tree tree, Instant horizon, Rollups& rollups) {
+  const auto is_kept = [=](const FileRef& ref) { return ref.to > horizon; };
+  std::vector<FileRef> expired;
+  for (const FileRef& root : rollups.roots) {
+    const auto met = tree.list({root}, [=](const FileRef& ref) { return ref.from < horizon; });
+    std::ranges::remove_copy_if(met.value_or(std::vector{root}), std::back_inserter(expired),
+                                is_kept);
+  }
+  for (const FileRef& ref : expired) rollups.bytes -= std::min(rollups.bytes, ref.size);
+  std::erase_if(rollups.roots, std::not_fn(is_kept));
+  rollups.covered = common(rollups.covered, {{horizon, end_of_time}});
+  rollups.horizon = horizon;
+  return expired;
+}
+
+}  // namespace
+
+Duration leaf_span(Duration every) {
+  return every * std::clamp<std::int64_t>(timing::rollup_leaf_span / every, 1, leaf_steps_max);
+}
+
+Instant round_down(Instant at, Duration step) {
+  return at - (at.time_since_epoch() % step + step) % step;
+}
+
+Result<> index_rollups(Tree& tree, Duration every, Rollups& rollups) {
+  std::uint8_t level = rollup_level + 1;
+  for (Duration span = fanout * leaf_span(every); span <= timing::rollup_file_span_max;
+       span *= fanout, ++level) {
+    const std::vector<FileRef> roots = std::exchange(rollups.roots, {});
+    for (auto first = roots.begin(); first != roots.end();) {
+      const Instant end = round_up(first->to, span);
+      const auto last = std::find_if(first, roots.end(), [&](const FileRef& ref) {
+        return ref.level >= level || ref.to > end;
+      });
+      if (end > rollups.through || last - first < 2) {
+        rollups.roots.push_back(*first++);
+      } else {
+        TRY(write_parent(tree, {std::exchange(first, last), last}, level, rollups));
+      }
+    }
+  }
+  return {};
+}
+
+Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const Records& picture,
+                                     Rollups& rollups) {
+  if (step.every > 0ns) TRY(add_leaves(tree, step, picture, rollups));
+  if (step.horizon <= rollups.horizon) return {};
+  return let_go(tree, step.horizon, rollups);
+}
+
+}  // namespace freezeframe::storage

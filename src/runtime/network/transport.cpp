@@ -1,0 +1,58 @@
+#include "runtime/network/transport.h"
+
+#include "runtime/monitoring/log.h"
+
+namespace freezeframe::runtime {
+
+Transport::Links* Transport::links_to(NodeId node) {
+  if (const auto found = links_.find(node); found != links_.end()) return &found->second;
+  if (endpoint_.self && is_collector(node)) return nullptr;  // Only clients ask collectors.
+  if (endpoint_.cluster().find(node) == nullptr) endpoint_.refresh_cluster();
+  if (endpoint_.cluster().find(node) != nullptr) return &links_[node];
+  ++endpoint_.counts.messages_dropped;
+  log_event(Level::warning, "node_not_in_cluster_file", {{"peer", std::to_string(raw(node))}});
+  return nullptr;
+}
+
+void Transport::send(Peer to, const Message& message) {
+  if (!is_node(to)) return listener_.queue(to, message);
+  if (node_of(to) == endpoint_.self) return to_self_.push_back(message);
+  Links* links = links_to(node_of(to));
+  if (links == nullptr) return;
+  std::unique_ptr<Link>& link = endpoint_.self && !is_collector(*endpoint_.self) && is_bulk(message)
+                                    ? links->bulk
+                                    : links->prompt;
+  if (!link) link = std::make_unique<Link>(endpoint_, node_of(to));
+  if (link->queue(message)) to_flush_.push_back(link.get());
+}
+
+// A peer that only listens must be cut off too, so this does not wait for it to send anything.
+void Transport::close_revoked() {
+  listener_.close_revoked();
+  for (auto& [node, links] : links_) {
+    if (links.prompt) links.prompt->drop_if_revoked();
+    if (links.bulk) links.bulk->drop_if_revoked();
+  }
+}
+
+void Transport::flush() {
+  if (std::exchange(endpoint_.has_new_revocations, false)) close_revoked();
+  listener_.flush();
+  for (Link* link : to_flush_) link->flush();
+  to_flush_.clear();
+}
+
+void Transport::deliver_messages_to_self() {
+  if (to_self_.empty()) return;
+  for (Message& message : std::exchange(to_self_, {})) {
+    endpoint_.deliver(peer_of(endpoint_.self.value_or(NodeId{})), std::move(message));
+  }
+}
+
+std::optional<int> Transport::process_of(NodeId node) const {
+  const auto found = links_.find(node);
+  if (found == links_.end() || !found->second.prompt) return std::nullopt;
+  return found->second.prompt->process();
+}
+
+}  // namespace freezeframe::runtime

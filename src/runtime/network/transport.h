@@ -1,0 +1,42 @@
+// The real Network. A client has one connection to each node, which carries the answers too. A node
+// dials each peer twice, so that rows never queue behind bulk data, and only sends on those.
+#pragma once
+
+#include "runtime/network/link.h"
+#include "runtime/network/listener.h"
+
+namespace freezeframe::runtime {
+
+class Transport final : public Network {
+ public:
+  Transport(Endpoint& endpoint, Visitor::AnswerHttp answer_http)
+      : endpoint_(endpoint), listener_(endpoint, std::move(answer_http)) {}
+
+  Result<> listen(const Address& address) { return listener_.listen(address); }
+
+  // Only queues. `flush` makes the system calls, one for each peer.
+  void send(Peer to, const Message& message) override;
+  void flush();
+
+  bool has_messages_to_self() const { return !to_self_.empty(); }
+  void deliver_messages_to_self();
+
+  std::optional<int> process_of(NodeId node) const;
+
+ private:
+  struct Links {
+    std::unique_ptr<Link> prompt;
+    std::unique_ptr<Link> bulk;
+  };
+
+  Links* links_to(NodeId node);
+  void close_revoked();
+
+  Endpoint& endpoint_;
+  Listener listener_;
+  std::unordered_map<NodeId, Links> links_;
+  std::vector<Link*> to_flush_;
+  std::vector<Message> to_self_;
+};
+
+}  // namespace freezeframe::runtime
