@@ -13,6 +13,7 @@ RATE = 50
 STREAM = 241
 CHANGING = 0x0400
 SYNC_LOST = 0x2000
+TCP_CLOSE = 7  # The state of a connection that was reset.
 
 
 def frame(kind: int, body: bytes, number: int = 0, quality: int = 0, version: int = 2,
@@ -76,6 +77,7 @@ class Device(threading.Thread):
         self.hang_up = False
         self.damaged: list[int] = []
         self.sent: list[int] = []
+        self.was_reset = False  # The last client to hang up had not read all that it was sent.
         self._listener = socket.create_server((host, port))
         self._udp = socket.socket(type=socket.SOCK_DGRAM)
         self._udp.bind((host, port))
@@ -109,6 +111,8 @@ class Device(threading.Thread):
                 number += 1
 
     def _drop(self, connection: socket.socket) -> None:
+        state = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0]
+        self.was_reset = state == TCP_CLOSE
         self._connections.remove(connection)
         self._subscribers.discard(connection)
         connection.close()

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
-from gateways import assert_all_kept, listing, sensors
+from gateways import assert_all_kept, listing, sensors, wait_for_frames
 from harness import Cluster, eventually
 from nodes import paused
 from pmu import Device
@@ -156,15 +156,34 @@ def test_a_reload_leaves_no_gap(isolated: Cluster, bus: Publisher,
     assert sensors(isolated)["MU"]["tags"]["bay"] == "7"
     for mistake in ("devices = [", SAMPLES + 'scl = "none"\n' + pmu, 'slot = "b"\n' + SAMPLES):
         reload(gateway, mistake, "reload_refused")
-    with device.between_reports:  # A frame that it sent as the gateway hung up would reach nobody.
-        device.skip = 10**9
+    before = len(device.sent)
     reload(gateway, SAMPLES)
     eventually(lambda: not device._subscribers)
-    sent, device.skip = len(device.sent), 0
+    if device.was_reset and len(device.sent) > before:
+        device.sent.pop()  # It crossed the gateway's hanging up, and so reached nobody.
+    sent = len(device.sent)
     reload(gateway, SAMPLES + pmu)
     eventually(lambda: len(device.sent) > sent)
     assert_all_kept(isolated, device, len(device.sent), "pmu")
     assert_whole(isolated, start, now(0.1))
+
+
+def test_a_removed_pmus_unread_frames_are_kept(trio: Cluster,
+                                               make_device: Callable[..., Device]) -> None:
+    """Beside a slow device, the others' frames are left to gather in their sockets."""
+    trio("dataset", "set", "live", "--lateness", "600ms")
+    slow = make_device(delay=0.2)
+    quick = [make_device(station=f"Bay{n}", delay=0.02 + n / 200) for n in range(4)]
+    gateway = Gateway(trio, listing(slow, *quick))
+    for device in quick:
+        wait_for_frames(device)
+    with contextlib.ExitStack() as stack:
+        for device in quick:
+            stack.enter_context(device.between_reports)
+        sent = [len(device.sent) for device in quick]
+        reload(gateway, listing(slow))
+    for device, count in zip(quick, sent):
+        assert_all_kept(trio, device, count)
 
 
 def test_a_reload_keeps_a_pmus_connection(trio: Cluster,
