@@ -21,7 +21,8 @@ def in_background(work: Callable[..., None], *args: object) -> None:
     threading.Thread(target=run, daemon=True).start()
 
 
-def carry(source: socket.socket, sink: socket.socket, delay_s: float) -> None:
+def carry(source: socket.socket, sink: socket.socket, delay_s: float,
+          is_cut: Callable[[], bool] = lambda: False) -> None:
     held: queue.Queue[tuple[float, bytes]] = queue.Queue()
 
     def deliver() -> None:
@@ -33,14 +34,19 @@ def carry(source: socket.socket, sink: socket.socket, delay_s: float) -> None:
     in_background(deliver)
     try:
         while data := source.recv(1 << 16):
-            held.put((time.monotonic() + delay_s, data))
+            if not is_cut():
+                held.put((time.monotonic() + delay_s, data))
     finally:
         held.put((0, b""))
 
 
 @contextlib.contextmanager
-def from_afar(cluster: Cluster, round_trip_s: float) -> Iterator[Path]:
-    """Gives a cluster file whose addresses lead to the nodes by such links."""
+def from_afar(cluster: Cluster, round_trip_s: float,
+              is_cut: Callable[[], bool] = lambda: False) -> Iterator[Path]:
+    """Gives a cluster file whose addresses lead to the nodes by such links.
+
+    Whatever is sent while they are cut is lost.
+    """
 
     def serve(listener: socket.socket, node: int) -> None:
         while True:
@@ -49,7 +55,7 @@ def from_afar(cluster: Cluster, round_trip_s: float) -> Iterator[Path]:
             time.sleep(round_trip_s)  # For the handshake.
             for one, other in (near, far), (far, near):
                 one.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                in_background(carry, one, other, round_trip_s / 2)
+                in_background(carry, one, other, round_trip_s / 2, is_cut)
 
     text = cluster.file.read_text()
     with contextlib.ExitStack() as stack:

@@ -1,5 +1,6 @@
 """Restoring from a tier after every node is lost, and restoring one dataset beside others."""
 
+import signal
 from pathlib import Path
 from typing import Any
 
@@ -7,6 +8,7 @@ import pytest
 from harness import Cluster, eventually
 from nodes import paused
 from object_stores import Folder, MakeStore, Minio, Store
+from slow_links import from_afar
 from tiers import (SENSORS, Site, Written, answers, await_cut, await_eviction, fill, listing,
                    local_blocks, site)
 from usage import (EXPIRED, MakeCluster, digest, import_text, nanos, now, picture, place, record,
@@ -132,12 +134,14 @@ def test_an_interrupted_restore_beside_others_shuts_only_its_own_dataset(site: S
     before = answers(cluster, written)
     await_cut(cluster, store, written.end)
     command = ("restore", "--from", store.url, "--dataset", "live", "--as", "copy")
-    restoring = cluster.spawn(*command)
-    while not list(cluster.data_dir(2).glob("group-1")):
-        assert restoring.poll() is None
-    with paused(cluster, 2):
-        restoring.kill()
-        restoring.wait()
+    has_begun = (cluster.data_dir(2) / "group-1").exists
+    with from_afar(cluster, 0, is_cut=has_begun) as file:  # So it cannot end before it is killed.
+        restoring = cluster.spawn(*command, "--cluster", file)
+        while not has_begun():
+            assert restoring.poll() is None
+        with paused(cluster, 2):
+            restoring.kill()
+            assert restoring.wait() == -signal.SIGKILL
     assert "interrupted" in cluster("at", written.early, "--dataset", "copy", expect=5).stderr
     assert len(picture(cluster, save(cluster, "new"))) == len(SENSORS) + 1
     cluster(*command)
