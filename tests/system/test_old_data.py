@@ -7,6 +7,7 @@ one: when a format changes, add another. The second is the first after an upgrad
 amendments, so it has files of the late log, side streams and revisions. Those named for a release
 were written by it, through old_data/make.py. From that of 5bf9aa5 on they have two groups, and a
 sensor that has moved from one to the other and back. From 0.3.0 on they have a signed bundle too.
+From 0.6.0 on they also have a backup of another cluster, which was stalled.
 """
 
 import hashlib
@@ -77,8 +78,14 @@ def written_by(*releases: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize("old", archives, indirect=True, ids=releases)
 
 
-WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0", "0.5.0")
-WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0", "0.5.0")
+WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
+WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
+
+
+def assert_answers(cluster: Cluster, file: Path) -> None:
+    for answer in json.loads(file.read_text()):
+        output = cluster(*answer["read"], "--wait", "60s", text=False).stdout
+        assert hashlib.sha256(output).hexdigest() == answer["sha256"], answer
 
 
 @WITH_EXTRAS
@@ -86,9 +93,14 @@ def test_its_backup_is_restored(old: Cluster, make_cluster: Callable[..., Cluste
     new = make_cluster(groups=1)
     new("restore", "--from", old.dir / "backup")
     new("dataset", "finish", "open")
-    for answer in json.loads((old.dir / "answers.json").read_text()):
-        output = new(*answer["read"], "--wait", "60s", text=False).stdout
-        assert hashlib.sha256(output).hexdigest() == answer["sha256"], answer
+    assert_answers(new, old.dir / "answers.json")
+
+
+def test_a_backup_of_format_2_is_restored(trio: Cluster, tmp_path: Path) -> None:
+    shutil.unpack_archive(ARCHIVES[0].with_name("storage-0.6.0.tar.xz"), folder := tmp_path / "old")
+    assert (folder / "stalled-backup/manifest").read_bytes()[14] == 2  # Its first field.
+    trio("restore", "--from", folder / "stalled-backup")
+    assert_answers(trio, folder / "stalled-answers.json")
 
 
 @WITH_EXTRAS
@@ -160,7 +172,7 @@ def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
     eventually(lambda: digests(old, stamp) == before)
 
 
-@written_by("0.3.0", "0.4.0", "0.5.0")
+@written_by("0.3.0", "0.4.0", "0.5.0", "0.6.0")
 def test_its_bundle_verifies_against_the_store(old: Cluster) -> None:
     report = old.json("verify", "--bundle", old.dir / "bundle", "--json")
     assert report["store_checked"] and report["records"] > 1000

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Writes a stopped cluster for test_old_data.py, with $FREEZEFRAME_PROGRAM: make.py NAME.tar.xz"""
 
+import contextlib
 import hashlib
 import json
 import subprocess
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from clocks import own_clock  # noqa: E402
 from gateways import start, stop  # noqa: E402
 from harness import Cluster  # noqa: E402
 from usage import Script, now, place, record  # noqa: E402
@@ -34,6 +36,7 @@ def write_rounds(cluster: Cluster) -> list[str]:
         meter: dict[str, Any] = {
             "sensor": "meter", "values": values, "types": TYPES, "units": {"f": "kV"}}
         wrong = [{**meter, "time": f"@{time.time_ns() + by}"} for by in (-SECOND // 2, 9 * SECOND)]
+        cluster("at", wrong[0]["time"], "--wait", "60s")
         wide = [{"sensor": f"wide-{n % 4}", "values": {"n": n // 500, **WIDE}} for n in range(4000)]
         answers = write(cluster, [*wrong, *wide, meter])
         assert [each["status"] for each in answers[:3]] == ["late", "future", "saved"], answers[:3]
@@ -122,6 +125,31 @@ def fill(cluster: Cluster) -> list[Read]:
     return reads
 
 
+def answers_to(cluster: Cluster, reads: list[Read]) -> list[dict[str, Any]]:
+    return [{"read": read, "sha256": hashlib.sha256(
+        cluster(*read, "--wait", "60s", text=False).stdout).hexdigest()} for read in reads]
+
+
+def back_up_past_a_stall(scratch: Path, kept: Path) -> None:
+    """Such a backup has format 2. Its answers are those of the cluster that it is restored to."""
+    with contextlib.closing(Cluster(scratch / "stalled", groups=1)) as stalled:
+        stalled.up()
+        stalled("replace", "--after", "never")
+        instants = write_rounds(stalled)
+        own_clock(stalled, 0).set(-3600)
+        stalled.kill(2)
+        stalled("dataset", "set", "live", "--lateness", "2s")
+        script = Script(stalled)
+        instants.append(script.save("relay", 7))
+        script.process.kill()
+        assert "was stalled" in stalled("backup", "--to", kept / "stalled-backup").stderr
+    with contextlib.closing(Cluster(scratch / "restored", groups=1)) as restored:
+        restored.up()
+        restored("restore", "--from", kept / "stalled-backup")
+        answers = answers_to(restored, reads_of("live", instants))
+    (kept / "stalled-answers.json").write_text(json.dumps(answers))
+
+
 def main(archive: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         cluster = Cluster(Path(scratch, "old"), groups=2)
@@ -132,11 +160,11 @@ def main(archive: Path) -> None:
             subprocess.run(["cp", "-a", cluster.dir, kept := Path(scratch, "kept")], check=True)
             cluster.up()
             cluster("dataset", "finish", "open")
-            answers = [{"read": read, "sha256": hashlib.sha256(
-                cluster(*read, "--wait", "60s", text=False).stdout).hexdigest()} for read in reads]
+            answers = answers_to(cluster, reads)
         finally:
             cluster.close()
         (kept / "answers.json").write_text(json.dumps(answers))
+        back_up_past_a_stall(Path(scratch), kept)
         text = cluster.file.read_text().replace(cluster.host, "127.0.0.1")
         (kept / "cluster.toml").write_text(text)
         subprocess.run(["tar", "-cf", archive, "-I", "xz -9", "--sort=name", "--exclude=*.log",
