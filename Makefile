@@ -42,8 +42,14 @@ unit-%: $(BUILD)/build.ninja
 	@$(NINJA) $@
 	$(BUILD)/tests/$@ --gtest_brief=1
 
-.PHONY: deb
+.PHONY: deb wheel
 deb: all
-	@$(NINJA) client
+	@$(NINJA) client sql
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 	@rm -rf $(BUILD)/_CPack_Packages
+
+wheel: all
+	@scripts/install-packages wheel
+	@$(NINJA) _native sql
+	FREEZEFRAME_BUILD=$(BUILD) $(PYTHON) -m pip wheel --no-index --no-deps --no-build-isolation \
+	  --wheel-dir $(BUILD) .

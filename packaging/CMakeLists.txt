@@ -10,6 +10,11 @@ foreach(part IN LISTS core_parts outer_parts)
     target_sources(client PRIVATE $<TARGET_OBJECTS:part-${part}>)
   endif()
 endforeach()
+# CPack strips only programs, and most of this is debugging information.
+if(NOT FREEZEFRAME_SANITIZE)
+  add_custom_command(TARGET client POST_BUILD
+                     COMMAND ${CMAKE_STRIP} --strip-debug $<TARGET_FILE:client>)
+endif()
 
 get_target_property(archives dependencies INTERFACE_LINK_LIBRARIES)
 list(FILTER archives INCLUDE REGEX "\\.a$")
@@ -21,7 +26,10 @@ write_basic_package_version_file(freezeframe-config-version.cmake COMPATIBILITY 
 install(TARGETS freezeframe RUNTIME COMPONENT program)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT program)
 install(FILES prometheus/alerts.yml DESTINATION share/freezeframe COMPONENT program)
-install(DIRECTORY ../docs/ DESTINATION share/doc/freezeframe COMPONENT program)
+# As in the checkout, so that the links between them work.
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/freezeframe COMPONENT program)
+install(DIRECTORY ../docs ../examples DESTINATION share/doc/freezeframe COMPONENT program
+        PATTERN __pycache__ EXCLUDE)
 install(FILES ../LICENSE DESTINATION share/doc/freezeframe RENAME copyright COMPONENT program)
 
 install(TARGETS client ARCHIVE DESTINATION lib COMPONENT development)

@@ -17,5 +17,8 @@ link_into_module(sql)
 set_target_properties(sql PROPERTIES CXX_VISIBILITY_PRESET hidden
                       PREFIX "" OUTPUT_NAME freezeframe SUFFIX .duckdb_extension
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/python/freezeframe)
+# Stripping it later would take its footer off.
+target_link_options(sql PRIVATE LINKER:--strip-all)
 add_custom_command(TARGET sql POST_BUILD COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/add-footer
                    $<TARGET_FILE:sql> ${PROJECT_VERSION} ${CMAKE_SYSTEM_PROCESSOR})
+install(FILES $<TARGET_FILE:sql> DESTINATION lib/freezeframe COMPONENT program)

@@ -1,6 +1,7 @@
 """The Debian packages, unpacked outside the checkout, run the main job."""
 
 import contextlib
+import filecmp
 import json
 import os
 import re
@@ -56,6 +57,22 @@ def test_the_program_and_the_cmake_package_run_the_main_job(
     picture = output_of(root / "usr/bin/freezeframe", "at", "now", "--format", "json", "--wait",
                         "60s", "--cluster", cluster_file)
     assert json.loads(picture)["records"][1]["values"] == {"current": 812.5}
+
+
+def test_the_manual_is_whole(root: Path) -> None:
+    folder = root / "usr/share/doc/freezeframe"
+    for page in ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/*.md"):
+        assert (folder / page.relative_to(ROOT)).read_text() == page.read_text()
+    for unit in root.glob("usr/lib/systemd/system/*.service"):
+        [named] = re.findall(r"Documentation=file:/(.*)", unit.read_text())
+        assert (root / named).exists()
+
+
+def test_the_sql_extension_keeps_its_footer(root: Path) -> None:
+    built = PROGRAM.parent / "python/freezeframe/freezeframe.duckdb_extension"
+    if not built.exists():
+        pytest.skip("it was built without SQL")
+    assert filecmp.cmp(built, root / "usr/lib/freezeframe" / built.name, shallow=False)
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
