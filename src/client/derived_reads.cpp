@@ -115,6 +115,18 @@ void add_to_summary(SensorSummary& summary, const Schema& schema, std::uint32_t 
   }
 }
 
+// The groups of other classes are not asked, so a sensor there would seem to have no records.
+Result<DerivationPtr> if_within_classes(DerivationPtr derivation, const Dataset& dataset,
+                                        const ReadOptions& options) {
+  for (const derive::Reference& reference : derivation->references) {
+    const Sensor& sensor = *dataset.find(reference.sensor);
+    if (dataset.is_in(options.classes, sensor.group)) continue;
+    return fail(ErrorCode::usage, "`of` names '{0}', which is in the class '{1}': add --class {1}",
+                sensor.name, dataset.class_of(sensor.group));
+  }
+  return derivation;
+}
+
 }  // namespace
 
 Result<std::vector<derive::Wanted>> definitions_in(const ReadOptions& options) {
@@ -143,7 +155,7 @@ Result<DerivationPtr> DerivedReads::derivation_of(const ChoicePtr& choice,
   for (const Kept& kept : kept_) {
     if (kept.choice == choice && kept.definitions == options.derive &&
         kept.channels == options.channels && kept.referable == options.referable)
-      return kept.derivation;
+      return if_within_classes(kept.derivation, *choice->shown, options);
   }
   lock.unlock();
   DerivationPtr made =
@@ -152,7 +164,7 @@ Result<DerivationPtr> DerivedReads::derivation_of(const ChoicePtr& choice,
   lock.lock();
   if (kept_.size() == kept_max) kept_.pop_front();
   kept_.push_back({choice, options.derive, options.channels, options.referable, made});
-  return made;
+  return if_within_classes(made, *choice->shown, options);
 }
 
 Result<CatalogView> DerivedReads::view_of(const ChoicePtr& choice, const ReadOptions& options) {

@@ -238,7 +238,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
   TRY(follow_class_changes(*this, *choice->dataset, to, effort.budget.has_value(), plain));
   if (plain.sensors->empty()) return found;
-  GapFinder finder(*found.dataset, *plain.sensors, from, to);
+  GapFinder finder(*found.dataset, *plain.sensors, from, to, plain.classes);
   TRY(impl_->find_stretches(finder, plain, deadline));
   if (from > beginning_of_time) finder.add_start(*TRY(at(from, plain)).records);
   Instant end = end_of_time;

@@ -92,6 +92,16 @@ Result<> take_lateness(const std::string& sensor_class, Duration lateness, Datas
   return {};
 }
 
+// Each group counts the retention back from its own frontier.
+Result<> check_classes_meet(const DatasetHead& head) {
+  const auto [quick, slow] = std::ranges::minmax(head.all_classes(), {}, &LatenessClass::lateness);
+  if (!head.retention || slow.lateness - quick.lateness < *head.retention) return {};
+  return fail(ErrorCode::usage,
+              "an instant would expire in the class '{}' before it is stable in '{}': the "
+              "retention must be longer than that lateness, {} ms",
+              quick.name, slow.name, in_milliseconds(slow.lateness));
+}
+
 Result<> take_rollup(const DatasetOptions& options, DatasetHead& head) {
   using namespace std::chrono_literals;
   if (head.archive && (options.rollup || options.rollup_retention))
@@ -209,6 +219,7 @@ Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change,
 Result<Edits> edits_for(const Catalog& catalog, const SetDataset& change) {
   DatasetHead head = *TRY(live_dataset(catalog, change.name));
   TRY(take_options(change.options, head));
+  if (change.options.lateness || change.options.retention) TRY(check_classes_meet(head));
   return with_new_settings(std::move(head));
 }
 
@@ -355,6 +366,7 @@ Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change, std::uin
       return fail(ErrorCode::invalid, "a dataset has at most {} classes", classes_max);
     head.classes.push_back({change.sensor_class});
     TRY(take_lateness(change.sensor_class, *change.lateness, head));
+    TRY(check_classes_meet(head));
     edits = with_new_settings(std::move(head));
   }
   Group group = TRY(new_group(catalog, change.dataset, change.roster, least_id, 0));

@@ -89,8 +89,14 @@ struct Context {
            (!leap_midnight || base > *leap_midnight);
   }
 
-  // The same, but as it really stood before a leap second set it back.
-  Instant shown_at(Uptime then) const { return clock_at(then) + (then < leapt_at ? 1s : 0s); }
+  // The same, but as it really stood before a leap second set it back. During that second no
+  // instant up to its midnight is ahead of it.
+  Instant shown_at(Uptime then) const {
+    if (then >= leapt_at + 1s) return clock_at(then);
+    if (then < leapt_at) return clock_at(then) + 1s;
+    const Instant midnight = std::chrono::round<std::chrono::days>(clock_at(leapt_at));
+    return std::max(clock_at(then), midnight - dataset->max_skew);
+  }
 
   // When an offer reached its source: one that is being made, or one that is kept `unjudged`.
   Uptime came(const Offer& offer) const {
@@ -110,7 +116,7 @@ struct Context {
 
   // Records that were further ahead than this when they came would have been `future`.
   Instant greatest_base_of(const Parcel& parcel) const {
-    return std::min(parcel.greatest_base, clock_at(parcel.arrival.latest) + dataset->max_skew);
+    return std::min(parcel.greatest_base, shown_at(parcel.arrival.latest) + dataset->max_skew);
   }
 
   // An empty table, perhaps with the memory of one that was given back.

@@ -17,6 +17,9 @@ constexpr std::size_t replayed_per_turn = 4096;
 // A script's record that is this much later than `lateness` allows is no near miss.
 constexpr Duration old_beyond = 1s;
 
+// A sensor's first records wait this long for its change of class, in case a group is out of reach.
+constexpr Duration class_change_wait = 2s;
+
 }  // namespace
 
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
@@ -472,6 +475,11 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
     if (stream().is_open() && std::ranges::count(context_.groups_of(sensor.id), group_.id) > 1)
       sealer_.guard_seal();
   } else if (sensor.claim == Claim::loading) {
+    const Dataset& dataset = *context_.dataset;
+    // One of a pair may have to wait long for the other to leave it the new group.
+    if (sensor.presence == Presence::here && !finishing_ && !context_.policy.shares_slot && !sensor.moves_first_until &&
+        dataset.class_of(group_.id) != dataset.class_of(dataset.find(sensor.id)->group))
+      sensor.moves_first_until = context_.now.steady + class_change_wait;
     Writer::load(index, tail);
     if (group_.waiting.line_of(index) == nullptr) {
       group_.sensors.open_window(index, group_.drafts.seal());
@@ -490,6 +498,20 @@ bool GroupWriter::has_unloaded_sensor_of(GroupId group) const {
 void GroupWriter::expect_after(std::uint32_t index, Instant after) {
   group_.sensors.set_reported(index, after);
   group_.drafts.open().hurry();
+}
+
+Instant GroupWriter::keep_for_move(std::uint32_t index, Instant sealed_there) {
+  const std::optional<Uptime> until = group_.sensors[index].moves_first_until;
+  if (!until) return end_of_time;
+  const Instant limit =
+      std::max(group_.waiting.seal_limit_of(group_.waiting.line_of(index)), group_.drafts.seal());
+  if (sealed_there <= limit && context_.now.steady < *until) return limit;
+  judge_before_move(index);
+  return end_of_time;
+}
+
+void GroupWriter::judge_before_move(std::uint32_t index) {
+  if (std::exchange(group_.sensors[index].moves_first_until, {})) group_.waiting.stir(index);
 }
 
 void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {
@@ -518,6 +540,7 @@ Migrant GroupWriter::release(const Departure& departure) {
   SensorState& sensor = migrant.state;
   group_.unheard.erase(sensor.id);
   sensor.moved_away = false;
+  sensor.moves_first_until.reset();
   sensor.stayed_until = beginning_of_time;
   sensor.arrived_after = departure.move.after;
   stay_in(sensor.stays, group_.id);

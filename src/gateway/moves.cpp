@@ -57,9 +57,11 @@ void Core::advance_moves() {
     return move.to.writer == nullptr && logging_a_backlog.contains(places_[raw(sensor)].writer);
   };
   for (auto move = moves_.begin(); move != moves_.end();) {
-    move = !waits(move->first, move->second) && advance(move->first, move->second)
-               ? moves_.erase(move)
-               : std::next(move);
+    const bool is_put_off = waits(move->first, move->second);
+    const bool is_over = !is_put_off && advance(move->first, move->second);
+    const Place from = places_[raw(move->first)];
+    if (is_put_off || is_over) from.live().judge_before_move(from.index);
+    move = is_over ? moves_.erase(move) : std::next(move);
   }
   for (auto& [group, writer] : writers_) {
     writer.sealer().unpin();
@@ -69,6 +71,10 @@ void Core::advance_moves() {
     if (waits(sensor, move)) continue;  // A stream with no sensor would make its group lag.
     const auto listed = writers_.find(context_.dataset->find(sensor)->group);
     const Place from = places_[raw(sensor)];
+    if (listed != writers_.end()) {
+      GroupWriter& to = listed->second;
+      to.sealer().pin(from.live().keep_for_move(from.index, to.drafts().seal()));
+    }
     // A standby's stream there would keep the other from making the move.
     if (listed != writers_.end() && !from.writer->stream().standing_by())
       listed->second.set_awaits_a_sensor(true);
@@ -87,6 +93,11 @@ void Core::finish_writers() {
     const Place& from = places_[raw(each.first)];
     return from.writer->sensors().holds(from.index);
   };
+  const auto keeps_records = [this](const auto& each) {
+    const Place& from = places_[raw(each.first)];
+    return from.writer->sensors()[from.index].moves_first_until > context_.now.steady;
+  };
+  if (context_.policy.is_short_lived && std::ranges::any_of(moves_, keeps_records)) return;
   if (context_.policy.is_short_lived && context_.now.steady < finish_asked_at_ + last_moves_wait &&
       std::ranges::any_of(moves_, is_under_way)) {
     return;
@@ -154,9 +165,7 @@ bool Core::advance(SensorId sensor, Move& move) {
     return false;
   }
   move.after = after;
-  const auto latest = from.writer->sensors().stamper(from.index).tail(sensor).latest;
-  const Instant last = changes_class && latest ? latest->stamp.instant : beginning_of_time;
-  from.live().note_move(from.index, {listed.group, after, last});
+  from.live().note_move(from.index, {listed.group, after});
   return false;
 }
 

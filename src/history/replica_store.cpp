@@ -129,8 +129,13 @@ void ReplicaStore::add_moves(Base& next) const {
 }
 
 void ReplicaStore::confirm_moves(const std::vector<MovedSensor>& real, Instant before) {
+  // A replica of 0.6.0 gives no `last`.
+  const auto identity = [](const MovedSensor& move) {
+    return std::tuple(move.sensor, move.group, move.after);
+  };
   for (const MovedSensor& move : base->moves) {
-    if (move.after < before && !std::ranges::binary_search(real, move)) false_moves_.insert(move);
+    if (move.after < before && !std::ranges::binary_search(real, identity(move), {}, identity))
+      false_moves_.insert(move);
   }
   follow_moves();
 }

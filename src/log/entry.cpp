@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/live/notes.h"
 #include "log/folder.h"
 #include "wire/batch_view.h"
 #include "wire/body_parts.h"
@@ -76,8 +77,9 @@ BatchEntry entry_for(const BatchView& batch) {
   BatchEntry entry{batch.batch(), static_cast<std::uint32_t>(batch.saved())};
   for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
   for (const SensorNote& note : content.notes) {
-    if (note.move)
-      entry.moves.push_back({note.sensor, note.move->group, note.move->after, note.move->last});
+    if (!note.move) continue;
+    entry.moves.push_back({note.sensor, note.move->group, note.move->after,
+                           gateway::last_stamp_before(*note.move, note.clock)});
   }
   return entry;
 }

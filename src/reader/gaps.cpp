@@ -27,8 +27,10 @@ auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
 }  // namespace
 
 GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from,
-                     Instant to)
-    : dataset_(dataset), query_{.from = from, .to = to, .records_max = page_records_max} {
+                     Instant to, std::vector<std::string> classes)
+    : dataset_(dataset),
+      classes_(std::move(classes)),
+      query_{.from = from, .to = to, .records_max = page_records_max} {
   for (const SensorId sensor : sensors) {
     const Duration step_max = step_max_of(*dataset.find(sensor));
     if (query_.steps.empty() || query_.steps.back().step_max != step_max)
@@ -59,6 +61,15 @@ Result<std::optional<RangePosition>> GapFinder::add_page(GroupId group, const An
               "there are more than {} gaps: give a shorter span, or fewer sensors", gaps_max);
 }
 
+// The first time that it did so after its record with this stamp.
+Instant GapFinder::left_classes_at(SensorId sensor, Instant stamp) const {
+  for (const MovedSensor& move : those_of(sensor, moves_)) {
+    const Instant left = std::max(move.after, move.last);
+    if (left >= stamp && !dataset_.is_in(classes_, move.group)) return left;
+  }
+  return end_of_time;
+}
+
 void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
                            std::vector<Gap>& gaps) const {
   const Duration step_max = step_max_of(sensor);
@@ -68,7 +79,8 @@ void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretc
   if (first - from > step_max) gaps.push_back({sensor.id, from, first, 0, false});
   for (auto stretch = stretches.begin(); stretch != stretches.end(); ++stretch) {
     const bool resumes = stretch + 1 != stretches.end() && stretch[1].first <= to;
-    const Instant stop = resumes ? stretch[1].first : std::min(to, end);
+    const Instant stop = std::min(resumes ? stretch[1].first : std::min(to, end),
+                                  left_classes_at(sensor.id, stretch->last));
     // The last report that was missed may have been due before the span.
     const Instant last_due = resumes ? stop - step_max / 3 * 2 - step_max / 1000 : stop;
     if (stop - stretch->last <= step_max || last_due <= from || (!resumes && sensor.retired))

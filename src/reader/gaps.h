@@ -25,7 +25,9 @@ struct Silence {
 class GapFinder {
  public:
   // `sensors` are sorted, and the dataset has them. It must outlive this.
-  GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from, Instant to);
+  // If only some `classes` are asked, the time that a sensor spent in others is no gap.
+  GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from, Instant to,
+            std::vector<std::string> classes = {});
 
   const RangeQuery& query() const { return query_; }
 
@@ -51,11 +53,13 @@ class GapFinder {
     GroupId group{};
   };
 
+  Instant left_classes_at(SensorId sensor, Instant stamp) const;
   void add_absent(const Sensor& sensor, const Absent& absent, std::vector<Silence>& silences) const;
   void add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
                   std::vector<Gap>& gaps) const;
 
   const Dataset& dataset_;
+  std::vector<std::string> classes_;
   RangeQuery query_;
   Stretches stretches_{query_.steps};
   std::vector<Absent> absences_;

@@ -44,6 +44,9 @@ def test_a_read_waits_only_for_its_classes(trio: Cluster) -> None:
     set_slow(trio, "2ms")
     assert shown(trio, stamp) == shown(trio, stamp, *QUICK, *SLOW) == {"near": 1, "far": 2}
     assert shown(trio, stamp, *SLOW) == {"far": 2}
+    relative = ("at", stamp, "--sensors", "near", "--derive", 'd = v - of("far", v)', *QUICK)
+    assert "add --class slow" in trio(*relative, expect=2).stderr
+    trio(*relative, *SLOW)
     for command in (("at", stamp), ("write",), ("sensors",), ("sensors", "new", "--add", "v")):
         assert "no class 'absent'" in trio(*command, "--class", "absent", input="", expect=1).stderr
 

@@ -48,7 +48,9 @@ void restore_note(Note& note, const Cut& cut, Renumbering renumber) {
   if (note.move) note.move->group = renumber(note.move->group);
   gateway::renumber_groups(note.clock, renumber);
   const auto saved = cut.moved.find(note.sensor);
-  if (saved != cut.moved.end()) gateway::cut_back(note.clock, cut.at, saved->second);
+  if (saved == cut.moved.end()) return;
+  if (note.move) note.move->last = gateway::last_stamp_before(*note.move, note.clock);
+  gateway::cut_back(note.clock, cut.at, saved->second);
 }
 
 // `logged` is the logging stamp that the batch had. Without the records past the cut it may be

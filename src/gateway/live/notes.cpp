@@ -15,8 +15,8 @@ struct Inheritance {
 
 namespace {
 
-Inheritance inheritance_in(const SensorTail& tail) {
-  return tail.clock ? deserialize<Inheritance>(*tail.clock).value_or(Inheritance{}) : Inheritance{};
+Inheritance inheritance_in(const std::optional<Bytes>& clock) {
+  return clock ? deserialize<Inheritance>(*clock).value_or(Inheritance{}) : Inheritance{};
 }
 
 void inherit_correction(Sensors& sensors, std::uint32_t index, const Inheritance& left) {
@@ -57,11 +57,11 @@ void inherit(Sensors& sensors, std::uint32_t index, const SensorTail* tail) {
   if (sensors[index].carried) sensors.inherit(index, *sensors[index].carried);
   if (tail == nullptr) return;
   sensors.inherit(index, *tail);
-  inherit_correction(sensors, index, inheritance_in(*tail));
+  inherit_correction(sensors, index, inheritance_in(tail->clock));
 }
 
 void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail) {
-  const Inheritance left = inheritance_in(tail);
+  const Inheritance left = inheritance_in(tail.clock);
   sensors.stamper(index) = {};
   for (const auto& each : {sensors[index].carried, left.tail, std::optional(tail)}) {
     if (each) sensors.inherit(index, *each);
@@ -71,6 +71,11 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
   for (const GroupId group : left.former_groups) stay_in(stays, group);
   if (!left.stays.empty()) stays = left.stays;
   inherit_correction(sensors, index, left);
+}
+
+Instant last_stamp_before(const SensorNote::Move& move, const std::optional<Bytes>& clock) {
+  const std::optional<SensorTail> tail = inheritance_in(clock).tail;
+  return tail && tail->latest ? std::max(move.last, tail->latest->stamp.instant) : move.last;
 }
 
 void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(GroupId)>& renumber) {

@@ -19,6 +19,9 @@ void inherit(Sensors& sensors, std::uint32_t index, const SensorTail* tail);
 // The same from a tail that says that the sensor has moved on.
 void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail);
 
+// The greatest stamp that the sensor had when it made the note's move.
+Instant last_stamp_before(const SensorNote::Move& move, const std::optional<Bytes>& clock);
+
 // For a restore, which gives groups new ids. `clock` is that of a SensorNote.
 void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(GroupId)>& renumber);
 

@@ -54,6 +54,17 @@ TEST_F(Classes, OneThatIsUnknownOrNotReadyTakesNothing) {
   EXPECT_EQ(refusal_of(in_class("other", make_specs("a", 1, 1))).code, ErrorCode::unavailable);
 }
 
+TEST_F(Classes, NoneMayTrailAnotherByTheRetention) {
+  EXPECT_THAT(refusal_of(SetDataset{"live", {.retention = 30min}}).message, HasSubstr("'slow'"));
+  ASSERT_TRUE(change(SetDataset{"live", {.lateness = 2s, .sensor_class = "slow"}}));
+  ASSERT_TRUE(change(SetDataset{"live", {.retention = 30min}}));
+  EXPECT_EQ(refusal_of(SetDataset{"live", {.lateness = 1h, .sensor_class = "slow"}}).code,
+            ErrorCode::usage);
+  AddGroup other = slow_group();
+  other.sensor_class = "other";
+  EXPECT_THAT(refusal_of(other).message, HasSubstr("retention"));
+}
+
 TEST_F(Classes, RebalancingKeepsEachSensorInItsClass) {
   ASSERT_TRUE(change(in_class("", make_specs("quick", 100, 1000))));
   ASSERT_TRUE(change(in_class("slow", make_specs("slow", 10, 50))));

@@ -108,6 +108,11 @@ Rig::Rig(const Plan& plan) : now_(plan.start) {
     seat.machine = *Node::open(NodeId{id}, seat, seat.disk, seat.workers, id + 1, {id}, seat.now(),
                                plan.shape);
     const GroupId group{id / 3};
+    if (plan.slow && id == 3 * (plan.groups - 1)) {
+      dataset().classes = {{"slow", *plan.slow}};
+      dataset().group_classes[group] = settings.sensor_class = "slow";
+      settings.lateness = *plan.slow;
+    }
     const Nodes roster{NodeId{id / 3 * 3}, NodeId{id / 3 * 3 + 1}, NodeId{id / 3 * 3 + 2}};
     catalog_.groups[group] = {group, "live", Group::State::ready, {roster.begin(), roster.end()}};
     carry(client_peer(0), seat.peer, {group, Create{first_config(roster, settings)}});

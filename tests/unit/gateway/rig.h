@@ -105,6 +105,7 @@ class Rig {
     HistoryShape shape;
     Instant start{std::chrono::sys_days{std::chrono::year{2030} / 1 / 1} + 12h};
     std::vector<Hold> holds;
+    std::optional<Duration> slow;  // The lateness of a second class, which has the last group.
   };
 
   explicit Rig(const Plan& plan);

@@ -90,6 +90,20 @@ TEST(Gaps, ASensorWithNoRateHasOneOnlyWhileItsGatewayIsAway) {
       ElementsAre(gap(160, 200, 1, false)));
 }
 
+TEST(Gaps, TheTimeInAClassThatIsNotAskedIsNone) {
+  const auto gaps_if_it_left_at = [](std::int64_t left) {
+    Dataset dataset;
+    dataset.sensors.push_back({.timing = {100}});
+    dataset.group_classes[GroupId{1}] = "slow";
+    GapFinder finder(dataset, {SensorId{}}, at(100), at(200), {"default"});
+    const RangeAnswer page{.records = SharedBytes(encoded(records_at({110, 120, 170, 180})))};
+    EXPECT_TRUE(finder.add_page(GroupId{}, {.content = {page, {{{}, GroupId{1}, at(left)}}}}));
+    return finder.finish(end_of_time, finder.silences(at(100), at(200)));
+  };
+  EXPECT_THAT(gaps_if_it_left_at(125), ElementsAre(gap(180, 200)));
+  EXPECT_THAT(gaps_if_it_left_at(150), ElementsAre(gap(120, 150), gap(180, 200)));
+}
+
 TEST(Gaps, ASilenceCountsOnlyWhileTheSensorIsInThatGroup) {
   Dataset dataset;
   dataset.sensors.push_back({.group = GroupId{0}, .former_groups = {GroupId{0}, GroupId{1}}});

@@ -1,0 +1,66 @@
+// A sensor's move between classes. Group 0 is of the quick class, and group 1 of the slow one.
+#include <gtest/gtest.h>
+
+#include "node/hosted_group.h"
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+class ClassChange : public testing::TestWithParam<std::tuple<std::uint32_t, std::string>> {
+ protected:
+  Station& add_writer() {
+    return rig.add_gateway({sensor}, {.slot = std::get<1>(GetParam())}, false);
+  }
+
+  Rig rig{{.groups = 2, .lateness = 10ms, .slow = 300ms}};
+  std::uint32_t from = std::get<0>(GetParam());
+  std::uint32_t to = 1 - from;
+  SensorId sensor = rig.add_sensor(from);
+};
+
+TEST_P(ClassChange, TheNextWritersFirstRecordsAreInTheNewClass) {
+  rig.move_sensor(sensor, to);
+  Station& writer = add_writer();
+  writer.send({sensor, 1, rig.now()});
+  EXPECT_EQ(writer.write({sensor, 2}).verdict, Verdict::saved);
+  EXPECT_EQ(rig.stored(from).size(), 0U);
+  EXPECT_EQ(rig.stored(to).size(), 2U);
+}
+
+TEST_P(ClassChange, ANewClassThatIsDownLosesNoRecord) {
+  rig.move_sensor(sensor, to);
+  rig.pause_group(to, true);
+  EXPECT_EQ(add_writer().write({sensor, 1, rig.now()}).verdict, Verdict::saved);
+  EXPECT_EQ(rig.stored(from).size(), 1U);
+}
+
+TEST_P(ClassChange, ARecordFromBeforeTheMoveIsJudgedByTheOldClass) {
+  rig.run_for(500ms);
+  rig.move_sensor(sensor, to);
+  const Instant began = rig.now();
+  EXPECT_EQ(add_writer().write({sensor, 1, began - 200ms}).verdict,
+            from == 1 ? Verdict::saved : Verdict::late);
+  EXPECT_LT(rig.now() - began, 500ms);
+}
+
+// No writer marks this in the move itself, and one of 0.6.0 could not.
+TEST_P(ClassChange, TheOldGroupKnowsTheLastStampThatItWasGiven) {
+  Station& writer = add_writer();
+  rig.run_rounds(800, [&](std::uint64_t seq) {
+    writer.send({sensor, seq, rig.now()});
+    if (seq == 100) rig.move_sensor(sensor, to);
+  });
+  const History& history =
+      *static_cast<Node&>(*rig.node(3 * from).machine).find(GroupId{from})->history();
+  const std::vector<MovedSensor> moves = history.moves(beginning_of_time, end_of_time);
+  ASSERT_EQ(moves.size(), 1U);
+  EXPECT_GT(moves[0].last, moves[0].after);
+  EXPECT_EQ(moves[0].last, rig.stored(from).stamp.back());
+}
+
+INSTANTIATE_TEST_SUITE_P(EachWayAndWriter, ClassChange,
+                         testing::Combine(testing::Values(0U, 1U), testing::Values("", "north")));
+
+}  // namespace
+}  // namespace freezeframe::gateway
