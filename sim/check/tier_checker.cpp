@@ -19,9 +19,8 @@ void TierChecker::on_removed(const std::string& host, const std::string& path) {
   });
   REQUIRE(object != bucket_.objects.end() && !object->second.damaged,
           "O2: {} evicts {}, of which the tier has no sound copy", host, path);
-  // A mended object may have the receipt of the one before it.
   REQUIRE(bucket_.objects.contains(tier::receipt_of(object->first, tier::Witness::another_host)) &&
-              (object->second.seen_by.size() > 1 || harmed_.contains(object->first)),
+              object->second.seen_by.size() > 1,
           "O1: {} evicts {}, which no other host has read back", host, path);
   evicted_.insert(object->first);
 }
@@ -130,7 +129,7 @@ void TierChecker::check_files(const tier::Home& home, const storage::Base& base,
     const auto found = bucket_.objects.find(key);
     REQUIRE(found != bucket_.objects.end() && !found->second.damaged,
             "O3: a cut needs {}, of which the tier has no sound copy", key);
-    const ByteSpan table = ByteSpan(found->second.bytes).last(file.contents_size);
+    const ByteSpan table = ByteSpan(found->second.bytes).first(file.size).last(file.contents_size);
     check_files(home, base, deserialize<storage::FileContents>(table).value().children);
   }
 }

@@ -6,7 +6,7 @@ namespace freezeframe::tier {
 namespace {
 
 // A restore needs the object even while the nodes have the file, and they may never evict it.
-// Returns whether it was damaged or missing.
+// Returns whether it was damaged, missing or not read back.
 Result<bool> mend_object(Round& round, Uploader& uploader, const FileRef& file) {
   GroupObjects& objects = round.objects;
   const bool was_stored =
@@ -15,10 +15,10 @@ Result<bool> mend_object(Round& round, Uploader& uploader, const FileRef& file) 
       !objects.manifest().kept.covers_span_of(file)) {
     return false;
   }
-  const std::optional<std::string> key = TRY(objects.find(file, Witness::another_node));
-  if (key && TRY(check_object(round, *key, file))) return false;
+  const auto found = TRY(objects.find(file, Witness::another_node));
+  if (found && TRY(check_object(round, *found, file))) return false;
   // O1. An index may still be waiting for its turn, or for the indexes beneath it.
-  if (!key && file.level > 0 && !uploader.has_stored(file)) return false;
+  if (!found && file.level > 0 && !uploader.has_stored(file)) return false;
   TRY(uploader.upload(round, file));
   TRY(uploader.commit(round));
   return true;
@@ -80,11 +80,11 @@ Result<> Auditor::check(Round& round, const FileRef& file) {
   GroupObjects& objects = round.objects;
   findings_.erase(file.name);
   if (!round.is_absent(file)) return {};
-  const std::optional<std::string> key = TRY(objects.find(file, Witness::another_node));
-  const Result<Bytes> read = objects.read(key.value_or(objects.home.key_of(file)), file);
+  const auto found = TRY(objects.find(file, Witness::another_node));
+  const auto read = objects.read(found ? found->key : objects.home.key_of(file), file);
   if (read) return {};
   if (read.error().code != ErrorCode::damaged) return fail(read.error());
-  key ? round.out.damaged_in_tier.push_back(file) : round.note_missing(file);
+  found ? round.out.damaged_in_tier.push_back(file) : round.note_missing(file);
   // It may just have expired, or have been merged away, before it was uploaded.
   if (std::ranges::count(round.in.suspects, file.name, &FileRef::name) > 0)
     findings_[file.name] = read.error().message + ", and this node has no copy";

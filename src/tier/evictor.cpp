@@ -81,11 +81,8 @@ class Evictor::Walk {
       return false;
     }
     budget_.spend_a_request();
-    if (const std::optional<std::string> key = TRY(objects.find(file, Witness::another_host))) {
-      // Another replica may have mended the object meanwhile, and then it needs a new receipt.
-      if (TRY(check_object(round_, *key, file)))
-        return TRY(objects.find(file, Witness::another_host)) == key && remove(file);
-    }
+    const auto found = TRY(objects.find(file, Witness::another_host));
+    if (found && TRY(check_object(round_, *found, file))) return remove(file);
     TRY(uploader_.upload(round_, file));
     return false;
   }
@@ -161,16 +158,16 @@ class Evictor::Walk {
     if (folder.disk->free_bytes().value_or(0) < 4 * round_.in.reserve_bytes + file.size)
       return false;
     budget_.spend_a_request();
-    const std::optional<std::string> key = TRY(round_.objects.find(file, Witness::another_node));
-    if (!key) {
+    const auto found = TRY(round_.objects.find(file, Witness::another_node));
+    if (!found) {
       round_.out.damaged.push_back(file);
       return false;
     }
     budget_.spend(file.size);
-    const Result<Bytes> bytes = round_.objects.read(*key, file);
-    if (!bytes && bytes.error().code != ErrorCode::damaged) return fail(bytes.error());
-    if (!bytes) round_.out.damaged_in_tier.push_back(file);
-    if (!bytes || !folder.replace(file_name(file.name), *bytes, "recalled")) return false;
+    const auto read = round_.objects.read(found->key, file);
+    if (!read && read.error().code != ErrorCode::damaged) return fail(read.error());
+    if (!read) round_.out.damaged_in_tier.push_back(file);
+    if (!read || !folder.replace(file_name(file.name), read->bytes, "recalled")) return false;
     RARE_PATH("tier: a file is brought back");
     return moved_ = true;
   }

@@ -4,14 +4,23 @@ namespace freezeframe::tier {
 
 using namespace storage;
 
+namespace {
+
+template <class T>
+Result<T> unwrapped(ByteSpan bytes) {
+  return deserialize<T>(TRY(unwrap(bytes)));
+}
+
+}  // namespace
+
 GroupObjects::GroupObjects(const std::shared_ptr<ObjectStore>& store, const Home& home,
                            const std::vector<TierSettings::Source>& sources)
     : store(store), home(home), manifests(store, home.manifests()) {
   for (const auto& [life, group, pin] : sources) sources_.push_back({{life, group}, pin});
 }
 
-Result<std::optional<GroupObjects::Found>> GroupObjects::find_receipt(const FileRef& file,
-                                                                      Witness least) const {
+Result<std::optional<GroupObjects::Found>> GroupObjects::find(const FileRef& file,
+                                                              Witness least) const {
   std::vector<std::string> keys{home.key_of(file)};
   for (const Source& source : sources_) {
     if (source.pinned.covers(file)) keys.push_back(source.home.key_of(file));
@@ -19,33 +28,33 @@ Result<std::optional<GroupObjects::Found>> GroupObjects::find_receipt(const File
   for (const std::string& key : keys) {
     for (const Witness witness : {Witness::another_host, Witness::another_node}) {
       if (witness < least) break;
-      Result<Bytes> receipt = store->get(receipt_of(key, witness), {});
-      if (receipt) return Found{key, std::move(*receipt)};
+      const Result<Bytes> receipt = store->get(receipt_of(key, witness), {});
+      if (receipt) return Found{key, unwrapped<Receipt>(*receipt)};
       if (receipt.error().code != ErrorCode::not_found) return fail(receipt.error());
     }
   }
   return std::nullopt;
 }
 
-Result<std::optional<std::string>> GroupObjects::find(const FileRef& file, Witness least) {
-  const std::optional<Found> found = TRY(find_receipt(file, least));
-  return found ? std::optional(found->key) : std::nullopt;
-}
-
 // Its uploader may have let a child expire that this replica still keeps.
 Result<bool> GroupObjects::has_whole(const FileRef& file, Witness least, const Spans& kept) {
-  const std::optional<Found> found = TRY(find_receipt(file, least));
+  const std::optional<Found> found = TRY(find(file, least));
   if (!found || !file.has_children()) return found.has_value();
-  const auto receipt = deserialize<Receipt>(unwrap(found->receipt).value_or(ByteSpan()));
+  const Result<Receipt>& receipt = found->receipt;
   return receipt && without(common(kept, {span_of(file)}), receipt->upload.spans).empty();
 }
 
-Result<Bytes> GroupObjects::read(const std::string& key, const FileRef& file) const {
+Result<GroupObjects::Object> GroupObjects::read(const std::string& key, const FileRef& file) const {
   Result<Bytes> bytes = store->get(key, {});
-  if (bytes ? TreeFile::check(file, *bytes).has_value()
-            : bytes.error().code != ErrorCode::not_found)
-    return bytes;
-  return fail(ErrorCode::damaged, "the object {} is {}", key, bytes ? "damaged" : "missing");
+  if (!bytes && bytes.error().code != ErrorCode::not_found) return fail(bytes.error());
+  if (!bytes) return fail(ErrorCode::damaged, "the object {} is missing", key);
+  Result<WriteId> write;
+  if (bytes->size() > file.size) {
+    write = unwrapped<WriteId>(ByteSpan(*bytes).subspan(file.size));
+    bytes->resize(file.size);
+  }
+  if (write && TreeFile::check(file, *bytes)) return Object{std::move(*bytes), *write};
+  return fail(ErrorCode::damaged, "the object {} is damaged", key);
 }
 
 Result<> GroupObjects::tend_pins(const Need& kept) {

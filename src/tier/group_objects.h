@@ -18,12 +18,22 @@ class GroupObjects {
 
   const Manifest& manifest() const { return manifests.latest(); }
 
-  // The key of an object with this file, which has at least such a receipt and will be kept.
-  Result<std::optional<std::string>> find(const FileRef& file, Witness least);
+  struct Found {
+    std::string key;
+    Result<Receipt> receipt;
+  };
+
+  struct Object {
+    Bytes bytes;  // The file's.
+    WriteId write{};
+  };
+
+  // An object with this file, which has at least such a receipt and will be kept.
+  Result<std::optional<Found>> find(const FileRef& file, Witness least) const;
   // Whether that holds of all that is beneath it in these spans too.
   Result<bool> has_whole(const FileRef& file, Witness least, const std::vector<Hold>& kept);
   // Checks every byte. Fails as `damaged` if the object is missing too.
-  Result<Bytes> read(const std::string& key, const FileRef& file) const;
+  Result<Object> read(const std::string& key, const FileRef& file) const;
 
   // O5. Reads this group's pins at its sources, and gives back what it no longer keeps.
   Result<> tend_pins(const Need& kept);
@@ -34,13 +44,6 @@ class GroupObjects {
     std::uint64_t pin = 0;
     Need pinned;
   };
-
-  struct Found {
-    std::string key;
-    Bytes receipt;
-  };
-
-  Result<std::optional<Found>> find_receipt(const FileRef& file, Witness least) const;
 
   std::vector<Source> sources_;
   std::optional<Need> pinned_for_;

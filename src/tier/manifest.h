@@ -43,6 +43,10 @@ struct Cuts {
   std::optional<Duration> purge_at;  // Set once the dataset is dropped.
 };
 
+// O1. Tells one write of a file's object from any other under the same key. It follows the file's
+// bytes. An object with none, such as a node's file that an operator has put there, has zero.
+enum class WriteId : std::uint64_t {};
+
 struct Manifest {
   // O3. What a replica has not yet let go, by E1 to E5.
   struct Claim {
@@ -57,6 +61,7 @@ struct Manifest {
     NodeId node{};
     std::string host;
     std::vector<Hold> spans;  // For an index: the files beneath it of these spans have receipts.
+    WriteId write{};
   };
 
   // It can restore the group to any instant from `base` to `through`.
@@ -114,7 +119,7 @@ struct Manifest {
   void keep_only_pins();
 };
 
-// O1. The reader has found the object sound.
+// O1. The reader has found that write of the object sound.
 struct Receipt {
   Manifest::Upload upload;
   NodeId reader{};

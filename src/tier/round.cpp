@@ -57,7 +57,9 @@ Result<std::shared_ptr<File>> Round::open(const FileRef& file) const {
 }
 
 std::optional<Bytes> Round::read_local(const FileRef& file) {
-  Bytes bytes(file.size);
+  constexpr std::size_t room_for_a_write_id = 32;
+  Bytes bytes(file.size + room_for_a_write_id);
+  bytes.resize(file.size);
   const Result<std::shared_ptr<File>> opened = open(file);
   if (opened && storage::read_exactly(**opened, 0, bytes) && storage::TreeFile::check(file, bytes))
     return bytes;

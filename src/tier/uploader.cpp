@@ -12,10 +12,10 @@ constexpr std::size_t uploads_max = 256;
 
 }  // namespace
 
-Result<bool> check_object(Round& round, const std::string& key, const FileRef& file) {
+Result<bool> check_object(Round& round, const GroupObjects::Found& found, const FileRef& file) {
   GroupObjects& objects = round.objects;
-  const Result<Bytes> read = objects.read(key, file);
-  if (read) return true;
+  const auto read = objects.read(found.key, file);
+  if (read) return found.receipt && found.receipt->upload.write == read->write;
   if (read.error().code != ErrorCode::damaged) return fail(read.error());
   round.note_trouble(read.error().message + ", and is being uploaded again");
   // A missing object is made afresh, and its old receipt must not vouch for that.
@@ -141,28 +141,40 @@ void Uploader::report(Round& round) const {
     round.note_trouble("uploads are not being read back by another replica");
 }
 
+WriteId Uploader::next_write(const Round& round) {
+  return WriteId{
+      checksum(serialize(fmt::format("{} {} {} {}", round.in.host, raw(round.in.node),
+                                     round.in.now.time_since_epoch().count(), ++writes_)))};
+}
+
 // If the object is there already, this replica reads it. So two hosts have always seen it whole.
 Result<> Uploader::upload(Round& round, const FileRef& file) {
   GroupObjects& objects = round.objects;
   const auto is_same = [&](const Manifest::Upload& each) { return each.file.name == file.name; };
   if (objects.manifest().awaits_reading(file.name) || std::ranges::any_of(uploaded_, is_same))
     return {};
-  const std::optional<Bytes> bytes = round.read_local(file);
+  std::optional<Bytes> bytes = round.read_local(file);
   if (!bytes) return {};
+  WriteId write = next_write(round);
+  std::ranges::copy(wrap(serialize(write)), std::back_inserter(*bytes));
   const std::string key = objects.home.key_of(file);
   if (TRY(objects.store->create(key, *bytes))) {
     round.out.status.uploaded_bytes += file.size;
-  } else if (const Result<Bytes> there = objects.read(key, file); !there) {
+  } else if (const auto there = objects.read(key, file)) {
+    write = there->write;
+  } else {
     if (there.error().code != ErrorCode::damaged) return fail(there.error());
     RARE_PATH("tier: a damaged object is mended");
     TRY(objects.store->remove(receipt_of(key, Witness::another_host)));
-    // The key stands for these bytes, so this cannot change what any sound object says.
+    // The key stands for these bytes, so this cannot change what any sound object says. It may land
+    // on another's mending and receipt, but that receipt does not name this write.
     TRY(objects.store->replace(key, *bytes));
     round.out.status.uploaded_bytes += file.size;
   }
   uploaded_.push_back(
       {file, round.in.node, round.in.host,
-       file.has_children() ? common(round.in.base->kept_beside(file), {span_of(file)}) : Spans()});
+       file.has_children() ? common(round.in.base->kept_beside(file), {span_of(file)}) : Spans(),
+       write});
   return {};
 }
 
@@ -212,11 +224,16 @@ Result<> Uploader::read_back(Round& round) {
     budget.spend_a_request();
     budget.spend(upload.file.size);
     const std::string key = objects.home.key_of(upload.file);
-    if (const Result<Bytes> read = objects.read(key, upload.file)) {
+    const auto read = objects.read(key, upload.file);
+    if (read && read->write != upload.write) {
+      RARE_PATH("tier: an object is written again before it is read back");
+      uploaded_.push_back({upload.file, round.in.node, round.in.host, upload.spans, read->write});
+    } else if (read) {
       const Witness witness =
           upload.host != round.in.host ? Witness::another_host : Witness::another_node;
-      const Receipt receipt{upload, round.in.node, round.in.host};
-      TRY(objects.store->create(receipt_of(key, witness), wrap(serialize(receipt))));
+      const Bytes receipt = wrap(serialize(Receipt{upload, round.in.node, round.in.host}));
+      if (!TRY(objects.store->create(receipt_of(key, witness), receipt)))
+        TRY(objects.store->replace(receipt_of(key, witness), receipt));
     } else if (read.error().code == ErrorCode::damaged) {
       round.note_trouble(read.error().message + ", just after it was uploaded");
     } else {

@@ -11,8 +11,8 @@
 namespace freezeframe::tier {
 
 // Blocks. Reads an object again, since its receipt may be days old, and returns whether it is
-// sound. If not, the caller uploads the file again.
-Result<bool> check_object(Round& round, const std::string& key, const FileRef& file);
+// sound and is the write that the receipt names. If not, the caller uploads the file again.
+Result<bool> check_object(Round& round, const GroupObjects::Found& found, const FileRef& file);
 
 // Every call blocks.
 class Uploader {
@@ -29,6 +29,7 @@ class Uploader {
  private:
   class Walk;
 
+  WriteId next_write(const Round& round);
   Result<> read_back(Round& round);
   static bool is_its_turn_to_read(const Round& round, const Manifest::Upload& upload, Uptime since);
   void report(Round& round) const;
@@ -42,6 +43,7 @@ class Uploader {
   Uptime other_uploaded_at_ = long_ago;
   Instant passed_ = beginning_of_time;
 
+  std::uint64_t writes_ = 0;
   std::vector<Manifest::Upload> uploaded_;
   std::vector<Manifest::Upload> finished_;
 };

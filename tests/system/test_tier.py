@@ -16,6 +16,7 @@ __all__ = ["site"]
 
 UNAVAILABLE = 5
 UNSAFE = 8
+WRITE_ID_SIZE = 18  # What follows a file's bytes in its object.
 
 
 def minio_with_tls(path: Path) -> Minio:
@@ -24,7 +25,7 @@ def minio_with_tls(path: Path) -> Minio:
 
 def flip_a_byte(path: Path) -> None:
     content = bytearray(path.read_bytes())
-    content[-10] ^= 1
+    content[-WRITE_ID_SIZE - 10] ^= 1
     path.write_bytes(content)
 
 
@@ -129,12 +130,12 @@ def test_a_tier_that_is_only_a_backup_is_mended_too(site: Site) -> None:
     cluster = site.tiered(store, local="forever")
     fill(cluster)
     eventually(lambda: sum(map(has_receipt, store.files()[:2])) == 2)
-    sound = {path: path.read_bytes() for path in store.files()[:2]}
+    sound = {path: path.read_bytes()[:-WRITE_ID_SIZE] for path in store.files()[:2]}
     first, second = sound
     flip_a_byte(first)
     second.unlink()
     second.with_suffix(".read").unlink()
-    eventually(lambda: all(has_receipt(path) and path.read_bytes() == content
+    eventually(lambda: all(has_receipt(path) and path.read_bytes()[:-WRITE_ID_SIZE] == content
                            for path, content in sound.items()))
     eventually(lambda: not troubles(cluster))
 
