@@ -32,3 +32,12 @@ Two easier loads passed on the same hosts.
 - **The reader's link is nearly full.** Pictures and read-backs take 160 to 180 MB/s of it, and the most that we saw it carry was 230. So a stall of 300 ms can take over a second to clear, which is the reads' wait.
 - **A parked range is repeated.** In a stall the reader sent 16,000 plain requests a second. We take them for the ten ranges a second, each waiting in most groups.
 - **Evictions are frequent on such hosts:** about 25,000 false ones a minute. We did not measure what they cost.
+
+## The second sitting
+
+**First question.** On hosts of 8 cores, how much time is stolen, and which thread or link is nearest to full? One machine shows that the two gateways with tracked clocks are,
+but it cannot show the readers' link, the tunnels, or how 20 gateways delay each other. That needs all 300 nodes for about a minute.
+
+**Second question.** One of twenty hosts is nearly always losing cores. Does a single machine of 32 cores, which has no tunnels and one host's luck, hold the whole scenario?
+
+**Third question.** With fewer reminders, and a cheaper backlog and spool, do 20 hosts stay bounded and catch up for five minutes?

@@ -15,6 +15,12 @@ constexpr std::size_t span_bytes_max = 1 << 20;
 
 }  // namespace
 
+void Inbox::Extremes::include(std::span<const Offer> offers, Uptime now) {
+  came = std::min(came, now);
+  for (const Offer& offer : offers)
+    latest = (offer.flags & flag::untimed) != 0 ? SensorTime::max() : std::max(latest, offer.time);
+}
+
 std::size_t Inbox::Parcel::bytes() const {
   return offers.size() * sizeof(Offer) + values.size() + causes.size() * sizeof(Token);
 }
@@ -35,19 +41,28 @@ void Inbox::Parcel::clear() {
   put_at.clear();
   values.clear();
   causes.clear();
+  extremes = {};
 }
 
 Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience, Uptime now) {
   std::unique_lock lock(mutex_);
   const auto may_go_on = [&] { return closed_ || filling_.bytes() < parcel_bytes_max; };
-  if (!may_go_on() && !has_room_.wait_for(lock, patience, may_go_on)) {
-    return fail(ErrorCode::overloaded,
-                "the gateway's buffer is full, since the cluster is not saving its records");
+  if (!may_go_on()) {
+    has_blocked_ = true;
+    const auto call = blocked_.emplace(blocked_.end());
+    call->include(offers, now);
+    const bool has_room = has_room_.wait_for(lock, patience, may_go_on);
+    blocked_.erase(call);
+    if (!has_room) {
+      return fail(ErrorCode::overloaded,
+                  "the gateway's buffer is full, since the cluster is not saving its records");
+    }
   }
   if (closed_) return fail(*closed_);
   bool urgent = !gathers_ && !flooded_;
   filling_.offers.insert(filling_.offers.end(), offers.begin(), offers.end());
   filling_.put_at.resize(filling_.offers.size(), now);
+  filling_.extremes.include(offers, now);
   for (const Offer& offer : offers) {
     filling_.values.insert(filling_.values.end(), offer.values.begin(), offer.values.end());
     filling_.causes.insert(filling_.causes.end(), offer.causes.begin(), offer.causes.end());
@@ -83,7 +98,10 @@ Source::Progress Inbox::poll(Instant now, Intake& intake) {
   {
     const std::lock_guard lock(mutex_);
     woken_ = flooded_ = false;
-    if (filling_.offers.empty()) return {};
+    if (filling_.offers.empty()) {
+      has_blocked_ = !blocked_.empty();
+      return {};
+    }
     std::swap(filling_, draining_);
     const Uptime before = std::exchange(last_put_at_, draining_.put_at.back());
     flooded = flooded_ = draining_.put_at.front() < before + timing::flood_gap_max;
@@ -91,6 +109,26 @@ Source::Progress Inbox::poll(Instant now, Intake& intake) {
   has_room_.notify_all();
   draining_.link();
   return {flooded ? now + timing::flood_gathers_for : end_of_time, !hand_over(intake)};
+}
+
+bool Inbox::has_blocked_a_caller() const {
+  const std::lock_guard lock(mutex_);
+  return has_blocked_;
+}
+
+Duration Inbox::longest_wait(Instant now, Duration age_max) const {
+  Duration longest{};
+  const auto include = [&](const Extremes& each) {
+    if (each.came > turn_began_) return;
+    const Duration waited = turn_began_ - each.came + Duration{1};
+    if (each.latest.time_since_epoch() >= (now - waited - age_max).time_since_epoch())
+      longest = std::max(longest, waited);
+  };
+  if (next_ < draining_.offers.size()) include(draining_.extremes);
+  const std::lock_guard lock(mutex_);
+  include(filling_.extremes);
+  std::ranges::for_each(blocked_, include);
+  return longest;
 }
 
 // False if the intake filled up first.

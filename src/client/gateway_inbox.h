@@ -2,14 +2,14 @@
 #pragma once
 
 #include <condition_variable>
+#include <list>
 #include <mutex>
 
-#include "base/host.h"
-#include "freezeframe/offer.h"
+#include "gateway/live/push_back.h"
 
 namespace freezeframe::gateway {
 
-class Inbox final : public Source {
+class Inbox final : public CallersQueue {
  public:
   // Copies the offers, after waiting up to `patience` for room. Says whether the gateway's thread
   // needs waking.
@@ -28,18 +28,29 @@ class Inbox final : public Source {
   bool let_gather(bool gathers);
 
   Progress poll(Instant now, Intake& intake) override;
+  bool has_blocked_a_caller() const override;
+  Duration longest_wait(Instant now, Duration age_max) const override;
 
   // How many offers have been put in, and taken out.
   std::uint64_t put_count() const;
   std::uint64_t taken_count() const { return taken_; }
 
  private:
+  // Of some offers that wait: when the first came, and the latest of their times.
+  struct Extremes {
+    Uptime came = never;
+    SensorTime latest = SensorTime::min();
+
+    void include(std::span<const Offer> offers, Uptime now);
+  };
+
   // The offers' spans keep only their sizes until `link` points them into the buffers.
   struct Parcel {
     std::vector<Offer> offers;
     std::vector<Uptime> put_at;  // For each.
     Bytes values;
     std::vector<Token> causes;
+    Extremes extremes;
 
     std::size_t bytes() const;
     void link();
@@ -51,6 +62,8 @@ class Inbox final : public Source {
   mutable std::mutex mutex_;
   std::condition_variable has_room_;
   Parcel filling_;
+  std::list<Extremes> blocked_;  // The calls that are waiting for room.
+  bool has_blocked_ = false;
   std::uint64_t put_ = 0;
   std::optional<Error> closed_;
   bool gathers_ = false;

@@ -40,7 +40,7 @@ CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr 
       spool_limit_(spool_disk_ ? setup.options.spool_bytes : 0),
       core_(hook_ ? *hook_ : static_cast<Interposer&>(carriers_), observed(std::move(setup)),
             std::move(catalog), loop_->now()) {
-  core_.add_source(inbox_, true);
+  core_.add_source(inbox_);
   carriers_.life = core_.life();
   carriers_.machine = this;
   if (!hook_) return;

@@ -203,9 +203,10 @@ void Core::release(std::span<const SensorId> sensors) {
 
 // ---- Records ----
 
-void Core::add_source(Source& source, bool has_caller) {
-  sources_.push_back({&source, context_.drained});
-  if (has_caller || context_.policy.has_callers) sources_.back().caller.emplace();
+void Core::add_source(Source& source) { sources_.push_back({&source, context_.drained}); }
+
+void Core::add_source(CallersQueue& queue) {
+  sources_.push_back({&queue, context_.drained, PushBack(queue)});
 }
 
 void Core::remove_source(Source& source) {
@@ -506,18 +507,24 @@ Uptime Core::poll_sources() {
   Uptime next = never;
   Instant drained = context_.clock;
   bool pressed = false;
+  const bool storage_is_slow =
+      !context_.has_memory_to_spare && std::ranges::any_of(all_writers_, [](const auto& each) {
+        return each.second->waits_for_storage();
+      });
   sources_due_at_ = gathers_until_ = context_.records_awaited_at = never;
   for (Polled& polled : sources_) {
     polled.is_busy = false;
+    if (polled.caller) polled.caller->on_turn(storage_is_slow, context_.has_memory_to_spare);
+    bool has_more = true;
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
       next = std::min(next, now + full_poll_after);
-      if (polled.caller) polled.caller->on_full(polled.drained, now);
     } else {
       const std::uint64_t offered = context_.counts.offered;
       if (polled.caller && polled.caller->is_active()) pushed_back_ = &*polled.caller;
       told_a_wait_ = false;
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
+      has_more = progress.backlog;
       const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
       if (PushBack* caller = std::exchange(pushed_back_, nullptr))
         caller->on_polled(progress.backlog, shortest_lateness(*context_.dataset), now);
@@ -532,6 +539,12 @@ Uptime Core::poll_sources() {
           let_gather(polled, context_.counts.offered - offered, progress.prompt || idle);
       sources_due_at_ = std::min(sources_due_at_, due_at);
       next = std::min(next, progress.backlog ? now : std::max(due_at, now + slack));
+    }
+    if (polled.caller && has_more) polled.caller->on_full(polled.drained, now);
+    if (polled.caller && context_.policy.has_callers && !context_.dataset->archive) {
+      const Duration age_max = recent_age_max(context_, context_.dataset->longest_lateness());
+      polled.drained =
+          context_.clock - polled.caller->queue().longest_wait(context_.clock, age_max);
     }
     drained = std::min(drained, polled.drained);
     if (polled.caller && !context_.input_ended)

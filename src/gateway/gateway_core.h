@@ -32,9 +32,9 @@ class Core final : public Machine, private Intake {
   // No more records are expected of these, so they hold no seal until they are adopted again.
   void release(std::span<const SensorId> sensors);
 
-  // Sources are polled in each turn, after the clock is read. Records may also be pushed. A source
-  // has a caller if another thread waits to put records into it, as each of a script's may.
-  void add_source(Source& source, bool has_caller = false);
+  // Sources are polled in each turn, after the clock is read. Records may also be pushed.
+  void add_source(Source& source);
+  void add_source(CallersQueue& queue);
   void remove_source(Source& source);
   void offer(std::span<const Offer> offers, Now now);
   bool full() const override;

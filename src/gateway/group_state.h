@@ -9,7 +9,15 @@
 
 namespace freezeframe::gateway {
 
+// A script's record that is older than this when it comes is no near miss.
+inline Duration recent_age_max(const Context& context, Duration lateness) {
+  return lateness + context.limits.correction_max + 1s;
+}
+
 struct GroupState {
+  // A script may come in a flood, and every picture waits for the seal that is behind that.
+  static constexpr std::size_t script_bytes_max = 1 << 20;
+
   GroupState(Context& shared, GroupId group)
       : context(shared),
         id(group),
@@ -48,15 +56,20 @@ struct GroupState {
     return context.spool != nullptr && !claims.stopped() && !is_untimed(flags);
   }
 
+  std::size_t bytes_sent() const { return drafts.unacked_bytes() - drafts.open().bytes(); }
+
   // Whether no more should be judged until some batches are acked. That never holds for what a
   // gateway is hearing now. A backlog is safe where it is, and need not pass through the spool
   // again.
   bool is_saturated() const {
-    // A script may come in a flood, and every picture waits for the seal that is behind that.
-    constexpr std::size_t script_bytes_max = 1 << 20;
-    const std::size_t bytes = drafts.unacked_bytes() - drafts.open().bytes();
+    const std::size_t bytes = bytes_sent();
     if (context.dataset->archive) return bytes >= context.setup.options.buffer_bytes;
-    if (context.policy.has_callers) return bytes >= script_bytes_max || drafts.any_shelved();
+    if (context.policy.has_callers) {
+      // P12. Late records fill only half, so that no backlog of them builds up and holds the seal.
+      // P10. One that an outage has left does, while the caller hands on what it has kept.
+      const bool passes_late = !late.empty() && (backlog.empty() || !had_recent);
+      return bytes >= (passes_late ? 2 : 1) * script_bytes_max || drafts.any_shelved();
+    }
     return !backlog.empty() && stream.writer() != nullptr &&
            stream.writer()->window().waiting_bytes() > window_bytes_of(context) / 2;
   }

@@ -14,9 +14,6 @@ using Presence = SensorState::Presence;
 // Of the backlog. Judging all of it in one turn would make the gateway seem silent.
 constexpr std::size_t replayed_per_turn = 4096;
 
-// A script's record that is this much later than `lateness` allows is no near miss.
-constexpr Duration old_beyond = 1s;
-
 // A sensor's first records wait this long for its change of class, in case a group is out of reach.
 constexpr Duration class_change_wait = 2s;
 
@@ -44,8 +41,7 @@ void GroupWriter::take(std::vector<Parcel> parcels) {
 
 void GroupWriter::note_time(const Offer& offer) {
   if (group_.had_recent) return;
-  const Duration age_max =
-      context_.dataset->lateness_of(group_.id) + context_.limits.correction_max + old_beyond;
+  const Duration age_max = recent_age_max(context_, context_.dataset->lateness_of(group_.id));
   const bool old = instant_of(offer.time) < context_.clock - offer.waited - age_max;
   if (!is_untimed(offer.flags)) {
     (old ? group_.had_old : group_.had_recent) = true;
@@ -477,7 +473,8 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
   } else if (sensor.claim == Claim::loading) {
     const Dataset& dataset = *context_.dataset;
     // One of a pair may have to wait long for the other to leave it the new group.
-    if (sensor.presence == Presence::here && !finishing_ && !context_.policy.shares_slot && !sensor.moves_first_until &&
+    if (sensor.presence == Presence::here && !finishing_ && !context_.policy.shares_slot &&
+        !sensor.moves_first_until &&
         dataset.class_of(group_.id) != dataset.class_of(dataset.find(sensor.id)->group))
       sensor.moves_first_until = context_.now.steady + class_change_wait;
     Writer::load(index, tail);

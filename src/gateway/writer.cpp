@@ -253,6 +253,13 @@ Writer::Memory Writer::memory() const {
           (stream().writer() != nullptr ? stream().writer()->unacked_bytes() : 0)};
 }
 
+bool Writer::waits_for_storage() const {
+  // An effect may be waiting for another group's.
+  return group_.drafts.unacked_for(deaf_after) ||
+         std::min(group_.waiting.oldest(), group_.backlog.oldest()) <=
+             context_.now.steady - deaf_after;
+}
+
 Uptime Writer::oldest_pending() const {
   return std::min({group_.drafts.oldest(), group_.waiting.oldest(), group_.backlog.oldest()});
 }

@@ -51,6 +51,7 @@ class Writer {
   const Claims& claims() const { return group_.claims; }
   const Outbox& drafts() const { return group_.drafts; }
   bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
+  bool waits_for_storage() const;  // For longer than it would if nothing were wrong.
   Uptime acked_at() const { return acked_at_; }
   bool closed() const { return stream().writer() == nullptr && group_.side.closed(); }
 

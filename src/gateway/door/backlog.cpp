@@ -5,13 +5,13 @@
 namespace freezeframe::gateway {
 
 void Backlog::keep(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival) {
-  const Hot& hot = sensors_.hot(index);
+  Hot& hot = sensors_.hot(index);
   if (is_untimed(offer.flags) && !hot.apart) {
     sensors_.set_apart(index);
     close();  // So that this follows the sensor's earlier records.
   }
   Parcel& parcel = open_parcel(hot.apart, arrival);
-  add_to(parcel, offer, base, hot.layout);
+  add_to(parcel, hot.run, offer, base, hot.layout);
   if (is_untimed(offer.flags)) {
     parcel.greatest_base = end_of_time;
   } else if (!hot.trusted && (offer.flags & flag::corrected) == 0) {

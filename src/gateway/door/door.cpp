@@ -51,7 +51,8 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
     return false;
   }
   RARE_PATH("gateway: a record takes the late lane");
-  group_.late.add(offer, base, sensors.hot(index).layout, arrival);
+  Hot& hot = sensors.hot(index);
+  group_.late.add(hot.run, offer, base, hot.layout, arrival);
   return true;
 }
 

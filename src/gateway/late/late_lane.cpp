@@ -95,6 +95,8 @@ std::vector<Parcel> LateLane::take_if(const std::function<bool(Parcel&)>& take) 
 bool LateLane::has_room() const {
   if (group_.rejections.full()) return false;
   if (group_.side.is_open()) return group_.side.has_room();
+  if (context_.policy.has_callers && group_.bytes_sent() >= GroupState::script_bytes_max)
+    return false;
   return !group_.is_saturated() && group_.drafts.unacked_bytes() < 8 * Parcel::bytes_max &&
          group_.drafts.open().unsaved_bytes() < Parcel::bytes_max;
 }

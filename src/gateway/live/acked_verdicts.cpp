@@ -1,12 +1,13 @@
 #include "gateway/live/acked_verdicts.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace freezeframe::gateway {
 namespace {
 
-// For the whole gateway. A sensor that reports evenly needs next to none of it, and any other 16
-// bytes for each record.
+// For the whole gateway. A sensor that reports evenly needs next to none of it, one whose clock
+// drifts about a byte for each record, and any other 20.
 constexpr std::size_t bytes_max = 64 << 20;
 
 // Of stamps. Groups that wait for each other's causes do not drift so far apart.
@@ -25,18 +26,71 @@ bool wobbles(const Line& line, std::uint32_t count) {
 
 }  // namespace
 
-bool AckedVerdicts::Run::lengthen(const Run& next) {
+Instant AckedVerdicts::Run::stamp(std::uint32_t nth) const {
+  const std::uint64_t steps = (std::uint64_t{1} << std::min(nth, rounded_steps_max)) - 1;
+  return first + Duration{step_ns} * nth +
+         Duration{std::popcount(longer & steps) - std::popcount(shorter & steps)};
+}
+
+// By the next record of its count.
+inline bool AckedVerdicts::Run::lengthen(Instant stamp) {
+  if (count == UINT16_MAX || stamp < first) return false;
+  if (count == 1 && stamp <= first + Duration{UINT32_MAX})
+    step_ns = static_cast<std::uint32_t>((stamp - first).count());
+  const Instant due = first + Duration{step_ns} * count + Duration{rounding_ns};
+  const Duration slack{count <= rounded_steps_max ? 1 : 0};
+  if (stamp < due - slack || stamp > due + slack) return false;
+  const std::uint32_t bit = (count++ - 1U) % rounded_steps_max;
+  longer |= static_cast<std::uint32_t>(stamp > due) << bit;
+  shorter |= static_cast<std::uint32_t>(stamp < due) << bit;
+  rounding_ns = static_cast<std::int8_t>(rounding_ns + (stamp - due).count());
+  return true;
+}
+
+// `next` has no rounded step.
+inline bool AckedVerdicts::Run::lengthen(const Run& next) {
   if (next.seq <= seq || next.seq - seq != count || next.session != session ||
       next.logical != logical || next.verdict != verdict || count > UINT16_MAX - next.count) {
     return false;
   }
-  if (count == 1 && next.first >= first && next.first <= first + Duration{UINT32_MAX})
-    step_ns = static_cast<std::uint32_t>((next.first - first).count());
-  if (next.first != first + Duration{step_ns} * count ||
-      (next.count > 1 && next.step_ns != step_ns))
-    return false;
-  count += next.count;
+  const bool keeps_step =
+      count > 1 ? next.step_ns == step_ns : next.first == first + Duration{next.step_ns};
+  if ((next.count > 1 && !keeps_step) || !lengthen(next.first)) return false;
+  count += next.count - 1;
   return true;
+}
+
+inline void AckedVerdicts::add(std::uint32_t index, Run run) {
+  Run& latest = latest_[index];
+  if (latest.lengthen(run)) return;
+  if (run.number() >= latest.number()) std::swap(run, latest);
+  if (run.count > 0) keep(earlier_[index], run);
+}
+
+inline void AckedVerdicts::add(std::uint32_t index, const Streak& streak) {
+  const auto run_from = [&](std::uint32_t nth, std::uint32_t count) {
+    return Run{streak.seqs[nth],
+               streak.stamp(nth),
+               streak.session,
+               streak.logical,
+               static_cast<std::uint32_t>(streak.stamps.step),
+               static_cast<std::uint16_t>(count)};
+  };
+  const bool is_consecutive = streak.seqs.step == 1 && !wobbles(streak.seqs, streak.count);
+  if (is_consecutive && (streak.flags & flag::corrected) == 0 && streak.stamps.step <= UINT32_MAX &&
+      !wobbles(streak.stamps, streak.count)) {
+    return add(index, run_from(0, streak.count));
+  }
+  for (std::uint32_t nth = 0; nth < streak.count;) {
+    add(index, run_from(nth++, 1));
+    Run latest = latest_[index];  // A copy stays in registers.
+    if (!is_consecutive || latest.session != streak.session ||
+        latest.seq + latest.count != streak.seqs.first + nth) {
+      continue;
+    }
+    while (nth < streak.count && latest.lengthen(streak.stamp(nth))) ++nth;
+    latest_[index] = latest;
+  }
 }
 
 void AckedVerdicts::add(const Batch& batch, const Sensors& sensors) {
@@ -45,15 +99,7 @@ void AckedVerdicts::add(const Batch& batch, const Sensors& sensors) {
   latest_.resize(sensors.size());
   earlier_.resize(sensors.size());
   view->for_each_streak({}, [&](const Streak& streak) {
-    const std::optional<std::uint32_t> index = sensors.find(streak.sensor);
-    const bool is_even = streak.seqs.step == 1 && streak.stamps.step <= UINT32_MAX &&
-                         !wobbles(streak.seqs, streak.count) &&
-                         !wobbles(streak.stamps, streak.count);
-    const auto count = static_cast<std::uint16_t>(is_even ? streak.count : 1);
-    for (std::uint32_t nth = 0; index && nth < streak.count; nth += count) {
-      add(*index, {streak.seqs[nth], streak.stamp(nth), streak.session, streak.logical,
-                   static_cast<std::uint32_t>(streak.stamps.step), count});
-    }
+    if (const std::optional<std::uint32_t> index = sensors.find(streak.sensor)) add(*index, streak);
   });
   const BatchContent& rest = view->rest();
   for (std::size_t row = 0; row < rest.rejected.size(); ++row) {
@@ -63,13 +109,6 @@ void AckedVerdicts::add(const Batch& batch, const Sensors& sensors) {
     if (const std::optional<std::uint32_t> index = sensors.find(record.key.sensor))
       add(*index, {record.key.seq, stamp, record.key.session, 0, 0, 1, rest.reasons[row]});
   }
-}
-
-void AckedVerdicts::add(std::uint32_t index, Run run) {
-  Run& latest = latest_[index];
-  if (latest.lengthen(run)) return;
-  if (run.number() >= latest.number()) std::swap(run, latest);
-  if (run.count > 0) keep(earlier_[index], run);
 }
 
 void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {
@@ -111,8 +150,8 @@ std::optional<Judged> AckedVerdicts::find(std::uint32_t index, const Key& key) c
   if (!is_latest && after == runs.begin()) return std::nullopt;
   const Run& run = is_latest ? latest_[index] : *std::prev(after);
   if (run.session != key.session || key.seq - run.seq >= run.count) return std::nullopt;
-  const auto nth = static_cast<std::int64_t>(key.seq - run.seq);
-  return Judged{{key, {run.first + Duration{run.step_ns} * nth, run.logical}}, run.verdict};
+  const auto nth = static_cast<std::uint32_t>(key.seq - run.seq);
+  return Judged{{key, {run.stamp(nth), run.logical}}, run.verdict};
 }
 
 bool AckedVerdicts::may_get(std::uint32_t index, const Key& key) const {

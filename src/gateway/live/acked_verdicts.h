@@ -25,8 +25,11 @@ class AckedVerdicts {
   bool may_get(std::uint32_t index, const Key& key) const;
 
  private:
-  // Consecutive records of a sensor, with one verdict and evenly spaced stamps.
+  // Consecutive records of a sensor, with one verdict and evenly spaced stamps. Those of a clock
+  // that drifts are rounded, so each of the first steps may be a nanosecond longer or shorter.
   struct Run {
+    static constexpr std::uint32_t rounded_steps_max = 32;
+
     std::uint64_t seq = 0;
     Instant first;
     std::uint32_t session = 0;
@@ -34,11 +37,17 @@ class AckedVerdicts {
     std::uint32_t step_ns = 0;
     std::uint16_t count = 0;
     Verdict verdict = Verdict::saved;
+    std::int8_t rounding_ns = 0;  // Of all its steps together.
+    std::uint32_t longer = 0;     // A bit for each step.
+    std::uint32_t shorter = 0;
 
     auto number() const { return std::pair(session, seq); }
+    Instant stamp(std::uint32_t nth) const;
+    bool lengthen(Instant stamp);
     bool lengthen(const Run& next);
   };
 
+  void add(std::uint32_t index, const Streak& streak);
   void add(std::uint32_t index, Run run);
   void keep(std::vector<Run>& runs, const Run& run);
   void make_room(std::vector<Run>& runs);

@@ -27,6 +27,11 @@ constexpr Duration doubt_after_max = 2s;
 constexpr int age_per_repeat = 64;
 constexpr Duration repeat_for_age_max = Causes::ask_every_max / 2;
 
+// A writer that has the question answers it unasked. If it is behind, every other gateway has such
+// questions, and their reminders must not take the core and the link that it needs to catch up.
+constexpr int age_per_reminder = 8;
+constexpr Duration reminders_apart_max = 256ms;
+
 // Repeating more questions than this would leave no time to hear the answers.
 constexpr std::size_t under_way_max = 2048;
 
@@ -320,6 +325,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
       news_ = news_ || (held.chain != inquiry.chain && !held.chain.empty());
       inquiry.chain = held.chain;
       inquiry.ruled_out_once = false;
+      inquiry.held_at = context_.now.steady;
       evidence.with_a_mute_writer = {};
       evidence.disowned = false;
       see_writer_in(news.term, evidence);
@@ -344,6 +350,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
   for (const Key& key : news.unknown) {
     with_evidence(key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       if (news.stream != StreamId{}) evidence.with_a_mute_writer = {};
+      inquiry.held_at = long_ago;
       // A replica that has only lost touch with the writer cannot tell what that remembers.
       evidence.disowned = evidence.disowned || news.stream != StreamId{} || !news.stalled;
       if (std::exchange(evidence.in_log, true)) return;
@@ -488,8 +495,11 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   }
   Duration period = all_answered ? 2 * step : step;
   if (!inquiry.effect.first_in_line && inquiry.asks > 2) period = ask_every_max;
+  const Duration for_age = now < inquiry.held_at + std::min(patience, 2 * reminders_apart_max)
+                               ? std::min(detail.age / age_per_reminder, reminders_apart_max)
+                               : std::min(detail.age / age_per_repeat, repeat_for_age_max);
   Duration least = step;
-  while (2 * least <= std::min(detail.age / age_per_repeat, repeat_for_age_max)) least *= 2;
+  while (2 * least <= for_age) least *= 2;
   if (inquiry.asks == 1)
     return ask_by(key, inquiry, now + std::max({least, first_repeat_after, 2 * usual}));
   ask_by(key, inquiry, next_multiple(now + least / 2, std::max(period, least)));

@@ -37,8 +37,8 @@ class Causes {
     Duration lateness{};  // As its group has it, which the catalogue may not show yet.
   };
 
-  // An asker repeats a question within this, unless it has very many. A writer keeps one for
-  // longer.
+  // An asker repeats a question within this, unless it has very many or the writer is known to have
+  // it. A writer keeps one for longer.
   static constexpr Duration ask_every_max = 64ms;
   static constexpr Duration question_lasts = 1s;
 
@@ -65,6 +65,10 @@ class Causes {
 
   // Whether a cause has no writer. It is then ruled out only as fast as batches are delivered.
   bool counts_an_absence() const { return context_.now.steady < absence_seen_at_ + ask_every_max; }
+
+  // Another gateway has asked about a record of this one's, in any group.
+  void on_question() { questioned_at_ = context_.now.steady; }
+  Uptime questioned_at() const { return questioned_at_; }
 
   // Whether any outcome may have changed since the last call.
   bool take_news() { return std::exchange(news_, false); }
@@ -123,6 +127,7 @@ class Causes {
     std::vector<Key> chain;
     std::size_t asks = 0;
     Uptime ask_at;
+    Uptime held_at = long_ago;  // A writer said that it has the question, and none has gone since.
     Uptime urgent_until = long_ago;
     Instant urgent_for;
     bool parked = false;  // Nothing is asked until others have been settled.
@@ -181,6 +186,7 @@ class Causes {
   std::deque<std::pair<Uptime, Key>> settled_order_;
   boost::container::flat_map<NodeId, NodeClock> node_clocks_;
   Uptime hastened_at_ = long_ago;
+  Uptime questioned_at_ = long_ago;
   Uptime absence_seen_at_ = long_ago;
   bool awaits_clocks_ = false;
   bool news_ = false;

@@ -12,7 +12,7 @@ constexpr Duration caller_wakes_within = 100ms;
 }  // namespace
 
 void PushBack::on_full(Instant drained, Uptime now) {
-  if (std::exchange(pushed_, true)) return;
+  if (!blames_storage_ || !queue_->has_blocked_a_caller() || std::exchange(pushed_, true)) return;
   pushed_at_ = drained;
   pushed_since_ = now;
   offered_ = false;

@@ -1,15 +1,37 @@
 // P10. A caller that is pushed back keeps its records where the gateway cannot see them, and hands
 // them on once there is room. So its source does not count as read until it has had time for that.
+// P12. Nothing else in a full queue holds the seal but the records that may be on time.
 #pragma once
+
+#include <algorithm>
 
 #include "base/host.h"
 #include "freezeframe/offer.h"
 
 namespace freezeframe::gateway {
 
+// A source into which other threads put records, and which may make them wait for room.
+class CallersQueue : public Source {
+ public:
+  // Whether a caller has found no room since the queue was last empty.
+  virtual bool has_blocked_a_caller() const = 0;
+
+  // The longest that a record has waited, in the queue or in a call that is blocked. It may leave
+  // out those that were timed over `age_max` before they came.
+  virtual Duration longest_wait(Instant now, Duration age_max) const = 0;
+};
+
 class PushBack {
  public:
-  // The source is not polled, for want of room. All that had reached it by `drained` was offered.
+  explicit PushBack(const CallersQueue& queue) : queue_(&queue) {}
+  const CallersQueue& queue() const { return *queue_; }
+
+  // Storage that was slow is to blame for a full buffer until that has had room to spare again.
+  void on_turn(bool storage_is_slow, bool has_room_to_spare) {
+    blames_storage_ = storage_is_slow || (blames_storage_ && (!has_room_to_spare || is_active()));
+  }
+
+  // The queue is not emptied, for want of room. All that had reached it by `drained` was offered.
   void on_full(Instant drained, Uptime now);
 
   // Call these for each poll: the first with each span that it offers, and then the second.
@@ -19,9 +41,11 @@ class PushBack {
   bool is_active() const { return pushed_ || drained_ != end_of_time; }
 
   // The source counts as read up to this at most.
-  Instant drained() const { return drained_; }
+  Instant drained() const { return std::min(drained_, pushed_ ? pushed_at_ : end_of_time); }
 
  private:
+  const CallersQueue* queue_;
+  bool blames_storage_ = false;
   bool pushed_ = false;  // It has not been emptied since there was no room.
   Instant pushed_at_ = end_of_time;
   Uptime pushed_since_ = never;

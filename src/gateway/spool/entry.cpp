@@ -31,16 +31,17 @@ Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
 }
 
 // Notes what the batch does not carry, by the batch's rows.
-void go_by_batch(const SavingBatch& batch, const Records& records, StoredBody& stored) {
+void go_by_batch(const SavingBatch& batch, const RunTable& records, StoredBody& stored) {
   CHECK(batch.order.size() == records.size(), "a batch saves every record of its table");
   stored.batch = batch.body;
+  if (stored.effects.empty() && !records.any_has(came_before_due)) return;
   const std::vector<Token> causes = std::exchange(stored.causes, {});
   const std::vector<std::uint32_t> effects = std::exchange(stored.effects, {});
   std::vector<bool> is_effect(records.size());
   for (const std::uint32_t row : effects) is_effect[row] = true;
   for (std::uint32_t row = 0; row < records.size(); ++row) {
     const std::uint32_t own = batch.order[row];
-    if ((records.flags[own] & came_before_due) != 0) stored.before_due.push_back(row);
+    if ((records.record(own).flags & came_before_due) != 0) stored.before_due.push_back(row);
     if (!is_effect[own]) continue;
     for (const std::uint32_t& effect : std::ranges::equal_range(effects, own)) {
       stored.causes.push_back(causes[&effect - effects.data()]);
@@ -92,8 +93,8 @@ void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
     }
     ++stored.counts.back();
   }
-  records.copy_to(scratch);
-  for (const SensorId sensor : scratch.sensor) {
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    const SensorId sensor = records.record(row).key.sensor;
     if (raw(sensor) >= named.size()) named.resize(raw(sensor) + 1);
     if (named[raw(sensor)]) continue;
     named[raw(sensor)] = true;
@@ -101,10 +102,11 @@ void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
   }
   if (batch.body.empty()) {
     Bytes table;
+    records.copy_to(scratch);
     encode_records(scratch, table);
     stored.records = SharedBytes(std::move(table));
   } else {
-    go_by_batch(batch, scratch, stored);
+    go_by_batch(batch, records, stored);
   }
   const Bytes body = serialize(stored);
   label.count = static_cast<std::uint32_t>(records.size());

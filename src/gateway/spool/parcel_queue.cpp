@@ -43,7 +43,20 @@ Parcel& ParcelQueue::start_parcel(unsigned kind, Origin origin) {
   closes_at_[kind] = context_.now.steady + length;
   open_[kind] = &parcels_.emplace_back(Parcel{
       .records = context_.new_table(), .arrival = {.origin = origin}, .drained = context_.drained});
+  open_[kind]->records->clear(++context_.tables_begun);
   return *open_[kind];
+}
+
+void ParcelQueue::add_to(Parcel& parcel, RunEnd& run, const Offer& offer, Instant base,
+                         std::uint32_t layout) {
+  parcel.all_untimed = (parcel.all_untimed || parcel.count == 0) && is_untimed(offer.flags);
+  parcel.has_untimed = parcel.has_untimed || is_untimed(offer.flags);
+  bytes_ -= parcel.records->bytes();
+  parcel.records->add_to(run, offer, offer.flags, {base}, layout, {});
+  bytes_ += parcel.records->bytes();
+  ++count_;
+  ++parcel.count;
+  parcel.greatest_base = std::max(parcel.greatest_base, base);
 }
 
 void ParcelQueue::push_back(Parcel parcel) {

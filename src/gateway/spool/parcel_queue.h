@@ -14,7 +14,14 @@ class ParcelQueue {
 
   // Records of each origin are gathered in a parcel of their own.
   void add(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival) {
-    add_to(open_parcel(raw(arrival.origin), arrival), offer, base, layout);
+    RunEnd run;
+    add(run, offer, base, layout, arrival);
+  }
+
+  // The same, but it joins its sensor's latest run if it can, and then takes half the memory.
+  void add(RunEnd& run, const Offer& offer, Instant base, std::uint32_t layout,
+           const Arrival& arrival) {
+    add_to(open_parcel(raw(arrival.origin), arrival), run, offer, base, layout);
   }
 
   void push_back(Parcel parcel);
@@ -57,16 +64,7 @@ class ParcelQueue {
     return *parcel;
   }
 
-  void add_to(Parcel& parcel, const Offer& offer, Instant base, std::uint32_t layout) {
-    parcel.all_untimed = (parcel.all_untimed || parcel.count == 0) && is_untimed(offer.flags);
-    parcel.has_untimed = parcel.has_untimed || is_untimed(offer.flags);
-    bytes_ -= parcel.records->bytes();
-    parcel.records->add(offer, offer.flags, {base}, layout);
-    bytes_ += parcel.records->bytes();
-    ++count_;
-    ++parcel.count;
-    parcel.greatest_base = std::max(parcel.greatest_base, base);
-  }
+  void add_to(Parcel& parcel, RunEnd& run, const Offer& offer, Instant base, std::uint32_t layout);
 
   Context& context_;
 

@@ -36,6 +36,30 @@ TEST_F(GatewayInbox, AFloodWakesNobodyUntilItEnds) {
   EXPECT_TRUE(wakes(5us));
 }
 
+TEST_F(GatewayInbox, OnlyRecordsThatMayBeOnTimeCountAsWaiting) {
+  const auto longest_wait_at = [&](Duration now) {
+    inbox.begin_turn(Uptime{} + now);
+    return std::chrono::floor<std::chrono::milliseconds>(inbox.longest_wait(Instant{now}, 1s));
+  };
+  wakes(1ms, {.time = SensorTime{-1h}});
+  EXPECT_EQ(longest_wait_at(5ms), 0ms);
+  wakes(0ms, {.time = SensorTime{1ms}});
+  EXPECT_EQ(longest_wait_at(9001ms), 9s);
+  polls_again();
+  EXPECT_EQ(longest_wait_at(9002ms), 0ms);
+}
+
+TEST_F(GatewayInbox, ACallerCountsAsBlockedUntilItIsEmpty) {
+  while (!inbox.has_blocked_a_caller()) {
+    const bool had_room = inbox.put({&untimed, 1}, 0s, Uptime{}).has_value();
+    ASSERT_EQ(inbox.has_blocked_a_caller(), !had_room);
+  }
+  polls_again();
+  EXPECT_TRUE(inbox.has_blocked_a_caller());
+  polls_again();
+  EXPECT_FALSE(inbox.has_blocked_a_caller());
+}
+
 TEST_F(GatewayInbox, OnlyTimedRecordsWithNoCausesGather) {
   EXPECT_TRUE(inbox.let_gather(true));
   for (const Offer& urgent : {untimed, effect}) {

@@ -1,7 +1,6 @@
 // On a full machine every message is slow and dear. A backlog must shrink all the same.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -174,10 +173,49 @@ TEST_F(CatchingUp, AReplicaThatWasPausedGivesAGatewayThatKeptUpNoLonger) {
   EXPECT_LT(rig.now() - rig.frontier(0), 200ms);
 }
 
-// On a full machine a restart takes so long, though the gateway had nearly kept up.
-TEST_F(CatchingUp, AGatewayThatIsSlowToRestartHasNoRecordLate) {
-  const ExpectedToFail known_issue("count(Verdict::saved)");
+// Until it is back, the replicas hear just what they would of one that is dead for good. So the
+// frontier must pass its records by the end of its grace, and only the late log can have them.
+TEST_F(CatchingUp, AGatewayThatIsSlowerToRestartThanItsGraceLosesNoRecord) {
+  fall_behind(300);
+  gateways[0]->seat.paused = true;
+  run(490);
+  EXPECT_GT(lag(), 780ms);
+  run(42);
+  EXPECT_LT(lag(), 100ms);
+  run(268);
+  Station& slow = *gateways[0];
+  slow.seat.paused = false;
+  slow.per_poll = SIZE_MAX;
+  ASSERT_TRUE(rig.run_until([&] { return slow.answers.size() == last * sensors_each; }));
+  EXPECT_EQ(slow.count(Verdict::saved) + slow.count(Verdict::late), last * sensors_each);
+  rig.run_for(200ms);
+  EXPECT_EQ(rig.verdict_in_group({sensors[0][0], 1, 200}), Verdict::late);
+}
+
+TEST_F(CatchingUp, AGatewayWhoseGraceCoversItsRestartHasNoRecordLate) {
+  gateways[0]->kill();
+  gateways[0] = &rig.add_gateway(sensors[0], {.slot = "site-0", .grace = 1s});
   expect_all_saved_after(300, 800);
+}
+
+// Each step of its stamps is rounded, as those of a tracked clock are.
+TEST_F(CatchingUp, TheWriterRemembersTheVeryStampsOfAClockThatDrifts) {
+  make_the_second_remember();
+  gateways[0]->per_poll = 0;
+  rig.run_for(1ms);
+  std::map<std::uint64_t, Instant> due;
+  for (std::uint64_t seq = 1; seq <= 100; ++seq, rig.run_for(400us)) {
+    const Reading cause{sensors[1][0], seq, rig.now() - Duration(37 * seq / 100)};
+    gateways[1]->send(cause);
+    due[gateways[0]->send({sensors[0][0], seq, rig.now() - 1us, 0, {rig.token(cause)}})] =
+        *cause.time;
+  }
+  rig.run_for(100ms);
+  const std::size_t searches = rig.carried<AwaitCauses>();
+  gateways[0]->per_poll = SIZE_MAX;
+  for (const auto& [ticket, stamp] : due)
+    EXPECT_EQ(gateways[0]->answer(ticket).stamp, (Stamp{stamp, 1}));
+  EXPECT_EQ(rig.carried<AwaitCauses>(), searches);
 }
 
 TEST_F(CatchingUp, AGatewayThatDiesFarBehindHoldsTheFrontierForFiveSecondsMore) {
@@ -260,6 +298,21 @@ TEST(ExpiredCause, IsNotGivenUpOnTheWordOfAReplicaThatCannotReachItsWriter) {
   writer.kill();
   EXPECT_EQ(name_of(asker.write({effect, 3, rig.now(), 0, {rig.token({cause, 3})}}).verdict),
             "cause_rejected");
+}
+
+TEST(ExpiredCause, IsRememberedInAGroupOfWhichItsWriterWasNeverAsked) {
+  Rig rig({.groups = 2, .retention = 1s});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId other = rig.add_sensor(1);
+  const SensorId effect = rig.add_sensor(1);
+  Station& writer = rig.add_gateway({cause, other}, {.slot = "north"});
+  Station& asker = rig.add_gateway({effect}, {.slot = "south"});
+  writer.send({other, 1, rig.now()});
+  asker.write({effect, 1, rig.now(), 0, {rig.token({other, 1})}});
+  for (std::uint64_t seq = 1; seq < 50; ++seq, rig.run_for(100ms))
+    writer.send({cause, seq, rig.now()});
+  EXPECT_EQ(name_of(asker.write({effect, 2, rig.now(), 0, {rig.token({cause, 2})}}).verdict),
+            "saved");
 }
 
 TEST(RestingStream, DoesNotPutOffRulingOutADeadGatewaysCause) {
@@ -463,7 +516,7 @@ TEST_F(CatchingUp, AnEffectThatHasWaitedLongAsksSeldom) {
   const std::size_t before = rig.carried<AskWriter>();
   run(1000);
   EXPECT_GT(rig.carried<AskWriter>(), before);
-  EXPECT_LT(rig.carried<AskWriter>() - before, 100U);
+  EXPECT_LT(rig.carried<AskWriter>() - before, 50U);
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 
 // A thread that takes a reading each millisecond, and is blocked while the gateway is full. It
 // hands on what it has kept at five times that pace, once it has woken.
-class Caller : public Source {
+class Caller : public CallersQueue {
  public:
   Caller(Rig& rig, SensorId sensor) : rig_(rig), sensor_(sensor), next_(rig.now()) {}
 
@@ -23,6 +23,10 @@ class Caller : public Source {
       free_at_ = rig_.now() + 200us;
     }
     return {.due = now + Rig::tick};
+  }
+  bool has_blocked_a_caller() const override { return true; }
+  Duration longest_wait(Instant /*now*/, Duration /*age_max*/) const override {
+    return rig_.now() - polled_at_;
   }
 
   Duration delay{};  // Of its readings, on their way to it.
@@ -47,7 +51,7 @@ class Caller : public Source {
 class PushedBackCaller : public testing::TestWithParam<const char*> {
  protected:
   PushedBackCaller() {
-    writer.core().add_source(caller, true);
+    writer.core().add_source(caller);
     rig.run_for(50ms);
     rig.pause_group(0, true);
     rig.run_until([&] { return writer.core().full(); });

@@ -1,7 +1,6 @@
 // What a script holds, and for how long.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -225,30 +224,72 @@ TEST(NewScript, KeepsItsStreamForASensorThatItFollowsAwayAndBackAfterAnOutage) {
   EXPECT_EQ(name_of(script.answer(ticket).verdict), "saved");
 }
 
-// Its caller gives them faster than they are logged, so its inbox is never empty.
-TEST(FullScript, HoldsNoFrontierForItsLateRecords) {
-  Rig rig({});
-  const SensorId relay = rig.add_sensor(0);
-  Station& script = rig.add_gateway({relay}, {.buffer_bytes = 64 << 10});
-  ASSERT_EQ(script.write({relay, 1, rig.now()}).verdict, Verdict::saved);
-  rig.hop = 2ms;
-  struct Inbox : Source {
-    Progress poll(Instant now, Intake& intake) override {
-      const std::array<std::uint8_t, 8> value{};
-      const SensorTime old((now - 1h).time_since_epoch());
-      while (!intake.full()) intake.offer({{sensor, 2, ++seq}, old, 0, value});
-      return {.backlog = true};
-    }
-    SensorId sensor{};
-    std::uint64_t seq = 0;
-  } inbox;
-  inbox.sensor = relay;
-  script.core().add_source(inbox);
-  rig.run_for(100ms);
-  script.core().remove_source(inbox);
-  ASSERT_GT(script.core().status().rejected, 5000U);
-  const ExpectedToFail known("rig.frontier()");
-  EXPECT_GT(rig.frontier(), rig.now() - 50ms);
+// The inbox of a caller that gives rows of an hour ago faster than they are logged.
+class OldRows : public CallersQueue {
+ public:
+  OldRows(SensorId sensor, int rows) : left(rows), sensor_(sensor) {}
+
+  Progress poll(Instant now, Intake& intake) override {
+    const std::array<std::uint8_t, 8> value{};
+    const SensorTime time((now - 1h).time_since_epoch());
+    for (int given = 0; left > 0 && given < per_poll && !intake.full(); --left, ++given)
+      intake.offer({{sensor_, 2, ++seq_}, time, 0, value});
+    return {.due = now + Rig::tick, .backlog = left > 0 && intake.full()};
+  }
+  bool has_blocked_a_caller() const override { return blocks; }
+  Duration longest_wait(Instant /*now*/, Duration /*age_max*/) const override { return {}; }
+
+  int left;
+  int per_poll = INT_MAX;
+  bool blocks = true;
+
+ private:
+  SensorId sensor_;
+  std::uint64_t seq_ = 0;
+};
+
+class FullScript : public testing::Test {
+ protected:
+  ~FullScript() override { script->core().remove_source(inbox); }
+
+  void start(std::size_t buffer_bytes) {
+    script = &rig.add_gateway({relay}, {.buffer_bytes = buffer_bytes});
+    EXPECT_EQ(script->write({relay, 1, rig.now()}).verdict, Verdict::saved);
+    rig.hop = 2ms;
+    script->core().add_source(inbox);
+  }
+
+  void expect_no_stall_after(Duration span) {
+    rig.run_for(span);
+    ASSERT_GT(inbox.left, 0);
+    ASSERT_GT(script->core().status().rejected, 5000U);
+    EXPECT_GT(rig.frontier(), rig.now() - 50ms);
+  }
+
+  Rig rig{{}};
+  SensorId relay = rig.add_sensor(0);
+  OldRows inbox{relay, INT_MAX};
+  Station* script = nullptr;
+};
+
+TEST_F(FullScript, HoldsNoFrontierForItsLateRecords) {
+  start(64 << 10);
+  expect_no_stall_after(100ms);
+}
+
+TEST_F(FullScript, NorDoesOneThatHasRoomForThem) {
+  inbox.per_poll = 400;
+  start(1 << 30);
+  expect_no_stall_after(100ms);
+}
+
+TEST_F(FullScript, NorOneWhoseOutageBlockedNoCaller) {
+  inbox.blocks = false;
+  start(64 << 10);
+  rig.pause_group(0, true);
+  rig.run_for(50ms);
+  rig.pause_group(0, false);
+  expect_no_stall_after(100ms);
 }
 
 // It is given just after the outage, while the old rows that came before it are being judged.
@@ -256,19 +297,21 @@ TEST(BackfillingScript, SavesARecordThatItsCallerKeptInAnOutage) {
   Rig rig({});
   const SensorId old = rig.add_sensor(0);
   const SensorId live = rig.add_sensor(0);
-  Station& script = rig.add_gateway({old, live}, {});
+  Station& script = rig.add_gateway({old, live}, {.buffer_bytes = 4 << 20});
   ASSERT_EQ(script.write({live, 1, rig.now()}).verdict, Verdict::saved);
   rig.pause_group(0, true);
-  std::uint64_t seq = 0;
-  for (int round = 0; round < 30; ++round, rig.run_for(1ms)) {
-    for (int row = 0; row < 5000; ++row) script.send({old, ++seq, rig.now() - 1h});
-  }
+  OldRows inbox(old, 150'000);
+  inbox.per_poll = 250;
+  script.core().add_source(inbox);
+  rig.run_for(30ms);
+  ASSERT_TRUE(script.core().full());
   const Reading kept{live, 2, rig.now()};
   rig.run_for(20ms);
   rig.pause_group(0, false);
   ASSERT_TRUE(rig.run_until([&] { return script.core().status().rejected > 0; }));
   rig.run_for(5 * Rig::tick);
   EXPECT_EQ(name_of(script.write(kept).verdict), "saved");
+  script.core().remove_source(inbox);
 }
 
 // Its caller is pushed back, and hands the record on well within `lateness` of getting room.
@@ -278,18 +321,7 @@ TEST(BackfillingScript, SavesAKeptRecordThoughItsInboxIsEmptiedFirst) {
   const SensorId live = rig.add_sensor(0);
   Station& script = rig.add_gateway({old, live}, {.buffer_bytes = 1 << 20});
   ASSERT_EQ(script.write({live, 1, rig.now()}).verdict, Verdict::saved);
-  struct Inbox : Source {
-    Progress poll(Instant now, Intake& intake) override {
-      const std::array<std::uint8_t, 8> value{};
-      const SensorTime time((now - 1h).time_since_epoch());
-      for (; left > 0 && !intake.full(); --left) intake.offer({{sensor, 1, ++seq}, time, 0, value});
-      return {.backlog = left > 0};
-    }
-    SensorId sensor{};
-    std::uint64_t seq = 0;
-    int left = 30'000;
-  } inbox;
-  inbox.sensor = old;
+  OldRows inbox(old, 30'000);
   rig.pause_group(0, true);
   script.core().add_source(inbox);
   rig.run_for(20ms);
