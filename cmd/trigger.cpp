@@ -46,6 +46,7 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
           {"sensors", trigger.filter.globs},
           {"tags", tags},
           {"derive", trigger.derive},
+          {"classes", trigger.classes},
           {"full", directory::is_full(trigger, dataset)},
           {"holds", holds},
           {"firings", firings}};
@@ -76,13 +77,15 @@ std::string table_of(const Json& triggers) {
 Result<> add(const Options& options) {
   const ReadOptions read = TRY(options.read.parse());
   Trigger trigger{options.name, options.condition, read.derive, read.filter};
+  trigger.classes = read.classes;
   trigger.before = TRY(parse_limit("--before", options.before)).value_or(0s);
   trigger.after = TRY(parse_limit("--after", options.after)).value_or(0s);
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   const std::unique_ptr<Reader> reader =
       TRY(Reader::connect(options.common.cluster, options.dataset));
   if (!reader->dataset()->archive) {
-    const Instant start = trigger.noted_through = TRY(reader->stable({.wait = read.wait}));
+    const Instant start = trigger.noted_through =
+        TRY(reader->stable({.wait = read.wait, .classes = read.classes}));
     const Result<> tried =
         reader->events(start, start, {trigger.condition}, read, [](auto) { return Result<>(); });
     if (!tried && tried.error().code != ErrorCode::not_found) return fail(tried.error());
@@ -149,6 +152,8 @@ Action define(CLI::App& app) {
   };
   add_list("--sensors", options->read.globs, "GLOB", "Watch only sensors whose name matches");
   add_list("--tag", options->read.tags, "KEY=VALUE", "Watch only sensors that have this tag");
+  add_list("--class", options->read.classes, "CLASS",
+           "Watch only this class, and wait for no other");
   add_list("--derive", options->read.derive, "'NAME = EXPR'", "A channel for the condition to use");
   CLI::App& listing =
       verbs.add("list", "List the triggers, or one's firings",

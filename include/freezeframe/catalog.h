@@ -204,8 +204,9 @@ struct Trigger {
   SensorFilter filter;
   Duration before{};
   Duration after{};
-  Instant noted_through;  // It fires after this. Earlier firings have been dealt with.
-  std::uint32_t id = 0;   // No other of its dataset has had it.
+  Instant noted_through;             // It fires after this. Earlier firings have been dealt with.
+  std::uint32_t id = 0;              // No other of its dataset has had it.
+  std::vector<std::string> classes;  // As in `ReadOptions`.
 };
 
 struct Firing {

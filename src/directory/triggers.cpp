@@ -30,11 +30,13 @@ Result<> check_trigger(const Trigger& trigger, const DatasetHead& dataset) {
   TRY(check_text("a condition", trigger.condition));
   std::vector<std::string> texts = trigger.derive;
   texts.insert(texts.end(), trigger.filter.globs.begin(), trigger.filter.globs.end());
+  texts.insert(texts.end(), trigger.classes.begin(), trigger.classes.end());
   for (const Tag& tag : trigger.filter.tags) texts.push_back(tag.key + tag.value);
   if (texts.size() > texts_max)
-    return fail(ErrorCode::usage, "a trigger may have {} globs, tags and derived channels",
+    return fail(ErrorCode::usage, "a trigger may have {} globs, tags, classes and derived channels",
                 texts_max);
   for (const std::string& text : texts) TRY(check_text("a glob, tag or derived channel", text));
+  for (const std::string& name : trigger.classes) TRY(dataset.lateness_of_class(name));
   const auto [shorter, longer] = std::minmax(trigger.before, trigger.after);
   if (shorter < Duration() || longer > trigger_held_max / 2)
     return fail(ErrorCode::usage,

@@ -45,7 +45,7 @@ struct SensorNote {
   struct Move {
     GroupId group{};
     Instant after;
-    Instant last = beginning_of_time;  // If it changes class: its greatest stamp so far.
+    Instant last = beginning_of_time;  // Its greatest stamp, if a restore has cut `clock`.
   };
 
   SensorId sensor{};

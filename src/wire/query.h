@@ -226,7 +226,7 @@ struct MovedSensor {
   SensorId sensor{};
   GroupId group{};
   Instant after;
-  Instant last = beginning_of_time;  // As in its note.
+  Instant last = beginning_of_time;  // Its greatest stamp before it. 0.6.0 leaves it out.
   auto operator<=>(const MovedSensor&) const = default;
 };
 

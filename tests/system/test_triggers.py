@@ -121,3 +121,12 @@ def test_a_node_that_was_down_past_the_retention_watches_again(trio: Cluster) ->
     stamp = save(trio, "a", 0)
     eventually(lambda: checked_through() > nanos(stamp))
     eventually(lambda: "trigger_skipped" in trio.log(0))
+
+
+def test_one_that_names_a_class_waits_for_no_other(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "1h")
+    adding = ("trigger", "add", "high", "--where", "v > 5", "--before", "0s", "--after", "0s")
+    assert "no class 'absent'" in trio(*adding, "--class", "absent", expect=1).stderr
+    trio(*adding, "--class", "default")
+    assert listed(trio)["classes"] == ["default"]
+    await_firings(trio, [pulse(trio)])

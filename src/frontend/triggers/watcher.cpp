@@ -24,7 +24,10 @@ Watcher::Watcher(std::shared_ptr<Connection> connection, Trigger trigger,
                  std::filesystem::path file)
     : connection_(std::move(connection)),
       trigger_(std::move(trigger)),
-      options_{.filter = trigger_.filter, .wait = timing::patience, .derive = trigger_.derive},
+      options_{.filter = trigger_.filter,
+               .wait = timing::patience,
+               .derive = trigger_.derive,
+               .classes = trigger_.classes},
       file_(std::move(file)),
       thread_(std::bind_front(&Watcher::run, this)) {}
 
