@@ -58,6 +58,13 @@ std::string why_untrusted(const Group& group, const GroupStatus& status) {
                      describe_nodes(restarted));
 }
 
+std::string other_way_out(const Group& group, const GroupStatus& status) {
+  if (trusting_disks_would_help(group, status))
+    return ", or run `freezeframe recover --trust-disks`" + why_untrusted(group, status);
+  if (replicas_where(group, status, is_intact).empty()) return {};
+  return ", or if they are gone for good, run `freezeframe recover --trust-disks`";
+}
+
 // With no writer, the catalogue may be from before any number of replacements. A node that was
 // replaced has an empty folder too, so only a replica's own word shows that the roster stands.
 bool is_roster_known(const Survey& survey, const Group& group, const GroupStatus& status) {
@@ -76,10 +83,9 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
     return {.group = group.id,
             .kind = Kind::replica,
             .nodes = out,
-            .why = fmt::format("{} waits for {}: {}. Bring {} back{}{}", name, describe_nodes(out),
+            .why = fmt::format("{} waits for {}: {}. Bring {} back{}", name, describe_nodes(out),
                                why_out(out, status), out.size() == 1 ? "it" : "them",
-                               can_trust ? ", or run `freezeframe recover --trust-disks`" : "",
-                               can_trust ? why_untrusted(group, status) : "")};
+                               other_way_out(group, status))};
   }
   // One that has been replaced has lost nothing. It shows that this roster is out of date.
   const Nodes spoiled = replicas_where(group, status, [](const ReplicaStatus* replica) {

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
-from nodes import held_by, start_nodes, state_of, status
+from nodes import held_by, kill_nodes, start_nodes, state_of, status
 from steady_load import SteadyLoad
 from usage import MakeCluster, digest, digests, save, within
 
@@ -59,3 +59,10 @@ def test_after_a_reboot_status_says_why_the_group_waits(trio: Cluster) -> None:
     why = status(trio)["held_by"]["why"]
     assert "disk of node 1 cannot be shown to be up to date" in why
     assert "`freezeframe recover --trust-disks`" in why
+
+
+def test_status_gives_the_command_for_a_group_with_one_replica_left(cluster: Cluster) -> None:
+    eventually(lambda: len(status(cluster)["groups"][1]["members"]) == 3)
+    kill_nodes(cluster, 3, 4)
+    eventually(lambda: "gone for good, run `freezeframe recover --trust-disks`"
+               in cluster("status").stdout)
