@@ -2,21 +2,22 @@
 
 import contextlib
 import socket
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from harness import Cluster
 from nodes import kill_nodes, settle, start_nodes, status
 from slow_links import carry, in_background
 
 RoundTrips = Mapping[str, float]  # In seconds, by the letters of two sites in order.
+StartRelay = Callable[[Callable[[], None]], None]
 
 
 class Sites:
     """Each site has a cluster file of its own, whose far addresses lead through relays."""
 
     def __init__(self, cluster: Cluster, round_trips: RoundTrips,
-                 stack: contextlib.ExitStack) -> None:
-        self._cluster, self._stack = cluster, stack
+                 stack: contextlib.ExitStack, start_relay: StartRelay) -> None:
+        self._cluster, self._stack, self._start_relay = cluster, stack, start_relay
         now = status(cluster)
         self.of_node = [node["rack"][0] for node in now["nodes"]]
         for site in set(self.of_node):
@@ -52,15 +53,16 @@ class Sites:
             while True:
                 in_background(join, listener.accept()[0])
 
-        in_background(serve)
+        self._start_relay(serve)
         return f"{host}:{listener.getsockname()[1]}"
 
 
 @contextlib.contextmanager
-def far_apart(cluster: Cluster, round_trips: RoundTrips) -> Iterator[Sites]:
+def far_apart(cluster: Cluster, round_trips: RoundTrips,
+              start_relay: StartRelay = in_background) -> Iterator[Sites]:
     """Restarts the nodes. The first letter of a rack is its site."""
     with contextlib.ExitStack() as stack:
-        sites = Sites(cluster, round_trips, stack)
+        sites = Sites(cluster, round_trips, stack, start_relay)
         for site in sorted(set(sites.of_node)):
             kill_nodes(cluster, *sites.nodes(site))
             sites.start(site)
