@@ -42,7 +42,7 @@ class LeapingDevice : public testing::Test {
 
   Instant next = midnight - 300ms;
   std::size_t sent = 0;
-  Rig rig{{.lateness = 2s, .start = midnight - 500ms}};
+  Rig rig{{.lateness = 400ms, .start = midnight - 500ms}};
   SensorId sensor = rig.add_sensor(0, {.rate = 50, .rising = true});
   Station& gateway = rig.add_gateway(
       {sensor}, {.slot = "north", .grace = 100ms, .session_of = [](const Offer& offer, auto&&) {
