@@ -36,7 +36,6 @@ class Log {
   std::uint64_t written_bytes() const { return written_bytes_; }
   std::uint64_t stored_bytes() const;
   std::uint64_t bytes_in_ended_segments() const;
-  bool has_spare() const { return !spares_.empty(); }
 
   // Whether `release` would free a segment.
   bool could_release(std::uint64_t first_needed) const;

@@ -453,12 +453,6 @@ bool StreamWriter::holds(SensorId sensor) const {
   return claimant != nullptr && claimant->id == stream_;
 }
 
-const Stream* StreamWriter::rival(SensorId sensor) const {
-  if (!config_ || std::ranges::binary_search(wanted_, sensor)) return nullptr;
-  const Stream* claimant = claimant_of(*config_, sensor);
-  return claimant != nullptr && claimant->slot != open_.slot ? claimant : nullptr;
-}
-
 bool StreamWriter::taken_over() const {
   const Stream* latest = config_ ? config_->latest_in(open_.slot) : nullptr;
   return latest != nullptr && !latest->closed && latest->nonce != open_.nonce;

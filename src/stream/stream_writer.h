@@ -126,7 +126,6 @@ class StreamWriter {
   // term is at least `config()->term` (G1).
   void claim(std::span<const SensorId> sensors);
   bool holds(SensorId sensor) const;
-  const Stream* rival(SensorId sensor) const;
 
   // How many batches of any open stream are delivered, as far as this writer has heard.
   std::uint64_t delivered(StreamId stream) const { return rows_.delivered(stream); }

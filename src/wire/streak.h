@@ -10,9 +10,6 @@ namespace freezeframe {
 
 constexpr std::uint32_t streak_records_max = 4096;
 
-// The most that a streak takes in a batch beside its values, for each of its records.
-constexpr std::size_t streak_bytes_max = 72;
-
 // Numbers that rise by a step, give or take a little for rounding or drift. They wrap around.
 struct Line {
   // A wobble cannot undo such a step, and a streak of the longest cannot wrap twice.

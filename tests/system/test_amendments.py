@@ -92,14 +92,18 @@ def test_a_file_is_added_while_a_node_is_down(trio: Cluster) -> None:
         assert "Added 1 rows" in import_text(trio, "relay.csv", table, "--amend", "live").stdout
 
 
-def test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew(
-        trio: Cluster) -> None:
+def record_a_clock_two_seconds_behind(trio: Cluster) -> None:
     with Counting() as device:
         device.ahead = -2 * RATE
         gateway = Gateway(trio, f'correction_max = "5s"\n'
                                 f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
         eventually(lambda: records_stored(trio) > 3 * RATE)
         gateway.stop()
+
+
+def test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew(
+        trio: Cluster) -> None:
+    record_a_clock_two_seconds_behind(trio)
     times = [row["time"] for row in final_records(trio)]
     trio("at", now(3), "--wait", "60s")
     for some in times[:10], times:
@@ -108,12 +112,7 @@ def test_no_row_is_added_for_a_record_that_was_corrected_by_more_than_the_skew(
 
 
 def test_true_times_is_refused_for_a_file_that_shows_the_sensors_own_clock(trio: Cluster) -> None:
-    with Counting() as device:
-        device.ahead = -2 * RATE
-        gateway = Gateway(trio, f'correction_max = "5s"\n'
-                                f'devices = [{{address = "{device.address}", clock = "tracked"}}]')
-        eventually(lambda: records_stored(trio) > 3 * RATE)
-        gateway.stop()
+    record_a_clock_two_seconds_behind(trio)
     last = final_records(trio, "--with-late")[-1]
     trio("at", now(0.2), "--wait", "60s")
 

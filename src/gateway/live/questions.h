@@ -34,7 +34,6 @@ class Questions {
   Instant oldest_effect() const { return oldest_effect_; }
   Instant seal_held_at() const { return oldest_is_timed_ ? oldest_effect_ : end_of_time; }
   bool counts_an_absence() const { return causes_.counts_an_absence(); }
-  Duration stuck_for() const { return context_.now.steady - moved_at_; }
 
   // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.
   bool are_frequent() const { return context_.now.steady < asked_at_ + 1s; }
@@ -90,7 +89,6 @@ class Questions {
   Instant input_wanted_for_ = end_of_time;
   Instant oldest_effect_ = end_of_time;
   bool oldest_is_timed_ = false;
-  Uptime moved_at_;
   std::size_t waiting_bytes_ = 0;
   Uptime looked_up_at_;           // When its lines last shrank, or waited for no look-up.
   bool awaits_look_ups_ = false;  // And so reads on for nobody.
