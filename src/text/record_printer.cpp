@@ -83,7 +83,8 @@ std::vector<std::string> RecordPrinter::headings() const {
     return names;
   }
   for (const ChannelColumns::Column& column : columns_.columns()) {
-    names.push_back(table || column.shares_name ? column.name_and_unit() : column.name);
+    const bool shows_unit = table && !column.name.ends_with("[" + column.unit + "]");
+    names.push_back(shows_unit || column.shares_name ? column.name_and_unit() : column.name);
   }
   for (const ChannelColumns::Column& column : columns_.columns()) {
     if (!table && has_unit_column(column)) names.push_back("units." + column.name);

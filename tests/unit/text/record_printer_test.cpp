@@ -107,6 +107,11 @@ TEST_F(Printer, EveryFormatHasTheUnitsAndNoColumnMixesThem) {
   EXPECT_EQ(parsed[3]["units"], R"({"v": "V"})"_json);
 }
 
+TEST_F(Printer, ATableDoesNotRepeatAUnitThatTheNameHas) {
+  add("file", {{"Voltage [kV]", field_of(ChannelType::float32), "kV"}}, 230.0F, 0);
+  EXPECT_THAT(picture(Notation::table, 0ms), HasSubstr("Voltage [kV]  flags"));
+}
+
 TEST_F(Printer, ATableHasOneLineForEachRecord) {
   const std::string text = picture(Notation::table, 350us);
   EXPECT_EQ(std::ranges::count(text, '\n'), 4);
