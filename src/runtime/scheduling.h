@@ -94,8 +94,7 @@ class Contention {
 // that.
 class PriorityLoan {
  public:
-  // It may first go without a core for this long.
-  explicit PriorityLoan(Duration patience) : patience_(patience) {}
+  explicit PriorityLoan(Lane lane);
 
   // On the worker's thread, at its start.
   void begin();
@@ -110,7 +109,8 @@ class PriorityLoan {
  private:
   void lend(bool wanted);
 
-  Duration patience_;
+  Duration patience_;  // It may first go without a core for this long.
+  Duration slice_;
   std::atomic<pid_t> worker_ = 0;  // Once it is set, so are the next two.
   clockid_t clock_{};
   int own_policy_ = 0;

@@ -68,14 +68,24 @@ constexpr Duration tend_ballast_every = 1s;
 
 constexpr Duration review_load_every = 100ms;
 
-// The log grows for this long before its upkeep takes cores from live reads.
-constexpr Duration upkeep_starves_for = 500ms;
+// The upkeep works for this long with no rest before it takes cores from live reads. At a group's
+// usual load, the next block is then half a second overdue.
+constexpr Duration upkeep_starves_for = 1500ms;
+
+// The same for the logs of archives and the directory, for which a command may be waiting.
+constexpr Duration archive_starves_for = 500ms;
+
+// The steps of one chore are a turn apart, which is much less.
+constexpr Duration rest_that_clears_debt = 20ms;
 
 // A worker's job seldom takes this long unless it waits for a core, and a grace is far longer.
 constexpr Duration review_loan_every = 10ms;
 
 // About as long as a long turn of a live thread.
 constexpr Duration borrower_runs_for = 1ms;
+
+// The upkeep of all the nodes on a core falls behind at once, and a live thread waits for each.
+constexpr Duration upkeep_runs_for = 200us;
 
 // Locks are held for microseconds, and one that is ready to run gets a core within a few turns.
 constexpr Duration brief_loan = 2ms;

@@ -46,8 +46,7 @@ struct SharedWork {
 class WorkerThreads::Thread {
  public:
   Thread(Lane lane, Mailbox& mailbox, bool must_be_heard = false)
-      : loan_(lane == Lane::query ? timing::review_loan_every / 2 : timing::upkeep_starves_for),
-        thread_([this, lane, &mailbox, must_be_heard] {
+      : loan_(lane), thread_([this, lane, &mailbox, must_be_heard] {
           lane_of_this_thread = lane;
           schedule_as_lane(lane, must_be_heard);
           loan_.begin();

@@ -53,6 +53,7 @@ class RealFile final : public File {
   }
 
   Result<> write(std::uint64_t offset, ByteSpan bytes) override {
+    runtime::PriorityLoan::give_way();
     for (std::size_t done = 0; done < bytes.size();) {
       const ssize_t put = ::pwrite(file_.get(), &bytes[done], bytes.size() - done,
                                    static_cast<off_t>(offset + done));

@@ -2,6 +2,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "runtime/clock.h"
 #include "runtime/lock_watch.h"
 #include "runtime/scheduling.h"
 #include "test_cluster.h"
@@ -71,6 +72,35 @@ TEST(FullCore, LiveThreadsLeaveTimeForTheirWorkersAndKeepTheirPriority) {
     return (first.turns + second.turns - before) * Glutton::turn < 750ms;
   }));
   EXPECT_EQ(first.ordinary_turns + second.ordinary_turns, 0);
+}
+
+// The worker sleeps throughout, so it has no share of a core. The times are only arguments.
+TEST(FullCore, AWorkerThatKeepsUpBorrowsNothingHoweverSmallItsShare) {
+  if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
+  PriorityLoan loan(Lane::upkeep);
+  std::atomic<pid_t> worker = 0;
+  const std::jthread thread([&](const std::stop_token& stop) {
+    loan.begin();
+    worker = gettid();
+    while (!stop.stop_requested()) std::this_thread::sleep_for(1ms);
+  });
+  ASSERT_TRUE(eventually([&] { return worker != 0; }));
+  Uptime now = steady_now();
+  const auto borrows_within = [&](Duration work) {
+    bool borrowed = false;
+    for (const Uptime end = now + work; now < end; now += 10ms) {
+      loan.review(now, true);
+      borrowed |= (sched_getscheduler(worker) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
+    }
+    loan.review(now, false);
+    return borrowed;
+  };
+  for (int block = 0; block < 20; ++block, now += 100ms) EXPECT_FALSE(borrows_within(900ms));
+
+  // Two steps of one chore count together.
+  EXPECT_FALSE(borrows_within(900ms));
+  now += 1ms;
+  EXPECT_TRUE(borrows_within(900ms));
 }
 
 // A job that sleeps gets as little of a core as one that live threads crowd out.
