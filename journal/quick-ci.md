@@ -53,7 +53,7 @@ Now each worker and each process that a test starts has its own session, and the
 
 | Test | Cause | Now |
 |---|---|---|
-| `test_an_outage_past_the_grace_costs_only_its_own_records` | [Slow syncs](a-slow-cause-before-a-cut.md), which the other tests cause | It runs after them. |
+| `test_an_outage_past_the_grace_costs_only_its_own_records` | [Slow syncs](bugs/a-slow-cause-before-a-cut.md), which the other tests cause | It runs after them. |
 | Audits that could not even set up | The shared session | See above. |
 | `test_each_bad_device_stops_only_itself` | It looked for a device's address anywhere in a metric's line, and a slot's name has one too. | It looks in the device's label. |
 | The fuzzers' link | They listed their source files by hand, and ignored missing symbols. | They link the whole library. |

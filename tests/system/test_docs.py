@@ -7,6 +7,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import unquote
 
 import doc_examples
 import pytest
@@ -53,6 +54,51 @@ def unknown_names(text: str) -> Iterator[str]:
         for option in (word.partition("=")[0] for word in words if word.startswith("--")):
             if not re.search(rf"{option}(?![\w-])", re.sub(r"(?s)Example:.*?(\n\n|$)", "", known)):
                 yield f"{name} {option}"
+
+
+def prose_of(page: Path) -> str:
+    return doc_examples.BLOCK.sub("", page.read_text())
+
+
+@functools.cache
+def anchors_in(page: Path) -> set[str]:
+    """The anchors of the page's headings, as GitHub makes them."""
+    anchors: set[str] = set()
+    for heading in re.findall(r"(?m)^#+ +(.*?) *$", prose_of(page)):
+        slug = re.sub(r"\]\([^)]*\)|[^\w -]", "", heading).lower().replace(" ", "-")
+        anchor, repeats = slug, 0
+        while anchor in anchors:
+            repeats += 1
+            anchor = f"{slug}-{repeats}"
+        anchors.add(anchor)
+    return anchors
+
+
+def broken_links(page: Path) -> Iterator[str]:
+    """The page's relative links to a file or a heading that does not exist."""
+    text = re.sub(r"`[^`\n]*`", "", prose_of(page))
+    for link in re.findall(r"\]\((?![a-z]+:)([^)\s]+)[^)]*\)", text):
+        path, _, anchor = unquote(link).partition("#")
+        target = (page.parent / path).resolve() if path else page
+        if not target.exists() or (
+                anchor and target.suffix == ".md" and anchor not in anchors_in(target)):
+            yield link
+
+
+def test_every_relative_link_resolves() -> None:
+    pages = [ROOT / "README.md", ROOT / "CHANGELOG.md",
+             *(ROOT / "docs").rglob("*.md"), *(ROOT / "journal").rglob("*.md")]
+    broken = [f"{page.relative_to(ROOT)}: {link}" for page in pages for link in broken_links(page)]
+    assert not broken, "\n".join(sorted(broken))
+
+
+def test_a_broken_link_is_found(tmp_path: Path) -> None:
+    (tmp_path / "other.md").write_text("# A `node`'s disk\n## Twice\n## Twice\n```sh\n# no\n```\n")
+    page = tmp_path / "page.md"
+    page.write_text("# Top\n[a](#top) [b](other.md#a-nodes-disk) [c](other.md#twice-1)\n"
+                    "`[d](code)` [e](https://grid.example)\n"
+                    "[`f`](gone.md) [g](other.md#no) ![h](#twice)\n")
+    assert list(broken_links(page)) == ["gone.md", "other.md#no", "#twice"]
 
 
 @pytest.mark.parametrize("page", PAGES, ids=[page.name for page in PAGES])
