@@ -103,10 +103,13 @@ void SensorTally::add(const RunColumns& run, std::size_t slice, std::size_t size
   });
 }
 
-void SensorTally::prefetch() const {
+void SensorTally::prefetch_strip() const {
+  if (!strips_.empty()) prefetch_bytes(&strips_.back(), sizeof(OpenStrip));
+}
+
+void SensorTally::prefetch_channels() const {
   if (strips_.empty()) return;
   const SensorTotals& totals = strips_.back().totals;
-  prefetch_bytes(&strips_.back(), sizeof(OpenStrip));
   prefetch_bytes(totals.layout.data(), std::span(totals.layout).size_bytes());
   prefetch_bytes(totals.channels.data(), std::span(totals.channels).size_bytes());
 }

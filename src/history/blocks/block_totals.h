@@ -21,7 +21,9 @@ class SensorTally {
   // Runs come in order. This one lies in that slice, and takes `size` bytes there.
   void add(const RunColumns& run, std::size_t slice, std::size_t size, std::size_t strip_records);
 
-  void prefetch() const;  // What the next `add` will change.
+  // What the next `add` will change. The second needs what the first brings.
+  void prefetch_strip() const;
+  void prefetch_channels() const;
 
   void finish(const BandTiles& band, std::vector<SensorTotals>& into);
 

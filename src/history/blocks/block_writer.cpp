@@ -143,8 +143,10 @@ void BlockWriter::add_slice(const Slicer::Cut& cut) {
     if (std::exchange(layout, run.layout) != run.layout) layout_index = index_of(*layout);
     SensorState& state = sensors_[number];
     const std::size_t start = slice.runs.size();
-    // Both have left the cache, and can come while the run is packed.
-    state.tally.prefetch();
+    // These have left the cache, and can come while the run is packed.
+    state.tally.prefetch_channels();
+    if (number + 1 < sensors_.size()) sensors_[number + 1].tally.prefetch_strip();
+    if (number + 2 < sensors_.size()) prefetch_bytes(&sensors_[number + 2], sizeof(SensorState));
     prefetch_bytes(slice.runs.data() + start, std::min(last_size, slice.runs.capacity() - start));
     codec_.put(slice.runs, run, layout_index, state.trial);
     slice.ends.emplace_back(run.sensor, slice.runs.size());
