@@ -56,6 +56,7 @@ void let_pass_a_later_effect(Waiting& waiting, const Waiting::Line& line, const 
 // The effect's age is by its own gateway's steady clock, so no two clocks need agree.
 void Questions::add(NodeId via, const AskWriter& ask) {
   const Uptime now = asked_at_ = context_.now.steady;
+  causes_.on_question();
   for (std::size_t nth = 0; nth < ask.keys.size(); ++nth) {
     const std::pair id(Route{via, ask.asker}, ask.keys[nth]);
     if (questions_.size() >= questions_max && !questions_.contains(id)) continue;
@@ -78,7 +79,10 @@ void Questions::add(NodeId via, const AskWriter& ask) {
   }
 }
 
-bool Questions::remembers() const { return context_.now.steady < asked_at_ + chains_last; }
+// A group in which it has few sensors is seldom asked, and then perhaps past the retention.
+bool Questions::remembers() const {
+  return context_.now.steady < causes_.questioned_at() + chains_last;
+}
 
 void Questions::on_acked(const Batch& batch) {
   const Uptime now = acked_at_ = context_.now.steady;
