@@ -44,9 +44,9 @@ void print(const Options& options, const Dataset& before,
                             : fmt::format("{} {} sensors. History stays where it is.",
                                           options.dry_run ? "Would move" : "Moving", moves.size());
   if (!freed.empty()) {
-    summary += fmt::format("\nNo replica {} left on {}, which can be switched off.",
-                           options.dry_run ? "would be" : "is",
-                           describe_nodes({freed.begin(), freed.end()}));
+    summary += fmt::format(
+        "\nNo replica {} left on {}. Keep such a node as a spare, or `drain` it and switch it off.",
+        options.dry_run ? "would be" : "is", describe_nodes({freed.begin(), freed.end()}));
   }
   options.common.print({{"groups", groups}, {"moves", moved}, {"freed", freed}},
                        fmt::format("{}{}\n", table.take(), summary));
@@ -77,14 +77,19 @@ Result<> run(const Options& options) {
     fmt::print(stderr, "Added {}.\n",
                describe_group(TRY(admin->add_group(options.dataset, resized))));
   }
+  std::vector<GroupId> removed;
   if (options.remove_groups > 0 && !options.dry_run)
-    TRY(remove_groups(*admin, options.dataset, options.remove_groups, resized));
+    removed = TRY(remove_groups(*admin, options.dataset, options.remove_groups, resized));
   Catalog catalog = *TRY(fetch_catalog(*admin));
   Dataset dataset = *TRY(catalog.dataset(options.dataset));
   TRY(dataset.lateness_of_class(resized));
-  if (options.dry_run)
-    catalog = without_groups(
-        catalog, TRY(groups_to_remove(catalog, dataset, options.remove_groups, resized)));
+  if (options.dry_run) {
+    removed = TRY(groups_to_remove(catalog, dataset, options.remove_groups, resized));
+    catalog = without_groups(catalog, removed);
+  }
+  for (const GroupId group : removed)
+    fmt::print(stderr, "{} {}.\n", options.dry_run ? "Would remove" : "Removed",
+               describe_group(group));
   if (!dataset.archive)
     dataset = directory::with_rates(dataset, TRY(measure_rates(options, dataset)));
   std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(catalog, dataset));

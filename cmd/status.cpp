@@ -106,7 +106,10 @@ std::string describe_classes(const std::vector<ClassDiagnosis>& classes) {
 }
 
 std::string describe(const Diagnosis& diagnosis, bool all) {
-  std::string text = describe_frontier(diagnosis) + describe_survival(diagnosis.survival) + ".\n";
+  std::string text = describe_frontier(diagnosis);
+  text += diagnosis.stopped ? fmt::format("Too many replicas are out, so {} has stopped.\n",
+                                          describe_group(*diagnosis.stopped))
+                            : describe_survival(diagnosis.survival) + ".\n";
   for (const std::string& warning : diagnosis.warnings) {
     text += fmt::format("Warning: {}.\n", printable(warning));
   }

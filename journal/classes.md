@@ -35,7 +35,7 @@ These were weighed on paper, and only the last was built.
 
 A move's instant M does not say which records are from before it, since a group may hold records stamped past its seal. So a record past M may be the sensor's last one, or
 the first after it came back. Choosing M past the last stamp fails for a steady sensor that is not `rising`, whose last stamp is always ahead of what is safe to seal.
-The note of a move between classes therefore carries the last stamp. Other notes do not, so replicas of 0.6.0 and later keep the same moves during an upgrade.
+Each move therefore has the last stamp, which [replicas read from its note](bugs/a-change-of-class-left-records-behind.md).
 
 ## Traps
 

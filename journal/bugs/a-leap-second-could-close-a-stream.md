@@ -11,4 +11,4 @@ can be sealed sooner than it could have been without the step.
 
 **Tests.** That test then passed 64 times of 64 on the same cores. `FramesInFlightAtALeapSecond` now also wants acks during the leap second.
 
-**What remains.** If a stream is closed in a leap second for another reason, that second's unsaved records are logged as `out_of_order`. We did not trace why.
+Why the frames of a closed stream went to the late log was [a second bug](a-leap-second-made-records-seem-older.md).

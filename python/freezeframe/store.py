@@ -25,7 +25,7 @@ from .table import Path, Table
 from .writer import Writer
 
 Sensors = Union[str, Sequence[str], None]
-Classes = Union[str, Sequence[str]]
+Classes = Union[str, Sequence[str], None]
 Tags = Optional[Mapping[str, str]]
 _Read = TypeVar("_Read", bound=Callable[..., Any])
 
@@ -45,8 +45,8 @@ def connect(cluster: Path | None = None, *, tz: str | None = None) -> Store:
 Derive = Union[str, Sequence[str], Mapping[str, str]]
 
 
-def _texts(given: str | Sequence[str]) -> list[str]:
-    return [given] if isinstance(given, str) else list(given)
+def _texts(given: str | Sequence[str] | None) -> list[str]:
+    return [given] if isinstance(given, str) else [] if given is None else list(given)
 
 
 def _definitions(derive: Derive) -> list[str]:
@@ -68,7 +68,7 @@ def _step(every: Duration | None) -> int | None:
 def _globs(sensors: Sensors) -> list[str]:
     if sensors is not None and len(sensors) == 0:
         raise Invalid("`sensors` is empty; leave it out to read all sensors")
-    return [sensors] if isinstance(sensors, str) else [] if sensors is None else list(sensors)
+    return _texts(sensors)
 
 
 def _options(

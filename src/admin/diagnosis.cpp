@@ -35,6 +35,7 @@ GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
                            .holdup = holdup_of(survey, group),
                            .replacement = group.replacement,
                            .removed = group.removed};
+  if (survey.directory_is_unheard) return diagnosis;
   Nodes roster(group.roster.begin(), group.roster.end());
   if (const ReplicaStatus* best = best_informed(status)) {
     diagnosis.epoch = {best->config->term, best->view};
@@ -152,6 +153,9 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
   std::set<std::string> troubled_tiers;
   for (const auto& [id, group] : survey.catalog->groups) {
     const std::optional<Holdup> holdup = holdup_of(survey, group);
+    if (holdup && !diagnosis.stopped && group.state != Group::State::forming &&
+        lacks_majority(group, survey.status.at(id)))
+      diagnosis.stopped = id;
     const bool shown = diagnosis.held_by && diagnosis.held_by->group == id;
     if (holdup && !shown && holdup->kind != Holdup::Kind::archive) {
       diagnosis.warnings.push_back(holdup->why);

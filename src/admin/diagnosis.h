@@ -83,6 +83,7 @@ struct Diagnosis {
   std::vector<std::string> warnings;
   std::vector<CrowdedGroup> crowded;  // Of every dataset, and the directory.
   Survival survival;
+  std::optional<GroupId> stopped;  // One, of any dataset, that has no majority.
 };
 
 // Fails if the directory is up and has no such dataset.

@@ -30,7 +30,8 @@ Catalog without_groups(Catalog catalog, const std::vector<GroupId>& groups);
 std::set<NodeId> nodes_to_free(const Catalog& catalog, const Dataset& dataset);
 
 // Changes nothing unless their nodes can then be emptied.
-Result<> remove_groups(Admin& admin, const std::string& dataset, std::size_t count,
-                       std::string_view sensor_class = default_class);
+Result<std::vector<GroupId>> remove_groups(Admin& admin, const std::string& dataset,
+                                           std::size_t count,
+                                           std::string_view sensor_class = default_class);
 
 }  // namespace freezeframe

@@ -79,6 +79,14 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
   const std::string name = describe_group(group.id);
   const Nodes out = replicas_where(group, status, is_out);
   const bool can_trust = trusting_disks_would_help(group, status);
+  if (survey.directory_is_unheard) {
+    return {.group = group.id,
+            .kind = Kind::replica,
+            .nodes = out,
+            .why = fmt::format(
+                "no node that answers has the directory, so it can only be on {}. Bring {} back",
+                describe_nodes(out), out.size() == 1 ? "it" : "them")};
+  }
   if (!out.empty()) {
     return {.group = group.id,
             .kind = Kind::replica,

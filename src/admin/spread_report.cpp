@@ -111,6 +111,7 @@ std::string describe_survival(const Survival& survival) {
 }
 
 std::vector<CrowdedGroup> crowded_groups(const Survey& survey) {
+  if (survey.directory_is_unheard) return {};
   const Catalog catalog = with_places(survey);
   const directory::Topology topology(catalog);
   const std::optional<Crowding> least =

@@ -19,13 +19,21 @@ void follow_directory(Group& group, const GroupStatus& answers) {
   }
 }
 
-CatalogPtr directory_alone(const GroupStatus& answers, const Nodes& nodes) {
-  const auto first = static_cast<std::ptrdiff_t>(std::min(nodes.size(), directory::roster_size));
-  Group group{.id = directory_group,
-              .state = Group::State::ready,
-              .roster{nodes.begin(), nodes.begin() + first}};
-  follow_directory(group, answers);
-  return std::make_shared<Catalog>(Catalog{.groups{{directory_group, group}}});
+void list_only_the_directory(Survey& survey, const Nodes& nodes) {
+  const GroupStatus& answers = survey.status.at(directory_group);
+  Group group{.id = directory_group, .state = Group::State::ready};
+  std::ranges::copy_if(nodes, std::back_inserter(group.roster),
+                       [&](NodeId node) { return !answers.contains(node); });
+  survey.directory_is_unheard =
+      !group.roster.empty() && std::ranges::none_of(answers, [](const auto& each) {
+        return each.second.config.has_value();
+      });
+  if (!survey.directory_is_unheard) {
+    group.roster.assign(nodes.begin(), nodes.end());
+    group.roster.resize(std::min(nodes.size(), directory::roster_size));
+    follow_directory(group, answers);
+  }
+  survey.catalog = std::make_shared<Catalog>(Catalog{.groups{{directory_group, group}}});
 }
 
 // Where a replica kept us waiting, its peers' answers are old by now. They may have evicted it.
@@ -104,7 +112,7 @@ Result<Survey> take_survey(Admin& admin) {
     machine.facts = answers.at(server.id).node;
   }
   if (survey.catalog->find(directory_group) == nullptr) {
-    survey.catalog = directory_alone(answers, nodes);
+    list_only_the_directory(survey, nodes);
   }
   const std::map<GroupId, Nodes> moved = follow_replacements(survey);
   const Nodes replicas = replicas_of(*survey.catalog->find(directory_group));

@@ -24,6 +24,8 @@ struct Survey {
   std::vector<GatewayReport> reports;
   Instant taken_at;
   std::map<NodeId, Machine> collectors;
+  // No node that answers knows where the directory is, so its roster lists all that are silent.
+  bool directory_is_unheard = false;
 };
 
 // As the node itself says, if it is among the `answers` about the directory; or else as it is

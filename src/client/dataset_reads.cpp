@@ -218,7 +218,9 @@ void DatasetReads::collect_range(Instant from, Instant to, const ReadOptions& op
 Error DatasetReads::explain(Error error, Instant at) const {
   if (const Result<> there = check_not_dropped(); !there) return there.error();
   if (error.code == ErrorCode::expired || error.code == ErrorCode::lost) {
-    error.message = fmt::format("{} cannot be read: {}", format_instant(at), error.message);
+    // A read of the late log waits for no instant.
+    if (at != beginning_of_time)
+      error.message = fmt::format("{} cannot be read: {}", format_instant(at), error.message);
   } else if (error.code == ErrorCode::unstable) {
     const auto known = dataset();
     std::string remedy = "wait longer, or see what holds it back with `status`";

@@ -27,7 +27,8 @@ std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) 
   }
   if (!rejection.path_delay && rejection.base + lateness > rejection.now) {
     return "it is within the lateness, but the frontier waits only for a writer that is running: "
-           "keep one open, or leave the time out";
+           "keep one open, or leave the time out. If the record is from before its class was made "
+           "or its lateness was raised, no setting needs a change";
   }
   if (behind > std::chrono::minutes(1)) {
     return "set the sensor's clock, leave the time out, or load old records into an archive with "
@@ -129,6 +130,7 @@ std::vector<RejectionReport> RejectionTally::report(const Dataset& dataset,
   for (const auto& [sensor, entry] : sensors_) {
     if (dataset.find(sensor) == nullptr) continue;
     Rejection latest = entry.latest;
+    latest.now = entry.at;
     latest.path_delay = path_delay(sensor);
     reports.push_back({sensor, latest.verdict, entry.count, entry.at, explain(latest, dataset)});
   }

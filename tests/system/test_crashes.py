@@ -1,5 +1,6 @@
 """One replica is dead, and the process of another crashes."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import pytest
 from harness import Cluster, eventually
 from nodes import held_by, kill_nodes, start_nodes, state_of, status
 from steady_load import SteadyLoad
+from test_spreading import Machines
 from usage import MakeCluster, digest, digests, save, within
 
 
@@ -66,3 +68,17 @@ def test_status_gives_the_command_for_a_group_with_one_replica_left(cluster: Clu
     kill_nodes(cluster, 3, 4)
     eventually(lambda: "gone for good, run `freezeframe recover --trust-disks`"
                in cluster("status").stdout)
+    eventually(lambda: "so group 1 has stopped" in cluster("status").stdout)
+
+
+def test_status_does_not_guess_where_a_directory_that_is_down_lies(tmp_path: Path) -> None:
+    with contextlib.closing(Machines(tmp_path / "machines")) as cluster:
+        racks = "main/a main/b main/c main/a dr/a dr/b dr/c".split()
+        cluster.add(list(enumerate(racks, 1)), spares=4)
+        directory = status(cluster)["directory"]
+        roster = sorted(directory["members"] + directory["learners"])
+        assert roster != [0, 1, 2]
+        kill_nodes(cluster, *roster)
+        why = "can only be on nodes {}, {} and {}.".format(*roster)
+        eventually(lambda: why in cluster("status").stdout)
+        assert status(cluster)["crowded"] == []

@@ -90,6 +90,7 @@ def test_removed_groups_keep_their_answers_and_free_their_nodes(
         instant = save(cluster, sensor, group)
     answer = digest(cluster, instant)
     assert "at most 2" in cluster("rebalance", "--remove-groups", 3, expect=8).stderr
+    assert "Would remove group 2" in cluster("rebalance", "--remove-groups", 1, "--dry-run").stderr
     plan = cluster.json("rebalance", "--remove-groups", 2, "--dry-run", "--json")
     assert plan["freed"] == [3, 4, 5, 6, 7, 8] and group_of(cluster, "quiet-2") == 2
 

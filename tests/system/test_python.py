@@ -51,7 +51,7 @@ def test_an_effect_is_stamped_after_its_cause(store: ff.Store, cluster: Cluster)
         trip = writer.append("relay-7", {"tripped": 1})
         opened = writer.append("breaker-2", {"open": True}, causes=[trip])
     assert trip.status == "saved" and trip.stamp <= opened.stamp
-    picture = store.at(opened.stamp, wait=LONG)
+    picture = store.at(opened.stamp, wait=LONG, classes=None)
     frame = picture.to_pandas().set_index("sensor")
     assert list(frame.columns) == ["stamp", "time", "state", "flags", "tripped", "open"]
     assert frame["tripped"]["relay-7"] == 1 and frame["open"]["breaker-2"]

@@ -19,6 +19,9 @@ def test_a_summary_outlives_its_records_and_its_cluster(site: Site) -> None:
     cluster("dataset", "set", "live", "--rollup", "10ms", "--retention", "1s", "--yes",
             "--tier", store.url, "--local-retention", "0s")
     eventually(lambda: digests(cluster, span[1]) == [EXPIRED] * 3)
+    assert "1823-" not in cluster(*read).stderr
+    plain = store.url.removeprefix("file://")
+    assert f"name it as {store.url}" in cluster("backup", "--list", plain, expect=2).stderr
     for replica in range(3):
         assert cluster(*read, "--replica", replica).stdout == before
     inside = f"@{(nanos(stamps[0]) - 1) | 1}"

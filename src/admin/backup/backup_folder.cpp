@@ -7,6 +7,7 @@
 #include "node/hosted_group.h"
 #include "runtime/files/data_folder.h"
 #include "runtime/files/whole_file.h"
+#include "tier/keys.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -48,6 +49,10 @@ bool take_lock(const Descriptor& mark, const fs::path& path, bool exclusive) {
 Result<std::unique_ptr<BackupFolder>> BackupFolder::open(const fs::path& path, Use use) {
   const fs::path mark = path / mark_name;
   if (std::error_code ignored; !fs::exists(mark, ignored)) {
+    if (use != Use::write && fs::exists(path / tier::tier_marker, ignored)) {
+      return fail(ErrorCode::usage, "{} is a tier; name it as file://{}", path.native(),
+                  fs::absolute(path, ignored).lexically_normal().native());
+    }
     if (use != Use::write) return fail(ErrorCode::not_found, "{} holds no backup", path.native());
     if (has_other_files(path)) {
       return fail(ErrorCode::unsafe, "{} is neither empty nor a backup", path.native());
