@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 from audit.checker import check
@@ -21,7 +22,7 @@ from audit.power import PoweredSite
 from audit.record import Record
 from audit.shifted_clock import own_clock_file, shifted_clock_env
 from audit.site import Client, Site
-from audit.trial import NODES, SCRIPT_HOSTS, Trial, visit
+from audit.trial import NODES, SCRIPT_HOSTS, Features, Trial, visit
 
 # Whatever a run starts or mounts ends with it, and none of its packets can leave.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
@@ -49,6 +50,10 @@ def parse_options() -> argparse.Namespace:
                         help="give every dataset a tier, and make that fail too")
     parser.add_argument("--classes", action="store_true",
                         help="give two datasets a second class, and read each class by itself")
+    parser.add_argument("--triggers", action="store_true",
+                        help="add two triggers, and check each firing and its held span")
+    parser.add_argument("--rollups", action="store_true",
+                        help="keep rollups, and ask for summaries again once the records are gone")
     parser.add_argument("--only", nargs="+", default=[], metavar="FAULT",
                         help="draw only these, by their names in the folder's events.log; "
                              "or play only these drills")
@@ -83,11 +88,27 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
         if options.drills:
             run_drills(site, trial.record, options.only)
         else:
-            trial.run(options.seconds, options.period, upgrade_to, options.tier, options.classes)
+            trial.run(options.seconds, options.period, upgrade_to,
+                      Features(options.tier, options.classes, options.triggers, options.rollups))
     finally:
         site.close()
     trial.record.troubles += site.crashes
     return trial.record
+
+
+def describe_features(record: Record) -> Iterator[str]:
+    """Shows how much their checks had to go by."""
+    answered = [read for read in record.reads if read.code == 0]
+    if record.classes:
+        kinds = dict(Counter(read.kind for read in answered if read.of_class))
+        yield f"classes: {len(record.moves)} moves; reads of one class: {kinds}"
+    for trigger in record.triggers:
+        for firings, holds in trigger.listings[-1:]:
+            yield (f"trigger '{trigger.name}': {len(firings)} firings in {len(holds)} holds; "
+                   f"nodes skipped {len(trigger.skipped)} spans")
+    if rolled_up := [read for read in answered if record.rolls_up(read)]:
+        past = sum(not record.keeps(read.start, read.end, read.ended_wall) for read in rolled_up)
+        yield f"rollups: {len(rolled_up)} summaries of whole steps, {past} past the retention"
 
 
 def main() -> int:
@@ -115,7 +136,7 @@ def main() -> int:
     late = [len(read.late) for read in record.reads if read.revision]
     late += [len(read.late) for fleet in record.fleets for read in fleet.reads if read.revision]
     print(f"with late records: {len(late)} reads, of which {sum(map(bool, late))} had some")
-    print(*describe_lags(record.lags), sep="\n")
+    print(*describe_features(record), *describe_lags(record.lags), sep="\n")
     for promise, count in Counter(breach.promise for breach in breaches).items():
         for breach in [breach for breach in breaches if breach.promise == promise][:5]:
             print(f"BROKEN {promise} ({count} times): {breach.what}")

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from .jobs import wait_for
-from .record import EXPIRED, UNAVAILABLE, UNSTABLE, Read, Record
+from .record import EXPIRED, UNAVAILABLE, UNSTABLE, WINDOWS, Read, Record
 from .site import HUB, PATIENCE_S, Client, private_host
 from .values import nanos
 
@@ -38,8 +38,9 @@ def _instants(read: Read) -> dict[str, str]:
 def _options(dataset: str, read: Read) -> dict[str, object]:
     options = {"dataset": dataset, "wait": f"{round(read.wait_s * 1000)}ms",
                "format": "raw" if read.kind == "raw" else "json",
-               "points": 3 if read.kind == "summary" else None, "all": read.kind == "late",
+               "points": WINDOWS if read.kind == "summary" else None, "all": read.kind == "late",
                "sensors": f"{read.prefix}*" if read.prefix else None, "replica": read.replica,
+               "class": read.of_class or None,
                "with_late": read.with_late, "revision": read.revision and f"@{read.revision}"}
     if read.kind == "digest":
         del options["format"]

@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from .class_checker import check_classes
 from .frame_checker import check_frames
 from .gap_checker import check_absences
 from .history import History
@@ -12,6 +13,8 @@ from .reason_checker import check_reasons
 from .record import (AHEAD_MAX, EXPIRED, HANG_S, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read,
                      Record, Row, Write)
 from .statuses import check_statuses
+from .summary_checker import check_summaries
+from .trigger_checker import check_triggers
 from .view_checker import LateRow, View, check_subscriptions, check_views
 
 Breaches = Iterator[Breach]
@@ -27,6 +30,8 @@ def check(record: Record) -> list[Breach]:
         *check_late_view(record, history), *check_notices(record),
         *check_subscriptions(record.subscriptions), *check_the_future(record),
         *check_backups(record), *check_statuses(record), *check_absences(record, history),
+        *check_classes(record, history), *check_triggers(record, history),
+        *check_summaries(record, history),
         *(breach for read in record.reads for breach in check_answer(read, history)),
         *(breach for fleet in record.fleets for breach in check_frames(fleet, record.timed)),
         *(Breach(breach.promise, f"in '{other.dataset}', {breach.what}")
@@ -92,7 +97,7 @@ def check_the_future(record: Record) -> Breaches:
 def read_as_stable(record: Record) -> Callable[[float], int]:
     """The latest instant that had been read whole, or that `status` had given, by a moment."""
     answered = [(read.ended, read.end) for read in record.reads
-                if read.code == 0 and not read.prefix and read.kind != "late"]
+                if read.code == 0 and not read.prefix and not read.of_class and read.kind != "late"]
     answered = sorted(answered + [(status.ended, status.frontier) for status in record.statuses])
     stable = list(itertools.accumulate((end for _, end in answered), max, initial=0))
     return lambda moment: stable[bisect_right(answered, (moment, 0))]
@@ -136,15 +141,16 @@ def check_refusals(record: Record) -> Breaches:
 
 def may_have_expired(read: Read, record: Record) -> bool:
     oldest = read.start if read.kind in ("range", "summary", "late", "gaps") else read.end
-    return "expired" in read.error and not record.keeps(oldest, read.end, read.ended_wall)
+    return ("expired" in read.error and not record.keeps(oldest, read.end, read.ended_wall)
+            and not record.rolls_up(read))
 
 
 def check_same_bytes(record: Record) -> Breaches:
     first: dict[tuple[object, ...], Read] = {}
     for read in record.reads:
         if read.code == 0 and read.fingerprint and read.kind not in ("late", "gaps"):
-            other = first.setdefault((read.kind, read.start, read.end, read.prefix, read.revision),
-                                     read)
+            other = first.setdefault(
+                (read.kind, read.start, read.end, read.prefix, read.of_class, read.revision), read)
             if other.fingerprint != read.fingerprint:
                 yield Breach("P3", f"{read} differs from the one from replica {other.replica}")
 
@@ -213,7 +219,8 @@ def check_notices(record: Record) -> Breaches:
     late = sorted((write.time, write.answered, write.sensor) for write in record.writes
                   if write.status == "late" and write.time)
     for read in record.reads:
-        if read.kind != "range" or read.code or read.with_late or read.noticed is None:
+        if (read.kind != "range" or read.code or read.with_late or read.of_class
+                or read.noticed is None):
             continue
         first, last = (bisect_right(late, (at + 1,)) for at in (read.start, read.end))
         sensors = {sensor for _, answered, sensor in late[first:last]
@@ -231,6 +238,10 @@ def check_answer(read: Read, history: History) -> Breaches:
             yield Breach("P4", f"{read} has {row}, which nobody sent")
     if read.code != 0 or read.kind == "raw":
         return
+    if read.kind == "range" and any(a.stamp > b.stamp for a, b in zip(read.rows, read.rows[1:])):
+        yield Breach("P3", f"{read} is out of order")
+    if read.of_class:  # Left to `check_classes`.
+        return
     spans = dict(history.span(read.start, read.end, read.prefix))
     if read.kind in ("digest", "summary"):
         counts = {sensor: len(span) for sensor, span in spans.items()}
@@ -247,8 +258,6 @@ def check_answer(read: Read, history: History) -> Breaches:
         lacks, extra = list(wanted - got), list(got - wanted)
         yield Breach("P4", f"{read} lacks {len(lacks)} (stamp, number) such as {lacks[:3]}, "
                            f"and has {len(extra)} too many, such as {extra[:3]}")
-    if read.kind == "range" and any(a.stamp > b.stamp for a, b in zip(read.rows, read.rows[1:])):
-        yield Breach("P3", f"{read} is out of order")
 
 
 def was_sent(row: Row, history: History) -> bool:

@@ -251,12 +251,18 @@ def lose_site(scene: Scene) -> None:
         scene.lasts(f"{hosts} are lost")
 
 
+def _move(scene: ClientScene, dataset: str, glob: str) -> None:
+    group = scene.draw.choice(scene.groups[dataset])
+    if dataset == scene.record.dataset:
+        scene.record.note_move(glob, group)
+    scene.site.operate("sensors", glob, "--dataset", dataset, "--move-to", group)
+
+
 def move_sensors(scene: ClientScene) -> None:
     draw = scene.draw
     glob = draw.choice([f"w{draw.randrange(len(scene.writers))}/*", f"*/{draw.randrange(4)}"])
     for dataset, sensors in ("live", glob), (draw.choice([ARRAYS, PMUS]), f"*{draw.randrange(10)}"):
-        scene.site.operate("sensors", sensors, "--dataset", dataset,
-                           "--move-to", draw.choice(scene.groups[dataset]))
+        _move(scene, dataset, sensors)
     time.sleep(1)  # Writers hear of it within a second.
 
 
@@ -264,8 +270,7 @@ def move_beside_a_second_writer(scene: ClientScene) -> None:
     writer = scene.draw.choice([writer for writer in scene.writers if writer.keyed])
     writer.doubled = True
     scene.lasts(f"a second script on {writer.host} is sent the same records")
-    scene.site.operate("sensors", f"w{scene.writers.index(writer)}/*",
-                       "--move-to", scene.draw.choice(scene.groups["live"]))
+    _move(scene, "live", f"w{scene.writers.index(writer)}/*")
     time.sleep(2)
     writer.doubled = False
 

@@ -11,11 +11,14 @@ import time
 from typing import Any
 
 from .asking import ask_by_command, ask_by_http
-from .frames import Subscription
-from .record import AHEAD_MAX, EXPIRED, UNAVAILABLE, Gap, Read, Record
+from .frames import NEVER, Subscription
+from .record import (AHEAD_MAX, CLASSES, EXPIRED, ROLLUP_STEP, UNAVAILABLE, WINDOWS, Gap, Read,
+                     Record, Window)
 from .site import HUB, PATIENCE_S, Client, is_release_one, release_of
 from .values import nanos, row_of
 from .writers import MS, Tokens
+
+SUMMED_CHANNELS = ("n", "x", "v", "c0", "c255")  # The others are compared only as bytes.
 
 
 def perform(client: Client, dataset: str, read: Read) -> Read:
@@ -25,10 +28,12 @@ def perform(client: Client, dataset: str, read: Read) -> Read:
     read = dataclasses.replace(
         read, began=began, ended=time.monotonic(), ended_wall=time.time_ns(), code=answer.code,
         error=answer.error, printed=len(answer.printed), rows=[], late=[], counts={}, gaps=[],
-        fingerprint=hashlib.sha1(answer.printed).hexdigest(), token="",
+        fingerprint=hashlib.sha1(answer.printed).hexdigest(), token="", windows=[],
         chose_revision=read.with_late and not read.revision,
         old_reader=release_of(client.program) < (0, 3), superseded=client.superseded,
         noticed=None if is_release_one(client.program) else answer.noticed)
+    if f"no sensor of class '{read.of_class}' matches" in read.error:  # So it must have no record.
+        read.code, read.fingerprint = 0, ""
     if read.chose_revision:
         read.revision = answer.revision
     for line in answer.printed.splitlines() if read.kind != "raw" else ():
@@ -53,8 +58,27 @@ def take_line(read: Read, line: bytes) -> None:
         read.gaps.append(Gap(printed["sensor"], nanos(printed["from"]), nanos(printed["to"])))
     elif read.kind != "summary":
         take_row(read, printed)
-    elif printed["channel"] == "n":
-        read.counts[printed["sensor"]] = read.counts.get(printed["sensor"], 0) + printed["count"]
+    elif printed["channel"] in SUMMED_CHANNELS:
+        take_window(read, printed)
+
+
+def take_window(read: Read, printed: Any) -> None:
+    sensor, channel = printed["sensor"], printed["channel"]
+    read.windows.append(Window(sensor, channel, nanos(printed["from"]), nanos(printed["to"]),
+                               *(printed[key] for key in ("count", "min", "mean", "max"))))
+    if channel == "n":
+        read.counts[sensor] = read.counts.get(sensor, 0) + printed["count"]
+
+
+def summary_of_whole_steps(start: int, end: int, prefix: str = "") -> Read:
+    end -= end % ROLLUP_STEP
+    return Read("summary", end, start + (end - start) % (WINDOWS * ROLLUP_STEP), prefix)
+
+
+def reads_of_holds(record: Record) -> list[Read]:
+    return [read for hold in record.holds
+            for read in (Read("range", hold.end, hold.start), Read("picture", hold.start),
+                         Read("digest", hold.end))]
 
 
 class Readers:
@@ -67,6 +91,8 @@ class Readers:
         self._answered: list[Read] = []
 
     def _perform(self, read: Read, upgraded: bool = False) -> Read:
+        if read.of_class and self._client.superseded:  # Which knows no classes.
+            read, upgraded = dataclasses.replace(read, server=""), True
         client = self._client.operator() if upgraded and not read.server else self._client
         self._record.reads.append(read := perform(client, self._record.dataset, read))
         return read
@@ -97,7 +123,12 @@ class Readers:
         if not self._old and draw.random() < 0.1:
             return Read("gaps", end, end - draw.randint(1, 5000 * MS), prefix)
         with_late = kind in ("picture", "range") and not self._old and draw.random() < 0.4
-        return Read(kind, end, start, prefix, with_late=with_late)
+        read = Read(kind, end, start, prefix, with_late=with_late)
+        if kind == "summary" and self._record.rolled_up_from != NEVER and draw.random() < 0.7:
+            read = summary_of_whole_steps(end - draw.randint(100 * MS, 5000 * MS), end, prefix)
+        if self._record.classes and kind != "late" and not with_late:
+            read.of_class = draw.choice(["", *CLASSES])
+        return read
 
     def _instant(self, draw: random.Random) -> int:
         """The present or the past; or else what is only just kept, or must not be final yet."""
@@ -149,6 +180,8 @@ class Readers:
         start = self._began
         while not stopping.wait(1):
             read = self._perform(Read("range", time.time_ns(), start, wait_s=1))
+            if self._record.classes and read.code == 0:
+                self._perform(Read("range", read.end, start, of_class=CLASSES[1], wait_s=1))
             start = read.end if read.code in (0, EXPIRED) else start
 
     def read_back(self, repeats: int) -> None:
@@ -161,9 +194,11 @@ class Readers:
                  Read("late", 2 * end, start if record.retention else 0)]
         if not self._old:
             reads += [Read("range", end, start, with_late=True), Read("gaps", end, start)]
-        for hold in record.holds:
-            reads += [Read("range", hold.end, hold.start), Read("picture", hold.start),
-                      Read("digest", hold.end)]
+        if record.classes:
+            reads += [Read("range", end, start, of_class=name) for name in CLASSES]
+        if record.rolled_up_from != NEVER:
+            reads.append(summary_of_whole_steps(record.rolled_up_from, end))
+        reads += reads_of_holds(record)
         for read in reads + self._answered[::len(self._answered) // repeats + 1]:
             for replica in range(3):
                 last = dataclasses.replace(read, replica=replica, wait_s=PATIENCE_S / 3, final=True)

@@ -19,6 +19,10 @@ MAX_SKEW = 100_000_000
 # A node's clock may be off by that much too, and it allows a writer as much again.
 AHEAD_MAX = 2 * MAX_SKEW
 HANG_S = 30  # Past its wait, however busy the machine is.
+CLASSES = ("default", "other")
+ROLLUP_STEP = 20_000_000
+WINDOWS = 3  # Of each summary.
+LAST_RETENTION = 2 * 10**9
 
 
 class Breach(NamedTuple):
@@ -63,12 +67,24 @@ class Gap(NamedTuple):
     end: int
 
 
+class Window(NamedTuple):
+    sensor: str
+    channel: str
+    start: int
+    end: int
+    records: int
+    least: float
+    mean: float
+    greatest: float
+
+
 @dataclass
 class Read:
     kind: str  # picture, raw, range, digest, summary, late or gaps
     end: int
     start: int = 0
     prefix: str = ""  # Of the sensors asked for.
+    of_class: str = ""  # The only one asked for.
     replica: int | None = None
     wait_s: float = 0
     final: bool = False  # Made after every fault had ended.
@@ -92,10 +108,12 @@ class Read:
     noticed: int | None = None  # Sensors said to have late records. None if it did not know.
     counts: dict[str, int] = field(default_factory=dict)  # By sensor; a digest has only "".
     gaps: list[Gap] = field(default_factory=list)
+    windows: list[Window] = field(default_factory=list)
 
     def __str__(self) -> str:
         return (f"{self.kind} of ({self.start}, {self.end}] for '{self.prefix}*' "
                 f"from replica {self.replica}, at revision {self.revision}"
+                + f", of the class '{self.of_class}'" * bool(self.of_class)
                 + ", once restored" * self.restored + ", by HTTP" * bool(self.server))
 
 
@@ -125,7 +143,7 @@ class Lags:
 class Hold:
     start: int
     end: int
-    number: int = 0
+    number: int = 0  # A trigger's has none here, since it is never dropped.
     dropped: int = NEVER
 
 
@@ -147,6 +165,38 @@ class Backup(NamedTuple):
     cut: int
 
 
+class Move(NamedTuple):
+    """A command that may have moved sensors, whatever its exit code."""
+
+    glob: str
+    to_class: str
+    began: float
+
+
+class Firing(NamedTuple):
+    stamp: int
+    sensor: str
+    value: float
+
+
+class Listing(NamedTuple):
+    firings: list[Firing]
+    holds: list[tuple[int, int]]
+
+
+@dataclass
+class Trigger:
+    """It was added before the first record of any sensor that it watches."""
+
+    name: str
+    where: str
+    between: tuple[float, float]  # The levels that meet its condition.
+    before: int
+    after: int
+    listings: list[Listing] = field(default_factory=list)  # The last is from after the load.
+    skipped: list[tuple[int, int]] = field(default_factory=list)  # Spans that nodes logged so.
+
+
 @dataclass
 class Record:
     """Of one dataset that scripts write. The first also has those of the other datasets."""
@@ -164,6 +214,11 @@ class Record:
     retention: int | None = None  # Only one that is shorter than the run.
     reprieves: list[tuple[int, int]] = field(default_factory=list)  # A longer one was confirmed.
     holds: list[Hold] = field(default_factory=list)
+    cut_short: int = NEVER  # From then on, it has LAST_RETENTION.
+    rolled_up_from: int = NEVER
+    triggers: list[Trigger] = field(default_factory=list)
+    classes: dict[int, str] = field(default_factory=dict)  # By group, if there is a second class.
+    moves: list[Move] = field(default_factory=list)
     backups: list[Backup] = field(default_factory=list)
     shared_revision: int = NEVER  # The last that a restored cluster has in common with this one.
     wrong_clocks: list[Ill] = field(default_factory=list)
@@ -196,6 +251,8 @@ class Record:
 
     def horizon(self, now: int) -> int:
         """Nothing from this instant on may have expired by then."""
+        if now > self.cut_short:
+            return now + AHEAD_MAX - LAST_RETENTION
         if self.retention is None:
             return self.origin
         followed = min([now, *(began for began, ended in self.reprieves if began < now < ended)])
@@ -204,6 +261,15 @@ class Record:
     def keeps(self, start: int, end: int, now: int) -> bool:
         return start >= self.horizon(now) or any(
             hold.start <= start and end <= hold.end and now < hold.dropped for hold in self.holds)
+
+    def rolls_up(self, read: Read) -> bool:
+        """Whether rollups must answer it, once its records have expired."""
+        return (read.kind == "summary" and read.start >= self.rolled_up_from
+                and read.start % ROLLUP_STEP == 0
+                and (read.end - read.start) % (WINDOWS * ROLLUP_STEP) == 0)
+
+    def note_move(self, glob: str, group: int) -> None:
+        self.moves.append(Move(glob, self.classes.get(group, CLASSES[0]), time.monotonic()))
 
     def save(self, path: Path) -> None:
         path.write_bytes(pickle.dumps(self))

@@ -35,7 +35,7 @@ def hold_what_is_expiring(scene: ClientScene) -> None:
 
 def drop_hold(scene: ClientScene) -> None:
     """Those that overlap it must stay whole."""
-    if kept := [hold for hold in scene.record.holds if hold.dropped == NEVER]:
+    if kept := [hold for hold in scene.record.holds if hold.number and hold.dropped == NEVER]:
         (hold := scene.draw.choice(kept)).dropped = time.time_ns()
         scene.site.operate("hold", "drop", hold.number)
 

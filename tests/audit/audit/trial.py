@@ -8,12 +8,13 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from .asking import serving
 from .backups import read_restored
 from .chains import write_chains
-from .classes import classes
+from .classes import change_class, classes
+from .expiry import outlive_records, start_rollups
 from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, CLOCK_FAULTS, ONE_REPLICA, OUTAGES,
                      PAIR_FAULTS, UNFELT, Fault, mended_since, possible_faults)
 from .fleet import Fleet
@@ -28,6 +29,7 @@ from .scene import ClientScene, Scene
 from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one
 from .statuses import watch_status
 from .tier_faults import give_tiers, has_files, lose_tier
+from .triggers import list_last_firings, triggers
 from .writers import Tokens, Writer
 
 WRITERS = 3
@@ -39,6 +41,15 @@ BUSY_DATASETS = ["live", PMUS, ARRAYS]
 DATASETS = [*BUSY_DATASETS, RELAYS]
 
 Clients = tuple[list[Writer], Fleet, Relays]
+
+
+class Features(NamedTuple):
+    """What a run turns on, beyond a plain cluster."""
+
+    tier: bool = False
+    classes: bool = False
+    triggers: bool = False
+    rollups: bool = False
 
 
 @contextlib.contextmanager
@@ -145,13 +156,13 @@ class Trial:
         self._only, self._without = only, without
         self._exclusive = [BAD_DISKS, CLOCK_FAULTS] if clocks_apart else [BAD_DISKS]
         self._upgrading = False
-        self._tiered = False
+        self._faults_of_features: list[Fault] = []
         self._replica_faults = 0  # Since the cluster was last whole.
         self._deck: list[Fault] = []
         self._statuses: dict[str, Any] = {}
 
-    def run(self, seconds: float, period_s: float, upgrade_to: Path | None, tiered: bool,
-            with_classes: bool) -> None:
+    def run(self, seconds: float, period_s: float, upgrade_to: Path | None,
+            features: Features) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
         site.superseded = upgrade_to is not None
@@ -170,12 +181,7 @@ class Trial:
                 self._upgrade(upgrade_to, clients)
             for dataset in DATASETS if self._seed % 4 >= 2 and not upgrade_to else ():
                 site.run("dataset", "set", dataset, "--frontier", "majority").check_returncode()
-            if tiered:
-                give_tiers(site, DATASETS)
-                self._tiered = True
-            if with_classes:
-                extras.enter_context(classes(site.operator(), record, self._seed))
-                self._wait_until_whole()
+            self._turn_on(features, clients[0], extras)
             untried, deadline = set(self._possible()), time.monotonic() + seconds
             while (untried or time.monotonic() < deadline) and not record.troubles:
                 untried -= set(self._round(clients))
@@ -183,9 +189,29 @@ class Trial:
                 self._wait_until_whole()
                 wait_for(record, "pictures through each collector",
                          lambda: all(map(site.shares_gathered, site.collectors)))
-                wait_for(record, "a block in the tier", lambda: not tiered or has_files(site))
+                wait_for(record, "a block in the tier",
+                         lambda: not features.tier or has_files(site))
+        if features.triggers:
+            list_last_firings(site.operator(), record)
         if set(BACKUPS) & set(self._possible()) and not record.troubles:
             read_restored(site, record, self._seed)
+        if (features.triggers or features.rollups) and not record.troubles:
+            outlive_records(site.operator(), record, self._seed)
+
+    def _turn_on(self, features: Features, writers: list[Writer],
+                 extras: contextlib.ExitStack) -> None:
+        operator, record = self.site.operator(), self.record
+        if features.tier:
+            give_tiers(self.site, DATASETS)
+            self._faults_of_features += [lose_tier] * 3
+        if features.rollups:
+            start_rollups(operator, record)
+        if features.triggers:
+            extras.enter_context(triggers(operator, record, writers))
+        if features.classes:
+            extras.enter_context(classes(operator, record, self._seed))
+            self._faults_of_features += [change_class] * 2
+            self._wait_until_whole()
 
     def _set_retentions(self) -> None:
         """Of two seeds in three. These must take nothing: they are long, or all is held."""
@@ -202,8 +228,7 @@ class Trial:
                           "--yes").check_returncode()
 
     def _possible(self) -> list[Fault]:
-        of_tier: list[Fault] = [lose_tier] * 3 if self._tiered else []
-        return [fault for fault in possible_faults(self.site) + of_tier
+        return [fault for fault in possible_faults(self.site) + self._faults_of_features
                 if fault.__name__ in (self._only or [fault.__name__])
                 and fault.__name__ not in self._without
                 and not (self._upgrading and fault in mended_since(self.site.program))]

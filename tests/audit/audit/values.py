@@ -23,7 +23,18 @@ def is_wide(sensor: str) -> bool:
     return sensor.endswith("/wide")
 
 
-def values_of(sensor: str, number: int) -> dict[str, int]:
+def is_level(sensor: str) -> bool:
+    return sensor.endswith("/level")
+
+
+def level_of(number: int) -> float:
+    """A sawtooth of a few seconds for triggers to watch, in fractions that no plain sum keeps."""
+    return number % 3001 / 7
+
+
+def values_of(sensor: str, number: int) -> dict[str, float]:
+    if is_level(sensor):
+        return {"n": number, "v": level_of(number)}
     rest = BALLAST[number % len(BALLAST)] if is_wide(sensor) else {"x": number * 7919}
     return {"n": number, **rest}
 

@@ -121,12 +121,17 @@ class Writer:
         self._client, self._record, self._tokens = client, record, tokens
         self._random = random.Random(f"{seed} {self.host}")
         self._period_s = period_s
-        self._seqs = {f"w{index}/{name}": itertools.count(1)
+        self._family = f"w{index}"
+        self._seqs = {f"{self._family}/{name}": itertools.count(1)
                       for name in ("wide", *range(NARROW_SENSORS))}
         self.pipes = [Pipe(client, self.host, record, tokens)]
         self.abandoned: Pipe | None = None  # Set to start a successor while this one still runs.
         self.doubled = False  # While set, a second script is sent the same records.
         self._double: Pipe | None = None
+
+    def add_sensor(self, name: str) -> None:
+        """From any thread."""
+        self._seqs = {**self._seqs, f"{self._family}/{name}": itertools.count(1)}
 
     def run(self, stopping: threading.Event) -> None:
         while not stopping.wait(self._period_s):

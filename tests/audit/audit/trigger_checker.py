@@ -1,0 +1,76 @@
+"""Works out each trigger's firings and holds from the history, and compares what was listed."""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterator
+
+from .frames import NEVER
+from .history import History
+from .record import Breach, Firing, Record, Trigger
+from .values import is_level, level_of
+
+HOLDS_MAX = 100
+
+
+def _beginnings(trigger: Trigger, history: History) -> Iterator[Firing]:
+    low, high = trigger.between
+    for sensor in filter(is_level, history.by_sensor):
+        was_met = False
+        for stamp, number in history.by_sensor[sensor]:
+            is_met = low < level_of(number) < high
+            if is_met and not was_met:
+                yield Firing(stamp, sensor, level_of(number))
+            was_met = is_met
+
+
+def _is_in_doubt(firing: Firing, history: History) -> bool:
+    """A record that had no answer, and expired unread, may be this one or the one before it."""
+    records = [(0, 0), *history.by_sensor.get(firing.sensor, []), (NEVER, NEVER)]
+    place = bisect_left(records, (firing.stamp, 0))
+    return any(write.sensor == firing.sensor
+               and records[place - 1][1] < write.number < records[place][1]
+               for write in history.unseen)
+
+
+def missed_firings(trigger: Trigger, record: Record, history: History) -> list[Firing]:
+    firings, holds = trigger.listings[-1]
+    full_from = holds[-1][1] - trigger.after if len(holds) >= HOLDS_MAX else NEVER
+    skipped = trigger.skipped if record.retention else []
+    return [firing for firing in sorted(Counter(_beginnings(trigger, history)) - Counter(firings))
+            if firing.stamp <= full_from and not _is_in_doubt(firing, history)
+            and not any(start < firing.stamp <= end for start, end in skipped)]
+
+
+def _spans_around(firings: list[Firing], trigger: Trigger) -> list[tuple[int, int]]:
+    spans: list[tuple[int, int]] = []
+    for stamp, _, _ in sorted(firings):
+        start = stamp - trigger.before
+        if spans and spans[-1][1] >= start:
+            start, _ = spans.pop()
+        spans.append((start, stamp + trigger.after))
+    return spans
+
+
+def _within(inner: list[tuple[int, int]], outer: list[tuple[int, int]]) -> bool:
+    return all(any(first <= start and end <= last for first, last in outer) for start, end in inner)
+
+
+def check_triggers(record: Record, history: History) -> Iterator[Breach]:
+    for trigger in (trigger for trigger in record.triggers if trigger.listings):
+        name, (firings, holds) = f"the trigger '{trigger.name}'", trigger.listings[-1]
+        for firing in missed_firings(trigger, record, history):
+            yield Breach("D81", f"{name} missed {firing}")
+        for firing in Counter(firings) - Counter(_beginnings(trigger, history)):
+            if firings.count(firing) > 1 or not _is_in_doubt(firing, history):
+                yield Breach("D81", f"{name} has {firing} twice, or though nothing began there")
+        if gone := {each for listing in trigger.listings for each in listing.firings} - {*firings}:
+            yield Breach("D81", f"{name} no longer lists {sorted(gone)[:3]}")
+        if trigger.skipped and not record.retention:
+            yield Breach("D81", f"{name} skipped {trigger.skipped[:3]}, though nothing had expired")
+        least = _spans_around(firings, trigger)
+        # A firing that one node has skipped may still be in the hold that another asks for.
+        most = _spans_around([*firings, *_beginnings(trigger, history)], trigger)
+        if holds != least and not (trigger.skipped and _within(least, holds)
+                                   and _within(holds, most)):
+            yield Breach("D82", f"{name} does not hold just the spans of its firings: "
+                                f"{sorted({*holds} ^ {*least})[:4]}")
