@@ -41,3 +41,5 @@ but it cannot show the readers' link, the tunnels, or how 20 gateways delay each
 **Second question.** One of twenty hosts is nearly always losing cores. Does a single machine of 32 cores, which has no tunnels and one host's luck, hold the whole scenario?
 
 **Third question.** With fewer reminders, and a cheaper backlog and spool, do 20 hosts stay bounded and catch up for five minutes?
+
+**Fourth question.** Both runs so far had one host that lost four of its cores for minutes. Do the quietest 21 of 27 machines hold five minutes, and does keeping to fewer cores, which sleep less, lose less time?
