@@ -30,6 +30,7 @@ constexpr Duration rollup_file_span_max = 366 * 24h;
 // --- copier.cpp, copy_source.cpp
 
 constexpr Duration chunk_pause = 4ms;
+constexpr Duration polite_again_after = 10s;  // With no copy for so long, it has caught up.
 constexpr Duration repair_pause = slow_tick;
 constexpr Duration repair_pause_max = 1min;  // If the peers' copies of the file are damaged too.
 

@@ -40,6 +40,8 @@ bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileNa
   return all_here;
 }
 
+Duration less_polite(Duration pause) { return pause == timing::chunk_pause ? pause / 4 : 0ns; }
+
 Result<> check_room(const Folder& folder, std::uint64_t bytes) {
   if (TRY(folder.disk->free_bytes()) >= bytes) return {};
   return fail({ErrorCode::no_space, {}});
@@ -56,7 +58,10 @@ Copier::Copier(ReplicaStore& store, Retention& retention, Compactor& compactor,
       on_stopped_(std::move(on_stopped)) {}
 
 void Copier::catch_up(NodeId from, Instant whole_through) {
-  begin({.peer = from, .purpose = Purpose::catch_up, .whole_through = whole_through});
+  begin({.peer = from,
+         .purpose = Purpose::catch_up,
+         .whole_through = whole_through,
+         .pause = catch_up_pause_});
 }
 
 void Copier::fill(NodeId from, Spans wanted, Instant peer_through) {
@@ -90,6 +95,7 @@ void Copier::on_installed() {
     peers_asked_ = 0;
     repair_pause_ = damaged_.empty() ? timing::repair_pause
                                      : std::min(2 * repair_pause_, timing::repair_pause_max);
+    if (copy_->purpose == Purpose::catch_up) catch_up_pause_ = less_polite(copy_->pause);
     copy_.reset();
     missing_with_.clear();
   }
@@ -114,6 +120,9 @@ void Copier::on_chunk(Peer from, const FileChunk& chunk, Now now) {
 }
 
 Uptime Copier::on_turn(Now now) {
+  if (copy_) last_copying_at_ = now.steady;
+  if (now.steady > last_copying_at_ + timing::polite_again_after)
+    catch_up_pause_ = timing::chunk_pause;
   if (std::exchange(out_of_room_, false)) wait_for_room(now);
   if (copy_ && awaits_room(now)) return room_at_;
   while (!job_) {
@@ -205,8 +214,7 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   offer->horizon = std::max(offer->horizon, own.horizon);
   offer->kept = common(offer->kept, either(either(own.kept, retention_.holds()), copy_->wanted));
   // The copy must gain on the ingest, however fast that is, so each further round is less polite.
-  if (copy_->offer_outdated)
-    copy_->pause = copy_->pause == timing::chunk_pause ? timing::chunk_pause / 4 : 0ns;
+  if (copy_->offer_outdated) copy_->pause = less_polite(copy_->pause);
   const TieredFiles tiered = std::exchange(offer->in_tier, {});
   copy_->in_tier = tiered.url == store_.in_tier.url ? tiered.files : std::vector<FileRef>();
   copy_->offer = std::make_shared<Base>(std::move(*offer));

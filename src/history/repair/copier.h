@@ -92,6 +92,9 @@ class Copier {
 
   std::optional<Copy> copy_;
   std::map<NodeId, Spans> missing_with_;  // What a repair from each peer would leave missing.
+  // A catch-up that soon follows another is a further round of it, and is less polite still.
+  Duration catch_up_pause_ = timing::chunk_pause;
+  Uptime last_copying_at_ = long_ago;
   bool out_of_room_ = false;
   Uptime room_at_ = long_ago;
   std::deque<FileRef> damaged_;
