@@ -79,7 +79,9 @@ def main(program: str) -> None:
         seconds: dict[str, list[float]] = {name: [] for name in ("C++", *ways)}
         for _ in range(5):
             bare = [str(Path(program).parent / "range-bench"), file, "a"]
-            seconds["C++"].append(float(subprocess.check_output(bare)))
+            taken, given = subprocess.check_output(bare).split()
+            assert int(given) == count
+            seconds["C++"].append(float(taken))
             for name, read in ways.items():
                 began = time.perf_counter()
                 assert abs(read() - wanted) < 1e-3, name

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Times reads of blocks on a running cluster, through Python, and checks their answers.
+"""Times reads of blocks on a running cluster, and checks their answers.
 
 Each group has 400 sensors at 1,000 records a second. With --clickhouse it gives the same rows to
-that server, on the same cores, and asks it the same questions.
+that server, on the same cores, and asks it the same questions. It needs `make benchmarks`.
 """
 
 import argparse
@@ -24,7 +24,7 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
 
 from bits_per_value import await_blocks  # noqa: E402
-from harness import Cluster, eventually  # noqa: E402
+from harness import PROGRAM, Cluster, eventually  # noqa: E402
 from python_package import freezeframe  # noqa: E402
 from tiers import Site  # noqa: E402
 
@@ -130,6 +130,31 @@ def time_freezeframe(cluster: Cluster, data: Data, repeats: int) -> None:
         "summary": lambda: require(summed(), data.records * len(data.channels)),
         "summary, one channel": lambda: require(summed(channels=one), data.records),
     }, data, pids, files, repeats)
+    time_without_python(cluster, data, repeats)
+
+
+def time_without_python(cluster: Cluster, data: Data, repeats: int) -> None:
+    def into_cpp(*channels: str) -> float:
+        seconds, records = subprocess.check_output(
+            [PROGRAM.parent / "range-bench", cluster.file, "past", *channels]).split()
+        require(int(records), data.records)
+        return float(seconds)
+
+    def into_arrow() -> float:
+        began = time.monotonic()
+        note = subprocess.run(
+            [PROGRAM, "range", f"@{START}", f"@{data.end}", "--cluster", cluster.file,
+             "--dataset", "past", "--format", "arrow"],
+            check=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE).stderr
+        require(int(note.split()[0]), data.records)
+        return time.monotonic() - began
+
+    reads: dict[str, Callable[[], float]] = {
+        "range into C++": into_cpp, "the same, one channel": lambda: into_cpp(data.channels[-1]),
+        "range as Arrow": into_arrow}
+    for name, read in reads.items():
+        rates = ", ".join(f"{data.records / read() / 1e6:.0f}" for _ in range(repeats))
+        print(f"  {name:22} {rates} M records/s", flush=True)
 
 
 def ask(query: str, body: bytes = b"") -> bytes:

@@ -1,5 +1,6 @@
 // Pages of a range.
 #include "history/blocks/index.h"
+#include "history/reading/interleave.h"
 #include "history/reading/page.h"
 #include "query/changes.h"
 #include "query/late_view.h"
@@ -40,22 +41,21 @@ struct TreePage {
 };
 
 // Stops at the end of a slice, if it can, so that the next page need not decode that one again.
+// A page of a few sensors is built by a PageBuilder, and any other by an Interleaver.
+template <class Builder>
 class TreeScan {
  public:
-  TreeScan(Tree& tree, const RangeQuery& query, Records spare)
+  TreeScan(Tree& tree, const RangeQuery& query, Builder& builder)
       : tree_(tree),
         query_(query),
         start_(start_of(query)),
         through_(query.to),
-        builder_(query, page_values_max, std::move(spare)) {}
+        builder_(builder) {}
 
-  Result<TreePage> run() {
+  // Gives the position up to which the builder has been given everything.
+  Result<RangePosition> run() {
     for (const FileRef& root : tree_.base().roots) TRY(add_file(root));
-    RangePage page = builder_.finish();
-    const RangePosition reached = page.cut_short
-                                      ? position_of(page.records, page.records.size() - 1)
-                                      : position_through(through_);
-    return TreePage{std::move(page.records), reached};
+    return position_through(through_);
   }
 
  private:
@@ -68,36 +68,51 @@ class TreeScan {
   Result<> add_file(const FileRef& ref) {
     if (!wants(ref)) return {};
     return tree_.open(ref, [&](TreeFile& file) -> Result<> {
-      if (ref.level > 0) return add_index(file);
+      if (ref.level > 0) return add_index(file, builder_);
       count_block(ref);
       return add_block(Block(file), ref);
     });
   }
 
   Result<> add_block(Block block, const FileRef& ref) {
-    std::vector<RunColumns> runs;
-    const auto keep = [&](RunColumns& run) -> Result<> {
-      runs.push_back(std::exchange(run, {}));
-      return {};
-    };
-    for (Instant from = std::max(start_, ref.from); from < std::min(through_, ref.to);
-         runs.clear()) {
+    for (Instant from = std::max(start_, ref.from); from < std::min(through_, ref.to);) {
       const Instant to =
           std::min(through_, block.end_of_piece(from, query_.sensors, builder_.records_left(),
                                                 builder_.values_left()));
-      TRY(block.scan_runs(from, to, query_.sensors, keep, query_.channels));
-      builder_.add_runs(runs, std::exchange(from, to), query_.channels);
+      TRY(add_piece(block, std::exchange(from, to), to, builder_));
       if (builder_.half_full()) through_ = to;
     }
     return {};
   }
 
-  Result<> add_index(TreeFile& index) {
-    const std::vector<FileRef>& children = index.contents().children;
-    if (!is_narrow(query_.sensors)) {
-      for (const FileRef& child : children) TRY(add_file(child));
+  Result<> add_piece(Block& block, Instant from, Instant to, Interleaver& page) {
+    const RangePosition after = *std::max(query_.after, {position_through(from)});
+    const auto add = [&](const RunColumns& run) -> Result<> {
+      page.add(run, after);
       return {};
-    }
+    };
+    return block.scan_runs(from, to, query_.sensors, add, query_.channels);
+  }
+
+  Result<bool> add_piece(Block& block, Instant from, Instant to, PageBuilder& page) {
+    return block.scan(from, to, query_.sensors, [&](const Records& rows) {
+      add_rows(rows, page);
+      return true;
+    });
+  }
+
+  void add_rows(const Records& rows, PageBuilder& page) {
+    if (query_.channels.empty()) return page.add_slices(rows);
+    page.add_slices(with_picked_channels(rows, query_.channels));
+  }
+
+  Result<> add_index(TreeFile& index, Interleaver& /*page*/) {
+    for (const FileRef& child : index.contents().children) TRY(add_file(child));
+    return {};
+  }
+
+  Result<> add_index(TreeFile& index, PageBuilder& page) {
+    const std::vector<FileRef>& children = index.contents().children;
     const auto by_child = TRY(read_totals_by_child(index, query_.sensors));
     StripReader strips(tree_, children);
     for (std::size_t child = 0; child < children.size(); ++child) {
@@ -116,9 +131,8 @@ class TreeScan {
       for (const SensorTotals& totals : by_child[child]) {
         TRY(strips.read(totals, start_, through_, rows_));
       }
-      if (!query_.channels.empty()) rows_ = with_picked_channels(rows_, query_.channels);
-      builder_.add_slices(rows_);
-      if (builder_.half_full()) through_ = std::min(through_, children[child].to);
+      add_rows(rows_, page);
+      if (page.half_full()) through_ = std::min(through_, children[child].to);
     }
     return {};
   }
@@ -133,7 +147,7 @@ class TreeScan {
   const RangeQuery& query_;
   const Instant start_;
   Instant through_;
-  PageBuilder builder_;
+  Builder& builder_;
   std::size_t blocks_ = 0;
   Records rows_;
 };
@@ -146,7 +160,7 @@ class SharePlan {
 
   Result<std::vector<Share>> shares() {
     for (const FileRef& root : tree_.base().roots) {
-      if (is_narrow(query_.sensors) && root.level > 0 && wants(root)) TRY(add_index(root));
+      if (root.level > 0 && wants(root)) TRY(add_index(root));
     }
     if (shares_.size() < 2) return std::vector{Share{query_.to}};
     return shares_;
@@ -228,18 +242,30 @@ void read_ahead(Tree tree, const FileRef& ref, const RangeQuery& query) {
   });
 }
 
-Result<RangeAnswer> range_from_tree(Sources& sources, BatchReader& reader,
-                                    const RangeQuery& whole) {
-  if (!reader.may_block()) return would_block();
-  RangeQuery query = whole;
-  query.to = std::min(whole.to, sources.tree.base().at());
+Result<TreePage> narrow_page(Tree& tree, const RangeQuery& query, Records spare) {
+  PageBuilder builder(query, page_values_max, std::move(spare));
+  RangePosition reached = TRY(TreeScan(tree, query, builder).run());
+  RangePage page = builder.finish();
+  if (page.cut_short) reached = position_of(page.records, page.records.size() - 1);
+  return TreePage{std::move(page.records), reached};
+}
+
+Result<RangeAnswer> wide_answer(Tree& tree, const RangeQuery& query) {
+  Interleaver runs(query.channels, query.records_max, page_values_max);
+  const RangePosition reached = TRY(TreeScan(tree, query, runs).run());
+  RangeAnswer answer = runs.finish();
+  if (!answer.next) answer.next = reached;
+  return answer;
+}
+
+Result<RangeAnswer> narrow_answer(Sources& sources, const RangeQuery& query) {
   SharePlan plan(sources.tree, query);
   const std::vector<Share> shares = TRY(plan.shares());
   const auto scan_share = [&](std::size_t share, Tree& tree) {
     RangeQuery part = query;
     if (share > 0) part.after = position_through(shares[share - 1].end);
     part.to = shares[share].end;
-    return TreeScan(tree, part, shares[share].empty_table()).run();
+    return narrow_page(tree, part, shares[share].empty_table());
   };
   const std::vector<TreePage> pages = TRY(in_shares<TreePage>(sources, shares.size(), scan_share));
 
@@ -259,6 +285,16 @@ Result<RangeAnswer> range_from_tree(Sources& sources, BatchReader& reader,
     if (task > 0) return read_ahead(sources.tree, plan.ahead()[task - 1], query);
     answer.records = SharedBytes(encoded(tables));
   });
+  return answer;
+}
+
+Result<RangeAnswer> range_from_tree(Sources& sources, BatchReader& reader,
+                                    const RangeQuery& whole) {
+  if (!reader.may_block()) return would_block();
+  RangeQuery query = whole;
+  query.to = std::min(whole.to, sources.tree.base().at());
+  RangeAnswer answer = TRY(is_narrow(query.sensors) ? narrow_answer(sources, query)
+                                                    : wide_answer(sources.tree, query));
   if (answer.next == position_through(whole.to)) answer.next.reset();
   return answer;
 }

@@ -277,13 +277,16 @@ class Summarizer {
         summary.layout.push_back(grid.layout[pick.channel]);
       for (std::uint32_t window = 0; window < windows_; ++window) {
         if (!grid.used[window]) continue;
+        Aggregate* const to = grid.row(summary.windows.size());
+        if (to != grid.row(window)) std::move(grid.row(window), grid.row(window + 1), to);
         summary.windows.push_back(first_window_ + window);
         summary.bad.push_back(grid.bad[window]);
-        std::move(grid.row(window), grid.row(window + 1), std::back_inserter(summary.cells));
         if (grid.integers.empty()) continue;
         std::copy_n(&grid.integers_of(grid.row(window)), grid.picks.size(),
                     std::back_inserter(summary.integers));
       }
+      summary.cells = std::move(grid.cells);
+      summary.cells.resize(summary.windows.size() * grid.picks.size());
     }
     if (ceiling_) answer.next = grids_.rbegin()->first;
     return answer;
@@ -452,6 +455,8 @@ Result<SummaryAnswer> joined(std::vector<SummaryAnswer> shares) {
       if (summary.layout != part.layout) return changes_channels(part.sensor);
       summary.windows.insert(summary.windows.end(), part.windows.begin(), part.windows.end());
       summary.bad.insert(summary.bad.end(), part.bad.begin(), part.bad.end());
+      if (summary.cells.empty())
+        summary.cells.reserve((part.windows.size() + 1) * part.layout.size() * shares.size());
       std::ranges::move(part.cells, std::back_inserter(summary.cells));
       std::ranges::copy(part.integers, std::back_inserter(summary.integers));
     }

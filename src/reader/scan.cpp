@@ -3,13 +3,12 @@
 #include <numeric>
 
 #include "base/fail.h"
-#include "wire/records_encoding.h"
 
 namespace freezeframe::reads {
 namespace {
 
-// Each group has one page being merged and the next on its way. At 76 bytes a Tidewater record,
-// that is 240 MB for 100 groups. With smaller pages a node decodes each slice of a block many
+// Each group has one page being merged and the next on its way. At 31 bytes a Tidewater record,
+// that is 100 MB for 100 groups. With smaller pages a node decodes each slice of a block many
 // times. A reader's scans share this, and each reaches its part only by using smaller pages first.
 constexpr std::size_t records_in_all_pages = 3 << 19;
 constexpr std::size_t page_records_min = 1 << 10;
@@ -28,9 +27,13 @@ RangeQuery& range_of(Query& query) {
   return late != nullptr ? late->range : std::get<RangeQuery>(query);
 }
 
+RangePosition position_of(const PackedRecords& records, std::size_t row) {
+  return {records.stamp(row), records.key(row)};
+}
+
 // The end of the rows from `first` on, before `last`, that come before `limit`. The first does.
 // Each step of a search misses the cache five times, so the length of the last run is tried first.
-std::uint32_t run_end(const Records& records, std::uint32_t first, std::uint32_t last,
+std::uint32_t run_end(const PackedRecords& records, std::uint32_t first, std::uint32_t last,
                       const RangePosition& limit, std::uint32_t likely) {
   if (likely > 1 && first + likely < last && position_of(records, first + likely - 1) < limit) {
     first += likely - 1;
@@ -68,19 +71,20 @@ Result<> Scan::take(std::size_t part, const Answer& answer) {
   std::unique_lock lock(mutex_);
   Feed& feed = feeds_[part];
   const bool late = std::holds_alternative<LateQuery>(feed.question.query);
-  Page page = std::move(feed.spare);
   lock.unlock();
+  Arrived page;
   const auto* range = std::get_if<RangeAnswer>(&answer.content.body);
-  if (range == nullptr || !decode_records(range->records.span(), page.records) ||
+  if (range == nullptr || !page.records.parse(range->records.span()) ||
       range->reasons.size() != (late ? page.records.size() : 0)) {
     return malformed(answer);
   }
+  page.bytes = range->records;
   page.reasons = range->reasons;
   lock.lock();
   RangeQuery& asked = range_of(feed.question.query);
   // A replica of an earlier release gives other records instead. Its dataset has no such rows.
   const bool has_none = asked.file_rows_only && !answer.content.knows_given_way;
-  if (!page.records.empty() && !has_none) feed.ready = std::move(page);
+  if (page.records.size() > 0 && !has_none) feed.ready = std::move(page);
   asked.after = range->next;
   feed.more = range->next.has_value() && !has_none;
   feed.asking = false;
@@ -168,9 +172,9 @@ Result<bool> Scan::refill(std::function<void()>& wake) {
 void Scan::open_page(std::uint32_t feed) {
   Cursor& cursor = cursors_[feed];
   Feed& from = feeds_[feed];
-  from.spare = std::exchange(cursor.page, std::move(*from.ready));
+  cursor.page = std::move(*from.ready);
   from.ready.reset();
-  cursor.row = 0;
+  cursor.next = {};
   cursor.layouts.clear();
   for (const Layout& layout : cursor.page.records.layouts) {
     cursor.layouts.push_back(layouts_.intern(layout));
@@ -181,75 +185,52 @@ void Scan::open_page(std::uint32_t feed) {
 
 // Merges until `out` is full, or some group's page is used up.
 void Scan::merge(Page& out) {
-  runs_.clear();
-  std::size_t rows = 0;
-  std::size_t bytes = 0;
-  while (drained_.empty() && rows < merged_records_max && bytes < merged_values_max) {
+  PackedRecords::Place filled;
+  std::size_t rows_max = 0;
+  for (auto head = heads_.begin(); head != heads_.end() && rows_max < merged_records_max; ++head)
+    rows_max += cursors_[head->feed].page.records.size() - cursors_[head->feed].next.row;
+  rows_max = std::min(rows_max, merged_records_max);
+  resize(out.records, {rows_max, out.records.values.size()});
+  out.records.layouts = layouts_.layouts;
+  out.reasons.clear();
+  while (drained_.empty() && filled.row < rows_max && filled.values < merged_values_max) {
     std::pop_heap(heads_.begin(), heads_.end());
     Head& head = heads_.back();
     Cursor& cursor = cursors_[head.feed];
-    const Records& records = cursor.page.records;
-    auto end = static_cast<std::uint32_t>(
-        std::min(records.size(), cursor.row + merged_records_max - rows));
+    const PackedRecords& records = cursor.page.records;
+    const auto first = static_cast<std::uint32_t>(cursor.next.row);
+    auto end = static_cast<std::uint32_t>(std::min(records.size(), first + rows_max - filled.row));
     if (heads_.size() > 1)
-      end = run_end(records, cursor.row, end, heads_.front().position, cursor.last_run);
-
-    const Run run{cursor.row, end - cursor.row, rows};
-    runs_.emplace_back(head.feed, run);
-    rows += run.count;
-    bytes += values_of(records, run).size();
-    cursor.row = end;
-    cursor.last_run = run.count;
+      end = run_end(records, first, end, heads_.front().position, cursor.last_run);
+    take_rows(cursor, end - first, out, filled);
     if (end < records.size()) {
       head.position = position_of(records, end);
       std::push_heap(heads_.begin(), heads_.end());
     } else {
+      cursor.page = {};  // Its connection can then use those bytes again.
       drained_.push_back(head.feed);
       heads_.pop_back();
     }
   }
-  copy_runs(out, rows, bytes);
+  resize(out.records, filled);
 }
 
-void Scan::copy_runs(Page& out, std::size_t rows, std::size_t bytes) const {
-  Records& to = out.records;
-  const auto copy_column = [&](auto column) {
-    (to.*column).resize(rows);
-    for (const auto& [feed, run] : runs_)
-      copy_run(cursors_[feed].page.records.*column, run, to.*column);
-  };
-  for_each_plain_column(copy_column);
-  to.layouts = layouts_.layouts;
-  to.layout.resize(rows);
-  to.offset.resize(rows);
-  to.values.resize(bytes);
-  out.reasons.clear();
-  std::size_t written = 0;
-  for (const auto& [feed, run] : runs_) {
-    const Cursor& cursor = cursors_[feed];
-    const Records& from = cursor.page.records;
-    const ByteSpan values = values_of(from, run);
-    if (cursor.layouts.size() == 1) {
-      std::fill_n(&to.layout[run.target], run.count, cursor.layouts[0]);
-      std::size_t* offsets = &to.offset[run.target];
-      const std::size_t size = run.count == 1 ? 0 : values.size() / run.count;
-      for (std::size_t i = 0, count = run.count; i < count; ++i) offsets[i] = written + i * size;
-    } else {
-      const auto offsets = std::span(from.offset).subspan(run.first, run.count);
-      std::ranges::transform(
-          offsets, &to.offset[run.target],
-          [shift = written - offsets[0]](std::size_t offset) { return offset + shift; });
-      std::ranges::transform(std::span(from.layout).subspan(run.first, run.count),
-                             &to.layout[run.target],
-                             [&](std::uint32_t own) { return cursor.layouts[own]; });
-    }
-    std::ranges::copy(values, to.values.data() + written);
-    written += values.size();
-    if (!cursor.page.reasons.empty()) {
-      const auto first = cursor.page.reasons.begin() + run.first;
-      out.reasons.insert(out.reasons.end(), first, first + run.count);
-    }
+void Scan::take_rows(Cursor& cursor, std::uint32_t count, Page& out, PackedRecords::Place& end) {
+  const PackedRecords::Place from = cursor.next;
+  const std::size_t size = cursor.page.records.size_of_values(from.row, count);
+  if (out.records.values.size() < end.values + size) out.records.values.resize(end.values + size);
+  cursor.page.records.unpack(from, count, out.records, end);
+  if (cursor.layouts.size() > 1 || cursor.layouts[0] != 0) {
+    for (std::uint32_t& layout : std::span(out.records.layout).subspan(end.row, count))
+      layout = cursor.layouts[layout];
   }
+  if (!cursor.page.reasons.empty()) {
+    const auto reasons = std::span(cursor.page.reasons).subspan(from.row, count);
+    out.reasons.insert(out.reasons.end(), reasons.begin(), reasons.end());
+  }
+  cursor.next = {from.row + count, from.values + size};
+  cursor.last_run = count;
+  end = {end.row + count, end.values + size};
 }
 
 void Scan::collect(std::function<void(Result<Records>)> done) {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "reader/gatherer.h"
-#include "reader/run.h"
+#include "wire/packed_records.h"
 
 namespace freezeframe::reads {
 
@@ -33,19 +33,25 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
         renew_(std::move(renew)) {}
 
  private:
+  // A page as it came. Its records are decoded only as they are merged, so they are written once.
+  struct Arrived {
+    SharedBytes bytes;
+    PackedRecords records;
+    std::vector<Verdict> reasons;
+  };
+
   // One group's pages. Once the scan has started, `mutex_` guards them.
   struct Feed {
     Question question;  // For its next page.
     bool more = true;
     bool asking = false;
-    std::optional<Page> ready;
-    Page spare;  // Only its memory.
+    std::optional<Arrived> ready;
   };
 
   // The consumer's place in one group's records.
   struct Cursor {
-    Page page;
-    std::uint32_t row = 0;
+    Arrived page;
+    PackedRecords::Place next;
     std::uint32_t last_run = 0;          // Its length.
     std::vector<std::uint32_t> layouts;  // From the page's indexes to those of `layouts_`.
   };
@@ -66,7 +72,7 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   Result<bool> refill(std::function<void()>& wake);
   void open_page(std::uint32_t feed);
   void merge(Page& out);
-  void copy_runs(Page& out, std::size_t rows, std::size_t bytes) const;
+  static void take_rows(Cursor& cursor, std::uint32_t count, Page& out, PackedRecords::Place& end);
 
   Dispatcher& dispatcher_;
   const std::shared_ptr<const void> ticket_;
@@ -82,8 +88,7 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   std::vector<Cursor> cursors_;
   std::vector<std::uint32_t> drained_;  // Feeds whose next page the merge cannot do without.
   std::vector<Head> heads_;             // A heap, least position first.
-  std::vector<std::pair<std::uint32_t, Run>> runs_;
-  Records layouts_;  // Only its layouts.
+  Records layouts_;                     // Only its layouts.
   Page collected_page_;
   Records collected_;
 };

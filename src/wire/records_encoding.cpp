@@ -28,15 +28,6 @@ Bits<T> bits_of(T value) {
   }
 }
 
-template <class T>
-T from_bits(std::uint64_t bits) {
-  if constexpr (codec::is_a<T, std::chrono::time_point>) {
-    return T{Duration{static_cast<std::int64_t>(bits)}};
-  } else {
-    return static_cast<T>(bits);
-  }
-}
-
 using Tables = std::span<const Records* const>;
 
 // `entries_of(table)` gives the function from a row of that table to its entry.
@@ -55,25 +46,6 @@ void put_column(Bytes& out, Tables tables, std::vector<T> Records::*column,
     return
         [entries = (tables[table]->*column).data()](std::size_t i) { return bits_of(entries[i]); };
   });
-}
-
-// False if the column is malformed.
-template <class T>
-bool get_column(codec::Reader& in, std::size_t count, std::vector<T>& column) {
-  NarrowColumn packed;
-  if (!packed.get(in, count, sizeof(T))) return false;
-  const std::uint8_t width = packed.width;
-  const std::uint64_t base = packed.base;
-  const std::uint8_t* __restrict from = packed.distances;
-  column.resize(count);
-  T* __restrict to = column.data();
-  if (width == 0) std::fill_n(to, count, from_bits<T>(base));
-  with_width(width, [&]<class Packed>(Packed) {
-    for (std::size_t i = 0; i < count; ++i) {
-      to[i] = from_bits<T>(base + load<Packed>(from + i * sizeof(Packed)));
-    }
-  });
-  return true;
 }
 
 // Numbers the layouts in order of first use and leaves out the unused, to be canonical.
@@ -105,38 +77,6 @@ void put_layouts(Bytes& out, Tables tables) {
   });
 }
 
-bool get_layouts(codec::Reader& in, std::size_t count, Records& records) {
-  const auto layouts = in.next<std::uint32_t>();
-  if (layouts == 0 || layouts > count) return false;
-  records.layouts.resize(layouts);
-  for (Layout& layout : records.layouts) {
-    if (!get_layout(in, layout)) return false;
-  }
-  if (!get_column(in, count, records.layout)) return false;
-  std::uint32_t greatest = 0;
-  for (const std::uint32_t index : records.layout) greatest = std::max(greatest, index);
-  return greatest < layouts;
-}
-
-bool get_values(codec::Reader& in, Records& records) {
-  const std::size_t count = records.size();
-  records.offset.resize(count);
-  std::size_t* __restrict offsets = records.offset.data();
-  std::size_t end = 0;
-  if (records.layouts.size() == 1) {
-    const std::size_t size = size_of(records.layouts[0]);
-    for (std::size_t i = 0; i < count; ++i, end += size) offsets[i] = end;
-  } else {
-    std::vector<std::size_t> sizes;
-    sizes.reserve(records.layouts.size());
-    for (const Layout& layout : records.layouts) sizes.push_back(size_of(layout));
-    for (std::size_t i = 0; i < count; end += sizes[records.layout[i++]]) offsets[i] = end;
-  }
-  const ByteSpan values = in.take(end);
-  records.values.assign(values.begin(), values.end());
-  return in.ok();
-}
-
 VECTORISED void put_table(Bytes& out, Tables tables) {
   // A byte for each record at least, so that a few bytes cannot claim to be a huge table.
   put_column(out, tables, &Records::sensor, 1);
@@ -162,21 +102,6 @@ void encode_tables(Tables tables, Bytes& out) {
   CHECK(count <= table_records_max, "a table is too long to encode");
   codec::Writer(out).put(static_cast<std::uint32_t>(count));
   if (count > 0) put_table(out, tables);
-}
-
-VECTORISED bool get_table(codec::Reader& in, std::size_t count, Records& records) {
-  if (!get_column(in, count, records.sensor) || !get_column(in, count, records.session) ||
-      !get_column(in, count, records.seq) || !get_column(in, count, records.stamp) ||
-      !get_column(in, count, records.logical) || !get_column(in, count, records.time) ||
-      !get_column(in, count, records.flags)) {
-    return false;
-  }
-  SensorTime* __restrict time = records.time.data();
-  const Instant* __restrict stamp = records.stamp.data();
-  for (std::size_t i = 0; i < count; ++i) {
-    time[i] = from_bits<SensorTime>(bits_of(time[i]) + bits_of(stamp[i]));
-  }
-  return get_layouts(in, count, records) && get_values(in, records);
 }
 
 }  // namespace
@@ -216,19 +141,6 @@ Bytes encoded(Tables tables) {
   bytes.reserve(likely_size);
   encode_tables(tables, bytes);
   return bytes;
-}
-
-Result<> decode_records(ByteSpan bytes, Records& records) {
-  codec::Reader in(bytes);
-  const std::size_t count = in.next<std::uint32_t>();
-  if (count == 0) records.clear();
-  const bool plausible = count <= std::min(table_records_max, bytes.size());
-  if (plausible && (count == 0 || get_table(in, count, records)) && in.ok() && in.at_end()) {
-    return {};
-  }
-  records.clear();
-  return fail(ErrorCode::invalid, "a table of {} records in {} bytes is cut short or malformed",
-              count, bytes.size());
 }
 
 }  // namespace freezeframe

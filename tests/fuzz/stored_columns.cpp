@@ -1,6 +1,7 @@
 // Any bytes, as a tile of a block or a band of a rollup, do no harm.
 #include "history/reading/interleave.h"
 #include "history/upkeep/rollup_file.h"
+#include "wire/records_encoding.h"
 
 using namespace freezeframe;
 using namespace freezeframe::storage;
@@ -16,8 +17,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const Result<SensorRun> run = RunCodec::next(tile);
     if (!run || !RunCodec().get_columns(*run, layouts, columns) || columns.count == 0) break;
   }
+  const ChannelPlan plan;
+  Interleaver page(plan, 1 + size, 1000);
+  for (const RunColumns& run : runs) page.add(run, {});
   Records table;
-  append_interleaved(runs, {}, {}, table);
+  if (!decode_records(page.finish().records.span(), table)) __builtin_trap();
   std::ignore = decode_rollup_rows({data, size}, {});
   return 0;
 }

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/columns.h"
-#include "history/reading/interleave.h"
 #include "history/reading/latest.h"
 
 namespace freezeframe::storage {
@@ -160,14 +159,6 @@ void PageBuilder::add_slices(const Records& records) {
   }
   page.append(records, rows);
   if (follows && fits()) trimmed_ = page.size();
-  trim_if_large();
-}
-
-void PageBuilder::add_runs(std::span<const RunColumns> runs, Instant after,
-                           const ChannelPlan& plan) {
-  const bool was_in_order = trimmed_ == page_.records.size();
-  append_interleaved(runs, std::max(first(), position_through(after)), plan, page_.records);
-  if (was_in_order && fits()) trimmed_ = page_.records.size();
   trim_if_large();
 }
 

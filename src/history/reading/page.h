@@ -5,8 +5,6 @@
 
 namespace freezeframe::storage {
 
-struct RunColumns;
-
 // The last position of an instant.
 RangePosition position_through(Instant instant);
 
@@ -41,10 +39,6 @@ class PageBuilder {
 
   // The same, and quicker if each call has only records after those of the last.
   void add_slices(const Records& records);
-
-  // The same for the records of a block's runs that are stamped after that instant. They must all
-  // follow those of the last call, and none may be past the query's end.
-  void add_runs(std::span<const RunColumns> runs, Instant after, const ChannelPlan& plan);
 
   // Takes the saved records of those batches that can make the page.
   Result<> add_saved(const std::vector<BatchRef>& batches, BatchReader& reader);
