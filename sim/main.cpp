@@ -19,6 +19,7 @@ int run_command_line(int argc, char** argv) {
   bool beyond = false;
   bool unprompted = false;
   bool tiered = false;
+  bool many_writers = false;
   std::string only;
   int verbosity = 0;
   app.add_option("--seed", seed, "Replay one seed");
@@ -35,6 +36,8 @@ int run_command_line(int argc, char** argv) {
   app.add_flag("--unprompted", unprompted, "Demand that groups recover with no operator's help")
       ->excludes("--beyond");
   app.add_flag("--tier", tiered, "Give every live dataset a tier, and not one in five");
+  app.add_flag("--many-writers", many_writers, "Add nine gateways, of which most seal ahead")
+      ->excludes("--tier");
   app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
       ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
@@ -43,10 +46,11 @@ int run_command_line(int argc, char** argv) {
     if (!story.empty()) return play_story(world, story);
     using enum Faults::Reach;
     const Operator kind = unprompted ? Operator::absent : Operator::prompt;
-    if (only == "both") return run(world, both, kind, tiered);
+    const Theme theme = tiered ? Theme::tier : many_writers ? Theme::many_writers : Theme::none;
+    if (only == "both") return run(world, both, kind, theme);
     if (!only.empty())
-      return run(world, only == "storage" ? storage_only : gateways_only, kind, tiered);
-    run(world, beyond ? beyond_model : within_model, kind, tiered);
+      return run(world, only == "storage" ? storage_only : gateways_only, kind, theme);
+    run(world, beyond ? beyond_model : within_model, kind, theme);
   };
   if (seed) {
     World world(*seed, static_cast<World::Verbosity>(std::min(verbosity, 2)));
@@ -55,10 +59,10 @@ int run_command_line(int argc, char** argv) {
                show(world.now()), world.fingerprint());
     return 0;
   }
-  campaign.replay =
-      fmt::format("sim{}{}{}{}{} --seed", tiered ? " --tier" : "", beyond ? " --beyond" : "",
-                  unprompted ? " --unprompted" : "", only.empty() ? "" : " --only " + only,
-                  story.empty() ? "" : " --story " + story);
+  campaign.replay = fmt::format(
+      "sim{}{}{}{}{}{} --seed", tiered ? " --tier" : "", many_writers ? " --many-writers" : "",
+      beyond ? " --beyond" : "", unprompted ? " --unprompted" : "",
+      only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
   campaign.run = [&](std::uint64_t each) {
     World world(each, World::Verbosity::quiet);
     play(world);

@@ -19,7 +19,8 @@ constexpr Duration patience = 10s;
 // As in docs/promises.md.
 constexpr Duration lone_fault_stall_max = 300ms;
 
-Cluster::Plan draw_plan(Random& random, Faults::Reach reach, bool always_tiered) {
+Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
+  const bool may_be_archive = theme != Theme::many_writers;
   Cluster::Plan plan;
   plan.nodes = random.pick({3, 4, 4, 5});
   plan.groups = random.one_in(4) ? random.pick({2, 2, 3}) : 1;
@@ -27,12 +28,12 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, bool always_tiered)
   if (plan.groups > 2) plan.collectors = random.pick({1, 2, 3});
   if (!random.one_in(3)) plan.shape = HistoryShape::tiny();
   plan.settings.lateness = random.pick<Duration>({2ms, 2ms, 8ms, 30ms});
-  if (reach >= Faults::Reach::within_model && random.one_in(8)) {
+  if (may_be_archive && reach >= Faults::Reach::within_model && random.one_in(8)) {
     plan.directory = true;
     plan.groups = 1;
     plan.collectors = 0;
     plan.settings.kind = DatasetKind::archive;
-  } else if (random.one_in(8)) {
+  } else if (may_be_archive && random.one_in(8)) {
     plan.settings.kind = DatasetKind::archive;
   } else if (random.one_in(3)) {
     plan.settings.retention = random.any_scale(40ms, 1s);
@@ -42,26 +43,29 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, bool always_tiered)
     if (random.one_in(2)) plan.settings.holds = {{start_of_run + 40ms, start_of_run + 90ms}};
   }
   plan.settings.majority_frontier = plan.settings.kind == DatasetKind::live && random.one_in(5);
-  if (plan.settings.kind == DatasetKind::live && (always_tiered || random.one_in(5))) {
+  if (plan.settings.kind == DatasetKind::live && (theme == Theme::tier || random.one_in(5))) {
     plan.shape = HistoryShape::tiny();
     plan.settings.tier = {
         std::string(TierChecker::url), random.any_scale(1ms, 200ms), {}, TierChecker::life};
   }
   if (plan.settings.kind == DatasetKind::live && plan.groups > 1 && random.one_in(2))
     plan.class_lateness = random.pick<Duration>({2ms, 30ms, 80ms});
+  // Each check takes as long as the history, and each writer adds both turns and history.
+  if (theme == Theme::many_writers) plan.spot_check_odds *= 16;
   return plan;
 }
 
 class Run {
  public:
-  Run(World& world, Faults::Reach reach, bool always_tiered)
+  Run(World& world, Faults::Reach reach, Theme theme)
       : world_(world),
-        cluster_(world, draw_plan(world.random(), reach, always_tiered)),
+        cluster_(world, draw_plan(world.random(), reach, theme)),
         faults_(cluster_, reach) {
     if (cluster_.has_directory()) {
       workload_ = std::make_unique<CatalogChanges>(cluster_);
-    } else if (reach < Faults::Reach::within_model || world.random().one_in(3)) {
-      workload_ = std::make_unique<Grid>(cluster_, faults_, reach);
+    } else if (theme == Theme::many_writers || reach < Faults::Reach::within_model ||
+               world.random().one_in(3)) {
+      workload_ = std::make_unique<Grid>(cluster_, faults_, reach, theme == Theme::many_writers);
     } else {
       workload_ = std::make_unique<BatchWriters>(cluster_);
     }
@@ -253,12 +257,14 @@ class Run {
 
 }  // namespace
 
-void run(World& world, Faults::Reach reach, Operator kind, bool always_tiered) {
+void run(World& world, Faults::Reach reach, Operator kind, Theme theme) {
   using enum Faults::Reach;
   if (reach == within_model) {
     reach = world.random().pick({storage_only, gateways_only, both, reach, reach, reach});
   }
-  Run run(world, reach, always_tiered);
+  Run run(world, reach, theme);
+  // Sensors must bear out their rates before a gateway seals ahead.
+  if (theme == Theme::many_writers && !world.random().one_in(4)) world.run_for(300ms);
   run.suffer();
   if (reach == beyond_model) {
     world.run_for(600ms);  // It may well stay stuck. It must not answer wrongly.

@@ -9,7 +9,10 @@ namespace freezeframe::sim {
 // A run can show the deadline of only one of them.
 enum class Operator : std::uint8_t { prompt, absent };
 
+// What every live dataset of a campaign has, whatever else is drawn.
+enum class Theme : std::uint8_t { none, tier, many_writers };
+
 // Returns only if every check held.
-void run(World& world, Faults::Reach reach, Operator kind, bool always_tiered = false);
+void run(World& world, Faults::Reach reach, Operator kind, Theme theme);
 
 }  // namespace freezeframe::sim

@@ -37,7 +37,7 @@ bool may_have_expired(Cluster& cluster, Instant first, Instant last) {
 
 }  // namespace
 
-Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach)
+Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach, bool has_many_writers)
     : cluster_(cluster),
       world_(cluster.world()),
       random_(world_.random()),
@@ -69,10 +69,10 @@ Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach)
   }
   world_.note("lateness {}, and no stall past {}", show(start_of_run + lateness_),
               show(start_of_run + stall_max_));
-  const std::size_t sites = random_.pick({1, 1, 2});
-  for (std::size_t site = 0; site < sites; ++site) add_site(site);
-  for (Device& device : devices_) {
-    world_.after(device.in_step ? 5ms : random_.between(0ms, 10ms), [&] { report(device); });
+  for (int sites = random_.pick({1, 1, 2}); sites > 0; --sites) add_site(SiteKind::drawn);
+  if (has_many_writers) add_many_writers();
+  for (std::size_t site = 0; site < sites_.size(); ++site) {
+    if (sites_[site].may_start()) start_reporting(site);
   }
   moves_sensors_ = dataset().groups.size() > 1 && !dataset().archive && random_.one_in(2);
   if (moves_sensors_) move_a_sensor();
@@ -105,11 +105,32 @@ Grid::Device Grid::draw_device(std::size_t site) {
   return device;
 }
 
-void Grid::add_site(std::size_t site) {
+void Grid::start_reporting(std::size_t site) {
+  for (Device& device : devices_) {
+    if (device.site != site) continue;
+    world_.after(device.in_step ? 5ms : random_.between(0ms, 10ms), [&] { report(device); });
+  }
+}
+
+void Grid::add_many_writers() {
+  for (std::size_t added = 0; added < many_writers; ++added) add_site(SiteKind::fixed_rates);
+  add_site(SiteKind::newcomer);
+  world_.after(random_.between(300ms, 500ms), [this] {
+    sites_.back().start();
+    start_reporting(sites_.size() - 1);
+  });
+}
+
+void Grid::add_site(SiteKind kind) {
+  const std::size_t site = sites_.size();
+  const bool fixed_rates = kind == SiteKind::fixed_rates;
   std::vector<SensorId> sensors;
-  const bool in_step = random_.one_in(3);
-  const Device model = draw_device(site);
-  for (int count = random_.pick({1, 2, 3}) + (in_step ? 1 : 0); count > 0; --count) {
+  const bool in_step = fixed_rates || random_.one_in(3);
+  Device model = fixed_rates ? Device{{{}, 1, 0}, site, 8ms} : draw_device(site);
+  model.has_fixed_rate = fixed_rates;
+  if (fixed_rates) model.timing = {.rate = 125, .rising = true, .path_delay = path_delay};
+  for (int count = fixed_rates ? 2 : random_.pick({1, 2, 3}) + (in_step ? 1 : 0); count > 0;
+       --count) {
     const SensorId id{static_cast<std::uint32_t>(devices_.size())};
     Device& device = devices_.emplace_back(in_step ? model : draw_device(site));
     device.last.sensor = id;
@@ -120,7 +141,8 @@ void Grid::add_site(std::size_t site) {
          .name = fmt::format("sensor-{}", raw(id)),
          .schema = std::make_shared<Schema>(Schema{{{"value", field}}, {field}}),
          .timing = device.timing,
-         .group = random_.pick(dataset().groups)});
+         .group =
+             kind != SiteKind::drawn ? dataset().groups.front() : random_.pick(dataset().groups)});
     sensors.push_back(id);
   }
 
@@ -128,7 +150,11 @@ void Grid::add_site(std::size_t site) {
   options.unawaited_period = random_.between(batch_period_max_ / 2, batch_period_max_);
   options.batch_period =
       std::clamp<Duration>(options.unawaited_period / random_.pick({1, 4}), 1ms, 8ms);
-  if (!random_.one_in(6)) {
+  if (fixed_rates) {
+    options.slot = fmt::format("site-{}", site);
+    options.grace = std::max<Duration>(*options.grace, 100ms);
+    options.evenly_spaced = options.fixed_rates = true;
+  } else if (kind == SiteKind::newcomer || !random_.one_in(6)) {
     options.slot = fmt::format("site-{}", site);
     options.standby = !dataset().archive && random_.one_in(3);
     options.takeover_after = 10 * options.batch_period;
@@ -144,14 +170,16 @@ void Grid::add_site(std::size_t site) {
   const bool replays =
       options.spool.empty() || reach_ == Faults::Reach::beyond_model || random_.one_in(3);
   published_.reset();
-  const bool lone = !options.slot.empty() && !options.standby && !dataset().archive;
+  const bool lone =
+      !options.slot.empty() && !options.standby && !dataset().archive && kind == SiteKind::drawn;
   sites_.emplace_back(cluster_, samples_,
                       Substation::Setup{.sensors = sensors,
                                         .options = options,
                                         .replays = replays,
                                         .catalog = [this] { return catalog(); },
                                         .has_former_run = lone && random_.one_in(4),
-                                        .spool_decays = !replays && random_.one_in(4)});
+                                        .spool_decays = !replays && random_.one_in(4),
+                                        .starts_later = kind == SiteKind::newcomer});
 }
 
 // A gateway with a slot of its own that hears some of the first site's devices too.
@@ -215,9 +243,14 @@ void Grid::retry_later(const Device& device, Sample& sample) {
 }
 
 void Grid::report(Device& device) {
-  world_.after(device.period, [this, &device] { report(device); });
+  const bool is_early =
+      std::exchange(device.is_early, device.has_fixed_rate && random_.one_in(1000));
+  world_.after(device.is_early ? random_.between(1ms, device.period) : device.period,
+               [this, &device] { report(device); });
   if (world_.now() >= idle_from && world_.now() < device.idles_until) return;
-  std::vector<Token> causes = random_.one_in(cause_odds_) ? draw_causes() : std::vector<Token>();
+  // A gateway does not seal ahead while an effect waits.
+  const std::uint64_t cause_odds = cause_odds_ * (device.has_fixed_rate ? 30 : 1);
+  std::vector<Token> causes = random_.one_in(cause_odds) ? draw_causes() : std::vector<Token>();
   const Key key = next_key(device);
   if (random_.one_in(mishap_odds_)) return;  // It is lost on its way.
   device.last = key;
@@ -239,7 +272,7 @@ void Grid::report(Device& device) {
   sample.causes = std::move(causes);
   sample.taken = now;
   send(device, sample);
-  sample.on_time &= !wild;
+  sample.on_time &= !wild && !is_early;
   if (random_.one_in(2 * mishap_odds_)) retry_later(device, sample);
 }
 

@@ -10,7 +10,7 @@ namespace freezeframe::sim {
 
 class Grid final : public Workload {
  public:
-  Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach);
+  Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach, bool has_many_writers);
 
   std::function<std::string()> expect_progress() override;
   void review() override;
@@ -20,6 +20,9 @@ class Grid final : public Workload {
  private:
   enum class Keys { counted, in_sessions, automatic, mixed };
 
+  // A newcomer makes no promise of its rates, and starts among writers that have sealed ahead.
+  enum class SiteKind { drawn, fixed_rates, newcomer };
+
   struct Device {
     Key last;
     std::size_t site = 0;
@@ -28,8 +31,10 @@ class Grid final : public Workload {
     std::uint32_t flags = 0;
     Duration clock_offset{};
     double clock_drift = 0;
-    std::uint64_t count = 0;  // Of its records, lost ones included.
-    bool in_step = false;     // With the rest of its site, so that their records make frames.
+    std::uint64_t count = 0;      // Of its records, lost ones included.
+    bool in_step = false;         // With the rest of its site, so that their records make frames.
+    bool has_fixed_rate = false;  // So its gateway has been promised.
+    bool is_early = false;        // Its next record breaks that promise.
     Instant held_until = beginning_of_time;  // Its link holds its records until then.
     Instant first_arrival = end_of_time;     // At all its site's gateways.
     std::uint64_t spell = 0;                 // Records sent since `spell_from`.
@@ -41,7 +46,9 @@ class Grid final : public Workload {
     std::uint32_t session = 1;
   };
 
-  void add_site(std::size_t site);
+  void add_site(SiteKind kind);
+  void add_many_writers();
+  void start_reporting(std::size_t site);
   void add_second_slot();
   void start_second_slot();
   Device draw_device(std::size_t site);

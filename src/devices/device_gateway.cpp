@@ -161,7 +161,7 @@ Result<> DeviceGateway::connect() {
                      .spool = settings_.spool,
                      .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
                      .evenly_spaced = true,
-                     .fixed_rates = true,
+                     .fixed_rates = settings_.fixed_rates,
                      .session_of = session_of_frame}));
   explainer_ = gateway_.get();
   had_dataset_ = true;
@@ -250,6 +250,7 @@ Result<> DeviceGateway::reload(GatewaySettings changed) {
        {std::pair("dataset", changed.dataset != settings_.dataset),
         {"slot", names_slot && changed.slot != settings_.slot},
         {"standby", changed.standby != settings_.standby},
+        {"fixed_rates", changed.fixed_rates != settings_.fixed_rates},
         {"metrics", changed.metrics != settings_.metrics},
         {"correction_max", changed.correction_max != settings_.correction_max},
         {"spool", changed.spool != settings_.spool},

@@ -290,10 +290,11 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
                                        bool standby) {
   const toml::table top = TRY(toml_fields::parse_table(text, path));
   TRY(check_keys(top, {"devices", "dataset", "slot", "standby", "metrics", "correction_max",
-                       "interface", "spool", "spool_bytes"}));
+                       "interface", "spool", "spool_bytes", "fixed_rates"}));
   GatewaySettings settings;
   settings.dataset = TRY(field<std::string>(top, "dataset", ""));
   settings.standby = TRY(field<bool>(top, "standby", false)) || standby;
+  settings.fixed_rates = TRY(field<bool>(top, "fixed_rates", false));
   settings.metrics = TRY(field<std::string>(top, "metrics", ""));
   settings.correction_max = TRY(parsed<Duration>(top, "correction_max", parse_span));
   settings.spool_bytes = TRY(parse_spool_bytes(top));

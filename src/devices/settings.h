@@ -68,8 +68,9 @@ struct BadDevice {
 struct GatewaySettings {
   std::string dataset;  // Empty if the file does not say.
   std::string slot;
-  bool names_slot = false;  // Otherwise that is the default.
-  bool standby = false;     // `GatewayOptions::standby` says what it gains, and when.
+  bool names_slot = false;   // Otherwise that is the default.
+  bool standby = false;      // `GatewayOptions::standby` says what it gains, and when.
+  bool fixed_rates = false;  // So does `GatewayOptions::fixed_rates`.
   std::string metrics;
   std::optional<Duration> correction_max;
   std::filesystem::path spool;

@@ -5,8 +5,8 @@
 namespace freezeframe::gateway {
 namespace {
 
-// The oldest streams never seal ahead. So the frontier, and a new writer's floor, stay behind the
-// clock even when one of them closes.
+// The oldest gateways never seal ahead. So the frontier, and a new writer's floor, stay behind the
+// clock even when one of them closes. Scripts do not count, since they soon go.
 constexpr std::size_t timekeepers = 2;
 
 // Each sensor is looked at in each turn, and a gateway with more has batches worth their cost.
@@ -32,7 +32,7 @@ void SealAhead::on_config(const Config& config, StreamId own) {
   for (const Stream& stream : config.streams) {
     if (!stream.writer_holds_frontier()) continue;
     ++writers;
-    older += stream.id < own ? 1 : 0;
+    older += stream.id < own && !stream.owner.starts_with(script_owner) ? 1 : 0;
   }
   // The other of a pair would take the silence for a death.
   allowed_ = context_.setup.options.fixed_rates && !context_.policy.shares_slot &&

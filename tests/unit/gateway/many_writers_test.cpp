@@ -80,6 +80,23 @@ TEST_F(ManyWriters, TheFrontierStaysBehindTheClockSoANewWriterIsOnTime) {
   EXPECT_EQ(script.write({added, 1, rig.now()}).verdict, Verdict::saved);
 }
 
+TEST_F(ManyWriters, TheFrontierStaysBehindTheClockWhenTheOldestWritersWereScripts) {
+  std::vector<Station*> scripts;
+  for (int nth = 0; nth < 2; ++nth) {
+    const SensorId result = rig.add_sensor(0);
+    scripts.push_back(&rig.add_gateway({result}, {}));
+    fleet.emplace_back(scripts.back(), result);
+  }
+  start();
+  fleet.erase(fleet.begin(), fleet.begin() + 2);
+  for (Station* script : scripts) script->kill();
+  for (int nth = 0; nth < 100; ++nth) {
+    report(1);
+    ASSERT_FALSE(rig.run_until([&] { return rig.frontier() > rig.now(); }, period / 2));
+  }
+  EXPECT_GT(rig.frontier(), rig.now() - 2 * period);
+}
+
 TEST_F(ManyWriters, ASensorThatIsAdoptedIsReadyOnlyAboveTheSeal) {
   start();
   const SensorId added = rig.add_sensor(0);
