@@ -128,6 +128,7 @@ void Grid::add_site(SiteKind kind) {
   const bool in_step = fixed_rates || random_.one_in(3);
   Device model = fixed_rates ? Device{{{}, 1, 0}, site, 8ms} : draw_device(site);
   model.has_fixed_rate = fixed_rates;
+  model.promises_rate = fixed_rates && !random_.one_in(5);
   if (fixed_rates) model.timing = {.rate = 125, .rising = true, .path_delay = path_delay};
   for (int count = fixed_rates ? 2 : random_.pick({1, 2, 3}) + (in_step ? 1 : 0); count > 0;
        --count) {
@@ -153,7 +154,7 @@ void Grid::add_site(SiteKind kind) {
   if (fixed_rates) {
     options.slot = fmt::format("site-{}", site);
     options.grace = std::max<Duration>(*options.grace, 100ms);
-    options.evenly_spaced = options.fixed_rates = true;
+    options.evenly_spaced = options.fixed_rates = model.promises_rate;
   } else if (kind == SiteKind::newcomer || !random_.one_in(6)) {
     options.slot = fmt::format("site-{}", site);
     options.standby = !dataset().archive && random_.one_in(3);
@@ -243,8 +244,8 @@ void Grid::retry_later(const Device& device, Sample& sample) {
 }
 
 void Grid::report(Device& device) {
-  const bool is_early =
-      std::exchange(device.is_early, device.has_fixed_rate && random_.one_in(1000));
+  const bool is_early = std::exchange(
+      device.is_early, device.has_fixed_rate && random_.one_in(device.promises_rate ? 1000 : 100));
   world_.after(device.is_early ? random_.between(1ms, device.period) : device.period,
                [this, &device] { report(device); });
   if (world_.now() >= idle_from && world_.now() < device.idles_until) return;
@@ -272,7 +273,7 @@ void Grid::report(Device& device) {
   sample.causes = std::move(causes);
   sample.taken = now;
   send(device, sample);
-  sample.on_time &= !wild && !is_early;
+  sample.on_time &= !wild && !(is_early && device.promises_rate);
   if (random_.one_in(2 * mishap_odds_)) retry_later(device, sample);
 }
 

@@ -31,10 +31,11 @@ class Grid final : public Workload {
     std::uint32_t flags = 0;
     Duration clock_offset{};
     double clock_drift = 0;
-    std::uint64_t count = 0;      // Of its records, lost ones included.
-    bool in_step = false;         // With the rest of its site, so that their records make frames.
-    bool has_fixed_rate = false;  // So its gateway has been promised.
-    bool is_early = false;        // Its next record breaks that promise.
+    std::uint64_t count = 0;  // Of its records, lost ones included.
+    bool in_step = false;     // With the rest of its site, so that their records make frames.
+    bool has_fixed_rate = false;
+    bool promises_rate = false;  // Its gateway has been told so.
+    bool is_early = false;       // Its next record comes before its period is up, all the same.
     Instant held_until = beginning_of_time;  // Its link holds its records until then.
     Instant first_arrival = end_of_time;     // At all its site's gateways.
     std::uint64_t spell = 0;                 // Records sent since `spell_from`.

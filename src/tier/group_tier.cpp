@@ -42,11 +42,17 @@ void GroupTier::configure(const Config& current) {
   if (worker_ || !settings_.url.empty()) config_ = current;
 }
 
-// An idle side stream seals only when it is asked to.
+Instant GroupTier::mark_at_or_before(Instant at) const {
+  const Duration every = seat_.host->timing.snapshot_every;
+  return at - (at.time_since_epoch() % every + every) % every;
+}
+
+// An idle side stream seals only as far as it is asked to. Its floor may be centuries back, so the
+// marks that the frontier has left behind are skipped.
 Instant GroupTier::revision_wanted() const {
   const bool waits =
       worker_ && store_.below_frontier() >= next_mark_ && store_.below_late_frontier() < next_mark_;
-  return waits ? next_mark_ : end_of_time;
+  return waits ? std::max(next_mark_, mark_at_or_before(store_.below_frontier())) : end_of_time;
 }
 
 void GroupTier::attach(Note note) {
@@ -139,9 +145,8 @@ void GroupTier::capture_if_due(Now now) {
   const Instant through = store_.below_late_frontier();
   if (through < next_mark_ || !config_ || through < store_.base->at() || through == end_of_time)
     return;
-  const Duration every = seat_.host->timing.snapshot_every;
-  const Instant mark = through - (through.time_since_epoch() % every + every) % every;
-  next_mark_ = mark + every;
+  const Instant mark = mark_at_or_before(through);
+  next_mark_ = mark + seat_.host->timing.snapshot_every;
   if (is_leaving() || store_.base->at() < config_->forgotten) return;
 
   store_.infer_delivery();

@@ -36,6 +36,7 @@ class GroupTier {
   void attach(Note note);
   bool is_leaving() const { return note_.url != settings_.url; }
   void suspect(const FileRef& file);
+  Instant mark_at_or_before(Instant at) const;
   void capture_if_due(Now now);
   void start_round(Now now);
   void take_findings(const RoundOutcome& outcome, const RoundInputs& inputs);
