@@ -54,7 +54,11 @@ void Publisher::follow(Peer writer, StreamId stream, bool side, Now now) {
 void Publisher::on_open(Peer writer, const Open& open, Now now) {
   Writer* known = find_or_add(writer, now);
   if (known != nullptr) known->asked_at = now.steady;
-  if (known != nullptr && !open.side) known->opening = open.nonce;
+  if (known != nullptr && !open.side) {
+    // A writer that starts afresh has forgotten the config, and its last stream holds the frontier.
+    const bool is_new = std::exchange(known->opening, open.nonce) != open.nonce;
+    if (is_new && open.replaces == StreamId{} && open.known == Term{}) known->config_sent = {};
+  }
   if (open.after_silence && open.known == state_.committed_term()) return;
   if (known != nullptr && state_.has_many_writers && state_.working() && state_.in_roster() &&
       will_be_granted(open, *state_.committed)) {
