@@ -143,15 +143,29 @@ std::optional<NodeId> best_to_join(const Catalog& catalog, const Topology& topol
 
 }  // namespace
 
+GatewayCounts count_gateways(const Dataset& dataset) {
+  std::set<std::pair<GroupId, std::string_view>> streams;
+  for (const Sensor& sensor : dataset.sensors) {
+    const auto tag = std::ranges::find(sensor.tags, std::string_view("gateway"), &Tag::key);
+    if (!sensor.retired && tag != sensor.tags.end()) streams.insert({sensor.group, tag->value});
+  }
+  GatewayCounts counts;
+  for (const auto& [group, gateway] : streams) ++counts[group];
+  return counts;
+}
+
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
                                    const std::vector<GroupId>& beside,
-                                   std::string_view sensor_class) {
+                                   std::string_view sensor_class, const GatewayCounts& gateways) {
   Loads filled = loads_of(catalog, dataset, sensor_class);
   CHECK(!filled.empty(), "sensors are placed only in a class that has a ready group");
   const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
   const std::vector<GroupId> to_start =
       dataset_rate < 1 ? groups_to_start(dataset, filled, loads, total) : std::vector<GroupId>();
+  for (const auto& [group, count] : gateways) {
+    if (filled.contains(group)) filled[group] += count * gateway_load;
+  }
   std::size_t started = 0;
   std::uint64_t level = 0;
   std::vector<GroupId> placed;

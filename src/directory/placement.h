@@ -13,13 +13,22 @@ constexpr std::size_t roster_size = 3;
 // says how many the whole dataset will have.
 constexpr std::uint64_t group_load_default = 400'000;
 
+// Each gateway costs its group about as much as this many records a second do, however few it
+// sends.
+constexpr std::uint64_t gateway_load = group_load_default / 100;
+
+// How many runs of the `gateway` command write to each group, going by their sensors' tags.
+using GatewayCounts = std::map<GroupId, std::size_t>;
+GatewayCounts count_gateways(const Dataset& dataset);
+
 // A group for each of one writer's new sensors, given their loads. Each group is filled before the
 // next is begun, so ids are contiguous, and streams number about groups plus writers.
 // `dataset_rate` and `beside` are as in RegisterSensors. The class must take sensors.
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
                                    const std::vector<GroupId>& beside,
-                                   std::string_view sensor_class = default_class);
+                                   std::string_view sensor_class = default_class,
+                                   const GatewayCounts& gateways = {});
 
 // Fails unless the dataset has that class, and one of its groups is ready.
 Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset,

@@ -29,6 +29,10 @@ Result<> add_sensors(const std::string& dataset, const std::vector<const SensorS
   return {};
 }
 
+bool has_tag(const std::vector<Tag>& tags, std::string_view key) {
+  return std::ranges::count(tags, key, &Tag::key) > 0;
+}
+
 // A group of its class for each.
 Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& dataset,
                                    const std::vector<const SensorSpec*>& specs,
@@ -36,21 +40,20 @@ Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& datase
   std::map<std::string_view, std::vector<std::size_t>> by_class;
   for (std::size_t i = 0; i < specs.size(); ++i)
     by_class[specs[i]->sensor_class.empty() ? default_class : specs[i]->sensor_class].push_back(i);
+  // Counting looks at every sensor, which a script that registers a million in parts must not pay.
+  const bool is_of_a_gateway = !specs.empty() && has_tag(specs.front()->tags, "gateway");
+  const GatewayCounts gateways = is_of_a_gateway ? count_gateways(dataset) : GatewayCounts();
   std::vector<GroupId> groups(specs.size());
   for (const auto& [sensor_class, places] : by_class) {
     TRY(check_takes_sensors(catalog, dataset, sensor_class));
     std::vector<std::uint64_t> loads;
     for (const std::size_t i : places) loads.push_back(specs[i]->timing.load());
     auto next = places.begin();
-    for (const GroupId group :
-         place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside, sensor_class))
+    for (const GroupId group : place_sensors(catalog, dataset, loads, change.dataset_rate,
+                                             change.beside, sensor_class, gateways))
       groups[*next++] = group;
   }
   return groups;
-}
-
-bool has_tag(const std::vector<Tag>& tags, std::string_view key) {
-  return std::ranges::count(tags, key, &Tag::key) > 0;
 }
 
 bool describe_a_device(const std::vector<Tag>& tags) {

@@ -54,6 +54,20 @@ TEST(Placement, TidewaterTakesOneStreamForEachGroup) {
   }
 }
 
+TEST(Placement, LightGatewaysDoNotAllGoToTheLightestGroup) {
+  CatalogRig rig(2, 0);
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("heavy", 200, 1000)}));
+  for (int nth = 0; nth < 150; ++nth) {
+    std::vector<SensorSpec> specs = make_specs(fmt::format("g{}", nth), 2, 60);
+    for (SensorSpec& spec : specs) spec.tags = {{"gateway", std::to_string(nth)}};
+    ASSERT_TRUE(rig.change(RegisterSensors{"live", specs}));
+  }
+  EXPECT_EQ(spread_of(rig.live()).streams, 151U);
+  const GatewayCounts counts = count_gateways(rig.live());
+  ASSERT_EQ(counts.size(), 2U);
+  for (const auto& [group, gateways] : counts) EXPECT_LE(gateways, 100U);
+}
+
 TEST(Placement, UnevenWritersTakeAboutGroupsPlusWritersStreams) {
   std::vector<std::size_t> counts;
   double rate = 0;
