@@ -42,6 +42,7 @@ class ReaderLoops::Shard final : public Machine {
     empty_inbox();
     const Uptime due = router_.on_turn(now);
     is_urgent_ = router_.is_urgent(now);
+    if (const std::optional<NodeId> node = router_.last_awaited()) loop_->sleep_until_heard(*node);
     while (!timed_.empty() && timed_.begin()->first <= now.steady)
       timed_.extract(timed_.begin()).mapped()();
     return std::min(due, timed_.empty() ? never : timed_.begin()->first);

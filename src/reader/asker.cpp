@@ -196,6 +196,35 @@ void Asker::note_ready(Reads::iterator running, Now now) {
   }
 }
 
+void Asker::note_sole_source(Running& running, std::optional<NodeId> source) {
+  if (std::exchange(running.sole_source, source).has_value() == source.has_value()) return;
+  const std::pair picture(running.read.at(), running.read.terms().deadline);
+  if (source) {
+    ++parts_asked_alone_[picture];
+  } else if (--parts_asked_alone_[picture] == 0) {
+    parts_asked_alone_.erase(picture);
+  }
+}
+
+// Of the groups that every picture lacks, the one that came last before is likely to do so again.
+std::optional<NodeId> Asker::last_awaited() const {
+  if (parts_asked_alone_.empty()) return std::nullopt;
+  std::size_t others = 0;
+  const Group* last = nullptr;
+  for (const auto& [id, group] : groups_) {
+    others += group.reads.size();
+    if (group.reads.size() == parts_asked_alone_.size() &&
+        (last == nullptr || group.last_finished > last->last_finished)) {
+      last = &group;
+    }
+  }
+  if (last == nullptr || others == last->reads.size()) return std::nullopt;
+  for (const auto& [picture, parts] : parts_asked_alone_) others -= parts;
+  const std::optional<NodeId> source = last->reads.begin()->second.sole_source;
+  const auto waits_for_it = [&](const auto& each) { return each.second.sole_source == source; };
+  return others == 0 && std::ranges::all_of(last->reads, waits_for_it) ? source : std::nullopt;
+}
+
 // Gives the next read, since this one may be gone.
 Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
   GroupRead& read = running->second.read;
@@ -206,6 +235,7 @@ Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
     running->second.group.sent_fast.push_back(running->first);
   }
   set_alarm(running, read.due());
+  note_sole_source(running->second, read.sole_source());
   if (!read.is_fast() || read.lacks_only_a_member()) note_ready(running, now);
   return std::next(running);
 }
@@ -216,6 +246,8 @@ Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> out
   if (outcome) group.window.move_past(entry.at, now);
   if (outcome && running->second.sent_fast) note_straggle(group, running->second.read);
   note_ready(running, now);
+  note_sole_source(running->second, std::nullopt);
+  group.last_finished = ++finished_;
   group.window.remove(entry);
   std::erase(group.sent_fast, entry.id);
   if (group.window.holds_any()) stirred_.push_back(&group);

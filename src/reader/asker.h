@@ -40,6 +40,10 @@ class Asker final : public Machine {
 
   std::size_t groups_known() const { return groups_.size(); }
 
+  // A node without whose next reply no read can be answered. Waking costs more than a part does, so
+  // until that one speaks, or a turn is due, the replies of the others may be left unread.
+  std::optional<NodeId> last_awaited() const;
+
   // Fails every task.
   void abandon(const Error& error);
 
@@ -63,6 +67,7 @@ class Asker final : public Machine {
     Uptime alarm = never;
     bool sent_fast = false;
     std::shared_ptr<Picture> unready_in;
+    std::optional<NodeId> sole_source;  // As counted in `parts_asked_alone_`.
   };
   using Reads = std::map<ReadId, Running>;
   struct Group {
@@ -72,6 +77,7 @@ class Asker final : public Machine {
     std::vector<ReadId> sent_fast;  // News concerns only these, however many others are held.
     Uptime heard_at = long_ago;     // When a replica last gave its frontier.
     Epoch last_eviction;
+    std::uint64_t last_finished = 0;  // As a count of `finished_`.
   };
   struct Alarm {
     Uptime when;
@@ -91,6 +97,7 @@ class Asker final : public Machine {
   Reads::iterator finish(Reads::iterator running, Result<Answer> outcome, Now now);
   void join_picture(Running& running, bool spare);
   void note_ready(Reads::iterator running, Now now);
+  void note_sole_source(Running& running, std::optional<NodeId> source);
   void note_straggle(Group& group, const GroupRead& read);
   void set_alarm(Reads::iterator running, Uptime when);
   void review_held(Reads::iterator running, Now now);
@@ -106,6 +113,9 @@ class Asker final : public Machine {
   std::vector<Group*> stirred_;  // Their windows may have reads to release.
   std::vector<Task> waiting_;
   std::shared_ptr<Picture> last_picture_;
+  // By instant and deadline, which the parts of one picture share.
+  std::map<std::pair<Instant, Uptime>, std::size_t> parts_asked_alone_;
+  std::uint64_t finished_ = 0;
   Duration straggle_ = timing::straggle_min;
   std::uint64_t evictions_ = 0;
   Uptime last_start_ = long_ago;

@@ -458,6 +458,14 @@ void GroupRead::ask_alone(Now now) {
   ask(leg, Request::final_data, now);
 }
 
+std::optional<NodeId> GroupRead::sole_source() const {
+  const auto is_quiet = [this](const Leg& leg) {
+    return leg.state == (leg.node == first_source_ ? Leg::State::asked : Leg::State::idle);
+  };
+  return alone_ && std::ranges::all_of(legs_, is_quiet) ? std::optional(first_source_)
+                                                        : std::nullopt;
+}
+
 void GroupRead::advance_plain(Now now) {
   int promise = 0;
   for (const NodeId node : link_.replicas()) {

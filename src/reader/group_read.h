@@ -63,6 +63,9 @@ class GroupRead {
   bool is_fast() const { return fast_; }
   bool is_live() const { return fast_ || alone_; }
 
+  // The replica of a crowded group that it has asked alone, while nothing else could end it.
+  std::optional<NodeId> sole_source() const;
+
   // Whether it could finish at once, by leaving a member out (V7).
   bool lacks_only_a_member() const;
 

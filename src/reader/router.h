@@ -29,6 +29,9 @@ class Router final : public Machine {
   // As in an Asker.
   void ask(Asker::Task task) { waiting_.push_back(std::move(task)); }
   bool is_urgent(Now now) const { return now.steady < live_until_ || asker_.is_urgent(now); }
+  std::optional<NodeId> last_awaited() const {
+    return sent_.empty() ? asker_.last_awaited() : std::nullopt;
+  }
   void abandon(const Error& error);
 
   void on_message(Peer from, Message&& message, Now now) override;

@@ -91,6 +91,7 @@ class EventLoop::State final : public Network {
   std::unique_ptr<EventRing> ring;  // Usually null.
   std::thread thread;
   bool stopping = false;
+  std::optional<NodeId> sleeps_until_heard;
 
  private:
   void read_clock() {
@@ -102,10 +103,18 @@ class EventLoop::State final : public Network {
     return workers.has_inline_jobs() || transport.has_messages_to_self() || !endpoint.lost.empty();
   }
 
+  void wait(Uptime until) {
+    const std::optional<NodeId> node = std::exchange(sleeps_until_heard, std::nullopt);
+    const Descriptor* socket = node ? transport.sole_socket_to_watch(*node) : nullptr;
+    if (socket == nullptr) return poller->wait(mailbox.fall_asleep() ? until : long_ago);
+    mailbox.silence_bell();
+    poller->wait_for_either(*socket, mailbox.bell(), mailbox.fall_asleep() ? until : long_ago);
+  }
+
   // Returns when the wait ended.
   Uptime wait_and_dispatch(Uptime until) {
     if (lock_watch_) lock_watch_->end_turn();
-    poller->wait(mailbox.fall_asleep() ? until : long_ago);
+    wait(until);
     if (lock_watch_) lock_watch_->begin_turn();
     mailbox.wake_up();
     read_clock();
@@ -216,6 +225,8 @@ void EventLoop::unwatch(int fd) { state_->poller->unwatch(fd); }
 void EventLoop::at(Uptime when, std::function<void()> due) {
   state_->poller->at(when, std::move(due));
 }
+
+void EventLoop::sleep_until_heard(NodeId node) { state_->sleeps_until_heard = node; }
 
 void EventLoop::monitor(Monitoring monitoring) { state_->monitoring = std::move(monitoring); }
 

@@ -54,6 +54,10 @@ class EventLoop {
   // Calls `due` once, in the first turn at or after `when`.
   void at(Uptime when, std::function<void()> due);
 
+  // In the wait after this turn, input from anyone else need not wake the loop. It is read once
+  // this node sends something, or there is a turn for any other reason.
+  void sleep_until_heard(NodeId node);
+
   // Any process serves /metrics and /healthz at the address where it listens. A node also takes
   // messages there. Beyond loopback it is `unsafe`, unless the cluster has TLS or says `insecure`.
   void monitor(Monitoring monitoring);

@@ -14,7 +14,7 @@ namespace freezeframe::runtime {
 
 class Mailbox {
  public:
-  // The loop watches this, edge-triggered, and never reads it.
+  // The loop watches this, edge-triggered, so it need not read it.
   const Descriptor& bell() const { return bell_; }
 
   void post(std::function<void()> task) {
@@ -30,6 +30,12 @@ class Mailbox {
   }
 
   // ---- On the loop's thread ----
+
+  // Before `fall_asleep`, for a wait that would take an earlier ring for a new one.
+  void silence_bell() {
+    eventfd_t rings = 0;
+    eventfd_read(bell_.get(), &rings);
+  }
 
   // False if a turn is wanted, so that the loop must not block.
   bool fall_asleep() {

@@ -95,6 +95,11 @@ constexpr Duration brief_loan = 2ms;
 // It takes two looks to find a turn held up, and a few must fit in a gateway's grace.
 constexpr Duration look_for_locks_every = 40ms;
 
+// --- poller.cpp
+
+// Half the time between a crowd's batches, so that a request is read before the next is planned.
+constexpr Duration input_gathers_for = 1500us;
+
 // --- worker_threads.cpp
 
 // A loop that is held up for much more than a batch period answers its peers and readers late.

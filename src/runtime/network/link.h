@@ -15,6 +15,10 @@ class Link {
   void flush();
   void drop_if_revoked();
 
+  // Null until the node has greeted.
+  const Descriptor* socket() const { return greeted_ ? &connection_->socket() : nullptr; }
+  bool has_unsent() const { return greeted_ ? connection_->unsent() > 0 : !waiting_.empty(); }
+
   std::optional<int> process() const { return process_; }
 
  private:

@@ -49,6 +49,15 @@ void Transport::deliver_messages_to_self() {
   }
 }
 
+const Descriptor* Transport::sole_socket_to_watch(NodeId node) const {
+  const Descriptor* socket = nullptr;
+  for (const auto& [id, links] : links_) {
+    if (links.bulk || !links.prompt || links.prompt->has_unsent()) return nullptr;
+    if (id == node) socket = links.prompt->socket();
+  }
+  return socket;
+}
+
 std::optional<int> Transport::process_of(NodeId node) const {
   const auto found = links_.find(node);
   if (found == links_.end() || !found->second.prompt) return std::nullopt;

@@ -109,6 +109,9 @@ Result<> Visitor::on_frame(FrameKind kind, ByteSpan payload) {
     if (asked != nullptr) asked->author.certificate = endpoint_.tls ? identity_.name : "";
   }
   name_writer(*message, writer_);
+  // One of a crowd of readers mostly asks for an instant that only a later batch can answer.
+  const auto* read = std::get_if<Read>(std::get_if<ReadMessage>(&message->body));
+  endpoint_.poller.let_gather(connection_.socket().get(), read != nullptr && read->alone);
   endpoint_.deliver(peer_, std::move(*message));
   return {};
 }

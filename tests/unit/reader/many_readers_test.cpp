@@ -101,5 +101,67 @@ TEST_F(LiveReads, OnceTheCrowdHasGoneAllThreeAreAskedAgain) {
   EXPECT_EQ(requests(), 3U);
 }
 
+// Three groups of one node each, all crowded. Group g is node g.
+class LastAwaited : public testing::Test, private Network {
+ protected:
+  LastAwaited() {
+    ask(1ms, {0, 1, 2});
+    for (const std::uint32_t group : {0, 2, 1}) answer(group);
+  }
+
+  void ask(Duration ahead, std::initializer_list<std::uint32_t> groups) {
+    for (const std::uint32_t group : groups) {
+      asker.ask({{.group = GroupId{group},
+                  .roster = {NodeId{group}},
+                  .query = PictureQuery{now.wall + ahead}},
+                 {.deadline = now.steady + 1s},
+                 [](const Result<Answer>& /*answer*/) {}});
+    }
+    asker.on_turn(now);
+  }
+
+  // The oldest request.
+  void answer(std::uint32_t group) {
+    ReadReply reply{requests_.at(group).front(), ReadReply::Outcome::final};
+    std::erase(requests_.at(group), reply.id);
+    reply.answer = QueryAnswer{.body = PictureAnswer{}};
+    reply.crowded = true;
+    asker.on_message(peer_of(NodeId{group}), {GroupId{group}, ReadMessage(std::move(reply))}, now);
+    asker.on_turn(now);
+  }
+
+  Now now{FakeCluster::start, Uptime(1h)};
+  Asker asker{*this, 1};
+
+ private:
+  void send(Peer /*to*/, const Message& message) override {
+    requests_.at(raw(message.group))
+        .push_back(std::get<Read>(std::get<ReadMessage>(message.body)).id);
+  }
+
+  std::array<std::deque<ReadId>, 3> requests_;
+};
+
+TEST_F(LastAwaited, IsTheNodeThatCameLastBefore) {
+  ask(2ms, {0, 1, 2});
+  EXPECT_EQ(asker.last_awaited(), NodeId{1});
+  answer(1);
+  EXPECT_EQ(asker.last_awaited(), NodeId{2});
+}
+
+TEST_F(LastAwaited, IsOneThatEveryPictureLacks) {
+  ask(2ms, {0, 1, 2});
+  ask(3ms, {0});
+  EXPECT_EQ(asker.last_awaited(), NodeId{0});
+  ask(4ms, {2});
+  EXPECT_EQ(asker.last_awaited(), std::nullopt);
+}
+
+TEST_F(LastAwaited, IsNoneWhileThePastIsBeingRead) {
+  ask(2ms, {0, 1, 2});
+  ask(-1min, {0});
+  EXPECT_EQ(asker.last_awaited(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace freezeframe::reads

@@ -52,6 +52,47 @@ TEST_F(EventLoopTest, TimersRingInOrderAndNeverEarly) {
   EXPECT_THAT(rung, ElementsAre(0, 1, 7, 40));
 }
 
+TEST_F(EventLoopTest, ASleepUntilANodeIsHeardEndsWithItsMessageATimerOrATask) {
+  const auto node = cluster.node(0);
+  ASSERT_TRUE(station->reaches(node_0, 1));
+  const Descriptor always_ready(eventfd(1, 0));
+  std::atomic<int> turns = 0;
+  const auto sleep_after = [&](const std::function<void()>& action) {
+    require(loop.call([&] {
+      action();
+      loop.sleep_until_heard(NodeId{0});
+      return loop.watch(always_ready.get(), EventLoop::Interest::readable, [&] {
+        loop.unwatch(always_ready.get());
+        ++turns;
+      });
+    }));
+  };
+  sleep_after([&] { loop.network().send(node_0, ping(2)); });
+  EXPECT_TRUE(eventually([&] { return turns == 1; }));
+  sleep_after([&] { loop.at(steady_now() + 1ms, [] {}); });
+  EXPECT_TRUE(eventually([&] { return turns == 2; }));
+  sleep_after([] {});
+  EXPECT_TRUE(eventually([&] { return loop.call([&] { return turns == 3; }); }));
+  loop.stop();
+}
+
+TEST_F(EventLoopTest, ACrowdsRequestsAllArriveInOrderAmongOtherMessages) {
+  const auto node = cluster.node(0);
+  ASSERT_TRUE(station->reaches(node_0, 0));
+  constexpr std::uint32_t count = 500;
+  for (std::uint32_t label = 1; label <= count; ++label) {
+    const Message request{GroupId{label},
+                          ReadMessage(Read{.query = PictureQuery{}, .alone = true})};
+    station->send(node_0, label % 100 == 50 ? cargo(label, 1 << 20) : request);
+  }
+  ASSERT_TRUE(eventually([&] { return station->has(count); }));
+  std::uint32_t last = 0;
+  for (const Station::Arrival& echo : station->arrivals()) {
+    if (echo.message.group == GroupId{0}) continue;
+    EXPECT_EQ(raw(echo.message.group), ++last);
+  }
+}
+
 TEST_F(EventLoopTest, AWatchMayEndItself) {
   const Descriptor event(eventfd(1, 0));
   std::atomic<int> calls = 0;
