@@ -29,3 +29,13 @@ Only the first two and the last were seen to fail. The others were found by read
 
 Two failures were the product's: [an empty mount point became the tier](bugs/an-empty-mount-point-became-the-tier.md), and
 [a leap second could close a stream](bugs/a-leap-second-could-close-a-stream.md). Sixteen copies of one test at once, on six cores, turned the second from rare to common.
+
+## Two more
+
+**A far group's epochs.** The test allowed four new views in 3 s, and so no new term. On busy cores it saw 2 to 19 terms in each of eight runs.
+We first blamed the gateway's raising of the lateness, but two of those runs had a fixed one. The cause is the standby, which asks to take over once the writer has been silent for 10 ms. Both runs without it had no term.
+The epochs are now counted before the standby starts, with the same bound. A story, in which nothing stalls, demands no new epoch at all with a standby in another site.
+
+**An interrupted restore.** The test killed a restore once a node had its first file, but the restore might end first. Its links now lose everything from that moment, so it cannot end.
+
+**Not mended.** The tests of Sampled Values fail if their own sender falls half a second behind, since a sample does not say which second it is of. We saw that only with about ten clusters on three crowded cores.
