@@ -26,16 +26,12 @@ if(FREEZEFRAME_SANITIZE)
   add_link_options(-fsanitize=${FREEZEFRAME_SANITIZE} LINKER:--compress-debug-sections=zlib)
   # These libraries are never installed, so they need only name their objects.
   set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <LINK_FLAGS> <OBJECTS>")
-  # Most of a file's cost is in the headers that it shares with its neighbours, so these builds
-  # compile several files at once. The ordinary build does not, so that one edit stays cheap.
-  set(CMAKE_UNITY_BUILD ON)
-  set(CMAKE_UNITY_BUILD_BATCH_SIZE 10)
-  list(PREPEND CMAKE_CXX_COMPILER_LAUNCHER ${PROJECT_SOURCE_DIR}/cmake/compile-batch)
   if(FREEZEFRAME_SANITIZE MATCHES undefined)
     add_compile_options(-O1)
   endif()
 endif()
 
+include(cmake/batches.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/npm.cmake)
 
@@ -58,8 +54,13 @@ function(add_parts library)
   endforeach()
 endfunction()
 
-add_parts(core ${core_parts})
+# Ninja compiles in this order. The slowest sources come first, so that no core waits at the end.
+file(GLOB command_sources CONFIGURE_DEPENDS cmd/*.cpp)
+add_library(commands OBJECT ${command_sources})
+target_include_directories(commands PRIVATE include src)
+target_link_libraries(commands PRIVATE dependencies)
 add_parts(outer ${outer_parts})
+add_parts(core ${core_parts})
 target_link_libraries(outer PUBLIC core)
 target_sources(outer PRIVATE src/base/check.cpp)
 set_source_files_properties(src/base/check.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
@@ -75,16 +76,12 @@ function(link_into_module target)
   target_link_options(${target} PRIVATE LINKER:--exclude-libs,ALL)
 endfunction()
 
-file(GLOB command_sources CONFIGURE_DEPENDS cmd/*.cpp)
-add_executable(freezeframe ${command_sources})
+add_executable(freezeframe $<TARGET_OBJECTS:commands>)
 target_link_libraries(freezeframe PRIVATE outer)
-# The commands all use the same few names for their own parts.
-set_target_properties(freezeframe PROPERTIES UNITY_BUILD OFF)
-target_precompile_headers(freezeframe PRIVATE <CLI/App.hpp> <fmt/format.h> <nlohmann/json.hpp>)
 
 # The same program as one file to copy anywhere. It takes 15% less CPU when many nodes share a
 # machine, but gets no fixes from the system's OpenSSL and C library.
-add_executable(freezeframe-static EXCLUDE_FROM_ALL $<TARGET_OBJECTS:freezeframe>)
+add_executable(freezeframe-static EXCLUDE_FROM_ALL $<TARGET_OBJECTS:commands>)
 target_link_libraries(freezeframe-static PRIVATE outer)
 target_link_options(freezeframe-static PRIVATE -static)
 set_target_properties(freezeframe-static PROPERTIES LINKS_ARCHIVES ON)
@@ -102,3 +99,5 @@ add_subdirectory(benchmarks/late)
 add_subdirectory(benchmarks/storage)
 add_subdirectory(benchmarks/writers)
 add_subdirectory(benchmarks/range)
+
+compile_in_batches(commands sim)

@@ -1,7 +1,7 @@
 #include "reading.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::at_command {
 namespace {
 
 Result<> print_picture(Reading& reading) {
@@ -32,4 +32,4 @@ const Command command(Section::read, "at", "Show what every sensor showed at an 
                       "freezeframe at 14:02:07.000350 --sensors 'north/*'", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::at_command

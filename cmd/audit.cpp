@@ -2,7 +2,7 @@
 
 #include "operator.h"
 
-namespace freezeframe {
+namespace freezeframe::audit_command {
 namespace {
 
 struct Options {
@@ -32,4 +32,4 @@ const Command command(Section::operate, "audit",
                       "freezeframe audit --dataset live", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::audit_command

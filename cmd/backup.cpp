@@ -4,7 +4,7 @@
 #include "text/table.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::backup_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -264,4 +264,4 @@ const Command restore_command(Section::operate, "restore",
                               "freezeframe restore --from /mnt/vault/grid", define_restore);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::backup_command

@@ -8,7 +8,7 @@
 #include "scenario_options.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::bench_command {
 namespace {
 
 constexpr std::uint16_t default_port = 7399;
@@ -128,4 +128,4 @@ const Command command(Section::test, "bench",
                       "freezeframe bench scenarios/paused-replica.toml --groups 4", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::bench_command

@@ -4,7 +4,7 @@
 #include "command.h"
 #include "runtime/monitoring/log.h"
 
-namespace freezeframe {
+namespace freezeframe::bench_parts_command {
 namespace {
 
 struct ServerOptions {
@@ -83,4 +83,4 @@ const Command gateway(Section::test, "bench-gateway",
                       "freezeframe bench-gateway --id 0 --join reader-host:7399", define_gateway);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::bench_parts_command

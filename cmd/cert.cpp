@@ -11,7 +11,7 @@
 #include "text/json_line.h"
 #include "text/table.h"
 
-namespace freezeframe {
+namespace freezeframe::cert_command {
 namespace {
 
 struct CertOptions {
@@ -230,4 +230,4 @@ const Command command(Section::operate, "cert", "Issue, renew or revoke a TLS cr
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::cert_command

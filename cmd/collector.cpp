@@ -1,7 +1,7 @@
 #include "command.h"
 #include "runtime/run_server.h"
 
-namespace freezeframe {
+namespace freezeframe::collector_command {
 namespace {
 
 struct CollectorOptions {
@@ -29,4 +29,4 @@ const Command command(Section::start, "collector",
                       "freezeframe collector --cluster cluster.toml --id 3", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::collector_command

@@ -8,7 +8,7 @@
 #include "text/time_text.h"
 #include "tier/keys.h"
 
-namespace freezeframe {
+namespace freezeframe::dataset_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -416,4 +416,4 @@ const Command command(Section::operate, "dataset", "Create, change, finish, drop
                       "freezeframe dataset set live --retention 30d", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::dataset_command

@@ -13,7 +13,7 @@
 #include "text/time_text.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe {
+namespace freezeframe::demo_command {
 namespace {
 
 constexpr std::uint32_t group_count = 2;
@@ -169,4 +169,4 @@ const Command command(Section::start, "demo", "Take a 15-second tour on a small 
                       "freezeframe demo", [](CLI::App& /*app*/) -> Action { return run; });
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::demo_command

@@ -1,7 +1,7 @@
 #include "reading.h"
 #include "text/digest_printer.h"
 
-namespace freezeframe {
+namespace freezeframe::digest_command {
 namespace {
 
 Result<> show_digest(Reading& reading) {
@@ -20,4 +20,4 @@ const Command command(Section::read, "digest", "Hash the whole snapshot at an in
                       "freezeframe digest 2027-01-04T14:02:07.000350Z", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::digest_command

@@ -4,7 +4,7 @@
 #include "directory/survival.h"
 #include "operator.h"
 
-namespace freezeframe {
+namespace freezeframe::drain_command {
 namespace {
 
 struct DrainOptions {
@@ -75,4 +75,4 @@ const Command command(Section::operate, "drain",
                       "freezeframe drain --rack hall-b", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::drain_command

@@ -4,7 +4,7 @@
 #include "text/event_printer.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::events_command {
 namespace {
 
 Result<> print_events(Reading& reading, const std::vector<std::string>& conditions) {
@@ -79,4 +79,4 @@ const Command command(
     define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::events_command

@@ -8,7 +8,7 @@
 #include "text/json_line.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::export_command {
 namespace {
 
 struct Arguments {
@@ -152,4 +152,4 @@ const Command command(
     define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::export_command

@@ -1,7 +1,7 @@
 #include "reading.h"
 #include "text/extent_printer.h"
 
-namespace freezeframe {
+namespace freezeframe::extent_command {
 namespace {
 
 Result<> show_extent(Reading& reading) {
@@ -21,4 +21,4 @@ const Command command(Section::read, "extent", "The instants of a dataset's firs
                       "freezeframe extent --dataset sag", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::extent_command

@@ -1,7 +1,7 @@
 #include "reading.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::gaps_command {
 namespace {
 
 Result<> list_gaps(Reading& reading) {
@@ -25,4 +25,4 @@ const Command command(Section::read, "gaps",
                       "freezeframe gaps now-1h now --sensors 'north/*'", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::gaps_command

@@ -8,7 +8,7 @@
 #include "text/json_line.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::gateway_command {
 namespace {
 
 using devices::DeviceGateway;
@@ -129,4 +129,4 @@ const Command command(Section::write, "gateway", "Record C37.118 devices, Sample
                       "freezeframe gateway north.toml", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::gateway_command

@@ -4,7 +4,7 @@
 #include "text/time_text.h"
 #include "web/read_arguments.h"
 
-namespace freezeframe {
+namespace freezeframe::hold_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -97,4 +97,4 @@ const Command command(Section::operate, "hold", "Keep an event past retention",
                       "freezeframe hold add 14:02:00 14:03:00 --why 'line 7 fault'", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::hold_command

@@ -16,7 +16,7 @@
 #include "text/json_line.h"
 #include "text/table.h"
 
-namespace freezeframe {
+namespace freezeframe::import_command {
 namespace {
 
 using formats::DateOrder;
@@ -297,4 +297,4 @@ const Command command(Section::write, "import",
                       "freezeframe import sag/*.csv --dataset sag", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::import_command

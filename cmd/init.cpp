@@ -10,7 +10,7 @@
 #include "text/json_line.h"
 #include "text/table.h"
 
-namespace freezeframe {
+namespace freezeframe::init_command {
 namespace {
 
 constexpr std::size_t replicas_per_group = 3;
@@ -173,4 +173,4 @@ const Command command(Section::start, "init", "Write a cluster file for real mac
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::init_command

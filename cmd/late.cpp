@@ -1,6 +1,6 @@
 #include "reading.h"
 
-namespace freezeframe {
+namespace freezeframe::late_command {
 namespace {
 
 Result<> print_rejected(Reading& reading, bool every_reason) {
@@ -28,4 +28,4 @@ const Command command(Section::read, "late", "List the records that were rejecte
                       "freezeframe late now-1h now", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::late_command

@@ -11,7 +11,7 @@
 #include "runtime/files/whole_file.h"
 #include "text/json_line.h"
 
-namespace freezeframe {
+namespace freezeframe::local_command {
 namespace {
 
 constexpr std::uint32_t replicas_per_group = 3;
@@ -146,4 +146,4 @@ const Command command(Section::start, "local", "Start or stop a cluster on this 
                       "freezeframe local up --dir /tmp/grid", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::local_command

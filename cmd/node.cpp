@@ -3,7 +3,7 @@
 #include "runtime/run_server.h"
 #include "runtime/security/certificates.h"
 
-namespace freezeframe {
+namespace freezeframe::node_command {
 namespace {
 
 struct NodeOptions {
@@ -38,4 +38,4 @@ const Command command(Section::start, "node", "Run one storage node in the foreg
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::node_command

@@ -11,7 +11,7 @@
 #include "text/table.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::probe_command {
 namespace {
 
 using devices::Device;
@@ -218,4 +218,4 @@ const Command command(
     "freezeframe probe 10.0.0.5:4712/241\n  freezeframe probe --interface eth1", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::probe_command

@@ -9,7 +9,7 @@
 #include "runtime/network/listening.h"
 #include "text/json_line.h"
 
-namespace freezeframe {
+namespace freezeframe::publish_command {
 namespace {
 
 constexpr std::uint16_t customary_port = 4712;
@@ -150,4 +150,4 @@ const Command command(Section::read, "publish", "Serve pictures as a C37.118 con
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::publish_command

@@ -1,7 +1,7 @@
 #include "reading.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::range_command {
 namespace {
 
 Result<std::size_t> print_raw(Reading& reading, Instant from, Instant to) {
@@ -44,4 +44,4 @@ const Command command(Section::read, "range", "Stream every record between two i
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::range_command

@@ -5,7 +5,7 @@
 #include "operator.h"
 #include "text/table.h"
 
-namespace freezeframe {
+namespace freezeframe::rebalance_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -132,4 +132,4 @@ const Command command(Section::operate, "rebalance",
                       "freezeframe rebalance --add-groups 1", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::rebalance_command

@@ -7,7 +7,7 @@
 #include "admin/stand_ins.h"
 #include "operator.h"
 
-namespace freezeframe {
+namespace freezeframe::recover_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -187,4 +187,4 @@ const Command command(Section::operate, "recover",
                       "freezeframe recover --trust-disks", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::recover_command

@@ -3,7 +3,7 @@
 #include "operator.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::replace_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -108,4 +108,4 @@ const Command command(Section::operate, "replace", "Move a node's replicas to a 
                       "freezeframe replace 4", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::replace_command

@@ -6,7 +6,7 @@
 #include "text/cells.h"
 #include "web/read_arguments.h"
 
-namespace freezeframe {
+namespace freezeframe::sensors_command {
 namespace {
 
 constexpr std::size_t sensors_per_request = 2000;
@@ -201,4 +201,4 @@ const Command command(Section::read, "sensors", "The catalogue, with each clock'
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::sensors_command

@@ -2,7 +2,7 @@
 #include "web/routes.h"
 #include "web/server.h"
 
-namespace freezeframe {
+namespace freezeframe::serve_command {
 namespace {
 
 constexpr std::uint16_t default_port = 7380;
@@ -53,4 +53,4 @@ const Command command(Section::read, "serve",
                       "freezeframe serve --listen 127.0.0.1:7380", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::serve_command

@@ -9,7 +9,7 @@
 #include "text/json_line.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::simulate_command {
 namespace {
 
 using bench::Simulation;
@@ -109,4 +109,4 @@ const Command command(Section::write, "simulate", "Stream simulated sensors into
                       "freezeframe simulate --seconds 60", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::simulate_command

@@ -3,7 +3,7 @@
 #include "text/table.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::status_command {
 namespace {
 
 // Longer lists show only what is out of the ordinary, unless --all is given.
@@ -153,4 +153,4 @@ const Command command(Section::operate, "status",
                       "freezeframe status --json", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::status_command

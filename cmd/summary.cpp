@@ -1,7 +1,7 @@
 #include "reading.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::summary_command {
 namespace {
 
 Result<> print_summary(Reading& reading, std::uint32_t points,
@@ -35,4 +35,4 @@ const Command command(Section::read, "summary",
                       "freezeframe summary now-1h now --points 60 --sensors relay-7", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::summary_command

@@ -5,7 +5,7 @@
 #include "text/time_text.h"
 #include "web/read_arguments.h"
 
-namespace freezeframe {
+namespace freezeframe::trigger_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -172,4 +172,4 @@ const Command command(
     "freezeframe trigger add overcurrent --where 'rms(Ia) > 2000' --before 1s --after 2s", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::trigger_command

@@ -2,7 +2,7 @@
 #include "text/digest_printer.h"
 #include "verify_bundle.h"
 
-namespace freezeframe {
+namespace freezeframe::verify_command {
 namespace {
 
 Result<> verify(Reading& reading, const CLI::Option& given) {
@@ -61,4 +61,4 @@ const Command command(Section::read, "verify",
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::verify_command

@@ -6,7 +6,7 @@
 #include "text/picture_series.h"
 #include "text/time_text.h"
 
-namespace freezeframe {
+namespace freezeframe::watch_command {
 namespace {
 
 // An ordinary thread would wait behind any scan on this machine, for up to a time slice. But a
@@ -126,4 +126,4 @@ const Command command(Section::read, "watch", "Show pictures as they become stab
                       define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::watch_command

@@ -4,7 +4,7 @@
 #include "text/time_text.h"
 #include "write/line_writer.h"
 
-namespace freezeframe {
+namespace freezeframe::write_command {
 namespace {
 
 Action define(CLI::App& app) {
@@ -39,4 +39,4 @@ const Command command(
     R"(echo '{"sensor": "relay-7", "values": {"tripped": 1}}' | freezeframe write)", define);
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::write_command

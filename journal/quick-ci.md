@@ -60,3 +60,31 @@ Now each worker and each process that a test starts has its own session, and the
 | Eight tests under a clock that was being corrected | [The product](bugs/a-step-of-the-machines-clock-made-every-record-late.md) | Mended for steps of up to 2 s. |
 
 An expected failure used to excuse any failure. It now names the assertion that must fail.
+
+## Batches after all
+
+CI had grown to 1,407 s from nothing, so we timed single files again. These are CPU-seconds, each taken once on a very busy machine, so a tenth either way means nothing.
+
+| Change | A source of the backup | A test of the gateway |
+|---|---|---|
+| None: `-O2 -g1` | 24.8 | 29.6 |
+| `-g0` | 25.0 | 28.0 |
+| A heap of 1 GB before g++ collects its garbage | 25.9 | 32.3 |
+| `-O1` | 22.2 | 25.1 |
+| `-Og` | 17.4 | 24.9 |
+| A precompiled header with the project's own messages and catalogue, which itself takes 23 s | 22.7 | |
+
+We had expected debugging information to matter, since it is nine tenths of the program's size. But clang's trace showed that most of the time goes to instantiating containers and variants of the project's types, the same ones in each file. Only a batch shares that work.
+
+| Batches of | Gain |
+|---|---|
+| The unit tests | Eight tests of the gateway take 97 s as one, and about 30 s each alone. |
+| The commands and the simulator | Not timed apart. Each command now has a namespace of its own, and their precompiled header is gone. |
+| clang-tidy | Sixteen files take 71 s in batches, and one of them alone takes 14 s. The 880 files make 199 batches. |
+
+This reverses two of the choices above. A file with a using-declaration or an alias is now the main file of its batch and comes last, so nothing hides an unused one. A file with 20 planted findings gave the same 20 alone and included.
+A precompiled header (13.9 s for 14.0) and huge pages (5.4 s for 5.0) gained nothing for clang-tidy.
+
+**Cost.** An edit to a test rebuilds seven files. A missing include in a test may go unnoticed until its batch changes, or until it is linted alone. Batches are compiled without four warnings about bounds, which g++ 12 gives falsely, and unit tests without that about uninitialised values.
+
+We also built `src/admin`, `src/directory` and `src/frontend` in batches, for perhaps 18 s of CI, and did not keep that. One source's private name could silently hide another, and what the product does should not depend on which files are neighbours.

@@ -16,6 +16,9 @@ foreach(folder IN LISTS folders)
   target_include_directories(unit-${folder} PRIVATE .)
   target_link_libraries(unit-${folder} PRIVATE $<IF:$<IN_LIST:${folder},${core_parts}>,core,outer>
                         GTest::gmock_main)
+  compile_in_batches(unit-${folder})
+  # g++ 12 says this of the unused half of an optional or a Result.
+  target_compile_options(unit-${folder} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   set(label computing)
   if(folder IN_LIST real_time_folders)
     set(label real-time)

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration max_skew = 100ms;
 
 // A gateway follows the nodes once it is 50 ms from them, and they may be 20 ms off themselves.
-constexpr Duration clock_error_max = 75ms;
+constexpr Duration gateway_error_max = 75ms;
 
 bool is_passed(Verdict verdict) { return verdict == Verdict::late || verdict == Verdict::future; }
 
@@ -51,8 +51,8 @@ void Samples::on_delivered(const BatchContent& content, Instant now) {
 void Samples::on_offered(const Key& key, Instant came) {
   Sample& sample = samples_.at(key);
   const Duration lead = own_time(sample) - came;
-  sample.may_seem_early |= lead > max_skew - clock_error_max;
-  sample.may_seem_sound |= lead <= max_skew + clock_error_max;
+  sample.may_seem_early |= lead > max_skew - gateway_error_max;
+  sample.may_seem_sound |= lead <= max_skew + gateway_error_max;
 }
 
 void Samples::check_not_early(const Sample& sample, Verdict verdict) const {
@@ -61,9 +61,9 @@ void Samples::check_not_early(const Sample& sample, Verdict verdict) const {
 }
 
 void Samples::check_stamp(const Record& record, Instant now) {
-  REQUIRE(
-      record.stamp.instant <= now + max_skew + clock_error_max || rules_.had_several_wild_clocks(),
-      "P9: {} is stamped {}, at {}", show(record.key), show(record.stamp.instant), show(now));
+  REQUIRE(record.stamp.instant <= now + max_skew + gateway_error_max ||
+              rules_.had_several_wild_clocks(),
+          "P9: {} is stamped {}, at {}", show(record.key), show(record.stamp.instant), show(now));
   if (is_automatic(record.key)) return;
   const auto added = stamps_.emplace(record.key, record.stamp).first;
   const auto check_order = [](const auto& low, const auto& high) {

@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view extension = ".run";
+constexpr std::string_view run_extension = ".run";
 
 std::string full_path(const fs::path& path) {
   std::error_code error;
@@ -49,7 +49,7 @@ FormerRuns::FormerRuns(const GatewaySettings& settings, std::string cluster)
       standby_(settings.standby) {
   std::error_code error;
   for (const auto& entry : fs::directory_iterator(settings.state_folder, error)) {
-    if (entry.path().extension() != extension) continue;
+    if (entry.path().extension() != run_extension) continue;
     const Descriptor note(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
     const std::string text = read_whole_file(entry).value_or("");
     Result<Run> run = deserialize<Run>(formats::as_bytes(text));
@@ -58,7 +58,7 @@ FormerRuns::FormerRuns(const GatewaySettings& settings, std::string cluster)
   }
   look_for_spools();
   const std::string name = hash_of(own_.waiting_folder().string() + own_.gateway);
-  log_failure(leave_note(settings.state_folder / (name + std::string(extension))));
+  log_failure(leave_note(settings.state_folder / (name + std::string(run_extension))));
 }
 
 // A run makes its waiting folder before it hears anything, and its folder of records before it

@@ -11,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view extension = ".running";
+constexpr std::string_view running_extension = ".running";
 constexpr std::string_view stopped_extension = ".stopped";
 
 // As the spool's: an empty file that is made after its marker, and removed before it.
@@ -26,8 +26,8 @@ bool is_there(const fs::path& path) {
 
 // In this order, no run that starts or ends meanwhile seems to have lost its marker.
 bool lacks_its_marker(const fs::path& witness) {
-  return !is_there(beside(witness, extension)) && !is_there(beside(witness, stopped_extension)) &&
-         is_there(witness);
+  return !is_there(beside(witness, running_extension)) &&
+         !is_there(beside(witness, stopped_extension)) && is_there(witness);
 }
 
 void remove_marker(RunFile& marker) {
@@ -49,7 +49,7 @@ std::uint64_t size_in(const std::vector<fs::path>& folders, const std::string& n
 
 RunMarker::RunMarker(const std::vector<fs::path>& folders, Now now)
     : folder_(folders.back()), opened_(now) {
-  for (const std::string_view kind : {extension, stopped_extension}) {
+  for (const std::string_view kind : {running_extension, stopped_extension}) {
     for (const fs::path& path : RunFile::all_in(folders, kind)) take_up(path, folders);
   }
   for (const fs::path& path : RunFile::all_in(folders, witness_extension)) {
@@ -66,7 +66,7 @@ void RunMarker::take_up(const fs::path& path, const std::vector<fs::path>& folde
     add_to_lost_span(gateway::any_time);
   marker.safe_through = marker.safe_through.value_or(file->made_at());
   const auto size_of = [&](const std::string& name) { return size_in(folders, name); };
-  add_to_lost_span(marker.lost_from(path.extension() == extension, size_of));
+  add_to_lost_span(marker.lost_from(path.extension() == running_extension, size_of));
   inherited_.push_back(std::move(*file));
 }
 
@@ -81,7 +81,7 @@ std::optional<Instant> RunMarker::lost_from(Now now) const {
 // A change needs no sync, since an older statement only makes the span longer.
 Result<> RunMarker::state(gateway::Statement statement, Now now) {
   written_ = false;
-  if (!own_.descriptor) own_ = TRY(RunFile::create(folder_, extension));
+  if (!own_.descriptor) own_ = TRY(RunFile::create(folder_, running_extension));
   statement.safe_through = std::min(statement.safe_through, lost_from(now).value_or(end_of_time));
   if (!synced_) began_ = statement.safe_through;
   const Bytes marker = gateway::encode_marker(began_, statement);

@@ -18,7 +18,7 @@ namespace {
 namespace c37 = formats::c37;
 
 constexpr std::size_t unsent_bytes_max = 64 << 20;  // A client that is further behind is dropped.
-constexpr std::size_t clients_max = 64;
+constexpr std::size_t simulated_clients_max = 64;
 
 c37::StreamConfig config_of(const SimulatedDevices& devices, unsigned index) {
   c37::StreamConfig config{.data_rate = static_cast<std::int16_t>(devices.rate)};
@@ -121,7 +121,7 @@ class SimulatedDevice {
   void accept() {
     Client client;
     client.tcp = accept_from(listener_, client.address);
-    if (!client.tcp || clients_.size() >= clients_max) return;
+    if (!client.tcp || clients_.size() >= simulated_clients_max) return;
     Client& kept = clients_.emplace_back(std::move(client));
     kept.gone = !poller_.watch(kept.tcp.get(), EPOLLIN, [this, &kept](std::uint32_t) {
       const ssize_t size = receive(kept.tcp, buffer_).size;
@@ -137,7 +137,7 @@ class SimulatedDevice {
     auto found = std::ranges::find_if(clients_, [&](const Client& client) {
       return !client.tcp && client.address.text() == received.sender.text();
     });
-    if (found == clients_.end() && clients_.size() >= clients_max) return;
+    if (found == clients_.end() && clients_.size() >= simulated_clients_max) return;
     obey(found != clients_.end() ? *found
                                  : clients_.emplace_back(Client{.address = received.sender}),
          ByteSpan(buffer_).first(received.size));

@@ -24,7 +24,7 @@ namespace {
 using formats::Recording;
 
 // Inputs beyond this are checked, dropped, and read again when their turn comes.
-constexpr std::size_t kept_bytes_max = std::size_t{4} << 30;
+constexpr std::size_t kept_input_bytes_max = std::size_t{4} << 30;
 
 // Sensors take turns of this many rows.
 constexpr std::size_t rows_per_turn = 16;
@@ -143,7 +143,7 @@ class Amendment {
     TRY(write(std::move(kept_)));
     for (std::size_t next = sources_kept_; next < sources_.size();) {
       std::vector<Recording> wave;
-      while (next < sources_.size() && bytes_of(wave) < kept_bytes_max) {
+      while (next < sources_.size() && bytes_of(wave) < kept_input_bytes_max) {
         std::ranges::move(TRY(load(sources_[next++])).recordings, std::back_inserter(wave));
       }
       TRY(write(std::move(wave)));
@@ -198,7 +198,7 @@ class Amendment {
       formats::Contents contents = TRY(load(source));
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       for (Recording& recording : contents.recordings) TRY(survey(recording));
-      if (bytes_of(kept_) >= kept_bytes_max) continue;
+      if (bytes_of(kept_) >= kept_input_bytes_max) continue;
       for (Recording& recording : contents.recordings) {
         kept_by_name_.emplace(recording.sensor.name, kept_.size());
         kept_.push_back(std::move(recording));

@@ -4,7 +4,7 @@ namespace freezeframe::storage {
 namespace {
 
 constexpr std::size_t version_at = sizeof(std::uint64_t);
-constexpr std::size_t payload_at = version_at + sizeof(storage_version);
+constexpr std::size_t wrapped_at = version_at + sizeof(storage_version);
 
 }  // namespace
 
@@ -16,15 +16,15 @@ Result<> read_exactly(File& file, std::uint64_t offset, std::span<std::uint8_t> 
 }
 
 Bytes wrap(ByteSpan payload) {
-  Bytes wrapped(payload_at + payload.size());
+  Bytes wrapped(wrapped_at + payload.size());
   store(&wrapped[version_at], storage_version);
-  std::ranges::copy(payload, wrapped.data() + payload_at);
+  std::ranges::copy(payload, wrapped.data() + wrapped_at);
   store(wrapped.data(), checksum(ByteSpan(wrapped).subspan(version_at)));
   return wrapped;
 }
 
 Result<ByteSpan> unwrap(ByteSpan wrapped) {
-  if (wrapped.size() < payload_at ||
+  if (wrapped.size() < wrapped_at ||
       load<std::uint64_t>(wrapped.data()) != checksum(wrapped.subspan(version_at))) {
     return fail(ErrorCode::damaged, "its checksum does not match");
   }
@@ -32,7 +32,7 @@ Result<ByteSpan> unwrap(ByteSpan wrapped) {
     return fail(ErrorCode::invalid, "it has format {}, and this program reads format {}", version,
                 storage_version);
   }
-  return wrapped.subspan(payload_at);
+  return wrapped.subspan(wrapped_at);
 }
 
 Result<Bytes> Folder::read(std::string_view name) const {

@@ -7,7 +7,7 @@
 namespace freezeframe::backup {
 namespace {
 
-constexpr std::size_t threads_max = 8;
+constexpr std::size_t archive_threads_max = 8;
 
 // It differs once a copy has more that may be effects. An import has none.
 std::vector<std::uint64_t> effects_in(const std::vector<GroupCopier*>& copiers) {
@@ -32,7 +32,7 @@ Result<> copy_causes(const Dataset& archive, const std::vector<GroupCopier*>& co
   for (Uptime deadline = never; steady_now() < deadline;
        deadline = std::min(deadline, steady_now() + timing::replica_patience)) {
     const std::vector<std::uint64_t> before = effects_in(copiers);
-    TRY(in_parallel(copiers.size(), threads_max, [&](std::size_t i) {
+    TRY(in_parallel(copiers.size(), archive_threads_max, [&](std::size_t i) {
       copiers[i]->survey();
       return copiers[i]->catch_up(false);
     }));

@@ -13,12 +13,13 @@ namespace {
 using Copiers = std::vector<GroupCopier*>;
 
 // All the groups must be copied at once, or the first would move on meanwhile.
-constexpr std::size_t threads_max = 512;
+constexpr std::size_t live_threads_max = 512;
 
 constexpr int rounds_max = 1500;  // Half a minute of waiting, however long the copying takes.
 
 Result<> for_each(const Copiers& copiers, const std::function<Result<>(GroupCopier&)>& work) {
-  return in_parallel(copiers.size(), threads_max, [&](std::size_t i) { return work(*copiers[i]); });
+  return in_parallel(copiers.size(), live_threads_max,
+                     [&](std::size_t i) { return work(*copiers[i]); });
 }
 
 // Gives the present, by the middle of the replicas' clocks, since any may be wrong. A tie goes to

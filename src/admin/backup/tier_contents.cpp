@@ -9,7 +9,7 @@
 namespace freezeframe::backup {
 namespace {
 
-constexpr std::size_t threads_max = 32;
+constexpr std::size_t tier_threads_max = 32;
 // A running dataset lets its snapshots go as it makes later cuts.
 constexpr int attempts_max = 5;
 
@@ -215,7 +215,7 @@ Result<> TierContents::fill(Contents& contents, const Point& point, bool salvage
     return fail(ErrorCode::mismatch, "the cut of '{}' does not match its catalogue", point.name);
 
   std::vector<tier::PinnedSnapshot> snapshots(cut.parts.size());
-  TRY(in_parallel(cut.parts.size(), threads_max, [&](std::size_t nth) -> Result<> {
+  TRY(in_parallel(cut.parts.size(), tier_threads_max, [&](std::size_t nth) -> Result<> {
     const auto& [group, snapshot] = cut.parts[nth];
     snapshots[nth] =
         TRY(tier::pin_snapshot(store_, {point.life, group}, snapshot, contents.source.pin));

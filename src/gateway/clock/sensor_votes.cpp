@@ -12,7 +12,7 @@ constexpr Duration others_awaited = 80ms;
 constexpr Duration vote_lasts = 2s;
 
 // A sensor that is suddenly this much earlier may have a glitch, and votes as before for a while.
-constexpr Duration step_min = 50ms;
+constexpr Duration glitch_min = 50ms;
 constexpr Duration step_doubted_for = 1min;
 
 }  // namespace
@@ -23,9 +23,9 @@ void SensorVotes::hear(SensorId sensor, Duration offset, Uptime now) {
   const bool is_vacant = now > voter.heard_at + vote_lasts;
   if (!is_vacant && voter.sensor != sensor) return;
   // If its times have gone back, what it showed before is withdrawn.
-  if (is_vacant || offset + (now - voter.heard_at) < voter.last - step_min) {
+  if (is_vacant || offset + (now - voter.heard_at) < voter.last - glitch_min) {
     voter = {.sensor = sensor, .greatest = offset};
-  } else if (offset > voter.greatest + step_min) {
+  } else if (offset > voter.greatest + glitch_min) {
     if (now > voter.stepped_at + step_doubted_for) voter.before_step = voter.greatest;
     voter.stepped_at = now;
   }

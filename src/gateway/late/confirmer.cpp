@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t lookup_bytes_max = 4 * Parcel::bytes_max;
 
 // A look-up that is not full follows the last by this long.
-constexpr Duration small_lookup_every = 10ms;
+constexpr Duration small_confirmation_every = 10ms;
 
 struct Told {
   void add(const Record& record, Verdict verdict, std::uint64_t ticket) {
@@ -53,7 +53,7 @@ void Confirmer::start_lookup() {
     if (awaits_only_sides()) scope.sides_past = std::max(scope.sides_past, parts[asked_].revision);
   }
   lookup_.ask(std::move(keys), scope);
-  ask_at_ = asked_ < parts.size() ? long_ago : context_.now.steady + small_lookup_every;
+  ask_at_ = asked_ < parts.size() ? long_ago : context_.now.steady + small_confirmation_every;
 }
 
 Uptime Confirmer::on_turn() {

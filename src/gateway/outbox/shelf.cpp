@@ -12,7 +12,7 @@ constexpr std::size_t long_share = 32;
 constexpr Duration long_wait = 15 * Spool::patience;
 
 // In windows: as much as a replica that has lost batches is sent at a time.
-constexpr std::size_t read_ahead = 8;
+constexpr std::size_t windows_read_ahead = 8;
 
 // Straight from the batch, since putting them back in a draft would cost as much again.
 void report_saved(Context& context, GroupId group, const StoredEntry& entry, Instant seal) {
@@ -126,7 +126,7 @@ bool Outbox::tend(StreamWriter& writer) {
   if (shelved_ == 0) return true;
   const std::size_t window = context_.has_memory_to_spare ? window_bytes_of(context_) : 0;
   const bool silent = writer.is_deaf(context_.now.steady) && writer.acked() < number_of(acked_);
-  const auto oldest_end = silent ? acked_ : read_back(acked_, read_ahead * window, writer);
+  const auto oldest_end = silent ? acked_ : read_back(acked_, windows_read_ahead * window, writer);
   if (!oldest_end) return false;
   const auto after = [&](std::uint64_t count) {
     return std::max(count + 1, number_of(*oldest_end)) - number_of(0);

@@ -8,7 +8,7 @@
 namespace freezeframe::storage {
 namespace {
 
-constexpr std::size_t prefetch_ahead = 16;
+constexpr std::size_t prefetch_tails_ahead = 16;
 constexpr std::size_t cached_sensors_max = 2048;
 
 template <class Item>
@@ -125,9 +125,9 @@ FLATTENED void add_sheet(SensorTails& tails, const Sheet& sheet, bool live, Inst
   std::size_t place = SIZE_MAX;
   sheet.for_each([&](const Streak& streak, std::size_t i) {
     // A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
-    if (is_sparse && i > 0 && i + prefetch_ahead < sheet.size()) {
+    if (is_sparse && i > 0 && i + prefetch_tails_ahead < sheet.size()) {
       const std::size_t likely =
-          place + (raw(sheet.sensor(i + prefetch_ahead)) - raw(sheet.sensor(i - 1)));
+          place + (raw(sheet.sensor(i + prefetch_tails_ahead)) - raw(sheet.sensor(i - 1)));
       if (likely < all.size()) {
         __builtin_prefetch(&all[likely].sensor, 1);
         __builtin_prefetch(&all[likely].count_began, 1);

@@ -36,7 +36,7 @@ Result<HttpTarget> parse_http_target(std::string_view text) {
     if (!parse_address(target.host, 1))
       return fail(ErrorCode::usage, "the URL is malformed: it is not http://HOST/PATH");
     rest.erase(0, end);
-    if (!rest.starts_with('/')) rest.insert(0, "/");
+    if (!rest.starts_with('/')) rest.insert(0, 1, '/');
   }
   const auto url = urls::parse_origin_form(rest);
   if (!url) return fail(ErrorCode::usage, "the URL is malformed: {}", url.error().message());

@@ -45,7 +45,7 @@ class S3Store final : public ObjectStore {
 
   Result<bool> create(const std::string& key, ByteSpan bytes) override {
     HttpRequest request = request_for("PUT", key, bytes);
-    request.headers["if-none-match"] = "*";
+    request.headers["if-none-match"] = '*';
     const HttpAnswer answer = TRY(send(request));
     if (answer.status == 412) return false;
     TRY(check(answer));

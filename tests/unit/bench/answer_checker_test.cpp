@@ -6,7 +6,7 @@
 
 #include <numeric>
 
-namespace freezeframe::bench {
+namespace freezeframe::bench::answer_checker_test {
 namespace {
 
 using testing::Contains;
@@ -415,4 +415,4 @@ TEST_F(ChainTest, CatchesAnEffectWhoseCauseWasRejected) {
 }
 
 }  // namespace
-}  // namespace freezeframe::bench
+}  // namespace freezeframe::bench::answer_checker_test

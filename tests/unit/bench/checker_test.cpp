@@ -5,7 +5,7 @@
 
 #include "history/digest.h"
 
-namespace freezeframe::bench {
+namespace freezeframe::bench::checker_test {
 namespace {
 
 constexpr Instant origin{1'800'000'000s};
@@ -109,4 +109,4 @@ TEST_F(CheckerTest, CatchesDataThatExpiresTooSoonOrIsLost) {
 }
 
 }  // namespace
-}  // namespace freezeframe::bench
+}  // namespace freezeframe::bench::checker_test

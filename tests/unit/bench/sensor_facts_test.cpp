@@ -6,7 +6,7 @@
 #include <map>
 #include <numeric>
 
-namespace freezeframe::bench {
+namespace freezeframe::bench::sensor_facts_test {
 namespace {
 
 constexpr Number record_count = 40;
@@ -102,4 +102,4 @@ TEST(SensorFacts, RemembersEachLiftOfADriftingClockToTheNanosecond) {
 }
 
 }  // namespace
-}  // namespace freezeframe::bench
+}  // namespace freezeframe::bench::sensor_facts_test

@@ -3,7 +3,7 @@
 
 #include "unit/gateway/rig.h"
 
-namespace freezeframe::gateway {
+namespace freezeframe::gateway::pair_moves_test {
 namespace {
 
 class OneOfAPair : public testing::Test {
@@ -95,4 +95,4 @@ TEST(AScriptsRecentTimes, AreWaitedForAfterAMoveAndAnOldRecord) {
 }
 
 }  // namespace
-}  // namespace freezeframe::gateway
+}  // namespace freezeframe::gateway::pair_moves_test

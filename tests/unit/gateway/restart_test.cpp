@@ -3,7 +3,7 @@
 
 #include "unit/gateway/rig.h"
 
-namespace freezeframe::gateway {
+namespace freezeframe::gateway::restart_test {
 namespace {
 
 const GatewayOptions paired{.slot = "north", .standby = true};
@@ -112,4 +112,4 @@ TEST_F(Leftovers, OfASensorThatNeverComesHoldNoSealForLong) {
 }
 
 }  // namespace
-}  // namespace freezeframe::gateway
+}  // namespace freezeframe::gateway::restart_test

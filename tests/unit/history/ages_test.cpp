@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::ages_test {
 namespace {
 
 constexpr Instant start{500'000h};
@@ -57,4 +57,4 @@ TEST(Ages, ABaseOfAnEarlierReleaseIsAsOldAsItsInstantsSay) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::ages_test

@@ -4,7 +4,7 @@
 #include "unit/history/rig.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::bounds_test {
 namespace {
 
 constexpr Instant start{Duration{1'800'000'000'000'000'000}};
@@ -181,4 +181,4 @@ TEST_P(Calm, TrafficIsNotReadAgain) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Calm, testing::Values(0));
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::bounds_test

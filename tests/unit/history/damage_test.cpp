@@ -5,7 +5,7 @@
 #include "log/twin_file.h"
 #include "unit/history/traffic.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::damage_test {
 namespace {
 
 using Files = std::map<std::string, Bytes>;
@@ -441,4 +441,4 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::damage_test

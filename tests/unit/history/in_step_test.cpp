@@ -4,7 +4,7 @@
 #include "unit/history/traffic.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::in_step_test {
 namespace {
 
 constexpr Instant start = Traffic::start;
@@ -158,4 +158,4 @@ TEST(InStep, SkipsNoKeyOfSessionZeroThatTheNextDoesNotStandFor) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::in_step_test

@@ -3,7 +3,7 @@
 #include "unit/history/runs.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::large_late_test {
 namespace {
 
 constexpr Instant start{Duration{1'800'000'000'000'000'000}};
@@ -71,4 +71,4 @@ TEST(LargeLate, FilesAreMergedByTheirBytesAndAllIsListed) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::large_late_test

@@ -10,7 +10,7 @@
 #include "wire/amendment_keys.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::late_view_test {
 namespace {
 
 constexpr Instant start{Duration{1'800'000'000'000'000'000}};
@@ -711,4 +711,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LateView, testing::Range(0, seeds()));
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoGroups, testing::Range(0, seeds()));
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::late_view_test

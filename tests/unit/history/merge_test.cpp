@@ -6,7 +6,7 @@
 #include "log/twin_file.h"
 #include "unit/history/traffic.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::merge_test {
 namespace {
 
 constexpr Instant start = Traffic::start;
@@ -240,4 +240,4 @@ TEST_P(RandomDamage, LosesOnlyWhatNoSoundFileAnywhereHas) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::merge_test

@@ -4,7 +4,7 @@
 #include "unit/history/traffic.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::read_limits_test {
 namespace {
 
 using testing::ElementsAre;
@@ -176,4 +176,4 @@ TEST(LargeRecords, TakeLittleMoreRoomInBlocksThanTheyHave) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::read_limits_test

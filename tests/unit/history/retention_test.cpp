@@ -7,7 +7,7 @@
 #include "support/expected_to_fail.h"
 #include "unit/history/traffic.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::retention_test {
 namespace {
 
 constexpr Instant start = Traffic::start;
@@ -367,4 +367,4 @@ TEST_F(LostHold, IsNotDroppedByACopyThatHasOlderSettings) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::retention_test

@@ -4,7 +4,7 @@
 #include "log/twin_file.h"
 #include "unit/history/traffic.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::rollup_test {
 namespace {
 
 constexpr Instant start = Traffic::start;
@@ -207,4 +207,4 @@ TEST(RollupRows, SurviveAnyBytes) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::rollup_test

@@ -3,7 +3,7 @@
 #include "unit/history/traffic.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe::storage {
+namespace freezeframe::storage::store_test {
 namespace {
 
 constexpr Instant start = Traffic::start;
@@ -578,4 +578,4 @@ TEST(Store, EraseLeavesNothing) {
 }
 
 }  // namespace
-}  // namespace freezeframe::storage
+}  // namespace freezeframe::storage::store_test

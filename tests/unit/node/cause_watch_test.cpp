@@ -7,7 +7,7 @@
 #include "support/memory_disk.h"
 #include "wire/message.h"
 
-namespace freezeframe {
+namespace freezeframe::cause_watch_test {
 namespace {
 
 constexpr Instant start{1'800'000'000s};
@@ -115,4 +115,4 @@ TEST_F(CauseWatchTest, CausesThatComeWhileThePastIsSearchedShareTheNextJob) {
 }
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::cause_watch_test

@@ -7,7 +7,7 @@
 #include "support/memory_disk.h"
 #include "wire/message.h"
 
-namespace freezeframe {
+namespace freezeframe::read_service_test {
 namespace {
 
 using Outcome = ReadReply::Outcome;
@@ -217,4 +217,4 @@ TEST_F(ReadServiceTest, ReadsThatPiledUpInAStallLeaveTurnsForBatches) {
 }
 
 }  // namespace
-}  // namespace freezeframe
+}  // namespace freezeframe::read_service_test

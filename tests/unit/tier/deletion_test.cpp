@@ -6,7 +6,7 @@
 #include "tier/restore_points.h"
 #include "world/bucket.h"
 
-namespace freezeframe::tier {
+namespace freezeframe::tier::deletion_test {
 namespace {
 
 constexpr Instant second(int count) { return Instant(std::chrono::seconds(count)); }
@@ -201,4 +201,4 @@ TEST(ChooseCut, TakesOnlyAnInstantThatEveryGroupCovers) {
 }
 
 }  // namespace
-}  // namespace freezeframe::tier
+}  // namespace freezeframe::tier::deletion_test

@@ -5,7 +5,7 @@
 #include "tier/uploader.h"
 #include "world/bucket.h"
 
-namespace freezeframe::tier {
+namespace freezeframe::tier::receipt_test {
 namespace {
 
 constexpr Home home{Life{7}, GroupId{0}};
@@ -102,4 +102,4 @@ TEST_F(ReceiptTest, ANodesOwnFileServesAsItsObject) {
 }
 
 }  // namespace
-}  // namespace freezeframe::tier
+}  // namespace freezeframe::tier::receipt_test
