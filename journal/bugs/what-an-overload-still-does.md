@@ -7,7 +7,7 @@ The benchmark's checker found each of these, and none is mended. Most runs share
 That test's sensors each wait for two links in every 400 ms, and a link is at least four messages of 50 ms. So no pacing can gain, and a link of fewer messages would be a new protocol.
 
 **A restart on a full machine can outlast the grace.** A process starts and dies at ordinary priority, beneath every live thread. Restarts that were due after 200 ms came after 0.6 to 4 s.
-If the gateway was under 1 s behind, or takes over 5 s more, its on-time records are `late`. They are in the late log. `CatchingUp.AGatewayThatIsSlowToRestartHasNoRecordLate` shows that, and is expected to fail.
+If the gateway was under 1 s behind, or takes over 5 s more, its on-time records are `late`. They are in the late log. That is now on the limits page: until the gateway is back, its replicas hear what they would of a dead one, which may stall reads only for its grace. `CatchingUp.AGatewayThatIsSlowerToRestartThanItsGraceLosesNoRecord` shows both halves.
 On nine slow cores, with [the longer grace mended](a-backlog-lost-its-longer-grace.md), two runs of `long-run.toml --groups 15` rejected 0 and 8,678 on-time records, where 0.5.0 rejected 0.9 and 4.5 million. Reads stalled for 38 to 49 s in all four.
 
 **An effect that waits when its gateway's outage begins is late, and so is its line.** That [can fail a system test](a-slow-cause-before-a-cut.md), and it also strikes a gateway that is killed while its chains are a second behind.
