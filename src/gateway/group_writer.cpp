@@ -181,9 +181,12 @@ bool GroupWriter::replay() {
 }
 
 void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
-  const std::optional<std::uint32_t> index = group_.sensors.find_here(offer.key.sensor);
-  if (!index) return context_.reroute(Held(offer, stamp, arrival));
-  if (!group_.sensors.check_size(*index, offer)) return;
+  Sensors& sensors = group_.sensors;
+  const std::optional<std::uint32_t> index = sensors.find(offer.key.sensor);
+  // An open window shows that the sensor is here, and the rest of its state would miss the cache.
+  if (!index || (!sensors.hot(*index).window.is_saving() && !sensors[*index].is_here()))
+    return context_.reroute(Held(offer, stamp, arrival));
+  if (!sensors.has_right_size(*index, offer) && !sensors.check_size(*index, offer)) return;
   const Instant base = group_.sensors.base_again(*index, offer, stamp);
   if ((offer.flags & (flag::untimed | flag::leap_second | own_flags)) != 0 ||
       !LiveLane::save_if_plain(group_, *index, offer, offer.flags, base)) {

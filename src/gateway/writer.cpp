@@ -18,10 +18,12 @@ constexpr Duration duplicate_slack = 12ms;
 // Records that wait for causes cannot leave memory. Past this, more wait in the backlog, which can.
 constexpr std::size_t blocked_bytes_max = 8 << 20;
 
-// A backlog is not read much further than this past an effect that holds the seal, however few
-// lines wait. After a restart, each record that was saved above the seal has to be looked up. But
-// gateways that catch up on full cores drift this far apart, and should not wait for each other.
-constexpr Duration replay_lead = 1s;
+// A backlog is not read much further than this past an effect that holds the seal. A record that
+// waits in a line costs several times as much, and after a restart each that was saved above the
+// seal has to be looked up. But slow links must overlap, so the lead grows while that effect waits.
+constexpr Duration replay_lead_min = 100ms;
+constexpr Duration replay_lead_max = 1s;
+constexpr int lead_per_wait = 4;
 
 // An outbox that has waited this long counts as a backlog.
 constexpr Duration outage_after = 1500ms;
@@ -47,9 +49,10 @@ bool Writer::may_judge(std::size_t blocked_bytes) const {
 bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
   if (blocked_bytes >= blocked_bytes_max) return false;
   const bool keeps_up = group_.backlog.empty() && !group_.drafts.unacked_for(outage_after);
+  const Duration lead =
+      std::min(replay_lead_min + lead_per_wait * questions_.seal_held_for(), replay_lead_max);
   return keeps_up || context_.policy.has_callers || context_.dataset->archive ||
-         group_.backlog.drained() - replay_lead - group_.stream.lateness() <=
-             questions_.seal_held_at();
+         group_.backlog.drained() - lead - group_.stream.lateness() <= questions_.seal_held_at();
 }
 
 Instant Writer::reads_on_for() const {

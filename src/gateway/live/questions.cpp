@@ -98,7 +98,7 @@ void Questions::on_acked(const Batch& batch) {
 void Questions::insist() {
   const Held* oldest = group_.waiting.oldest_effect();
   const Instant base = oldest != nullptr ? oldest->base : end_of_time;
-  oldest_effect_ = base;
+  if (std::exchange(oldest_effect_, base) != base) oldest_since_ = context_.now.steady;
   oldest_is_timed_ = oldest != nullptr && !is_untimed(oldest->flags);
   if (oldest != nullptr) causes_.insist(oldest->causes, base);
 }

@@ -33,6 +33,7 @@ class Questions {
   // Of this group's own oldest effect: its base time, and for how long it has been the oldest.
   Instant oldest_effect() const { return oldest_effect_; }
   Instant seal_held_at() const { return oldest_is_timed_ ? oldest_effect_ : end_of_time; }
+  Duration seal_held_for() const { return context_.now.steady - oldest_since_; }
   bool counts_an_absence() const { return causes_.counts_an_absence(); }
 
   // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.
@@ -89,6 +90,7 @@ class Questions {
   Instant input_wanted_for_ = end_of_time;
   Instant oldest_effect_ = end_of_time;
   bool oldest_is_timed_ = false;
+  Uptime oldest_since_;
   std::size_t waiting_bytes_ = 0;
   Uptime looked_up_at_;           // When its lines last shrank, or waited for no look-up.
   bool awaits_look_ups_ = false;  // And so reads on for nobody.
