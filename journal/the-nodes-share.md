@@ -72,7 +72,7 @@ Cutting only the awaited batches, and none between pictures, saved 9% of all CPU
 | One replica rewrites, and the others fetch its block | Not built. From the measured parts, a fetch would cost 20 to 36 ns against 62, since the file's pages must still be found and freed. It adds half as much again to each link, and one machine's bad memory would spoil all three copies. |
 | Keeping the log in memory until it is rewritten | Not built. It would save about 25 ns, for 8 GB more of fresh memory in the first seconds at 300 nodes. |
 
-## Not explained
+## Not explained at the time
 
 With rewriting, `tidewater` had a p99 of 6 ms at 90 groups, before other changes to scheduling. At 100 it later had 82 to 365, with a median of 4 to 5, and the wait is mostly for seals.
-Letting the upkeep starve for 2 s before it borrows the priority gave 132 and 447. Rewriting at different moments gave 273 and 373. So it is neither of those.
+Letting the upkeep starve for 2 s before it borrows the priority gave 132 and 447. Rewriting at different moments gave 273 and 373. So it seemed to be neither of those. [It was the first](lending-the-priority.md).

@@ -69,8 +69,8 @@ constexpr Duration tend_ballast_every = 1s;
 constexpr Duration review_load_every = 100ms;
 
 // The upkeep works for this long with no rest before it takes cores from live reads. At a group's
-// usual load, the next block is then half a second overdue.
-constexpr Duration upkeep_starves_for = 1500ms;
+// usual load, the next block is then due.
+constexpr Duration upkeep_starves_for = 1s;
 
 // The same for the logs of archives and the directory, for which a command may be waiting.
 constexpr Duration archive_starves_for = 500ms;
