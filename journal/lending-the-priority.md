@@ -43,7 +43,7 @@ Old (ae0171ae) and new (dc76578c) in turn on a quiet machine of 32 cores with no
 | `real-fleet`, 55 groups | 25 to 26 | 9.6, 10.6, 10.6 | 9.8, 10.3, 11.4 |
 | `real-fleet`, 45 groups | 20 to 22 | 7.7, 7.5, 7.8 | 7.8, 7.1, 7.5 |
 
-`real-fleet` gains nothing. Its groups differ, so they do not fill their logs together.
+`real-fleet` gains nothing. Its groups differ, so they probably do not fill their logs together.
 
 **It makes no room.** On a day when our own machine took 785 ns a record, and not 690, 300 nodes needed all of its 32 cores. Runs of 8 s there:
 
