@@ -78,6 +78,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
 | [The nodes' share](the-nodes-share.md) | Where does a replica's CPU go? | Into rewriting, which now packs channels side by side, and into turns that start cold. |
+| [Lending the priority](lending-the-priority.md) | Why did rewriting stall pictures on a machine with room? | It borrowed the live priority for every block. It now borrows only once it is behind. |
 | [Storing waveforms](storing-waveforms.md) | How do sampled values come to 15 bits? | Counts get a linear prediction, and longer runs. |
 | [Dealing runs into a page](dealing-runs-into-a-page.md) | What does a range from blocks cost? | A quarter less than it did, and still far more than the goal. |
 | [Rollups](rollups.md) | What is left of records that have expired? | Each step's totals, made from blocks as they expire. |

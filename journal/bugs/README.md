@@ -2,9 +2,9 @@
 
 One entry for each: how it showed, its cause, the fix, the test, and what failed on the way. The decisions are in [the journal](../README.md).
 
+- [`--amend` added rows that were there](amend-added-rows-that-were-there.md)
+- [`--amend` missed a lifted record](amend-missed-a-lifted-record.md)
 - [132 kV was stored as 66 V](a-cfg3-was-never-asked-for.md)
-- [A `future` entry expired before its own time did](a-future-entry-expired-before-its-time.md)
-- [A `future` record was counted in a gap](a-future-record-was-counted-in-a-gap.md)
 - [A backlog kept the sources unread, and a kill lost seconds](a-backlog-kept-the-sources-unread.md)
 - [A backlog lost its longer grace](a-backlog-lost-its-longer-grace.md)
 - [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
@@ -27,6 +27,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A cause expired as it was saved, and each such cause stalled everything](a-cause-expired-in-a-backlog.md)
 - [A cause was queued behind its own effect](a-cause-behind-its-effect.md)
 - [A cause was saved after its effect had been rejected](a-cause-saved-after-its-effect-was-rejected.md)
+- [A change of class left records behind](a-change-of-class-left-records-behind.md)
 - [A change of scale went unseen](a-change-of-scale-went-unseen.md)
 - [A changed file was stored twice](a-changed-file-was-stored-twice.md)
 - [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
@@ -64,6 +65,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A full disk was filled under a fetch](a-full-disk-was-filled-under-a-fetch.md)
 - [A full script told its own verdict on a key that another slot was logging](a-full-script-told-its-own-verdict.md)
 - [A full spare was kept](a-full-spare-was-kept.md)
+- [A `future` entry expired before its own time did](a-future-entry-expired-before-its-time.md)
+- [A `future` record was counted in a gap](a-future-record-was-counted-in-a-gap.md)
 - [A gap held saved records](a-gap-held-saved-records.md)
 - [A gateway and its spool outlived their dataset](a-gateway-outlived-its-dataset.md)
 - [A gateway could not start after a loss of power](a-gateway-could-not-start-after-a-power-loss.md)
@@ -87,12 +90,15 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later sensor](a-later-sensor.md)
 - [A leap second could close a writer's stream](a-leap-second-could-close-a-stream.md)
+- [A leap second made records seem older than they were](a-leap-second-made-records-seem-older.md)
 - [A leap second on any day](a-leap-second-on-any-day.md)
+- [A learner copied bases for ever](a-learner-copied-bases-for-ever.md)
 - [A leaver erased the last copy of a span](a-leaver-erased-the-last-copy.md)
 - [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
+- [A mender read back its own write](a-mender-read-back-its-own-write.md)
 - [A move out of a group that its gateway could not hear held the new group](a-move-from-a-group-out-of-reach.md)
 - [A move overtook a backlog whose gap a file had filled](a-move-overtook-a-backlog.md)
 - [A move that never happened](a-move-that-never-happened.md)
@@ -126,6 +132,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
 - [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
 - [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
+- [A reload dropped a device's unread frames](a-reload-dropped-unread-frames.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
 - [A repair gave up what no peer had (open for some files)](a-repair-gave-up-what-no-peer-had.md)
 - [A repair slowed itself down](a-repair-slowed-itself-down.md)
@@ -219,8 +226,6 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
 - [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
 - [Alerts and diagnoses named the wrong cause](alerts-named-the-wrong-cause.md)
-- [`--amend` added rows that were there](amend-added-rows-that-were-there.md)
-- [`--amend` missed a lifted record](amend-missed-a-lifted-record.md)
 - [An acked record missing from `late`](an-acked-record-missing-from-late.md)
 - [An amendment from a slow clock changed an old bundle](a-slow-clock-changed-an-old-bundle.md)
 - [An amendment missed records that were corrected far](an-amendment-missed-corrected-records.md)

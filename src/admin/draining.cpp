@@ -129,7 +129,7 @@ Result<std::vector<GroupId>> remove_groups(Admin& admin, const std::string& data
                                            std::size_t count, std::string_view sensor_class) {
   const Survey survey = TRY(survey_upgraded(admin));
   const Dataset& shrinking = *TRY(survey.catalog->dataset(dataset));
-  const std::vector<GroupId> groups =
+  std::vector<GroupId> groups =
       TRY(groups_to_remove(*survey.catalog, shrinking, count, sensor_class));
   TRY(check_can_drain(survey, nodes_to_free(without_groups(*survey.catalog, groups), shrinking)));
   for (const GroupId id : groups) TRY(admin.change(RemoveGroup{id}));
