@@ -348,7 +348,7 @@ int main(int argc, char** argv) {
   app.add_flag("--keep", options.keep, "With `past`: keep the folder, and use what is there");
   app.add_option("--only", options.only, "With `past`: time the reads whose names have this");
   app.add_option("--sensors", options.sensors);
-  app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 20));
+  app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 25));
   app.add_flag("--phases", options.phases, "Sensors do not report in step");
   app.add_option("--spread", options.spread_ms, "Milliseconds by which paths differ in delay");
   app.add_option("--band-bytes", options.shape.band_bytes);

@@ -25,7 +25,10 @@ if TYPE_CHECKING:
     import pyarrow
 
 _PARQUET_GROUP_ROWS = 1 << 20
-_ARROW_CHUNK_ROWS = 1 << 21  # Their sensors' names must fit in 2 GiB.
+# A small chunk is converted while the nodes read the next page. But each converts every name.
+_ARROW_CHUNK_ROWS_MIN = 1 << 17
+_ARROW_CHUNK_ROWS_PER_SENSOR = 32
+_ARROW_CHUNK_ROWS_MAX = 1 << 21  # Their sensors' names must fit in 2 GiB.
 _CHUNK_CELLS_MAX = 1 << 25
 _COLUMNS_PER_CHANNEL_MAX = 50
 
@@ -196,6 +199,7 @@ class Range(Answer):
         self._answers(source, span, options)
         self._catalog, selected = source.catalog_at(span[1], options)
         self._step = step
+        self._sensor_count = len(selected)
         kind = _native.RecordKind.range if step is None else _native.RecordKind.pictures
         table = _native.RecordTable(self._catalog.dataset, selected, kind, long)
         self._table = RecordColumns(table, long)
@@ -249,7 +253,9 @@ class Range(Answer):
         import pyarrow
 
         chunks: list[pyarrow.Table] = []
-        self.for_each_chunk(lambda chunk: chunks.append(chunk.to_arrow()), _ARROW_CHUNK_ROWS)
+        rows = max(_ARROW_CHUNK_ROWS_MIN, _ARROW_CHUNK_ROWS_PER_SENSOR * self._sensor_count)
+        self.for_each_chunk(lambda chunk: chunks.append(chunk.to_arrow()),
+                            min(rows, _ARROW_CHUNK_ROWS_MAX))
         return pyarrow.concat_tables(chunks)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
