@@ -35,6 +35,21 @@ Asking the laggard first after refusals for a full link kept that link full, so 
 
 One slow budget for all repeats about causes was wrong too. On 20 hosts a link whose report was missed waited most of a second for its repeat. Questions that are unanswered, or hold a frontier, now have 1,000 a second of their own.
 
+## Tracked clocks with dense chains
+
+Two of the hour's 20 gateways have 4,000 sensors with wrong clocks, and a thousand chains a second. Run by themselves on six busy cores, their threads were 88% busy with no fault.
+
+| What cost | Evidence | Now |
+|---|---|---|
+| A tracked clock's stamps are rounded, so the writer's memory of verdicts began a run every few records. | 17% of the gateways' profile | A run takes 32 steps that are a nanosecond off. It is about 4% in a backlog. |
+| Every gateway reminded a laggard of its questions at least each 32 ms. | The laggard's host got up to 14,000 packets a second, and most others 3,000 to 5,000. We did not sort them by kind. | Once the writer says that it has a question, reminders are an eighth of the effect's age apart, up to 256 ms. A lost answer then costs that much. |
+| Spooling a batch copied every column, only to list its sensors. A record in a backlog had a run of its own. | `copy_to` was the gateway's largest function in a collapse. | Neither does. We did not measure these apart. |
+| A backlog was read a second past a waiting effect, so many of its records went through lines. | By reading the code | The lead is 100 ms, and grows to a second while that effect waits. After a group's pause of 3 s, the median ack fell from 2.9, 2.0 and 2.1 s to 2.3, 1.8 and 1.3, in turn. |
+
+**That is not enough.** In none of those six runs were reads back 11 s after the pause. Once 8 MB of a group wait for causes, every new record goes through the backlog and the spool, and is read back a row at a time.
+The thread is then full, and saves 0.85 to a little over 1 times what comes. No function has over 8% of it. So a record of a backlog costs more than a live one, where the aim was 0.7 times as much.
+Backlogs that are kept and judged as streaks would mend that. Until then the backlog cannot be deleted either: the outbox holds only judged records.
+
 ## Missed read-backs
 
 Runs with a long pause, and `thousand-nodes`, failed for read-backs that were missed. Those hide no lost record that we could find.
