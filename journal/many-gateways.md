@@ -20,7 +20,34 @@ On 32 cores, 400 gateways in four groups then started in under 4 s and had a p99
 | Who says that an epoch is in force? | The replica. Otherwise each eviction sends each writer three whole rows. |
 | Should a writer get a trimmed config? | No. A dozen rules read other writers' streams. Configs are paced instead, and each writer gets only the latest. |
 
-**The cost.** A prompt record that comes before its sensor's period is up is `late`. Acks take 19 ms at the median, and not 3.
+**The cost.** With `fixed_rates`, a prompt record that comes before its sensor's period is up is `late`. Acks take 19 ms at the median, and not 3.
+
+## Whose promise it is
+
+At first `gateway` set `fixed_rates` for all its devices. Then a frame off its device's period was `late` where 0.6.0 had saved it, though the user had promised nothing.
+No watching of a sensor can make that safe, since the seal is sent before the first odd frame exists.
+
+| Where the promise is made | |
+|---|---|
+| In each sensor's catalogue entry | A gateway can seal ahead only if all its sensors allow it, so this adds a stored field and no choice. `gateway` also writes those entries itself. |
+| **In the gateway's file, off by default** | It is one line, and the same word as in the library. |
+
+So by default a hundred gateways in a group cost what they did without sealing ahead. `bench` makes the promise for simulated sensors that keep it.
+
+A sensor that such a gateway takes on is ready up to a period later, and only its records from then on count as on time, as in 0.6.0. A seal that was sent before the gateway knew of a device cannot be taken back.
+
+## Under the simulator
+
+`sim --many-writers` adds eight gateways with fixed rates, of which one in five makes no promise, and a ninth that starts late. Sensors now and then report early.
+The first try took over 120 s for one seed. It was not stuck: the checker read the whole history at one turn in 16, and each writer adds both turns and history. At one in 256 a seed takes about a second.
+
+| Found | Cause | Fix |
+|---|---|---|
+| A tier never made a cut, in about one seed of 30 | Gateways that open in a group's first term have side streams with a floor in 1823. An idle side stream seals only as far as it is asked to, and the tier asked for one mark at a time. It has nothing to do with sealing ahead. | The tier asks for the last mark beneath the frontier. |
+| A script held the frontier for 100 ms | To let go of its sensors it opens a new stream, and starts with no config. Among many writers, a replica repeats a config only after 100 ms. | A new request to open gets the config at once. |
+| By reading: the two oldest writers might be scripts | Once both had gone, the frontier could pass the clock. | Only gateways count. |
+
+The models are unchanged, since a seal in them is any promise of its writer.
 
 ## What failed
 

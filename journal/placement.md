@@ -43,6 +43,14 @@ An empty group could follow the clock instead, but then the first records of its
 Tidewater's first gateway 100 streams. So a group with no steady sensor gets a share only while the `lateness` is above the default and the whole
 dataset is lighter than one group. The same pictures now take 88 ms. With fewer steady sensors than groups, some must still wait, and `status` names them.
 
+## Many light gateways
+
+A new writer goes to the lightest group. Beside full groups, one empty group therefore took every light gateway: 400 of them are only 240,000 records a second, and a group holds about 100.
+So each gateway now counts as 4,000 records a second, a hundredth of a full group. In the unit test, 150 gateways beside a half-full group all went to the other, and now at most 100 do.
+
+The catalogue has no list of writers, and the groups' live streams would miss a gateway that has registered and not yet started. The `gateway` command tags each of its sensors with its name, so we count those tags.
+Writers that use the library are not counted, `rebalance` still goes by records alone, and placement never adds a group.
+
 ## What it costs
 
 Without that hint a light dataset uses few groups: 400,000 sensors at 100 records a second took 100 of 333. That is
