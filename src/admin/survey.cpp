@@ -84,7 +84,8 @@ Result<Survey> take_survey(Admin& admin) {
     return fail(catalog.error());
   }
   Survey survey{.catalog = admin.cached(), .has_writer = !admin.stale()};
-  if (survey.has_writer) survey.reports = admin.reports().value_or(survey.reports);
+  if (survey.has_writer)
+    survey.reports = admin.reports(timing::status_patience).value_or(survey.reports);
 
   std::map<GroupId, Nodes> asked;
   for (const auto& [id, group] : survey.catalog->groups) asked[id] = replicas_of(group);

@@ -273,14 +273,15 @@ class Gateway::Impl {
     fatal && fatal->code != ErrorCode::denied ? copy_.set_aside() : copy_.keep();
   }
 
-  // A report that is lost is made up for by the next.
+  // A report that is lost is made up for by the next, so only the last waits for a slow directory.
   void send_report(bool last) {
     const CatalogPtr held = catalog();
     GatewayReport report = thread_.report(dataset_in(held));
     if (last) report.laggards.clear();
     const bool has_news = !report.clocks.empty() || !report.rejections.empty() ||
                           !report.laggards.empty() || !report.alarms.empty();
-    if (reported_.exchange(has_news) || has_news) std::ignore = admin_->report(report);
+    const Duration wait = last && !admin_->stale() ? timing::status_patience : timing::refresh_wait;
+    if (reported_.exchange(has_news) || has_news) std::ignore = admin_->report(report, wait);
   }
 
   std::unique_ptr<Admin> admin_;
