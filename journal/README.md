@@ -148,7 +148,10 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Why did most whole runs of CI fail? | Rare races in the tests and the audit's checker, and not a busy machine. |
 | [The last milliseconds](the-last-milliseconds.md) | Where does the time go on 300 machines? | To starved gateways, and to groups with two starved replicas. |
-| [The hour of faults](the-hour-of-faults.md) | Why has it not been run? | Five minutes failed in each of five tries. |
+| [The hour of faults](the-hour-of-faults.md) | What did the hour on 300 nodes take? | Every try, and what each one found. |
+| [A crowd's wake-ups](a-crowds-wake-ups.md) | What do many readers cost? | Mostly wake-ups. It also has the stages of the sizes that are still missed. |
+| [Keeping a range's pages encoded](keeping-pages-encoded.md) | Where does a range's time go? | Into memory, so neither side has a decoded page any more. |
+| [Figures of earlier releases](figures-of-earlier-releases.md) | What did earlier releases measure? | Their tables, with the scenarios that were not run again. |
 
 ## Bugs
 
