@@ -54,6 +54,7 @@ These are all the tries, each with the scenario's own seed. Each machine had 8 v
 | One of 32 cores, for 45 s | | Collapsed in its warm-up, with a quarter of its time stolen. No read was answered, 7.3 million on-time records were rejected, and gateways were killed, probably for want of memory. |
 | 20 hosts and a reader | Fewer reminders; a cheaper backlog and spool | Collapsed at once, and was stopped. One host lost four to five cores from the start. A sound effect was rejected. |
 | The quietest 21 of 27, for five minutes | Each host's processes kept to four cores. A gateway remembers verdicts in all its groups. | **Passed.** None of 33,000 reads was refused, and the longest stall was 840 ms. |
+| The same machines and build (f763045e), for the hour | | **Passed,** at the only try. None of 396,000 reads was refused, and the longest stall was 1,047 ms. Memory was 11.4 GB after 10 minutes, 11.9 after 30 and 12.2 after 59. We did not trace that slow rise. |
 
 **Fewer cores lost less time.** We had sized the hosts up, for slack, and that was the wrong guess. A virtual core that sleeps must wait for its host when it wakes, and the scheduler spreads threads over idle cores.
 On the four noisiest machines, five groups lost 2.1 to 3.3 cores on eight, and 0.2 to 0.6 on three just afterwards. We changed that and the choice of hosts together, and never ran the old build in that way. So we cannot say how much the code's changes gave.
