@@ -109,8 +109,7 @@ class PriorityLoan {
  private:
   void lend(bool wanted);
 
-  Duration patience_;  // It may first go without a core for this long.
-  Duration slice_;
+  Duration patience_;              // It may first go without a core for this long.
   std::atomic<pid_t> worker_ = 0;  // Once it is set, so are the next two.
   clockid_t clock_{};
   int own_policy_ = 0;

@@ -84,9 +84,6 @@ constexpr Duration review_loan_every = 10ms;
 // About as long as a long turn of a live thread.
 constexpr Duration borrower_runs_for = 1ms;
 
-// The upkeep of all the nodes on a core falls behind at once, and a live thread waits for each.
-constexpr Duration upkeep_runs_for = 200us;
-
 // Locks are held for microseconds, and one that is ready to run gets a core within a few turns.
 constexpr Duration brief_loan = 2ms;
 
