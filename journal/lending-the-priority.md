@@ -55,7 +55,7 @@ Old (ae0171ae) and new (dc76578c) in turn on a quiet machine of 32 cores with no
 
 We chose 1 s, which is about the time between a group's blocks.
 
-**The second change was taken back.** `FullCore.LiveThreadsLeaveTimeForTheirWorkersAndKeepTheirPriority` passed with it four times, and then failed: the upkeep had under its quarter of a core.
+**The second change was taken back.** `FullCore.LiveThreadsLeaveTimeForTheirWorkersAndKeepTheirPriority` passed with it three times, and then failed: the upkeep had under its quarter of a core.
 Beside long live turns, such short slices cannot assure that share. The release has only the first change, so it lacks part of the gain in the tables above, and was not timed again.
 
 ## Tried beside it

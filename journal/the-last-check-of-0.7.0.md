@@ -1,6 +1,6 @@
 # The last check of 0.7.0
 
-The audit ran eleven times on 473e1807, which has the release's code. Up to seven ran side by side, on three to twelve cores each. **Seven passed and four did not.** None found a saved record missing from an answer, or two answers that differ. None was run again, and no failure was mended.
+The audit ran eleven times on 473e1807, one small change of scheduling before the release. Up to seven ran side by side, on three to twelve cores each. **Seven passed and four did not.** None found a saved record missing from an answer, or two answers that differ. None was run again, and no failure was mended.
 
 | Seed | Form | Result |
 |---|---|---|
