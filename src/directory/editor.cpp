@@ -62,7 +62,7 @@ void Editor::on_group_message(NodeId from, GroupId group, const GroupMessage& me
   if (const auto* status = std::get_if<ReplicaStatus>(&message)) {
     reconciler_.on_status(from, group, *status, now);
   } else if (is_one_of<AskListing>(message)) {
-    reconciler_.on_listing_wanted(group);
+    reconciler_.ask_soon(group);
   } else if (group == directory_group) {
     writer_.on_message(from, message, now);
     answer_acked();

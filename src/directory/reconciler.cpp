@@ -119,7 +119,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   due_ = long_ago;
 }
 
-void Reconciler::on_listing_wanted(GroupId group) {
+void Reconciler::ask_soon(GroupId group) {
   const auto found = watches_.find(group);
   if (found == watches_.end() || found->second.asked_at == long_ago) return;
   hasten(group);

@@ -20,7 +20,7 @@ class Reconciler {
   explicit Reconciler(Network& network) : network_(network) {}
 
   void on_status(NodeId from, GroupId group, const ReplicaStatus& status, Now now);
-  void on_listing_wanted(GroupId group);
+  void ask_soon(GroupId group);
 
   // `catalog` has just taken `entry`: looks soon at the groups that this concerns.
   void notice(const Entry& entry, const Catalog& catalog);

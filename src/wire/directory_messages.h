@@ -186,10 +186,19 @@ struct NoteFirings {
     Instant last;
   };
 
+  // The directory has been told of every firing up to `through`, but for those in `missed`.
+  struct Progress {
+    std::uint32_t trigger = 0;
+    Instant through;
+    Duration looks_back{};     // As in a Trigger.
+    std::vector<Hold> missed;  // The instants in (from, to] had expired.
+  };
+
   std::string dataset;
   Life life{};
-  std::uint32_t trigger = 0;
+  std::uint32_t trigger = 0;  // Zero if it has only `progress`.
   Burst burst;
+  std::vector<Progress> progress;
 };
 
 // No sensor is placed in it any more. The caller moves its sensors out.

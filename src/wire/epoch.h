@@ -89,6 +89,7 @@ struct Settings {
   std::optional<Duration>
       rollup;  // The step of the totals that outlive the records. None if empty.
   std::optional<Duration> rollup_retention;  // For ever if empty.
+  Instant unchecked_from = end_of_time;  // E1. A trigger may yet need the instants from here on.
 };
 
 struct Stream {

@@ -15,7 +15,8 @@ Retention::Rules Retention::rules_of(const Settings& settings) {
           live ? settings.retention : std::nullopt,
           merged(settings.holds),
           settings.rollup,
-          settings.rollup_retention};
+          settings.rollup_retention,
+          settings.unchecked_from};
 }
 
 void Retention::set(const Settings& settings) {
@@ -63,7 +64,9 @@ Instant Retention::expiry_after(const std::optional<Duration>& span, Instant sta
   return pressed_ || stable - aged >= *span ? aged : stable - *span;
 }
 
-Instant Retention::expiry(Instant stable) const { return expiry_after(rules().span, stable); }
+Instant Retention::expiry(Instant stable) const {
+  return std::min(expiry_after(rules().span, stable), unchecked_from());
+}
 
 Instant Retention::rollup_expiry(Instant stable) const {
   if (rules().live && !rollup() && !is_outdated()) return end_of_time;
@@ -75,7 +78,8 @@ Spans Retention::spans_in_force(const Base& peers) const {
   if (!rules().span || is_outdated() || rules().version < theirs.settings_version)
     return {{beginning_of_time, end_of_time}};
   const Instant aged = std::max(ages_.older_than(*rules().span), theirs.older_than(*rules().span));
-  return either(holds(), {{std::max(aged, beginning_of_time), end_of_time}});
+  return either(holds(),
+                {{std::max(std::min(aged, unchecked_from()), beginning_of_time), end_of_time}});
 }
 
 Spans Retention::spans_for_holds() const {

@@ -64,8 +64,11 @@ class Retention {
     Spans holds;
     std::optional<Duration> rollup;
     std::optional<Duration> rollup_span;
+    Instant unchecked_from = end_of_time;
   };
 
+  // E2. A disk that is short of room does not wait for the triggers.
+  Instant unchecked_from() const { return pressed_ ? end_of_time : rules().unchecked_from; }
   Instant expiry_after(const std::optional<Duration>& span, Instant stable) const;
   static Rules rules_of(const Settings& settings);
   const Rules& rules() const {
