@@ -59,9 +59,8 @@ Result<std::map<SensorId, double>> measure_rates(const Options& options, const D
   const Instant end = TRY(reader->stable());
   std::map<SensorId, double> rates;
   TRY(reader->summary(end - span, end, 1, {}, [&](const Summary& summary) -> Result<> {
-    std::uint64_t count = 0;
-    for (const Summary::Cell& cell : summary.cells) count = std::max(count, cell.count);
-    count += summary.bad.front();
+    std::uint64_t count = summary.bad.front();
+    for (const Summary::Cell& cell : summary.cells) count = std::max(count, cell.count + cell.bad);
     rates[summary.sensor] =
         static_cast<double>(count) / std::chrono::duration<double>(span).count();
     return {};

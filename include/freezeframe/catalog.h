@@ -135,6 +135,7 @@ struct SensorSpec {
 struct Schema {
   std::vector<Channel> channels;
   Layout layout;
+  std::vector<std::string> stored_names;  // Of the channels, if a read's aliases have changed any.
 };
 
 struct Sensor {

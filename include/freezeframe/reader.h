@@ -128,6 +128,7 @@ struct Summary {
     double min = 0;
     double mean = 0;
     double max = 0;
+    std::uint64_t bad = 0;  // Values that were left out as bad data.
   };
 
   SensorId sensor{};

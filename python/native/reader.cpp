@@ -31,7 +31,6 @@ auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint3
     std::uint32_t channel;
     Summary::Window window;
     Summary::Cell cell;
-    std::uint64_t bad;
     IntegerBounds integers;
   };
   std::shared_ptr<const Dataset> dataset = reader.dataset();
@@ -40,7 +39,7 @@ auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint3
     for (std::size_t i = 0; i < summary.cells.size(); ++i) {
       const std::size_t channels = summary.cells.size() / summary.windows.size();
       rows.push_back({summary.sensor, static_cast<std::uint32_t>(i % channels),
-                      summary.windows[i / channels], summary.cells[i], summary.bad[i / channels],
+                      summary.windows[i / channels], summary.cells[i],
                       summary.integers.empty() ? IntegerBounds() : summary.integers[i]});
     }
     dataset = summary.dataset;

@@ -94,8 +94,9 @@ class PictureDeriver : public std::enable_shared_from_this<PictureDeriver> {
   std::vector<std::pair<Instant, SensorId>> left_;
 };
 
-void add_to_summary(SensorSummary& summary, const Schema& schema, std::uint32_t window,
-                    const Record& record) {
+// The first channels of the schema are stored ones with those qualities, and the rest are derived.
+void add_to_summary(SensorSummary& summary, const Schema& schema, std::span<const Quality> stored,
+                    std::uint32_t window, const Record& record) {
   const std::size_t channels = schema.layout.size();
   if (summary.windows.empty() || summary.windows.back() != window) {
     summary.windows.push_back(window);
@@ -104,14 +105,25 @@ void add_to_summary(SensorSummary& summary, const Schema& schema, std::uint32_t 
       Aggregate& cell = summary.cells.emplace_back();
       if (channel.angle_unit() != AngleUnit::none) cell.direction.emplace();
     }
+    summary.spared.resize(summary.cells.size());
+    if (std::ranges::count(schema.layout, ChannelType::int64, &Field::type) > 0)
+      summary.integers.resize(summary.cells.size());
   }
-  if ((record.flags & flag::bad_data) != 0) return void(++summary.bad.back());
+  const std::uint64_t bad = (record.flags & flag::bad_data) != 0 ? 1 : 0;
+  summary.bad.back() += bad;
   const std::uint8_t* value = record.values.data();
   for (std::size_t i = 0; i < channels; value += schema.layout[i++].size) {
-    Aggregate& cell = summary.cells[summary.cells.size() - channels + i];
+    if (i < stored.size() ? !is_good(stored[i], record.flags, record.values)
+                          : std::isnan(load<double>(value)))
+      continue;
+    const std::size_t place = summary.cells.size() - channels + i;
+    summary.spared[place] += bad;
+    Aggregate& cell = summary.cells[place];
     cell.add(schema.layout[i].type, value, 0, 1);
     if (cell.direction)
       cell.direction->add(schema.channels[i].angle_unit(), schema.layout[i].type, value, 0, 1);
+    if (schema.layout[i].type == ChannelType::int64)
+      summary.integers[place].cover({load<std::int64_t>(value), load<std::int64_t>(value)});
   }
 }
 
@@ -266,12 +278,14 @@ Result<> DerivedReads::summarise(const DerivationPtr& derivation, const SummaryQ
                                  const std::function<Result<>(const Summary&)>& each) {
   std::map<SensorId, SensorSummary> summaries;
   std::size_t cells = 0;
-  TRY(read_range(derivation, derivation->sensors, query.from, query.to, options,
+  const DerivationPtr judged = derivation->with_quality_words();
+  TRY(read_range(judged, derivation->sensors, query.from, query.to, options,
                  [&](const Records& page) -> Result<> {
                    for (std::size_t row = 0; row < page.size() && cells <= cells_max; ++row) {
                      SensorSummary& summary = summaries[page.sensor[row]];
                      cells -= summary.cells.size();
                      add_to_summary(summary, *derivation->dataset->find(page.sensor[row])->schema,
+                                    judged->plans.at(page.sensor[row])->qualities,
                                     query.window_of(page.stamp[row]), page[row]);
                      cells += summary.cells.size();
                    }

@@ -88,11 +88,12 @@ class EventStream::Impl {
     derivation_ =
         TRY(derive::Derivation::of(*reads_.shown(choice->dataset, {}, whole), choice->sensors,
                                    definitions, options_.channels, options_.referable));
+    derivation_ = derivation_->with_quality_words();
     EventFinder finder =
         TRY(EventFinder::of({.dataset = derivation_->dataset, .sensors = derivation_->sensors},
                             std::move(conditions), {}, true));
     for (const SensorId id : finder.sensors())
-      finder.set_derived(id, derivation_->plans.at(id)->program.channels.size());
+      finder.set_derived(id, derivation_->plans.at(id)->qualities);
     return finder;
   }
 

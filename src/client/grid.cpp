@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "client/dataset_reads.h"
+#include "client/derived_reads.h"
+#include "client/moved_sensors.h"
 #include "client/picture_size.h"
 #include "client/span_parts.h"
 #include "text/time_text.h"
@@ -130,7 +131,10 @@ Result<> summary_every(Reader& reader, Instant from, Instant to, Duration step,
   const Grid grid = TRY(grid_in(from, to, step));
   const ReadOptions pinned = TRY(options_for_parts(reader, to, options));
   const Instant whole_from = grid.first - step == from ? from : std::min(grid.first, to);
-  return GridSummary(reader, pinned, TRY(reader.catalog_at(to, pinned)).dataset, each)
+  // Rollups may outlast every picture of the span, so the catalogue cannot go by one.
+  const CatalogView view = TRY(ReaderInside::derived_of(reader).view_of(
+      TRY(ReaderInside::of(reader).choose(to, pinned)), pinned));
+  return GridSummary(reader, pinned, view.dataset, each)
       .read(from, whole_from, std::max(whole_from, grid.last), to, step);
 }
 

@@ -31,6 +31,13 @@ Result<> write_rest(Written& written, Head head, const EVP_PKEY* key, Output& ou
   }
   head.dataset = excerpt.dataset->name;
   head.records = excerpt.records;
+  head.as_of_0_7 |=
+      head.options.derive.empty() && std::ranges::none_of(excerpt.parts, &Excerpt::Part::bad_rows);
+  head.earlier_states.clear();
+  for (const Excerpt::Part& part : excerpt.parts) {
+    if (!part.good.earlier_states.empty())
+      head.earlier_states[part.sensor->id] = part.good.earlier_states;
+  }
   head.gaps = excerpt.gaps.size();
   head.files = output.sums().size() + 1;
   return output.add(head_file, print_head(head));

@@ -121,7 +121,9 @@ std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps) {
 }
 
 Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
-                              const AsBefore& as_before) {
+                              AsBefore as_before) {
+  as_before.as_of_0_7 = head.as_of_0_7;
+  as_before.earlier_states = head.earlier_states;
   Excerpt excerpt;
   TRY(output.add(records_file, [&](const Output::Append& append) -> Result<> {
     CsvWriter csv(append, head.guards_apostrophes ? Notation::csv : Notation::early_csv);

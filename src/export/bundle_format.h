@@ -28,6 +28,10 @@ struct Head {
   std::uint64_t files = 0;  // In the manifest.
   std::string signer;       // The fingerprint of its key. Empty if it is not signed.
   bool guards_apostrophes = true;
+  // Its bad data covers whole records, and its derived channels have no side. It is also set for a
+  // bundle that has neither, which is then the same from any release.
+  bool as_of_0_7 = false;
+  EarlierStates earlier_states;
 };
 
 std::string print_head(const Head& head);
@@ -50,6 +54,6 @@ struct Written {
 
 // Reads what the head names, and writes it as CSV.
 Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
-                              const AsBefore& as_before = {});
+                              AsBefore as_before = {});
 
 }  // namespace freezeframe::bundle

@@ -63,6 +63,9 @@ std::string print_head(const Head& head) {
   if (!options.classes.empty()) json["classes"] = options.classes;
   for (const auto& [name, glob] : options.aliases)
     json["aliases"].push_back({{"name", name}, {"glob", glob}});
+  if (!head.as_of_0_7) json["channel_rules"] = 2;
+  for (const auto& [sensor, states] : head.earlier_states)
+    json["earlier_states"].push_back({{"id", raw(sensor)}, {"states", states}});
   if (!head.guards_apostrophes) json.erase("guards_apostrophes");
   return pretty(json);
 }
@@ -85,6 +88,9 @@ Result<Head> parse_head(std::string_view text) {
     if (json.contains("classes")) json.at("classes").get_to(head.options.classes);
     for (const auto& alias : json.value("aliases", Json::array()))
       head.options.aliases.push_back({alias.at("name"), alias.at("glob")});
+    head.as_of_0_7 = !json.contains("channel_rules");
+    for (const auto& each : json.value("earlier_states", Json::array()))
+      each.at("states").get_to(head.earlier_states[SensorId(count_in(each.at("id")))]);
     head.options.current_names = json.at("current_names");
     if (!json.at("revision").is_null())
       head.options.revision = TRY(instant_in(json.at("revision"), head_file));

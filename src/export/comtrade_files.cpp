@@ -58,7 +58,7 @@ Result<> write_sensor(double line_frequency, const std::string& stem, Output& ou
   const formats::Recording recording = TRY(sensor.part->load());
   sensor.notes = notes_on_gaps(*sensor.part, recording);
   if (sensor.part->size() == 0) return {};
-  const auto record = formats::comtrade::write_record(recording, line_frequency);
+  const auto record = formats::comtrade::write_record(recording, line_frequency, sensor.part->good);
   if (!record) {
     sensor.notes.push_back(record.error().message);
     return {};

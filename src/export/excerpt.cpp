@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "export/good_values.h"
 #include "reader/choice.h"
+#include "text/channel_columns.h"
 
 namespace freezeframe {
 namespace {
@@ -46,6 +48,11 @@ void add_row(formats::Recording& recording, const Records& page, std::size_t row
   recording.values.insert(recording.values.end(), values.begin(), values.end());
 }
 
+void note_bad_row(Excerpt::Part& part, std::uint32_t flags) {
+  if (part.bad_rows++ == 0) part.starts_bad = part.size() == 0;
+  part.has_partly_bad_rows |= is_partly_bad(flags);
+}
+
 Result<> add_page(const Records& page, const Dataset& dataset, Parts& parts) {
   auto near = parts.end();  // A page goes through the sensors again and again.
   for (std::size_t row = 0; row < page.size(); ++row) {
@@ -54,6 +61,7 @@ Result<> add_page(const Records& page, const Dataset& dataset, Parts& parts) {
       near = TRY(part_for(page.sensor[row], dataset, parts));
     if (page.values_of(row).size() != size_of(near->second.sensor->schema->layout))
       return reads::not_as_stored(near->first);
+    if ((page.flags[row] & flag::bad_data) != 0) note_bad_row(near->second, page.flags[row]);
     add_row(near->second.latest, page, row);
   }
   return {};
@@ -100,6 +108,27 @@ Result<CatalogView> catalog_named_at(Reader& reader, Instant to, Instant names_a
   return catalog;
 }
 
+// Moves the side of each derived channel into the text of its unit.
+Result<> drop_derived_sides(Reader& reader, Instant to, ReadOptions options, CatalogView& catalog) {
+  options.derive.clear();
+  options.channels.clear();
+  const auto stored = TRY(reader.catalog_at(to, options)).dataset;
+  const auto dataset = std::make_shared<Dataset>(*catalog.dataset);
+  for (std::size_t id = 0; id < std::min(dataset->sensors.size(), stored->sensors.size()); ++id) {
+    Schema schema = *dataset->sensors[id].schema;
+    for (Channel& channel : schema.channels) {
+      if (!channel.transformer || std::ranges::count(stored->sensors[id].schema->channels,
+                                                     channel.name, &Channel::name) > 0)
+        continue;
+      channel.unit = unit_label(channel);
+      channel.transformer.reset();
+      dataset->sensors.edit(id).schema = std::make_shared<const Schema>(schema);
+    }
+  }
+  catalog.dataset = dataset;
+  return {};
+}
+
 }  // namespace
 
 std::size_t Excerpt::Part::size() const {
@@ -129,8 +158,10 @@ Result<formats::Recording> Excerpt::Part::load() const {
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
                              const EachPage& each, const AsBefore& as_before) {
   const std::optional<Instant> names_at = as_before.names_at;
-  const CatalogView catalog = TRY(names_at ? catalog_named_at(reader, to, *names_at, options)
-                                           : reader.catalog_at(to, options));
+  CatalogView catalog = TRY(names_at ? catalog_named_at(reader, to, *names_at, options)
+                                     : reader.catalog_at(to, options));
+  if (as_before.as_of_0_7 && !options.derive.empty())
+    TRY(drop_derived_sides(reader, to, options, catalog));
   const Dataset& dataset = *catalog.dataset;
   Excerpt excerpt{from, to, catalog.dataset};
   Parts parts;
@@ -165,6 +196,9 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);
   for (auto& [id, part] : parts) {
     TRY(drop_facts_of_absent_files(part, options));
+    part.good.starts_from_later_state = as_before.as_of_0_7;
+    if (!as_before.as_of_0_7)
+      TRY(find_good_values(reader, excerpt, options, as_before.earlier_states, part));
     excerpt.parts.push_back(std::move(part));
   }
   return excerpt;

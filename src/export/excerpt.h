@@ -2,6 +2,7 @@
 #pragma once
 
 #include "export/spill_file.h"
+#include "formats/comtrade/writer.h"
 #include "freezeframe/reader.h"
 
 namespace freezeframe {
@@ -14,6 +15,10 @@ struct Excerpt {
     std::vector<SpillFile::Piece> spilled;
     std::shared_ptr<const SpillFile> spill;
     std::vector<Gap> gaps;
+    std::size_t bad_rows = 0;
+    bool has_partly_bad_rows = false;
+    bool starts_bad = false;
+    formats::comtrade::GoodValues good;
 
     std::size_t size() const;
 
@@ -31,10 +36,14 @@ struct Excerpt {
 
 using EachPage = std::function<Result<>(const CatalogView& catalog, const Records& page)>;
 
+using EarlierStates = std::map<SensorId, formats::comtrade::GoodValues::States>;
+
 // For reading it again as an earlier export did.
 struct AsBefore {
   std::optional<Instant> names_at;  // With `current_names`: when they were current.
   bool gaps_as_of_0_4 = false;      // As in a GapEffort.
+  bool as_of_0_7 = false;           // As in the head of a bundle.
+  EarlierStates earlier_states;     // That it found, from records that may have expired since.
 };
 
 // `each`, if given, also sees the range go by. Fails as a range does; and with `not_found` if there

@@ -137,7 +137,8 @@ class ChangeScan {
 
   bool would_stand(const SensorTotals& totals, Instant through) {
     const Track& track = track_of(totals.sensor);
-    return !track.is_interrupted_by(through) && track.states.would_stand(totals.channels);
+    return !track.is_interrupted_by(through) &&
+           track.states.would_stand(totals.channels, totals.bad > 0U);
   }
 
   // Of a part that ends by `end`.
@@ -150,7 +151,7 @@ class ChangeScan {
       totals_[i].max = channels[i].max;
     }
     const Track& track = track_of(own.sensor);
-    return !track.is_interrupted_by(end) && track.states.would_stand(totals_);
+    return !track.is_interrupted_by(end) && track.states.would_stand(totals_, own.omits_bad);
   }
 
   Selection sensors_to_read(const BoundedRoot& root) {

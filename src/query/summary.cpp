@@ -2,13 +2,14 @@
 // and records elsewhere; or rollups, where the records have expired.
 #include <map>
 
-#include "history/blocks/index.h"
 #include "history/late/late_log.h"
-#include "history/upkeep/rollup_file.h"
 #include "query/answers.h"
+#include "query/summary_grid.h"
 
 namespace freezeframe::storage {
 namespace {
+
+using Grid = SummaryGrid;
 
 // A page drops its last sensors to stay below this: about 3 MB as a message.
 constexpr std::size_t page_cells_max = 1 << 16;
@@ -32,128 +33,16 @@ tl::unexpected<Error> changes_channels(SensorId sensor) {
   return fail(ErrorCode::usage, "sensor {} changes its channels in this span", raw(sensor));
 }
 
-// Where the values of one channel lie, from some row on. `offset` is the channel's in a record.
-struct Strided {
-  const std::uint8_t* first;
-  std::size_t stride;
-};
-
-Strided channel_from(const Records& records, std::size_t row, std::size_t offset, Field /*field*/) {
-  return {records.values_of(row).data() + offset, records.values_of(row).size()};
-}
-
-Strided channel_from(const RunColumns& run, std::size_t row, std::size_t offset, Field field) {
-  return {run.values.data() + offset * run.count + row * field.size, field.size};
-}
-
-// One sensor's windows.
-struct Grid {
-  Grid(const Layout& stored, std::vector<PickedChannel> picked, std::uint32_t windows)
-      : layout(stored),
-        picks(std::move(picked)),
-        used(windows),
-        bad(windows),
-        cells(windows * picks.size()) {
-    for (const Field& field : layout) offsets.push_back(offsets.back() + field.size);
-    const auto is_integer = [this](const PickedChannel& pick) {
-      return layout[pick.channel].type == ChannelType::int64;
-    };
-    if (std::ranges::any_of(picks, is_integer)) integers.resize(cells.size());
-  }
-
-  IntegerBounds& integers_of(const Aggregate* cell) { return integers[cell - cells.data()]; }
-
-  Aggregate* row(std::uint32_t window) { return cells.data() + window * picks.size(); }
-
-  template <class Table>
-  void add(std::uint32_t window, const Table& records, std::size_t from, std::size_t to) {
-    used[window] = true;
-    bad[window] += for_each_good_stretch(records, from, to, [&](auto first, auto last) {
-      Aggregate* cell = row(window);
-      for (const auto& [channel, angle] : picks) {
-        const auto [values, stride] =
-            channel_from(records, first, offsets[channel], layout[channel]);
-        if (angle != AngleUnit::none) {
-          if (!cell->direction) cell->direction.emplace();
-          cell->direction->add(angle, layout[channel].type, values, stride, last - first);
-        }
-        if (layout[channel].type == ChannelType::int64) {
-          for (std::size_t i = 0; i < last - first; ++i) {
-            const auto value = load<std::int64_t>(values + i * stride);
-            integers_of(cell).cover({value, value});
-          }
-        }
-        (cell++)->add(layout[channel].type, values, stride, last - first);
-      }
-    });
-  }
-
-  void add(std::uint32_t window, const SensorTotals& totals) {
-    used[window] = true;
-    bad[window] += *totals.bad;
-    Aggregate* cell = row(window);
-    for (const auto& [channel, angle] : picks) {
-      const Aggregate& own = totals.channels[channel];
-      cell->merge(own);
-      if (layout[channel].type == ChannelType::int64 && own.count > 0) {
-        integers_of(cell).cover(
-            {static_cast<std::int64_t>(own.min), static_cast<std::int64_t>(own.max)});
-      }
-      if (angle == AngleUnit::none) cell->direction.reset();
-      ++cell;
+// The channels that a summary must decode: those that it gives, and their quality words.
+ChannelPlan with_quality_words(ChannelPlan plan) {
+  for (ChannelRun& run : plan) {
+    for (std::size_t i = run.picks.size(); i-- > 0;) {
+      const Quality quality = run.picks[i].quality;
+      if (quality && quality->word) run.picks.push_back({quality->word->channel});
     }
+    std::ranges::sort(run.picks, {}, &PickedChannel::channel);
   }
-
-  // Returns false if it lacks the mean of an angle.
-  bool add(std::uint32_t window, const RollupRow& rollup) {
-    used[window] = true;
-    bad[window] += rollup.bad;
-    Aggregate* cell = row(window);
-    for (const auto& [channel, angle] : picks) {
-      const RollupCell& own = rollup.cells[channel];
-      std::optional<Direction> direction = cell->direction;
-      if (angle != AngleUnit::none && !direction) direction.emplace();
-      if (direction && own.totals.count > 0) {
-        const std::optional<Direction>& more = own.direction_in(angle);
-        if (!more) return false;
-        direction->merge(*more);
-      }
-      if (layout[channel].type == ChannelType::int64) integers_of(cell).cover(own.integers);
-      cell->merge(own.totals);
-      (cell++)->direction = direction;
-    }
-    return true;
-  }
-
-  Layout layout;  // As stored.
-  std::vector<PickedChannel> picks;
-  std::vector<std::size_t> offsets{0};  // Of each channel of the layout, and of its end.
-  std::vector<bool> used;
-  std::vector<std::uint64_t> bad;
-  std::vector<Aggregate> cells;
-  std::vector<IntegerBounds> integers;  // As in a SensorSummary.
-};
-
-bool has_rounded_integers(const SensorTotals& totals, const ChannelRun& run) {
-  for (std::uint32_t place = 0; place < totals.channels.size(); ++place) {
-    const Aggregate& channel = totals.channels[place];
-    if (totals.layout[place].type == ChannelType::int64 && channel.count > 0 &&
-        (may_be_rounded(channel.min) || may_be_rounded(channel.max)) &&
-        (run.picks.empty() || std::ranges::count(run.picks, place, &PickedChannel::channel) > 0)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// Whether the totals can stand for their records.
-bool tells_enough(const SensorTotals& totals, const ChannelRun& run) {
-  if (has_rounded_integers(totals, run)) return false;
-  return totals.bad && std::ranges::all_of(run.picks, [&](const PickedChannel& pick) {
-           if (pick.angle == AngleUnit::none || pick.channel >= totals.channels.size()) return true;
-           const Aggregate& channel = totals.channels[pick.channel];
-           return channel.count == 0 || (pick.angle == AngleUnit::radians && channel.direction);
-         });
+  return plan;
 }
 
 // For windows [first, last) of a query.
@@ -171,7 +60,8 @@ class Summarizer {
         from_(tree.base().keeps(query.from, query.to)
                   ? start_
                   : std::clamp(tree.base().rollups.through, start_, to_)),
-        candidates_(query.sensors ? *query.sensors : stored) {}
+        candidates_(query.sensors ? *query.sensors : stored),
+        decoded_(with_quality_words(query.channels)) {}
 
   Result<SummaryAnswer> run(const Sources& sources) {
     for (const FileRef& root : tree_.base().rollups.roots) {
@@ -271,23 +161,8 @@ class Summarizer {
 
   SummaryAnswer finish() {
     SummaryAnswer answer;
-    for (auto& [sensor, grid] : grids_) {
-      SensorSummary& summary = answer.sensors.emplace_back(SensorSummary{sensor});
-      for (const PickedChannel& pick : grid.picks)
-        summary.layout.push_back(grid.layout[pick.channel]);
-      for (std::uint32_t window = 0; window < windows_; ++window) {
-        if (!grid.used[window]) continue;
-        Aggregate* const to = grid.row(summary.windows.size());
-        if (to != grid.row(window)) std::move(grid.row(window), grid.row(window + 1), to);
-        summary.windows.push_back(first_window_ + window);
-        summary.bad.push_back(grid.bad[window]);
-        if (grid.integers.empty()) continue;
-        std::copy_n(&grid.integers_of(grid.row(window)), grid.picks.size(),
-                    std::back_inserter(summary.integers));
-      }
-      summary.cells = std::move(grid.cells);
-      summary.cells.resize(summary.windows.size() * grid.picks.size());
-    }
+    for (auto& [sensor, grid] : grids_)
+      answer.sensors.push_back(grid.finish(sensor, first_window_));
     if (ceiling_) answer.next = grids_.rbegin()->first;
     return answer;
   }
@@ -313,12 +188,12 @@ class Summarizer {
       grids_.try_emplace(sensor, layout, picks, windows_);
       for (cells_ += cells_for(picks); cells_ > page_cells_max && grids_.size() > 1;) {
         ceiling_ = grids_.rbegin()->first;
-        cells_ -= cells_for(grids_.extract(*ceiling_).mapped().picks);
+        cells_ -= cells_for(grids_.extract(*ceiling_).mapped().picks());
       }
     }
     if (!wants(sensor)) return nullptr;
     Grid& grid = grids_.at(sensor);
-    if (grid.layout != layout) return changes_channels(sensor);
+    if (grid.layout() != layout) return changes_channels(sensor);
     return &grid;
   }
 
@@ -340,8 +215,8 @@ class Summarizer {
 
   Result<> add_block(TreeFile& file, const Selection& sensors) {
     return Block(file).scan_runs(
-        from_, to_, sensors, [this](const RunColumns& run) { return add_run(run); },
-        query_.channels, false);
+        from_, to_, sensors, [this](const RunColumns& run) { return add_run(run); }, decoded_,
+        false);
   }
 
   Result<> add_run(const RunColumns& run) {
@@ -434,6 +309,7 @@ class Summarizer {
   const Instant to_;
   const Instant from_;  // Rollups stand for the records up to here.
   const std::vector<SensorId>& candidates_;
+  const ChannelPlan decoded_;
   std::map<SensorId, Grid> grids_;
   std::size_t cells_ = 0;
   std::optional<SensorId> ceiling_;  // It and those above it wait for another page.
@@ -459,6 +335,7 @@ Result<SummaryAnswer> joined(std::vector<SummaryAnswer> shares) {
         summary.cells.reserve((part.windows.size() + 1) * part.layout.size() * shares.size());
       std::ranges::move(part.cells, std::back_inserter(summary.cells));
       std::ranges::copy(part.integers, std::back_inserter(summary.integers));
+      std::ranges::copy(part.spared, std::back_inserter(summary.spared));
     }
   }
   for (auto& [sensor, summary] : sensors) whole.sensors.push_back(std::move(summary));

@@ -34,23 +34,39 @@ std::vector<Channel> wanted_of(const std::vector<Channel>& all,
   return channels;
 }
 
+// A channel's quality word is found by their stored names, which matters only while all are there.
+std::vector<std::string> stored_names_of(const std::vector<Channel>& changed, const Schema& from) {
+  if (changed.size() != from.channels.size()) return {};
+  std::vector<std::string> names = from.stored_names;
+  if (names.empty() &&
+      !std::ranges::equal(changed, from.channels, {}, &Channel::name, &Channel::name))
+    std::ranges::transform(from.channels, std::back_inserter(names), &Channel::name);
+  return names;
+}
+
 void change_channels(Dataset& dataset, Chooser::Narrowed& narrowed, auto change) {
   for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
     std::shared_ptr<const Schema>& schema = dataset.sensors.edit(id).schema;
     std::shared_ptr<const Schema>& narrow = narrowed[schema];
     if (!narrow) {
       const std::vector<Channel> channels = change(schema->channels);
-      narrow = std::make_shared<const Schema>(Schema{channels, layout_of(channels)});
+      narrow = std::make_shared<const Schema>(
+          Schema{channels, layout_of(channels), stored_names_of(channels, *schema)});
     }
     schema = narrow;
   }
 }
 
 std::vector<PickedChannel> picks_of(const Schema& schema, const std::vector<std::string>& globs) {
+  const std::vector<Quality> qualities = qualities_of(schema);
   std::vector<PickedChannel> picks;
   for (std::uint32_t place = 0; place < schema.channels.size(); ++place) {
     const Channel& channel = schema.channels[place];
-    if (is_wanted(channel, globs)) picks.push_back({place, channel.angle_unit()});
+    if (!is_wanted(channel, globs)) continue;
+    picks.push_back({place, channel.angle_unit(), qualities[place]});
+    const AngleUnit scaled =
+        channel.is_scaled() ? channel.in_units().angle_unit() : AngleUnit::none;
+    if (scaled != AngleUnit::none) picks.back().scaled_angle = {scaled, channel.scaling};
   }
   return picks;
 }

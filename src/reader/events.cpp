@@ -166,13 +166,17 @@ EventFinder::Watch EventFinder::watch_for(const Schema& schema,
       watch.in_units.try_emplace(place, channel.in_units());
     }
   }
+  const std::vector<Quality> qualities = qualities_of(schema);
+  for (Threshold& threshold : watch.thresholds) threshold.quality = qualities[threshold.channel];
   return watch;
 }
 
-void EventFinder::set_derived(SensorId sensor, std::size_t count) {
+void EventFinder::set_derived(SensorId sensor, std::span<const Quality> stored) {
   const Schema& schema = *dataset_->find(sensor)->schema;
-  for (Threshold& threshold : watches_.at(&schema).thresholds)
-    threshold.is_derived = threshold.channel + count >= schema.channels.size();
+  for (Threshold& threshold : watches_.at(&schema).thresholds) {
+    threshold.is_derived = threshold.channel >= stored.size();
+    if (!threshold.is_derived) threshold.quality = stored[threshold.channel];
+  }
 }
 
 RangeQuery EventFinder::query(Instant from, Instant to) const {

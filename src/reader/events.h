@@ -49,8 +49,8 @@ class EventFinder {
   static Result<EventFinder> of(const Choice& choice, std::vector<Condition> conditions,
                                 const std::vector<std::string>& channels, bool counts = false);
 
-  // Call it before `start`. So many of that sensor's last channels are derived.
-  void set_derived(SensorId sensor, std::size_t count);
+  // Call it before `start`. That sensor's first channels are judged so, and the rest are derived.
+  void set_derived(SensorId sensor, std::span<const Quality> stored);
 
   // Those that have anything to watch.
   const std::vector<SensorId>& sensors() const { return sensors_; }

@@ -25,6 +25,7 @@ class Feed {
     const auto is_sound = [](const SensorSummary& summary) {
       return summary.cells.size() == summary.windows.size() * summary.layout.size() &&
              summary.bad.size() == summary.windows.size() &&
+             (summary.spared.empty() || summary.spared.size() == summary.cells.size()) &&
              (summary.integers.empty() || summary.integers.size() == summary.cells.size());
     };
     if (page == nullptr || !std::ranges::all_of(page->sensors, is_sound)) return malformed(answer);
@@ -78,6 +79,7 @@ SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
   const std::size_t channels = a.layout.size();
   both.cells.resize(both.windows.size() * channels);
   both.bad.resize(both.windows.size());
+  both.spared.resize(both.cells.size());
   if (!a.integers.empty() && !b.integers.empty()) both.integers.resize(both.cells.size());
   for (const SensorSummary* share : {&a, &b}) {
     for (std::size_t own = 0; own < share->windows.size(); ++own) {
@@ -88,6 +90,7 @@ SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
         const std::size_t from = own * channels + channel;
         const std::size_t to = window * channels + channel;
         both.cells.at(to).merge(share->cells[from]);
+        if (!share->spared.empty()) both.spared[to] += share->spared[from];
         if (!both.integers.empty()) both.integers[to].cover(share->integers[from]);
       }
     }
@@ -95,16 +98,22 @@ SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
   return both;
 }
 
-// A node has averaged the counts as plain numbers, which for an angle is right only if they do not
-// wrap round.
-Summary::Cell in_units(Summary::Cell cell, const Channel& channel) {
-  const Scaler scaler(channel.scaling);
-  cell = {cell.count, scaler.value_of(cell.min), scaler.value_of(cell.mean),
-          scaler.value_of(cell.max)};
-  if (channel.scaling.scale < 0) std::swap(cell.min, cell.max);
-  const AngleUnit angle = channel.in_units().angle_unit();
-  if (angle != AngleUnit::none && cell.max - cell.min >= full_turn(angle) / 2) cell.mean = NAN;
-  return cell;
+Summary::Cell cell_of(const Aggregate& totals, AngleUnit angle) {
+  const bool any = totals.min <= totals.max;
+  const double mean = angle == AngleUnit::none ? totals.mean() : totals.mean_angle(angle);
+  return {totals.count, any ? totals.min : NAN, mean, any ? totals.max : NAN};
+}
+
+// The totals are of counts, but their `direction` is of the angles that those stand for.
+Summary::Cell cell_in_units(const Aggregate& totals, Scaling scaling, AngleUnit angle) {
+  const Scaler scaler(scaling);
+  Summary::Cell cell = cell_of(totals, AngleUnit::none);
+  for (double* each : {&cell.min, &cell.mean, &cell.max}) *each = scaler.value_of(*each);
+  if (scaling.scale < 0) std::swap(cell.min, cell.max);
+  if (angle == AngleUnit::none) return cell;
+  const Aggregate scaled{
+      .count = cell.count, .min = cell.min, .max = cell.max, .direction = totals.direction};
+  return cell_of(scaled, angle);
 }
 
 }  // namespace
@@ -115,7 +124,9 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
   if (sensor == nullptr || sensor->schema->layout != summary.layout)
     return not_as_stored(summary.sensor);
   std::vector<AngleUnit> angles;
-  for (const Channel& channel : sensor->schema->channels) angles.push_back(channel.angle_unit());
+  const bool in_units = choice.shown != choice.narrowed;
+  for (const Channel& channel : sensor->schema->channels)
+    angles.push_back(in_units ? channel.in_units().angle_unit() : channel.angle_unit());
   Summary result{.sensor = summary.sensor,
                  .bad = summary.bad,
                  .dataset = choice.shown,
@@ -123,15 +134,13 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
   for (const std::uint32_t window : summary.windows) {
     result.windows.push_back({query.edge(window), query.edge(window + 1)});
   }
-  for (const Aggregate& cell : summary.cells) {
-    const bool any = cell.min <= cell.max;
-    const std::size_t place = result.cells.size() % angles.size();
-    const AngleUnit angle = angles[place];
-    const double mean = angle == AngleUnit::none ? cell.mean() : cell.mean_angle(angle);
-    result.cells.push_back({cell.count, any ? cell.min : NAN, mean, any ? cell.max : NAN});
-    const Channel& channel = sensor->schema->channels[place];
-    if (channel.is_scaled() && choice.shown != choice.narrowed)
-      result.cells.back() = in_units(result.cells.back(), channel);
+  for (std::size_t i = 0; i < summary.cells.size(); ++i) {
+    const Channel& channel = sensor->schema->channels[i % angles.size()];
+    const AngleUnit angle = angles[i % angles.size()];
+    Summary::Cell& cell = result.cells.emplace_back(
+        in_units && channel.is_scaled() ? cell_in_units(summary.cells[i], channel.scaling, angle)
+                                        : cell_of(summary.cells[i], angle));
+    cell.bad = summary.bad[i / angles.size()] - (summary.spared.empty() ? 0 : summary.spared[i]);
   }
   return result;
 }

@@ -35,8 +35,8 @@ void add_rows(Rows& rows, const Summary& summary) {
       greatest = summary.integers[place].max;
     }
     add_row(rows, sensor.name, summary.windows[window].from, summary.windows[window].to,
-            channel.name, cell.count, cell.min, cell.mean, cell.max, unit_label(channel),
-            summary.bad[window], least, greatest);
+            channel.name, cell.count, cell.min, cell.mean, cell.max, unit_label(channel), cell.bad,
+            least, greatest);
   }
 }
 

@@ -52,7 +52,7 @@ void SummaryPrinter::add(const Summary& summary) {
       const auto [min, max] = bounds_of(summary, place, channels[channel].field.type, notation);
       rows_.add({name, from, to, names_and_units[channel].first, std::to_string(cell.count), min,
                  number_cell(cell.mean, ChannelType::float64, notation), max,
-                 names_and_units[channel].second, std::to_string(summary.bad.at(window))});
+                 names_and_units[channel].second, std::to_string(cell.bad)});
     }
   }
 }

@@ -96,10 +96,10 @@ Records with_picked_channels(const Records& records, const ChannelPlan& plan) {
   return picked;
 }
 
-bool ThresholdStates::would_stand(std::span<const Aggregate> channels) const {
+bool ThresholdStates::would_stand(std::span<const Aggregate> channels, bool omits_bad) const {
   for (std::size_t index = 0; index < met_.size(); ++index) {
     const Threshold& threshold = thresholds_[index];
-    if (threshold.channel >= channels.size()) return false;
+    if (threshold.channel >= channels.size() || (omits_bad && threshold.quality)) return false;
     const Aggregate& channel = channels[threshold.channel];
     const auto stands_at = [&](double bound) {
       return !threshold.needs_integer(bound) && met_[index] == threshold.is_met_by(bound);

@@ -8,12 +8,22 @@
 
 #include "base/numbers.h"
 #include "wire/aggregate.h"
+#include "wire/quality.h"
 
 namespace freezeframe {
 
+// Counts that stand for an angle.
+struct ScaledAngle {
+  AngleUnit unit = AngleUnit::degrees;
+  Scaling scaling;
+  bool operator==(const ScaledAngle&) const = default;
+};
+
 struct PickedChannel {
   std::uint32_t channel = 0;          // Its place in the layout.
-  AngleUnit angle = AngleUnit::none;  // For a summary.
+  AngleUnit angle = AngleUnit::none;  // This and the rest are for a summary.
+  Quality quality;
+  std::optional<ScaledAngle> scaled_angle;
   bool operator==(const PickedChannel&) const = default;
 };
 
@@ -26,9 +36,9 @@ struct Threshold {
   ChannelType type = ChannelType::boolean;
   Comparison comparison = Comparison::above;
   double limit = 0;
-  double limit_rest = 0;  // For an int64: what `limit` lost in being rounded.
-  bool is_derived =
-      false;  // Such a channel is NaN wherever it is bad, whatever the record's flags.
+  double limit_rest = 0;    // For an int64: what `limit` lost in being rounded.
+  bool is_derived = false;  // It is then NaN wherever it is bad, whatever the record's flags.
+  Quality quality;
   bool operator==(const Threshold&) const = default;
 
   bool is_met_by(double value) const { return holds(value, limit); }
@@ -97,12 +107,13 @@ class ThresholdStates {
   // the first to tell.
   template <class Changed>
   void take(const Records& records, std::size_t row, Changed changed) {
-    const bool is_bad = (records.flags[row] & flag::bad_data) != 0;
+    const std::uint32_t flags = records.flags[row];
     const ByteSpan values = records.values_of(row);
     for (std::size_t index = 0; index < met_.size(); ++index) {
       const Threshold& threshold = thresholds_[index];
       const double value = value_in(values, threshold);
-      if (std::isnan(value) || (is_bad && !threshold.is_derived)) continue;
+      if (std::isnan(value) || !(is_good(threshold.quality, flags, values) || threshold.is_derived))
+        continue;
       const bool met =
           threshold.needs_integer(value)
               ? threshold.is_met_by_integer(load<std::int64_t>(values.data() + threshold.offset))
@@ -111,8 +122,9 @@ class ThresholdStates {
     }
   }
 
-  // Whether records with these totals, one for each channel, can change nothing.
-  bool would_stand(std::span<const Aggregate> channels) const;
+  // Whether records with these totals, one for each channel, can change nothing. `omits_bad` says
+  // that the totals leave out whole records with bad data.
+  bool would_stand(std::span<const Aggregate> channels, bool omits_bad) const;
 
   // Takes each state that is not known here from `earlier`, which has the same thresholds.
   void fill_from(const ThresholdStates& earlier);

@@ -212,8 +212,10 @@ struct SensorSummary {
   Layout layout;
   std::vector<std::uint32_t> windows;   // Those that hold a record, rising.
   std::vector<Aggregate> cells;         // For each of those windows, one for each channel.
-  std::vector<std::uint64_t> bad;       // For each of those windows, the records left out as bad.
+  std::vector<std::uint64_t> bad;       // For each of those windows, the records with bad data.
   std::vector<IntegerBounds> integers;  // For each cell, if any channel is an int64.
+  // For each cell, if any channel has its own quality: its good values among those records.
+  std::vector<std::uint64_t> spared;
 };
 
 struct SummaryAnswer {

@@ -17,17 +17,22 @@ bool is_among(std::string_view name, std::initializer_list<std::string_view> nam
   return std::ranges::count(names, name) > 0;
 }
 
-bool is_quality(const Channel& channel) {
-  return channel.field.type == ChannelType::uint16 &&
-         (channel.name.ends_with(".q") || channel.name.starts_with("quality"));
+// A result of secondary values that no one ratio turns into a primary value.
+constexpr Transformer no_ratio{.side = Transformer::Side::secondary};
+
+std::optional<Transformer> common_side(const std::optional<Transformer>& one,
+                                       const std::optional<Transformer>& other) {
+  return !one ? other : !other || one == other ? one : no_ratio;
 }
 
-// That of "Pos.stVal" is "Pos.q". Without SCL, a GOOSE's follows its value.
-bool is_quality_of(const Channel& quality, const Channel& value) {
-  if (!is_quality(quality)) return false;
-  if (!quality.name.ends_with(".q")) return &quality == &value + 1;
-  return (value.name + ".")
-      .starts_with(std::string_view(quality.name).substr(0, quality.name.size() - 1));
+Channel channel_for(const std::string& name, std::string unit, std::optional<Transformer> side) {
+  Channel channel{name, field_of(ChannelType::float64), std::move(unit)};
+  if (!side || channel.angle_unit() != AngleUnit::none) return channel;
+  constexpr std::string_view mark = " secondary";
+  const bool keeps_ratio = side->primary != side->secondary && channel.unit.ends_with(mark);
+  channel.transformer = keeps_ratio ? side : no_ratio;
+  if (keeps_ratio) channel.unit.resize(channel.unit.size() - mark.size());
+  return channel;
 }
 
 std::string unit_of(const Function& function, const std::string& first, const std::string& second) {
@@ -63,16 +68,18 @@ Result<Type> Compiler::add_outputs(const Definition& definition) {
       return definition.fail_at(0,
                                 fmt::format("'{}' has a channel '{}' already", sensor_.name, name));
     program_.outputs.push_back(output.slot);
-    program_.channels.push_back({name, field_of(ChannelType::float64), output.unit});
+    program_.channels.push_back(channel_for(name, output.unit, output.secondary));
   }
   defined_.insert(outputs.begin(), outputs.end());
   defined_.emplace(definition.name, value);
   return value.type;
 }
 
-Compiler::Operand Compiler::emit(Step step, Type type, std::string unit) {
+Compiler::Operand Compiler::emit(Step step, Type type, std::string unit,
+                                 std::optional<Transformer> secondary) {
   program_.steps.push_back(std::move(step));
-  return {program_.steps.size() - 1, type, std::move(unit)};
+  return {program_.steps.size() - 1, type, std::move(unit),
+          type == Type::truth ? std::nullopt : secondary};
 }
 
 Compiler::Operand Compiler::apply(std::string_view function, const Operand& first,
@@ -81,22 +88,20 @@ Compiler::Operand Compiler::apply(std::string_view function, const Operand& firs
   const bool follows = found.takes == Type::phasor && found.gives == Type::phasor;
   return emit(step::Call{&found, first.slot, second.slot},
               follows ? std::max({Type::number, first.type, second.type}) : found.gives,
-              unit_of(found, first.unit, second.unit));
+              unit_of(found, first.unit, second.unit),
+              common_side(first.secondary, second.secondary));
 }
 
 std::optional<Compiler::Operand> Compiler::load(const std::string& channel) {
   const std::vector<Channel>& channels = sensor_.schema->channels;
   const auto found = std::ranges::find(channels, channel, &Channel::name);
   if (found == channels.end() || is_bytes(found->field.type)) return std::nullopt;
-  const bool has_qualities = std::ranges::count(sensor_.tags, "conf_rev", &Tag::key) > 0;
-  step::Load step{.type = found->field.type, .is_quality = has_qualities && is_quality(*found)};
-  for (std::size_t offset = 0; const Channel& each : channels) {
-    if (&each == &*found) step.offset = offset;
-    if (has_qualities && is_quality_of(each, *found)) step.quality_at = offset;
-    offset += each.field.size;
-  }
-  return emit(step, step.type == ChannelType::boolean ? Type::truth : Type::number,
-              unit_label(*found));
+  step::Load step{.type = found->field.type, .quality = qualities_[found - channels.begin()]};
+  for (const Channel& each : std::span(channels.begin(), found)) step.offset += each.field.size;
+  Operand value = emit(step, step.type == ChannelType::boolean ? Type::truth : Type::number,
+                       unit_label(*found));
+  if (value.unit != found->unit && !found->is_scaled()) value.secondary = found->transformer;
+  return value;
 }
 
 Result<Compiler::Operand> Compiler::compile(const Term& term) {
@@ -122,7 +127,7 @@ Result<Compiler::Operand> Compiler::compile_name(const Term& term) {
   if (const auto earlier = defined_.find(name); earlier != defined_.end()) return earlier->second;
   if (const auto channel = load(name)) return *channel;
   const auto phasor = [](const Operand& made, const Operand& part) {
-    return Operand{made.slot, Type::phasor, part.unit};
+    return Operand{made.slot, Type::phasor, part.unit, part.secondary};
   };
   if (auto size = load(name + ".mag"), angle = load(name + ".angle"); size && angle) {
     if (Channel{.unit = angle->unit}.angle_unit() == AngleUnit::none)
@@ -185,7 +190,7 @@ Result<Compiler::Operand> Compiler::mean(const Term& call, const Operand& of, do
   program_.looks_back += cycle->period * (std::ssize(cycle->weights) + 1) * 5 / 4;
   program_.samples_kept += cycle->weights.size();
   return emit(step::Mean{of.slot, cycle, is_phasor}, is_phasor ? Type::phasor : Type::number,
-              of.unit);
+              of.unit, of.secondary);
 }
 
 Result<Compiler::Operand> Compiler::compile_cycle_call(const Term& call) {
@@ -235,7 +240,8 @@ Result<Compiler::Operand> Compiler::compile_phasor_call(const Term& call) {
   for (const int phase : {1, 2})
     sum = apply("+", sum,
                 apply("*", phasors[phase], emit(std::polar(1.0, 2 * pi * sequence * phase / 3))));
-  return Operand{apply("/", sum, emit(Value(3))).slot, Type::phasor, phasors[0].unit};
+  return Operand{apply("/", sum, emit(Value(3))).slot, Type::phasor, phasors[0].unit,
+                 sum.secondary};
 }
 
 Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
@@ -253,17 +259,18 @@ Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
     its.is_reference_ = true;
     const Operand result = TRY(its.compile(call.arguments[1]));
     its.program_.outputs = {result.slot};
-    references_.by_term[&call] = {references_.all.size(), result.type, result.unit};
+    references_.by_term[&call] = {references_.all.size(), result.type, result.unit,
+                                  result.secondary};
     Reference& made = references_.all.emplace_back(Reference{other->id, its.take()});
     // A little under its period, so that a report that is lost is never made up by the one before.
     if (const double rate = other->timing.rate; rate > 0)
       made.stale_after = Duration(std::llround(std::min(0.99e9 / rate, 1e15)));
   }
-  const auto& [place, type, unit] = references_.by_term.at(&call);
+  const auto& [place, type, unit, secondary] = references_.by_term.at(&call);
   const Reference& reference = references_.all[place];
   program_.looks_back +=
       reference.program.looks_back + reference.stale_after.value_or(Duration()) + Duration(1);
-  return emit(step::Other{place}, type, unit);
+  return emit(step::Other{place}, type, unit, secondary);
 }
 
 }  // namespace freezeframe::derive

@@ -13,6 +13,7 @@ struct References {
     std::size_t place = 0;
     Type type = Type::number;
     std::string unit;
+    std::optional<Transformer> secondary;
   };
   std::map<const Term*, Known> by_term;
   std::optional<std::vector<SensorId>> allowed;  // As `ReadOptions::referable`.
@@ -22,7 +23,10 @@ class Compiler {
  public:
   // The arguments must outlive it.
   Compiler(const Dataset& dataset, const Sensor& sensor, References& references)
-      : dataset_(dataset), sensor_(sensor), references_(references) {}
+      : dataset_(dataset),
+        sensor_(sensor),
+        references_(references),
+        qualities_(qualities_of(*sensor.schema)) {}
 
   // Adds its channel, or a phasor's two. Later definitions may use it. If it does not fit this
   // sensor, the program is left as it was.
@@ -35,11 +39,13 @@ class Compiler {
     step::Slot slot = 0;
     Type type = Type::number;
     std::string unit;
+    std::optional<Transformer> secondary;  // If it is made of values on that side of one.
   };
   using Operands = std::vector<Operand>;
 
   Result<Type> add_outputs(const Definition& definition);
-  Operand emit(Step step, Type type = Type::number, std::string unit = {});
+  Operand emit(Step step, Type type = Type::number, std::string unit = {},
+               std::optional<Transformer> secondary = {});
   Operand apply(std::string_view function, const Operand& first, const Operand& second);
   Operand apply(std::string_view function, const Operand& only) {
     return apply(function, only, only);
@@ -58,6 +64,7 @@ class Compiler {
   const Dataset& dataset_;
   const Sensor& sensor_;
   References& references_;
+  const std::vector<Quality> qualities_;
   const Definition* definition_ = nullptr;  // That is being added.
   bool is_reference_ = false;
   std::map<std::string, Operand> defined_;

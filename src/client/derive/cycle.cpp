@@ -13,6 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 constexpr double full_turn = 2 * std::numbers::pi;
 
+// Times may be rounded. Samples whose rate is off by this share give results that are off by as
+// much.
+constexpr int length_error_share = 200;
+
 // If a cycle is no whole number of samples, equal weights would leave a ripple of some per cent. So
 // the two outer pairs get those that cancel the first and second harmonics. The RMS value and the
 // phasor of a sine wave with any offset are then exact.
@@ -43,6 +47,7 @@ Cycle::Cycle(double rate, double grid_hertz) : hertz(grid_hertz), period(std::ll
   if (static_cast<double>(weights.size()) - size > rounding) correct_ends(weights, size);
   const double sum = std::accumulate(weights.begin(), weights.end(), 0.0);
   for (double& weight : weights) weight /= sum;
+  length = Duration(std::llround(1e9 * static_cast<double>(weights.size() - 1) / rate));
 }
 
 Value Cycle::turn_at(Instant stamp) const {
@@ -54,15 +59,23 @@ Value Cycle::turn_at(Instant stamp) const {
 }
 
 Value CycleMean::add(const Cycle& cycle, SensorTime time, Value sample) {
-  const Duration step = time - std::exchange(last_time_, time);
-  if (is_missing(sample) || std::chrono::abs(step - cycle.period) > cycle.period / 4)
+  if (is_missing(sample) ||
+      (!times_.empty() &&
+       std::chrono::abs(time - times_.back() - cycle.period) > cycle.period / 4)) {
     samples_.clear();
+    times_.clear();
+  }
   if (is_missing(sample)) return missing;
   const std::ptrdiff_t size = std::ssize(cycle.weights);
-  if (std::ssize(samples_) >= size + size / 2)
+  if (std::ssize(samples_) >= size + size / 2) {
     samples_.erase(samples_.begin(), samples_.end() - size);
+    times_.erase(times_.begin(), times_.end() - size);
+  }
   samples_.push_back(sample);
+  times_.push_back(time);
   if (std::ssize(samples_) < size) return missing;
+  const Duration error = time - *(times_.end() - size) - cycle.length;
+  if (std::chrono::abs(error) > cycle.length / length_error_share + 1us) return missing;
   return std::transform_reduce(cycle.weights.begin(), cycle.weights.end(), samples_.end() - size,
                                Value());
 }

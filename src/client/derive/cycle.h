@@ -29,17 +29,18 @@ struct Cycle {
   double hertz;
   Duration period;              // Of the samples.
   std::vector<double> weights;  // Of the last samples. They add up to one.
+  Duration length{};            // From the first of those to the last.
 };
 
 class CycleMean {
  public:
-  // Missing unless all of the last cycle's samples are there. It depends on those alone, to the
-  // bit, so a read gives the same values wherever it starts.
+  // Missing unless all of the last cycle's samples are there, at their rate. It depends on those
+  // alone, to the bit, so a read gives the same values wherever it starts.
   Value add(const Cycle& cycle, SensorTime time, Value sample);
 
  private:
-  std::vector<Value> samples_;  // The last ones, with none left out.
-  SensorTime last_time_;
+  std::vector<Value> samples_;     // The last ones, with none left out.
+  std::vector<SensorTime> times_;  // Theirs.
 };
 
 }  // namespace freezeframe::derive

@@ -58,10 +58,12 @@ class Planner {
       plan.is_wanted = plan.is_wanted || (type && is_for_a_condition);
     }
     plan.program = compiler.take();
+    const std::vector<Quality> qualities = qualities_of(*sensor.schema);
     std::vector<Channel> channels;
     for (std::size_t offset = 0; const Channel& channel : sensor.schema->channels) {
       if (reads::is_wanted(channel, globs_)) {
         channels.push_back(channel);
+        plan.qualities.push_back(qualities[&channel - sensor.schema->channels.data()]);
         if (plan.kept.empty() || plan.kept.back().first + plan.kept.back().second != offset)
           plan.kept.emplace_back(offset, 0);
         plan.kept.back().second += channel.field.size;
@@ -87,6 +89,20 @@ class Planner {
       outcomes_;  // Whether each has fitted, or why it first did not.
   std::map<std::tuple<const Schema*, double, double>, std::shared_ptr<const Plan>> plans_;
 };
+
+Plan with_words_copied(Plan plan) {
+  const std::size_t start = size_of(plan.schema->layout);
+  const auto size = [&] { return plan.words.size() * sizeof(std::uint16_t); };
+  for (Quality& quality : plan.qualities) {
+    if (quality && quality->word)
+      plan.words.push_back(std::exchange(quality->word->offset, start + size()));
+  }
+  if (plan.words.empty()) return plan;
+  std::vector<Channel> channels = plan.schema->channels;
+  channels.push_back({.field = field_of(ChannelType::blob, size())});
+  plan.schema = std::make_shared<const Schema>(Schema{channels, layout_of(channels)});
+  return plan;
+}
 
 }  // namespace
 
@@ -118,6 +134,20 @@ Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const Senso
   made->references = std::move(planner.references.all);
   for (const Reference& each : made->references)
     made->referred_layouts[each.sensor] = given.find(each.sensor)->schema->layout;
+  return made;
+}
+
+DerivationPtr Derivation::with_quality_words() const {
+  auto made = std::make_shared<Derivation>(*this);
+  auto described = std::make_shared<Dataset>(*dataset);
+  std::map<const Plan*, std::shared_ptr<const Plan>> changed;
+  for (auto& [id, plan] : made->plans) {
+    std::shared_ptr<const Plan>& with_words = changed[plan.get()];
+    if (!with_words) with_words = std::make_shared<const Plan>(with_words_copied(*plan));
+    plan = with_words;
+    if (!plan->words.empty()) described->sensors.edit(raw(id)).schema = plan->schema;
+  }
+  made->dataset = std::move(described);
   return made;
 }
 
@@ -198,6 +228,8 @@ Result<> Deriver::derive(Record record, Records& out) {
   }
   for (std::size_t i = 0; i < plan->program.outputs.size(); ++i)
     store(&*values_.insert(values_.end(), sizeof(double), 0), machine.output(i).real());
+  for (const std::size_t offset : plan->words)
+    std::copy_n(&record.values[offset], sizeof(std::uint16_t), std::back_inserter(values_));
   record.layout = &plan->schema->layout;
   record.values = values_;
   out.push_back(record);

@@ -24,6 +24,9 @@ struct Derivation {
     std::vector<std::pair<std::size_t, std::size_t>> kept;  // Offsets and sizes in those records.
     std::shared_ptr<const Schema> schema;  // The channels that are kept, and then the derived ones.
     bool is_wanted = false;
+    // Of the channels that are kept. The words lie in the given records, or else in the results:
+    std::vector<Quality> qualities;
+    std::vector<std::size_t> words;  // those at these offsets are copied to one last blob.
   };
 
   // A sensor gets each definition that it has the channels for. It fails if one fits no sensor.
@@ -32,6 +35,9 @@ struct Derivation {
       const Dataset& given, std::span<const SensorId> chosen,
       const std::vector<Wanted>& definitions, const std::vector<std::string>& globs,
       const std::optional<std::vector<SensorId>>& referable = {});
+
+  // One whose records can be judged by their plans' `qualities`, whichever channels they keep.
+  std::shared_ptr<const Derivation> with_quality_words() const;
 
   // Those sensors, which are sorted, with the ones that they refer to.
   std::vector<SensorId> with_references(std::vector<SensorId> some) const;

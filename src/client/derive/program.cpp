@@ -4,19 +4,25 @@
 #include <numbers>
 
 #include "base/numbers.h"
-#include "formats/iec61850/stream.h"
 
 namespace freezeframe::derive {
 namespace {
 
-// A merging unit with no voltage transformer still has good currents.
-bool is_good(const step::Load& channel, const Record& record) {
-  namespace iec61850 = formats::iec61850;
-  if ((record.flags & flag::bad_data) == 0 || channel.is_quality) return true;
-  const bool is_for_a_quality = iec61850::is_bad(record.flags >> flag::device_shift);
-  constexpr std::uint32_t silence = iec61850::status::silent | iec61850::status::observed;
-  return channel.quality_at && is_for_a_quality && (record.flags & silence) != silence &&
-         !iec61850::is_bad(load<std::uint16_t>(&record.values[*channel.quality_at]));
+Value value_in(const Record& record, const step::Load& channel) {
+  const Value value = number_at(&record.values[channel.offset], channel.type);
+  const bool counts = is_good(channel.quality, record.flags, record.values) ||
+                      (channel.quality && channel.quality->is_word);
+  return counts && !is_missing(value) ? value : missing;
+}
+
+// The samples are evenly spaced by the sensor's own clock, whose correction may change within a
+// cycle. So the phasor is found by that clock, and then turned by the last correction.
+Value add_to_phasor(CycleMean& mean, const Cycle& cycle, const Record& record, Value sample) {
+  const Instant own{record.time.time_since_epoch()};
+  const Value turn = cycle.turn_at(own);
+  const Value phasor = mean.add(cycle, record.time, sample.real() * std::numbers::sqrt2 * turn);
+  if (own == record.stamp.instant || (record.flags & flag::leap_second) != 0) return phasor;
+  return phasor * std::conj(turn) * cycle.turn_at(record.stamp.instant);
 }
 
 }  // namespace
@@ -25,20 +31,16 @@ void Machine::run(const Record& record, std::span<const Referred> others) {
   std::size_t means = 0;
   const auto result_of = boost::hof::match(
       [](const Value& constant) { return constant; },
-      [&](const step::Load& channel) {
-        const Value value = number_at(&record.values[channel.offset], channel.type);
-        return is_good(channel, record) && !is_missing(value) ? value : missing;
-      },
+      [&](const step::Load& channel) { return value_in(record, channel); },
       [&](const step::Flag& flag) { return Value((record.flags & flag.mask) != 0 ? 1 : 0); },
       [&](const step::Call& each) {
         return call(*each.function, values_[each.first], values_[each.second]);
       },
       [&](const step::Mean& mean) {
         if (means == means_.size()) means_.emplace_back();
-        Value sample = values_[mean.of];
-        if (mean.is_phasor)
-          sample = sample.real() * std::numbers::sqrt2 * mean.cycle->turn_at(record.stamp.instant);
-        return means_[means++].add(*mean.cycle, record.time, sample);
+        CycleMean& kept = means_[means++];
+        return mean.is_phasor ? add_to_phasor(kept, *mean.cycle, record, values_[mean.of])
+                              : kept.add(*mean.cycle, record.time, values_[mean.of]);
       },
       [&](const step::Other& other) {
         const Referred& latest = others[other.reference];

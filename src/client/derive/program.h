@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "client/derive/functions.h"
-#include "freezeframe/catalog.h"
+#include "wire/quality.h"
 
 namespace freezeframe::derive {
 
@@ -16,8 +16,7 @@ using Slot = std::size_t;
 struct Load {
   std::size_t offset = 0;
   ChannelType type = ChannelType::float64;
-  std::optional<std::size_t> quality_at;  // Its own quality word of IEC 61850.
-  bool is_quality = false;
+  Quality quality;
 };
 
 struct Flag {

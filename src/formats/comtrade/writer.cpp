@@ -68,8 +68,8 @@ Installation installation_of(const SensorSpec& sensor) {
 
 class Writer {
  public:
-  explicit Writer(const Recording& recording)
-      : recording_(recording), row_size_(recording.row_size()), times_(recording) {
+  Writer(const Recording& recording, const GoodValues& good)
+      : recording_(recording), good_(good), row_size_(recording.row_size()), times_(recording) {
     std::size_t offset = 0;
     for (const Channel& channel : recording.sensor.channels) {
       if (is_bytes(channel.field.type)) {
@@ -80,7 +80,10 @@ class Writer {
       }
       offset += channel.field.size;
     }
-    for (std::size_t row = 0; row < recording.size(); ++row) out_.bad_rows += is_bad(row) ? 1 : 0;
+    for (std::size_t row = 0; row < recording.size(); ++row) {
+      if (!good.in_bad_rows.empty()) bad_rows_before_.push_back(out_.bad_rows);
+      out_.bad_rows += is_bad(row) ? 1 : 0;
+    }
     const auto [first, last] = std::ranges::minmax(recording.times);
     for (const RecordingFacts& facts : recording.sensor.recordings) {
       if (facts.first <= last && first <= facts.last) facts_.push_back(facts);
@@ -102,7 +105,11 @@ class Writer {
     write_timing();
     write_clock();
     write_samples();
-    if (out_.bad_rows > 0) note("samples of bad data, written as missing: {}", out_.bad_rows);
+    if (std::ranges::count(good_.in_bad_rows, true) > 0) {
+      note("samples with bad data, whose bad values are written as missing: {}", out_.bad_rows);
+    } else if (out_.bad_rows > 0) {
+      note("samples of bad data, written as missing: {}", out_.bad_rows);
+    }
     return std::move(out_);
   }
 
@@ -138,6 +145,13 @@ class Writer {
 
   bool is_bad(std::size_t row) const { return (recording_.flags_of(row) & flag::bad_data) != 0; }
 
+  bool is_bad(std::size_t row, const Column& column) const {
+    if (!is_bad(row) || good_.in_bad_rows.empty()) return is_bad(row);
+    const std::vector<Channel>& channels = recording_.sensor.channels;
+    return !good_.in_bad_rows.at(bad_rows_before_[row] * channels.size() +
+                                 (column.channel - channels.data()));
+  }
+
   double value(std::size_t row, const Column& column) const {
     return number_at(&recording_.values[row * row_size_ + column.offset],
                      column.channel->field.type);
@@ -146,7 +160,7 @@ class Writer {
   void survey(Column& column) {
     std::size_t infinite = 0;
     for (std::size_t row = 0; row < recording_.size(); ++row) {
-      const double number = is_bad(row) ? NAN : value(row, column);
+      const double number = is_bad(row, column) ? NAN : value(row, column);
       binary_ = binary_ && std::abs(number) < std::numeric_limits<float>::max() &&
                 static_cast<float>(number) == number;
       infinite += std::isinf(number) ? 1 : 0;
@@ -286,15 +300,21 @@ class Writer {
          times_.leap ? leap_added : leap);
   }
 
+  bool state_before_rows(const Column& status) const {
+    for (std::size_t row = 0; good_.starts_from_later_state && row < recording_.size(); ++row) {
+      if (!is_bad(row)) return value(row, status) != 0;
+    }
+    const auto known = good_.earlier_states.find(status.channel->name);
+    return known != good_.earlier_states.end() ? known->second
+                                               : status.channel->normal_state.value_or(false);
+  }
+
   void write_samples() {
-    std::size_t good = 0;  // The row whose states are shown.
-    while (good < recording_.size() && is_bad(good)) ++good;
     std::vector<bool> states(statuses_.size() + (out_.bad_rows > 0 ? 1 : 0));
+    for (std::size_t i = 0; i < statuses_.size(); ++i) states[i] = state_before_rows(statuses_[i]);
     for (std::size_t row = 0; row < recording_.size(); ++row) {
-      if (!is_bad(row)) good = row;
       for (std::size_t i = 0; i < statuses_.size(); ++i) {
-        states[i] = good < recording_.size() ? value(good, statuses_[i]) != 0
-                                             : statuses_[i].channel->normal_state.value_or(false);
+        if (!is_bad(row, statuses_[i])) states[i] = value(row, statuses_[i]) != 0;
       }
       if (out_.bad_rows > 0) states.back() = is_bad(row);
       binary_ ? write_binary(row, states) : write_ascii(row, states);
@@ -324,7 +344,7 @@ class Writer {
     for (const Column& column : analogs_) {
       const double number = value(row, column);
       out_.dat += ',';
-      if (is_bad(row) || !std::isfinite(number)) continue;
+      if (is_bad(row, column) || !std::isfinite(number)) continue;
       if (number == 99999) {  // Spelled so, older readers take it for missing.
         out_.dat += "9.9999E4";
       } else {
@@ -336,6 +356,8 @@ class Writer {
   }
 
   const Recording& recording_;
+  const GoodValues& good_;
+  std::vector<std::uint32_t> bad_rows_before_;  // For each row, if some of their values are good.
   std::size_t row_size_;
   Times times_;
   std::vector<RecordingFacts> facts_;  // Of the files that these rows came from.
@@ -349,8 +371,9 @@ class Writer {
 
 }  // namespace
 
-Result<WrittenRecord> write_record(const Recording& recording, double line_frequency) {
-  return Writer(recording).write(line_frequency);
+Result<WrittenRecord> write_record(const Recording& recording, double line_frequency,
+                                   const GoodValues& good) {
+  return Writer(recording, good).write(line_frequency);
 }
 
 }  // namespace freezeframe::formats::comtrade

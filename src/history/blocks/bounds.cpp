@@ -74,7 +74,8 @@ void BoundsBuilder::add(const Records& records) {
       entry = &entry_of(sensor, own_layouts[layout]);
     }
     cover(*entry->coverage, records.stamp[row]);
-    if (entry->channels == 0 || (records.flags[row] & flag::bad_data) != 0) continue;
+    const std::uint32_t flags = records.flags[row];
+    if (entry->channels == 0 || ((flags & flag::bad_data) != 0 && !is_partly_bad(flags))) continue;
     const std::span channels(&bounds_.channels[entry->first_channel], entry->channels);
     const std::uint8_t* values = records.values.data() + records.offset[row];
     all_floats[layout] != 0 ? add_floats(channels, values)
@@ -84,6 +85,7 @@ void BoundsBuilder::add(const Records& records) {
 
 void BoundsBuilder::add(const SensorTotals& totals) {
   SensorBounds& entry = entry_of(totals.sensor, layouts_.intern(totals.layout));
+  entry.omits_bad |= totals.bad > 0U;
   if (!totals.coverage) entry.coverage.reset();
   if (entry.coverage) entry.coverage->extend(*totals.coverage);
   for (std::size_t i = 0; i < entry.channels; ++i) {

@@ -9,7 +9,7 @@
 
 namespace freezeframe::storage {
 
-// Of good data that is a number. With none, `min` is above `max`.
+// Of the numbers that may be good. With none, `min` is above `max`.
 struct ChannelBounds {
   double min = std::numeric_limits<double>::infinity();
   double max = -std::numeric_limits<double>::infinity();
@@ -21,6 +21,8 @@ struct SensorBounds {
   std::uint32_t first_channel = 0;
   std::uint32_t channels = 0;        // None if it has two layouts here.
   std::optional<Coverage> coverage;  // An early index does not tell.
+  bool omits_bad =
+      false;  // Records that may be only partly bad are left out of the channels' bounds.
 };
 
 struct Bounds {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "history/blocks/column.h"
+#include "wire/quality.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -98,6 +99,36 @@ bool get_cell(codec::Reader& in, const Field& field, RollupCell& cell) {
   return in.ok();
 }
 
+void put_cells(Bytes& out, const std::vector<RollupCell>& cells, const Layout& layout) {
+  for (std::size_t i = 0; i < layout.size(); ++i) put_cell(out, cells[i], layout[i]);
+}
+
+bool get_cells(codec::Reader& in, const Layout& layout, std::vector<RollupCell>& cells) {
+  cells.resize(layout.size());
+  for (std::size_t i = 0; i < layout.size(); ++i) {
+    if (!get_cell(in, layout[i], cells[i])) return false;
+  }
+  return true;
+}
+
+// It stands where a row would start that has no gap before it and no length.
+constexpr std::uint16_t partly_bad_mark = 0;
+
+bool get_partly_bad(codec::Reader& in, RollupRow& row) {
+  while (in.left() > sizeof partly_bad_mark &&
+         codec::Reader(in).next<std::uint16_t>() == partly_bad_mark) {
+    in.take(sizeof partly_bad_mark);
+    PartlyBad part{next_varint(in)};
+    if (!get_cells(in, *row.layout, part.cells)) return false;
+    BadWords words;
+    for (std::size_t i = 0; i < row.layout->size(); ++i) {
+      if ((*row.layout)[i].type == ChannelType::uint16) words.push_back(part.is_bad_in(i));
+    }
+    if (!row.partly_bad.emplace(words, std::move(part)).second) return false;
+  }
+  return true;
+}
+
 tl::unexpected<Error> malformed() { return fail(ErrorCode::damaged, "a rollup is malformed"); }
 
 }  // namespace
@@ -128,6 +159,17 @@ void RollupCell::merge(const RollupCell& other) {
   integers.cover(other.integers);
 }
 
+bool PartlyBad::is_bad_in(std::size_t word) const {
+  const double least = cells[word].totals.min;
+  return !(least >= 0 && least <= UINT16_MAX) || is_bad_quality(static_cast<std::uint16_t>(least));
+}
+
+PartlyBad& RollupRow::part_for(const BadWords& words) {
+  PartlyBad& part = partly_bad[words];
+  part.cells.resize(cells.size());
+  return part;
+}
+
 void put_rollup_band(TreeFileWriter& file, SensorId sensor, const std::vector<RollupRow>& rows) {
   Bytes& out = file.bytes();
   const Layout* layout = nullptr;
@@ -140,7 +182,12 @@ void put_rollup_band(TreeFileWriter& file, SensorId sensor, const std::vector<Ro
     put_number(out, 2 * row.bad + (has_layout ? 1 : 0));
     layout = row.layout.get();
     if (has_layout) put_layout(out, *layout);
-    for (std::size_t i = 0; i < layout->size(); ++i) put_cell(out, row.cells[i], (*layout)[i]);
+    put_cells(out, row.cells, *layout);
+    for (const auto& [words, part] : row.partly_bad) {
+      codec::Writer(out).put(partly_bad_mark);
+      put_number(out, part.records);
+      put_cells(out, part.cells, *layout);
+    }
   }
   file.contents.bands.push_back(sensor);
   file.end_part();
@@ -163,10 +210,7 @@ Result<std::vector<RollupRow>> decode_rollup_rows(ByteSpan band, Instant from) {
     if (!in.ok() || !layout || row.from >= row.to) return malformed();
     row.layout = layout;
     row.bad = bad_and_bit / 2;
-    row.cells.resize(layout->size());
-    for (std::size_t i = 0; i < layout->size(); ++i) {
-      if (!get_cell(in, (*layout)[i], row.cells[i])) return malformed();
-    }
+    if (!get_cells(in, *layout, row.cells) || !get_partly_bad(in, row)) return malformed();
   }
   return rows;
 }

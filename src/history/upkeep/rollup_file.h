@@ -2,6 +2,8 @@
 // step of the clock's grid, and a file above leaves has one for each child.
 #pragma once
 
+#include <map>
+
 #include "freezeframe/integer_bounds.h"
 #include "history/blocks/tree_file.h"
 #include "wire/aggregate.h"
@@ -24,13 +26,27 @@ struct RollupCell {
   }
 };
 
+// For each uint16 channel of a layout, whether it would be bad if it were a quality word.
+using BadWords = std::vector<bool>;
+
+// Records that are partly bad in the same words. A node does not know which values those cover.
+struct PartlyBad {
+  std::uint64_t records = 0;
+  std::vector<RollupCell> cells;
+
+  bool is_bad_in(std::size_t word) const;
+};
+
 // One sensor's records of one layout that are stamped in (from, to].
 struct RollupRow {
   Instant from;
   Instant to;
   std::shared_ptr<const Layout> layout;
   std::uint64_t bad = 0;
-  std::vector<RollupCell> cells;
+  std::vector<RollupCell> cells;             // Of the records that are not `bad`.
+  std::map<BadWords, PartlyBad> partly_bad;  // Of some that are.
+
+  PartlyBad& part_for(const BadWords& words);
 };
 
 // Sensors come in order, and each has some rows, in order of time.

@@ -7,6 +7,7 @@
 #include "history/blocks/index.h"
 #include "history/timing.h"
 #include "history/upkeep/rollup_file.h"
+#include "wire/quality.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -28,6 +29,46 @@ RollupRow& row_for(std::vector<RollupRow>& rows, Hold span, const Layout& layout
   return rows.emplace_back(RollupRow{
       span.from, span.to, is_alike ? rows.back().layout : std::make_shared<Layout>(layout), 0,
       std::vector<RollupCell>(layout.size())});
+}
+
+void add_to_cells(std::vector<RollupCell>& cells, const RunColumns& run, std::size_t first,
+                  std::size_t end) {
+  const std::uint8_t* column = run.values.data();
+  for (RollupCell* cell = cells.data(); const Field& field : *run.layout) {
+    (cell++)->add(field, column + first * field.size, end - first);
+    column += run.count * field.size;
+  }
+}
+
+void merge_cells(std::vector<RollupCell>& cells, const std::vector<RollupCell>& more) {
+  for (std::size_t i = 0; i < cells.size(); ++i) cells[i].merge(more[i]);
+}
+
+// It leaves `words` empty unless the record is partly bad.
+void find_bad_words(const RunColumns& run, std::size_t record, BadWords& words) {
+  words.clear();
+  if (!is_partly_bad(run.flags[record])) return;
+  for (const std::uint8_t* column = run.values.data(); const Field& field : *run.layout) {
+    if (field.type == ChannelType::uint16)
+      words.push_back(is_bad_quality(load<std::uint16_t>(column + record * field.size)));
+    column += run.count * field.size;
+  }
+}
+
+void add_partly_bad(RollupRow& row, const RunColumns& run, std::size_t first, std::size_t end) {
+  BadWords words;
+  BadWords next;
+  for (std::size_t last = first; first < end; first = last) {
+    find_bad_words(run, first, words);
+    while (++last < end) {
+      find_bad_words(run, last, next);
+      if (next != words) break;
+    }
+    if (words.empty()) continue;
+    PartlyBad& part = row.part_for(words);
+    part.records += last - first;
+    add_to_cells(part.cells, run, first, last);
+  }
 }
 
 Tree::Wanted meeting(Hold span) {
@@ -97,13 +138,11 @@ class LeafWriter {
       const Instant to = round_up(run.stamp(first), every_);
       const std::size_t end = std::max(first + 1, run.count_through(to));
       RollupRow& row = row_for(rows, {std::max(to - every_, span.from), to}, *run.layout);
-      row.bad += for_each_good_stretch(run, first, end, [&](std::size_t from, std::size_t until) {
-        const std::uint8_t* column = run.values.data();
-        for (RollupCell* cell = row.cells.data(); const Field& field : *run.layout) {
-          (cell++)->add(field, column + from * field.size, until - from);
-          column += run.count * field.size;
-        }
-      });
+      const std::size_t bad = for_each_good_stretch(
+          run, first, end,
+          [&](std::size_t from, std::size_t until) { add_to_cells(row.cells, run, from, until); });
+      if (bad > 0) add_partly_bad(row, run, first, end);
+      row.bad += bad;
       records_ += end - std::exchange(first, end);
     }
   }
@@ -137,7 +176,12 @@ Result<> write_parent(Tree& tree, std::span<const FileRef> children, std::uint8_
       for (const RollupRow& part : *parts) {
         RollupRow& row = row_for(rows, span_of(children[child]), *part.layout);
         row.bad += part.bad;
-        for (std::size_t i = 0; i < row.cells.size(); ++i) row.cells[i].merge(part.cells[i]);
+        merge_cells(row.cells, part.cells);
+        for (const auto& [words, more] : part.partly_bad) {
+          PartlyBad& alike = row.part_for(words);
+          alike.records += more.records;
+          merge_cells(alike.cells, more.cells);
+        }
       }
     }
     put_rollup_band(parent, sensor, rows);

@@ -1,0 +1,69 @@
+"""A derived value is right or is NaN, and keeps what its inputs knew."""
+
+import json
+import math
+from pathlib import Path
+
+import pytest
+from harness import Cluster, eventually
+from python_package import freezeframe
+from test_channel_quality import rows
+from usage import EXPIRED, SECOND, digests, nanos, save
+
+ALL = "@1", "now", "--wait", "60s"
+
+
+def import_record(cluster: Cluster, folder: Path, rates: list[tuple[int, int]]) -> None:
+    """A wave of 1,000 A at 50 Hz, on the secondary side, in runs of a rate and a count."""
+    times = [0.0]
+    for rate, count in rates:
+        times += [times[-1] + (n + 1) / rate for n in range(count - len(times))]
+    start = "14/11/2023,22:13:20.000000\n"
+    (folder / "r.dat").write_text("".join(
+        f"{n + 1},{round(time * 1e6)},{round(14142.1 * math.cos(100 * math.pi * time))}\n"
+        for n, time in enumerate(times)))
+    (folder / "r.cfg").write_text(
+        f"S,D,1999\n1,1A,0D\n1,IA,A,,A,0.1,0,0,-32767,32767,2000,5,S\n50\n{len(rates)}\n"
+        + "".join(f"{rate},{count}\n" for rate, count in rates) + f"{start}{start}ASCII\n1\n")
+    cluster("import", folder / "r.cfg", "--dataset", "event", "--tz", "UTC")
+
+
+def test_a_cycle_of_samples_at_another_rate_is_nan(trio: Cluster, tmp_path: Path) -> None:
+    import_record(trio, tmp_path, [(1200, 240), (1000, 440)])
+    found = [each["values"] for each in rows(trio, "range", *ALL, "--dataset", "event", "--derive",
+                                             "R = rms(IA)", "--derive", "P = abs(phasor(IA))")]
+    numbers = [each[name] for each in found for name in "RP" if each[name] != "NaN"]
+    assert len(numbers) > 300
+    assert numbers == pytest.approx([1000] * len(numbers), rel=0.005)
+
+
+def test_a_derived_secondary_value_is_exported_as_one(trio: Cluster, tmp_path: Path) -> None:
+    import_record(trio, tmp_path, [(1000, 60)])
+    trio("export", *ALL, "--dataset", "event", "--derive", "R = rms(IA)", "--derive", "T = IA * 2",
+         "--out", tmp_path / "out")
+    lines = [line.split(",") for line in (tmp_path / "out/r.cfg").read_text().splitlines()[3:5]]
+    assert [(each[4], *each[-3:]) for each in lines] == [("A", "2000", "5", "S"),
+                                                         ("NONE", "1", "1", "S")]
+
+
+def test_a_summary_with_derived_channels_has_exact_integers(trio: Cluster) -> None:
+    trio("write", input=json.dumps({"sensor": "meter", "values": {"n": 2**63 - 1, "v": 1},
+                                    "types": {"n": "int64"}}))
+    assert rows(trio, "summary", *ALL, "--derive", "w = v")[0]["max"] == 2**63 - 1
+
+
+@pytest.mark.parametrize("angles, mean", [((179, -179), 180), ((0, 0, 170), 9.706)])
+def test_a_scaled_angle_has_a_circular_mean(trio: Cluster, angles: tuple[int, ...],
+                                            mean: float) -> None:
+    with freezeframe.connect(trio.file).writer() as writer:
+        writer.declare("pmu", {"a": "int16"}, units={"a": "deg"}, scales={"a": 0.01})
+        writer.append_many("pmu", {"a": [100 * angle for angle in angles]})
+    assert abs(rows(trio, "summary", *ALL)[0]["mean"]) == pytest.approx(mean, abs=0.001)
+
+
+def test_a_summary_on_a_grid_uses_the_rollups(trio: Cluster) -> None:
+    second = nanos(save(trio, "relay", 7.5)) // SECOND
+    span = f"@{(second - 1) * SECOND}", f"@{(second + 1) * SECOND}"
+    trio("dataset", "set", "live", "--rollup", "10ms", "--retention", "1s", "--yes")
+    eventually(lambda: digests(trio, span[1]) == [EXPIRED] * 3)
+    assert [each["max"] for each in rows(trio, "summary", *span, "--every", "1s")] == [7.5]
