@@ -197,6 +197,18 @@ struct EventHold {
   std::uint32_t firings = 0;  // and how many of its firings are logged for it.
 };
 
+// Instants in (after, through] whose faults a trigger may not have found, or may not have held.
+struct MissedSpan {
+  enum class Cause : std::uint8_t {
+    expired,   // A full disk could not wait for it.
+    restored,  // They are those of a LostSpan.
+  };
+
+  Instant after;
+  Instant through;
+  Cause cause = Cause::expired;
+};
+
 // A rule by which the cluster holds the span around each time that a condition begins.
 struct Trigger {
   std::string name;
@@ -208,6 +220,8 @@ struct Trigger {
   Instant noted_through;             // It fires after this. Earlier firings have been dealt with.
   std::uint32_t id = 0;              // No other of its dataset has had it.
   std::vector<std::string> classes;  // As in `ReadOptions`.
+  Duration looks_back{};             // What its condition needs before a record.
+  std::vector<MissedSpan> missed;    // Oldest first.
 };
 
 struct Firing {

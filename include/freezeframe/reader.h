@@ -76,6 +76,9 @@ struct ReadOptions {
   // The only sensors that an expression's `of(...)` can name, sorted. Any, if there is no list.
   std::optional<std::vector<SensorId>> referable;
 
+  // Takes the names, tags and rates of this instant instead, as the parts of one span must.
+  std::optional<Instant> names_at;
+
   bool is_with_late() const { return with_late || revision; }
 };
 
@@ -170,8 +173,9 @@ class Subscription {
 
 class Reader;
 
-// The events after an instant, as `Reader::events` gives them, one span after another. One thread
-// at a time may use it, and it must not outlive its reader.
+// The events after an instant, as `Reader::events` gives them, one span after another. Each goes by
+// the names and tags of its own instant, wherever the spans end. One thread at a time may use it,
+// and it must not outlive its reader.
 class EventStream {
  public:
   using Each = std::function<Result<>(std::span<const Event>)>;
@@ -186,6 +190,9 @@ class EventStream {
   Result<> read_to(Instant to, const Each& each);
 
   Instant position() const;
+
+  // How far it could read now without waiting.
+  Result<Instant> stable() const;
 
  private:
   class Impl;
