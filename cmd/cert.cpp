@@ -6,6 +6,7 @@
 #include "base/glob.h"
 #include "command.h"
 #include "directory/names.h"
+#include "runtime/files/turns.h"
 #include "runtime/security/certificates.h"
 #include "runtime/security/serial_numbers.h"
 #include "text/json_line.h"
@@ -141,6 +142,8 @@ Result<> revoke(ClusterFile cluster, const std::string& which, bool json) {
 }
 
 Result<> cert(CertOptions& options) {
+  const Descriptor turn =
+      TRY(wait_for_turn_to_replace(TRY(read_cluster_file(options.cluster)).path));
   const ClusterFile cluster = TRY(read_cluster_file(options.cluster));
   if (!cluster.uses_tls()) {
     return fail(ErrorCode::usage,

@@ -5,6 +5,7 @@
 #include "admin/spread_report.h"
 #include "command.h"
 #include "runtime/cluster/host_list.h"
+#include "runtime/files/turns.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/security/certificates.h"
 #include "text/json_line.h"
@@ -84,6 +85,7 @@ bool is_elsewhere(const NodeEntry& node) {
 Result<ClusterFile> write_files(const InitOptions& options) {
   const std::vector<NodeEntry> listed =
       TRY(parse_host_list(TRY(read_whole_file(options.hosts)), options.hosts, options.port));
+  const Descriptor turn = TRY(wait_for_turn_to_replace(options.cluster));
   Result<ClusterFile> existing = read_cluster_file(options.cluster);
   if (!existing && existing.error().code != ErrorCode::not_found) return existing;
   ClusterFile cluster = existing.value_or(
@@ -115,7 +117,6 @@ Result<ClusterFile> write_files(const InitOptions& options) {
                   collector.address.text());
     }
   }
-  TRY(make_folders(cluster.folder()));
   if (cluster.uses_tls()) TRY(issue_missing_credentials(cluster));
   if (!existing || existing->servers() != cluster.servers()) TRY(write_cluster_file(cluster));
   return cluster;

@@ -1,6 +1,4 @@
 #include <absl/strings/str_replace.h>
-#include <fcntl.h>
-#include <sys/file.h>
 
 #include <nlohmann/json.hpp>
 
@@ -8,7 +6,7 @@
 #include "command.h"
 #include "runtime/cluster/local_cluster.h"
 #include "runtime/descriptor.h"
-#include "runtime/files/whole_file.h"
+#include "runtime/files/turns.h"
 #include "text/json_line.h"
 
 namespace freezeframe::local_command {
@@ -41,16 +39,8 @@ std::string quoted_for_shell(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", R"('\'')"}}) + "'";
 }
 
-// Two commands at once could each give a new cluster an id.
-Result<Descriptor> wait_for_turn_in(const std::string& folder) {
-  TRY(make_folders(folder));
-  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) return fail_errno("lock", folder);
-  return lock;
-}
-
 Result<> up(const LocalOptions& options) {
-  const Descriptor turn = TRY(wait_for_turn_in(options.folder));
+  const Descriptor turn = TRY(wait_for_turn_to_replace(options.cluster_file()));
   // On a cluster that exists, whatever is left out stays as it is.
   const Result<ClusterFile> existing = read_cluster_file(options.cluster_file());
   const auto had = static_cast<std::uint32_t>(existing ? existing->nodes.size() : 0);

@@ -8,6 +8,7 @@
 #include "base/version.h"
 #include "command.h"
 #include "freezeframe/ids.h"
+#include "runtime/files/last_sound.h"
 #include "runtime/heap.h"
 #include "runtime/lock_watch.h"
 #include "runtime/scheduling.h"
@@ -121,6 +122,7 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   freezeframe::runtime::LockWatch::allowed = true;
+  freezeframe::keeps_last_sound_files = true;
   try {
     return freezeframe::run(argc, argv);
   } catch (const std::exception& error) {

@@ -1,3 +1,4 @@
+#include "admin/credential_warnings.h"
 #include "admin/diagnosis.h"
 #include "operator.h"
 #include "text/table.h"
@@ -135,7 +136,10 @@ std::string describe(const Diagnosis& diagnosis, bool all) {
 
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
-  const Diagnosis diagnosis = TRY(diagnose(TRY(take_survey(*admin)), options.dataset));
+  const Survey survey = TRY(take_survey(*admin));
+  Diagnosis diagnosis = TRY(diagnose(survey, options.dataset));
+  std::ranges::move(warnings_of_credentials(admin->cluster(), *survey.catalog),
+                    std::back_inserter(diagnosis.warnings));
   options.common.print(to_json(diagnosis), describe(diagnosis, options.all));
   return {};
 }

@@ -9,8 +9,11 @@ struct Extent {
   std::optional<Instant> first;  // The stamp of the earliest record that has not expired.
   std::optional<Instant> last;   // And of the latest that is stable.
   Instant stable;                // The frontier when they were found.
+  // Spans that can each be read, and that together have every record. There are several if time
+  // between the records has expired, or was lost.
+  std::vector<std::pair<Instant, Instant>> spans;
 
-  // A span leaves out its start, so (from(), last] is the one that has every record.
+  // A span leaves out its start, so the first of them starts here.
   std::optional<Instant> from() const {
     return first ? std::optional(*first - Duration(1)) : std::nullopt;
   }

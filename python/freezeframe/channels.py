@@ -46,12 +46,19 @@ def counts_channel_of(name: str, dtype: npt.DTypeLike) -> Channel:
     return name, given.name, given.itemsize
 
 
+def _has_a_nul(name: str) -> Invalid:
+    return Invalid(f"channel {name!r} cannot take text with a NUL, which marks its end")
+
+
 def _convert(name: str, values: Array, target: np.dtype[Any]) -> Array:
     """Only a float is ever rounded, and only for a channel that was declared float32."""
     if target.kind == "S":
         encoded = np.char.encode(values) if values.dtype.kind == "U" else None
         if encoded is None or encoded.itemsize > target.itemsize:
             raise Invalid(f"channel {name!r} takes text of up to {target.itemsize} bytes")
+        codes = np.frombuffer(encoded.tobytes(), np.uint8)
+        if np.count_nonzero(codes) != np.char.str_len(encoded).sum():
+            raise _has_a_nul(name)
         return encoded
     if target.kind == "V":
         if values.dtype.kind not in "SV" or values.itemsize != target.itemsize:
@@ -79,6 +86,8 @@ def _check_present(name: str, given: Any) -> None:
         raise Invalid(f"channel {name!r} has masked values; fill them, with NaN for example")
     if isinstance(given, bytes) and not given:
         raise Invalid(f"channel {name!r} cannot take empty bytes")
+    if isinstance(given, str) and "\0" in given:
+        raise _has_a_nul(name)
 
 
 def _parts(name: str, given: Any, rows: int) -> Iterator[tuple[Any, Array]]:
@@ -92,6 +101,8 @@ def _parts(name: str, given: Any, rows: int) -> Iterator[tuple[Any, Array]]:
         return
     items = column.tolist()
     types = set(map(type, items))
+    if types == {str}:
+        _check_present(name, "".join(items))
     if types in ({float}, {bool}, {str}, {int}):
         alike = np.asarray(items)
         if types != {int} or alike.dtype.kind == "i":

@@ -6,7 +6,7 @@ import ctypes
 import os
 import weakref
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
 from .errors import Invalid
 
@@ -37,6 +37,20 @@ class OfThisProcess(Generic[_T]):
         """It is never destroyed, since that would wait for its threads."""
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._made))
         self._made = None
+
+
+class FoundOnce(Generic[_T]):
+    """As `functools.cached_property`, whose lock a child may inherit while a thread holds it."""
+
+    def __init__(self, find: Callable[[Any], _T]) -> None:
+        self._find = find
+        self.__doc__ = find.__doc__
+
+    def __get__(self, owner: object, kind: object = None) -> _T:
+        if owner is None:
+            return cast(_T, self)
+        found = vars(owner)[self._find.__name__] = self._find(owner)
+        return found
 
 
 _all: weakref.WeakSet[OfThisProcess[Any]] = weakref.WeakSet()

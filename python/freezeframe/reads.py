@@ -17,7 +17,7 @@ from . import _native
 from .catalog import Catalog, as_array
 from .columns import Buffers, RecordColumns
 from .errors import Unavailable
-from .forks import OfThisProcess
+from .forks import FoundOnce, OfThisProcess
 from .table import Array, Column, Labels, Path, Sparse, Table, replacing
 
 if TYPE_CHECKING:
@@ -96,17 +96,27 @@ class Answer:
         revision = self._read[2].revision
         return None if revision is None else np.datetime64(revision, "ns")
 
-    @functools.cached_property
+    @FoundOnce
     def sensors_with_late_records(self) -> list[str] | None:
         """Those for which `with_late` would show more. None if that could not be found out."""
         source, instants, options = self._read
         return source.reader.sensors_with_late_records(instants, options)
 
-    @functools.cached_property
+    @FoundOnce
     def sensors_in_doubt(self) -> list[str] | None:
         """Those that a gateway may have read by the wrong scale. None if that is not known."""
         source, instants, options = self._read
         return source.reader.sensors_in_doubt(instants, options)
+
+
+class SpanAnswer(Answer):
+    """What a read of a span knows besides."""
+
+    @FoundOnce
+    def sensors_cut_at_start(self) -> list[str]:
+        """Those whose first record may be exactly at the span's start, and so is left out."""
+        source, (start, end), options = self._read
+        return source.reader.sensors_cut_at_start(start, end, options)
 
 
 class Picture(Table, Answer):
@@ -182,7 +192,7 @@ class Subscription:
             return report
 
 
-class Range(Answer):
+class Range(SpanAnswer):
     """Every record in a span that is stable, by stamp. It is read each time it is converted.
 
     Its columns are sensor, stamp, time and flags, and then the channels. With a step, it has the
@@ -212,7 +222,7 @@ class Range(Answer):
         probe = options.with_sensors(selected).without_channels()
         table.read_range(source.reader, span[0], span[0], None, probe, 1, lambda _: None)
 
-    @functools.cached_property
+    @FoundOnce
     def sensors_with_gaps(self) -> list[str] | None:
         """Those that `gaps` would list. None if that could not be found out within a second."""
         return self._source.reader.sensors_with_gaps(*self._span, self._options)
@@ -287,7 +297,7 @@ class Range(Answer):
             self.for_each_chunk(write, _PARQUET_GROUP_ROWS)
 
 
-class SpanTable(Table, Answer):
+class SpanTable(Table, SpanAnswer):
     """Rows that were worked out from the records of a span."""
 
     def __init__(
@@ -297,7 +307,7 @@ class SpanTable(Table, Answer):
         super().__init__(columns)
         self._answers(source, span, options)
 
-    @functools.cached_property
+    @FoundOnce
     def sensors_with_gaps(self) -> list[str] | None:
         """As for a Range."""
         source, (start, end), options = self._read

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import json
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -10,15 +9,21 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from .catalog import Catalog
+from .forks import FoundOnce
 from .table import Array, Labels, Table
 
 
-class Extent(NamedTuple):
-    """The stamps of the first record that has not expired and of the last, and the frontier."""
-
+class _Ends(NamedTuple):
     first: np.datetime64 | None
     last: np.datetime64 | None
     stable: np.datetime64
+
+
+class Extent(_Ends):
+    """The stamps of the first record that has not expired and of the last, and the frontier."""
+
+    # The parts of `span` that can be read. There are several if time within it has expired.
+    spans: list[tuple[np.datetime64, np.datetime64]]
 
     @property
     def span(self) -> tuple[np.datetime64, np.datetime64]:
@@ -28,9 +33,13 @@ class Extent(NamedTuple):
         return self.first - np.timedelta64(1, "ns"), self.last
 
     @classmethod
-    def of(cls, first: int | None, last: int | None, stable: int) -> Extent:
+    def of(
+        cls, first: int | None, last: int | None, stable: int, spans: list[tuple[int, int]]
+    ) -> Extent:
         ends = [None if at is None else np.datetime64(at, "ns") for at in (first, last)]
-        return cls(ends[0], ends[1], np.datetime64(stable, "ns"))
+        extent = cls(ends[0], ends[1], np.datetime64(stable, "ns"))
+        extent.spans = [(np.datetime64(t0, "ns"), np.datetime64(t1, "ns")) for t0, t1 in spans]
+        return extent
 
 
 class Channel(NamedTuple):
@@ -53,7 +62,7 @@ class Sensor(str):
     def __reduce__(self) -> tuple[Any, ...]:
         return str, (self.name,)
 
-    @functools.cached_property
+    @FoundOnce
     def entry(self) -> Mapping[str, Any]:
         """As `sensors --json` gives it, without what its gateway reports."""
         entry = json.loads(self._catalog.dataset.entry(self._id))["sensors"][0]

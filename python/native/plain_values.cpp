@@ -56,6 +56,7 @@ bool put_value(std::string& out, Field field, PyObject* value) {
   if (!text && !blob) return false;
   const auto bytes = py::handle(value).cast<std::string_view>();
   if (text ? bytes.size() > field.size : bytes.size() != field.size) return false;
+  if (text && bytes.find('\0') != std::string_view::npos) return false;
   out.append(bytes).append(field.size - bytes.size(), '\0');
   return true;
 }

@@ -10,6 +10,7 @@
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/report_stream.h"
+#include "frontend/span_start.h"
 #include "reader/aliases.h"
 #include "text/channel_columns.h"
 #include "text/digest_printer.h"
@@ -149,6 +150,19 @@ auto sensors_in_doubt(Reader& reader, const std::vector<std::int64_t>& nanos,
   return find_doubt_notice(reader, instants_of(nanos), options).sensors;
 }
 
+std::vector<std::string> sensors_cut_at_start(Reader& reader, std::int64_t from, std::int64_t to,
+                                              const ReadOptions& options) {
+  return without_gil([&]() -> Result<std::vector<std::string>> {
+    std::vector<std::string> names;
+    const std::vector<SensorId> cut = find_sensors_cut_at_start(reader, instant(from), options);
+    if (cut.empty()) return names;
+    const CatalogView catalog = TRY(reader.catalog_at(instant(to), options));
+    names.reserve(cut.size());
+    for (const SensorId id : cut) names.push_back(catalog.dataset->find(id)->name);
+    return names;
+  });
+}
+
 ReadOptions with_revision(Reader& reader, std::int64_t to, ReadOptions options,
                           std::optional<std::int64_t> revision) {
   options.with_late = true;
@@ -184,7 +198,10 @@ auto read_extent(Reader& reader, const ReadOptions& options) {
   const auto maybe = [](std::optional<Instant> at) {
     return at ? std::optional(nanos(*at)) : std::nullopt;
   };
-  return std::tuple(maybe(extent.first), maybe(extent.last), nanos(extent.stable));
+  std::vector<std::pair<std::int64_t, std::int64_t>> spans;
+  spans.reserve(extent.spans.size());
+  for (const auto& [from, to] : extent.spans) spans.emplace_back(nanos(from), nanos(to));
+  return std::tuple(maybe(extent.first), maybe(extent.last), nanos(extent.stable), spans);
 }
 
 // Adds the report's nominal time, its picture's instant and its records, unless there is no more.
@@ -278,6 +295,7 @@ void bind_reader(py::module_& module) {
       .def("sensors_with_gaps", sensors_with_gaps)
       .def("sensors_with_late_records", sensors_with_late_records)
       .def("sensors_in_doubt", sensors_in_doubt)
+      .def("sensors_cut_at_start", sensors_cut_at_start)
       .def("with_revision", with_revision)
       .def("catalog_at", catalog_at)
       .def("dataset_of", dataset_of)

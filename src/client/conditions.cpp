@@ -5,6 +5,9 @@
 namespace freezeframe::reads {
 namespace {
 
+// Room for the longest name of a channel, and a number. Each event repeats its condition.
+constexpr std::size_t condition_bytes_max = 1100;
+
 bool names_a_channel(const std::string& glob, const Dataset& dataset,
                      std::span<const SensorId> sensors) {
   const Schema* last = nullptr;
@@ -21,6 +24,8 @@ bool names_a_channel(const std::string& glob, const Dataset& dataset,
 
 Result<Condition> condition_of(const std::string& text, const CatalogView& view,
                                std::vector<derive::Wanted>& definitions) {
+  if (text.size() > condition_bytes_max)
+    return fail(ErrorCode::usage, "a condition may have {} bytes", condition_bytes_max);
   Result<Condition> plain = parse_condition(text);
   if (plain && names_a_channel(plain->channel, *view.dataset, view.sensors)) return plain;
   const Result<derive::Definition> whole = derive::parse_expression(text);

@@ -43,6 +43,41 @@ Result<Found> last_record(Reader& reader, Instant stable, const ReadOptions& opt
   return picture.records->empty() ? Found() : Found(std::ranges::max(picture.records->stamp));
 }
 
+using Spans = reads::FirstRecordSearch::Spans;
+
+Spans without_lost(const Spans& spans, const Dataset& dataset) {
+  Spans left;
+  for (auto [from, to] : spans) {
+    for (const auto& [after, through] : dataset.lost) {
+      if (through <= from || to <= after) continue;
+      if (from < after) left.emplace_back(from, after);
+      from = through;
+    }
+    if (from < to) left.emplace_back(from, to);
+  }
+  return left;
+}
+
+Result<Spans> readable_spans(Reader& reader, const ReadOptions& options, const Extent& extent,
+                             reads::FirstRecordSearch& search) {
+  Spans whole{{*extent.from(), *extent.last}};
+  const auto dataset = reader.dataset();
+  const bool may_have_holes =
+      !dataset->holds.empty() && !first_in(reader, options, *extent.from(), *extent.last);
+  if (!may_have_holes && without_lost(whole, *dataset) == whole) return whole;
+  Spans spans;
+  for (auto [from, to] :
+       without_lost(may_have_holes ? TRY(search.kept_spans()) : whole, *dataset)) {
+    to = std::min(to, *extent.last);
+    if (from >= to) continue;
+    const Result<Found> first = first_in_whole(reader, options, from, to);
+    if (!first && first.error().code != ErrorCode::expired) return fail(first.error());
+    if (first ? first->has_value() : to == extent.last)
+      spans.emplace_back(first ? **first - 1ns : from, to);
+  }
+  return spans;
+}
+
 }  // namespace
 
 Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait,
@@ -57,6 +92,7 @@ Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait,
       std::bind_front(first_in, std::ref(reader), options),
       [&] { return reader.fetch_dataset()->holds; }, extent.stable);
   extent.first = TRY(search.run(earlier.first));
+  if (extent.first) extent.spans = TRY(readable_spans(reader, options, extent, search));
   return extent;
 }
 

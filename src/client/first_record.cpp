@@ -25,6 +25,19 @@ Result<Found> FirstRecordSearch::run(Found known) {
   return first;
 }
 
+Result<FirstRecordSearch::Spans> FirstRecordSearch::kept_spans() {
+  const std::vector<EventHold> holds = holds_();
+  Spans all{{TRY(find_horizon(holds, Probes::read_nothing)), stable_}};
+  for (const EventHold& hold : holds) all.emplace_back(hold.from, hold.to);
+  std::ranges::sort(all);
+  Spans joined;
+  for (const auto& [from, to] : all) {
+    if (joined.empty() || from > joined.back().second) joined.emplace_back(from, to);
+    joined.back().second = std::max(joined.back().second, to);
+  }
+  return joined;
+}
+
 // What can be read is the holds, and everything from some horizon on.
 Result<Found> FirstRecordSearch::first_kept(Probes probes) {
   std::vector<EventHold> holds = holds_();

@@ -19,6 +19,11 @@ class FirstRecordSearch {
   // `known` is an earlier answer.
   Result<Found> run(Found known);
 
+  using Spans = std::vector<std::pair<Instant, Instant>>;
+
+  // Those that have not expired, in order.
+  Result<Spans> kept_spans();
+
  private:
   // A probe that reads on costs a page, but what it finds is still of use if the horizon moves.
   enum class Probes : std::uint8_t { read_nothing, read_on };

@@ -62,6 +62,7 @@ class RecordOutput {
       const auto kind = has_pictures() ? picture : kind_ == RecordKind::range ? range : rejected;
       printer_ = std::make_unique<RecordPrinter>(kind, output_.notation, catalog.dataset,
                                                  catalog.sensors, output_.is_long);
+      printer_->pass_on = output_.write;
     }
     return {};
   }
@@ -74,6 +75,25 @@ class RecordOutput {
   std::unique_ptr<RecordPrinter> printer_;
   std::string text_;
 };
+
+// One sensor may have so many cells that their text would take a gigabyte.
+Result<> in_parts(const Summary& whole, const std::function<Result<>(const Summary&)>& each) {
+  constexpr std::size_t cells_max = 4096;
+  if (whole.cells.size() <= cells_max) return each(whole);
+  const std::size_t windows = whole.windows.size();
+  const std::size_t step = std::max<std::size_t>(cells_max * windows / whole.cells.size(), 1);
+  for (std::size_t first = 0; first < windows; first += step) {
+    const auto part_of = [&](const auto& all) {
+      const std::size_t width = all.size() / windows;
+      const auto part =
+          std::span(all).subspan(first * width, std::min(step, windows - first) * width);
+      return std::vector(part.begin(), part.end());
+    };
+    TRY(each({whole.sensor, part_of(whole.windows), part_of(whole.cells), part_of(whole.bad),
+              whole.dataset, part_of(whole.integers)}));
+  }
+  return {};
+}
 
 Result<> write_whole(ArrowStream stream, const auto& answer) {
   tables::add_rows(stream.rows, answer);
@@ -127,9 +147,12 @@ Result<> AnswerOutput::summary(Instant from, Instant to, std::uint32_t points,
                                std::optional<Duration> step) const {
   SummaryPrinter printer(notation);
   ArrowStream stream(tables::summary_columns(), write);
-  const auto add = [&](const Summary& each) {
-    is_arrow ? tables::add_rows(stream.rows, each) : printer.add(each);
+  const auto add_part = [&](const Summary& part) {
+    is_arrow ? tables::add_rows(stream.rows, part) : printer.add(part);
     return is_arrow ? stream.flush_if_full() : write(printer.take());
+  };
+  const auto add = [&](const Summary& each) {
+    return notation == Notation::table && !is_arrow ? add_part(each) : in_parts(each, add_part);
   };
   TRY(step ? summary_every(reader, from, to, *step, options, add)
            : reader.summary(from, to, points, options, add));

@@ -47,18 +47,26 @@ Result<Instant> start_to_export(Reader& reader, Instant from, Instant to, ReadOp
   return TRY(reader.at(from - 1ns, options)).records->size() < there.size() ? from - 1ns : from;
 }
 
-std::string find_start_notice(Reader& reader, Instant from, const ReadOptions& options) {
+std::vector<SensorId> find_sensors_cut_at_start(Reader& reader, Instant from, ReadOptions options) {
+  if (!std::exchange(options.derive, {}).empty()) options.channels.clear();
   const Result<Picture> picture = reader.at(from, options);
-  if (!picture || from <= beginning_of_time) return "";
-  ReadOptions those = options;
-  those.filter = {};
-  those.sensors.emplace();
+  if (!picture || from <= beginning_of_time) return {};
+  options.filter = {};
+  std::vector<SensorId>& those = options.sensors.emplace();
   const Records& records = *picture->records;
   for (std::size_t row = 0; row < records.size(); ++row) {
-    if (records.stamp[row] == from) those.sensors->push_back(records.sensor[row]);
+    if (records.stamp[row] == from) those.push_back(records.sensor[row]);
   }
+  if (those.empty() || reader.dataset()->archive || begins_a_history(reader, from, options))
+    return those;
+  return {};
+}
+
+std::string find_start_notice(Reader& reader, Instant from, const ReadOptions& options) {
+  ReadOptions those = options;
+  those.filter = {};
+  those.sensors = find_sensors_cut_at_start(reader, from, options);
   if (those.sensors->empty()) return "";
-  if (!reader.dataset()->archive && !begins_a_history(reader, from, those)) return "";
   const std::size_t count = those.sensors->size();
   return fmt::format("{} a record exactly at the start, which is left out; {}",
                      count == 1 ? "1 sensor has" : fmt::format("{} sensors have", count),

@@ -10,8 +10,11 @@ namespace freezeframe {
 // first record at `from`. In a live dataset, that instant could expire before a held span did.
 Result<Instant> start_to_export(Reader& reader, Instant from, Instant to, ReadOptions options);
 
-// A sentence for people, if a record at `from` begins a sensor's history, or may begin a file's.
-// It never fails: the answer matters more.
+// The sensors with a record at `from`, if one of those begins a sensor's history, or may begin a
+// file's. It never fails: the answer matters more.
+std::vector<SensorId> find_sensors_cut_at_start(Reader& reader, Instant from, ReadOptions options);
+
+// A sentence for people about those, if there are any.
 std::string find_start_notice(Reader& reader, Instant from, const ReadOptions& options);
 
 }  // namespace freezeframe

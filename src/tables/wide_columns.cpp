@@ -98,6 +98,11 @@ class WideColumns final : public ValueColumns {
         plan.moves.push_back({place->second, offset, field, held_as});
       }
     }
+    // A channel may be named as another is with its type.
+    std::set<std::string> names;
+    for (ColumnSpec& spec : specs_) {
+      while (!names.insert(spec.name).second) spec.name.insert(0, "values.");
+    }
     specs.insert(specs.end(), specs_.begin(), specs_.end());
   }
 

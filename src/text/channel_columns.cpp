@@ -35,8 +35,19 @@ std::size_t ChannelColumns::column_for(const Channel& channel) {
   const bool clash = std::ranges::count(reserved_, channel.name) > 0 ||
                      channel.name.starts_with("values.") || channel.name.starts_with("units.");
   columns_.push_back({clash ? "values." + channel.name : channel.name, place->first, channel.name});
-  for (const auto& [unit, column] : by_unit) columns_[column].shares_name = by_unit.size() > 1;
+  for (const auto& [unit, column] : by_unit) {
+    if (by_unit.size() == 1 || std::exchange(columns_[column].shares_name, true) || unit.empty())
+      continue;
+    move_aside(*headings_with_units_.insert(columns_[column].name_and_unit()).first);
+  }
+  if (headings_with_units_.contains(channel.name)) move_aside(channel.name);
   return place->second;
+}
+
+void ChannelColumns::move_aside(const std::string& channel) {
+  const auto found = places_.find(channel);
+  if (found == places_.end()) return;
+  for (const auto& [unit, column] : found->second) columns_[column].name = "values." + channel;
 }
 
 const std::vector<ChannelColumns::Source>* ChannelColumns::sources(

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "freezeframe/catalog.h"
 
@@ -29,7 +30,8 @@ class ChannelColumns {
     std::string name_and_unit() const { return unit.empty() ? name : name + " [" + unit + "]"; }
   };
 
-  // A channel named as one of `reserved`, or like a column of units, becomes "values.NAME".
+  // A channel named as one of `reserved`, or like a column of units, or like another
+  // channel with its unit, becomes "values.NAME".
   explicit ChannelColumns(std::vector<std::string> reserved = {});
 
   // Adds any columns that the schema needs, after those that there are.
@@ -42,7 +44,9 @@ class ChannelColumns {
 
  private:
   std::size_t column_for(const Channel& channel);
+  void move_aside(const std::string& channel);
 
+  std::set<std::string> headings_with_units_;
   std::vector<std::string> reserved_;
   std::vector<Column> columns_;
   std::map<std::string, std::map<std::string, std::size_t>> places_;  // By name, and then by unit.

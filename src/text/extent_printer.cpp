@@ -11,12 +11,24 @@ std::string print_extent(const Extent& extent, Notation notation) {
     if (notation == Notation::json) return instant ? '"' + format_instant(*instant) + '"' : "null";
     return instant ? format_instant(*instant) : notation == Notation::csv ? "" : "-";
   };
-  const char* form =
-      notation == Notation::json  ? "{{\"first\":{0},\"last\":{1},\"stable\":{2},\"from\":{3}}}\n"
-      : notation == Notation::csv ? "first,last,stable,from\n{0},{1},{2},{3}\n"
-                                  : "first   {0}\nlast    {1}\nstable  {2}\nspan    {3} {1}\n";
-  return fmt::format(fmt::runtime(form), cell(extent.first), cell(extent.last), cell(extent.stable),
-                     cell(extent.from()));
+  const std::array ends{cell(extent.first), cell(extent.last), cell(extent.stable),
+                        cell(extent.from())};
+  if (notation == Notation::csv)
+    return fmt::format("first,last,stable,from\n{}\n", fmt::join(ends, ","));
+  std::vector<std::string> spans;
+  spans.reserve(extent.spans.size());
+  for (const auto& [from, to] : extent.spans)
+    spans.push_back(cell(from) + (notation == Notation::json ? "," : " ") + cell(to));
+  if (notation == Notation::json) {
+    const std::string several =
+        spans.size() > 1 ? fmt::format(R"(,"spans":[[{}]])", fmt::join(spans, "],[")) : "";
+    return fmt::format(R"({{"first":{},"last":{},"stable":{},"from":{}{}}})", ends[0], ends[1],
+                       ends[2], ends[3], several) +
+           "\n";
+  }
+  if (spans.empty()) spans = {ends[3] + " " + ends[1]};
+  return fmt::format("first   {}\nlast    {}\nstable  {}\nspan    {}\n", ends[0], ends[1], ends[2],
+                     fmt::join(spans, "\nspan    "));
 }
 
 }  // namespace freezeframe

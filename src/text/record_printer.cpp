@@ -140,6 +140,10 @@ Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
     } else {
       print_row(out, row);
     }
+    if (pass_on && kind_ != Kind::picture && out.size() >= held_bytes_max) {
+      TRY(pass_on(out));
+      out.clear();
+    }
   }
   return {};
 }

@@ -36,6 +36,10 @@ class RecordPrinter {
   // Appends the last rows of a table, which `print_rows` holds back.
   void finish(std::string& out);
 
+  // If set, it takes the text of a range whenever there is this much, even within a page.
+  std::function<Result<>(std::string_view)> pass_on;
+  static constexpr std::size_t held_bytes_max = 512 << 10;
+
  private:
   struct Row {
     const Sensor& sensor;

@@ -16,7 +16,7 @@ bool is_logged(const Request& request) {
 }
 
 bool write_line(const Request& request, std::string_view event, const Json& details) {
-  if (!request.client || !is_logged(request)) return true;
+  if (!request.client) return true;
   Json line{{"time", format_instant(wall_now())},
             {"level", "info"},
             {"event", event},
@@ -31,6 +31,7 @@ bool write_line(const Request& request, std::string_view event, const Json& deta
 }  // namespace
 
 Result<> log_request(const Request& request) {
+  if (!is_logged(request)) return {};
   Json query = Json::object();
   for (const auto& [name, value] : request.query) query[name].push_back(value);
   if (write_line(request, "request", {{"query", query}})) return {};
@@ -38,6 +39,7 @@ Result<> log_request(const Request& request) {
 }
 
 void log_refusal(const Request& request, const Error& error) {
+  if (!is_logged(request) && error.code != ErrorCode::denied) return;
   write_line(request, "request_failed", {{"error", name_of(error.code)}, {"why", error.message}});
 }
 

@@ -1,5 +1,7 @@
 #include "web/call.h"
 
+#include "client/dataset_reads.h"
+#include "client/moved_sensors.h"
 #include "client/span_parts.h"
 #include "text/time_text.h"
 #include "web/read_arguments.h"
@@ -7,6 +9,9 @@
 
 namespace freezeframe::web {
 namespace {
+
+// Each row of an answer may repeat them.
+constexpr std::size_t new_name_bytes_max = 8 << 10;
 
 Result<std::string_view> type_of(const std::string& format, Shape shape) {
   const bool lines = shape != Shape::picture && shape != Shape::object;
@@ -26,16 +31,17 @@ Result<std::string_view> type_of(const std::string& format, Shape shape) {
 std::string Call::take_dataset() { return query.take("dataset").value_or(site.default_dataset()); }
 
 Result<std::shared_ptr<Reader>> Call::reader_of(const std::string& dataset,
-                                                const std::vector<std::string>& classes) const {
+                                                const std::vector<std::string>& classes) {
   Result<std::shared_ptr<Reader>> reader = site.reader_of(dataset);
   if (!guest) return reader;
-  const bool is_hidden = reader ? !guest->has_sensors_in(*(*reader)->fetch_dataset(), classes)
-                                : reader.error().code == ErrorCode::not_found;
-  return is_hidden ? Guest::nothing_matches() : reader;
-}
-
-Result<> Call::check_still_allowed(const Read& read) {
-  return guest ? guest->check_still_covers(read.reader->dataset(), read.options) : Result<>();
+  if (!reader)
+    return reader.error().code == ErrorCode::not_found ? Guest::nothing_matches() : reader;
+  const auto known = (*reader)->fetch_dataset();
+  TRY(ReaderInside::of(**reader).check_not_dropped());
+  if (!guest->has_sensors_in(*known, classes)) return Guest::nothing_matches();
+  if (!classes.empty()) guest->classes = classes;
+  guest->may_be_shown(*reader, guest->sensors_in(*known));
+  return reader;
 }
 
 Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instants) {
@@ -57,6 +63,10 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   read.options = TRY(arguments.parse(zone));
   if (read.options.wait > timing::request_wait_max)
     return fail(ErrorCode::usage, "the wait may be at most 60s");
+  if (bytes_of_new_names(read.options) > new_name_bytes_max)
+    return fail(ErrorCode::usage,
+                "the names of aliases and derived channels may have {} bytes in all",
+                new_name_bytes_max);
   read.reader = TRY(reader_of(dataset, read.options.classes));
   const ReadOptions asked = read.options;
   if (guest)
@@ -64,13 +74,19 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
                     .wait = asked.wait,
                     .current_names = true,
                     .classes = asked.classes};
-  if (shape != Shape::object) read.room = TRY(site.room_for(*read.reader, read.options));
+  if (shape != Shape::object) {
+    ReadOptions sized = asked;
+    sized.filter = read.options.filter;
+    read.room = TRY(site.room_for(*read.reader, sized));
+  }
   read.instants = TRY(moments.resolve(*read.reader, read.options));
   if (guest) {
     // This waits until the catalogue has each of its sensors that has a record by then.
     if (shape == Shape::picture || shape == Shape::rows)
       TRY(options_for_parts(*read.reader, read.instants.back(), read.options));
     read.options = TRY(guest->narrow(*read.reader->dataset(), asked));
+    guest->may_be_shown(read.reader, *read.options.referable);
+    guest->is_streaming = shape == Shape::pictures || shape == Shape::endless_rows;
   }
   if (!instants.empty())
     read.options = TRY(read.reader->with_revision(read.instants.back(), read.options));

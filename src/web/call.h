@@ -39,10 +39,7 @@ struct Call {
   // A guest cannot tell a dataset or a class in which it has no sensor from one that does not
   // exist.
   Result<std::shared_ptr<Reader>> reader_of(const std::string& dataset,
-                                            const std::vector<std::string>& classes = {}) const;
-
-  // Before each further part of a stream.
-  Result<> check_still_allowed(const Read& read);
+                                            const std::vector<std::string>& classes = {});
 
   // Takes the parameters that all reads have, and the instants with these names, and sets the
   // response's type. It refuses any other, so a page takes its own first.

@@ -10,7 +10,7 @@
 namespace freezeframe::web {
 namespace {
 
-Result<Extent> extent_for(const Call& call, const std::string& dataset,
+Result<Extent> extent_for(Call& call, const std::string& dataset,
                           const std::vector<std::string>& classes = {}) {
   if (!call.guest && classes.empty()) return call.site.extent_of(dataset);
   const std::shared_ptr<Reader> reader = TRY(call.reader_of(dataset, classes));
@@ -51,6 +51,10 @@ Result<> serve_sensors(Call& call) {
     ReadOptions options{.sensors = all, .derive = derive};
     if (call.guest) options.referable = call.guest->sensors_in(*dataset);
     dataset = TRY(reader->catalog_now(options)).dataset;
+  }
+  if (call.guest) {
+    call.guest->may_be_shown(reader, all);
+    dataset = call.guest->without_private_tags(*dataset);
   }
   const auto rest = std::span(all).subspan(std::min(offset, all.size()));
   // Why a record was rejected may name another sensor.

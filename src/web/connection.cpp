@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
@@ -15,6 +16,7 @@
 #include "runtime/clock.h"
 #include "runtime/monitoring/http_text.h"
 #include "runtime/security/tls.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::web {
 namespace {
@@ -136,6 +138,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Result<> check_client() { return tls_ ? all_.check_client(*client_) : Result<>(); }
 
+  // A request may wait for a minute with nothing to send. One that comes after the revocation is
+  // left to get its refusal.
+  void cut_once_revoked() {
+    revocation_timer_.expires_after(freezeframe::timing::refresh_under_tls_every);
+    revocation_timer_.async_wait([weak = weak_from_this()](beast::error_code error) {
+      const auto self = weak.lock();
+      if (error || !self || self->idle_place_) return;
+      if (self->check_client()) return self->cut_once_revoked();
+      self->is_cut_ = true;
+      self->reset();
+    });
+  }
+
   // Writes as much as the serializer has been given.
   void write(Serializer& serializer, bool head_only, Sent sent) {
     tcp_.expires_after(patience);
@@ -186,6 +201,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_;
   runtime::KeyWear wear_;
   const X509* client_ = nullptr;  // Owned by `tls_`.
+  asio::steady_timer revocation_timer_{tcp_.get_executor()};
+  std::atomic<bool> is_cut_ = false;
   beast::flat_buffer input_;
   std::optional<http::request_parser<http::string_body>> parser_;
   std::optional<decltype(Connections::idle)::iterator> idle_place_;
@@ -203,6 +220,7 @@ class Connection::Reply final : public Response {
   }
 
   bool client_has_gone() const override {
+    if (connection_.is_cut_) return true;
     pollfd watched{.fd = connection_.descriptor_, .events = POLLRDHUP};
     return ::poll(&watched, 1, 0) > 0;
   }
@@ -216,6 +234,7 @@ class Connection::Reply final : public Response {
                             std::move(done));
     });
     if (const beast::error_code error = outcome.get()) return fail_to_parse(error);
+    TRY(check_rights());
     message_.keep_alive(request.keep_alive());
     return std::move(request.body());
   }
@@ -229,13 +248,13 @@ class Connection::Reply final : public Response {
   }
 
  private:
+  Result<> check_credential() override { return connection_.check_client(); }
+
   Result<> send(bool last) override {
     if (!serializer_) {
       begin(last);
     } else if (head_only_) {
       return {};
-    } else {
-      TRY(connection_.check_client());  // A stream may go on for ever.
     }
     message_.body() = {held_.empty() ? nullptr : held_.data(), held_.size(), !last};
     Sent sent;
@@ -283,6 +302,8 @@ void Connection::on_request(beast::error_code error) {
   if (tls_) client_ = SSL_get0_peer_certificate(tls_->native_handle());
   Result<Request> request = malformed ? fail_to_parse(error) : request_in(parser_->get());
   if (request && tls_) request = with_client(std::move(*request), *client_);
+  revocation_timer_.cancel();
+  if (tls_ && check_client()) cut_once_revoked();
   try {
     std::thread(answer, shared_from_this(), std::move(request)).detach();
   } catch (const std::system_error&) {
@@ -294,7 +315,6 @@ void Connection::on_request(beast::error_code error) {
 void Connection::answer(std::shared_ptr<Connection> self, const Result<Request>& request) {
   Reply reply(*self);
   const auto next = reply.finish([&]() -> Result<> {
-    TRY(self->check_client());
     try {
       return self->all_.handler(TRY(request), reply);
     } catch (const std::exception& error) {

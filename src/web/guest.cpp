@@ -2,8 +2,21 @@
 
 #include "base/glob.h"
 #include "reader/choice.h"
+#include "runtime/clock.h"
+#include "web/timing.h"
 
 namespace freezeframe::web {
+namespace {
+
+// In an archive, "device" is a recorder's name.
+void drop_private_tags(Sensor& sensor, const Dataset& dataset) {
+  constexpr std::array keys{"gateway", "also_heard_by", "heard_from", "host", "port", "sender"};
+  std::erase_if(sensor.tags, [&](const Tag& tag) {
+    return std::ranges::count(keys, tag.key) > 0 || (tag.key == "device" && !dataset.archive);
+  });
+}
+
+}  // namespace
 
 bool Guest::covers(const Sensor& sensor) const {
   return std::ranges::any_of(globs_, [&](const std::string& glob) {
@@ -34,6 +47,7 @@ Result<std::vector<SensorId>> Guest::select(const Dataset& dataset,
   Dataset own{static_cast<const DatasetHead&>(dataset)};
   for (const SensorId id : all) {
     Sensor sensor = *dataset.find(id);
+    drop_private_tags(sensor, dataset);
     const SensorId place = sensor.id = SensorId(own.sensors.size());
     own.sensors.push_back(std::move(sensor));
     own.names.add(own.sensors, place);
@@ -52,10 +66,30 @@ Result<ReadOptions> Guest::narrow(const Dataset& dataset, ReadOptions options) c
   return options;
 }
 
-Result<> Guest::check_still_covers(const std::shared_ptr<const Dataset>& dataset,
-                                   const ReadOptions& options) {
-  const auto is_covered = [&](SensorId id) { return covers(*dataset->find(id)); };
-  if (dataset != checked_ && !std::ranges::all_of(options.referable.value(), is_covered))
+std::shared_ptr<const Dataset> Guest::without_private_tags(const Dataset& dataset) const {
+  auto shown = std::make_shared<Dataset>(dataset);
+  for (const SensorId id : sensors_in(dataset))
+    drop_private_tags(shown->sensors.edit(raw(id)), dataset);
+  return shown;
+}
+
+void Guest::may_be_shown(std::shared_ptr<Reader> reader, const std::vector<SensorId>& sensors) {
+  reader_ = std::move(reader);
+  std::ranges::set_union(std::exchange(shown_, {}), sensors, std::back_inserter(shown_));
+  checked_ = nullptr;
+}
+
+Result<> Guest::check_still_covers() {
+  if (!reader_) return {};
+  if (const Uptime began = steady_now(); !is_streaming || began >= confirm_at_) {
+    TRY(reader_->catalog_now({.sensors = shown_, .counts = true, .classes = classes}));
+    confirm_at_ = began + timing::confirm_names_every + 10 * (steady_now() - began);
+  }
+  const auto dataset = reader_->dataset();
+  const auto is_covered = [&](SensorId id) {
+    return dataset->find(id) != nullptr && covers(*dataset->find(id));
+  };
+  if (dataset != checked_ && !std::ranges::all_of(shown_, is_covered))
     return fail(ErrorCode::denied, "the credential no longer covers the same sensors");
   checked_ = dataset;
   return {};
@@ -70,10 +104,10 @@ Error Guest::censor(Error error) {
   using enum ErrorCode;
   switch (error.code) {
     case usage:
-    case invalid:
     case not_found:
-    case denied:
       return error;
+    case denied:
+      return {denied, "this is not allowed, or no longer; the server's log says why"};
     case unstable:
       return {unstable, "that instant is not stable yet; wait longer"};
     case expired:

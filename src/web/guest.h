@@ -2,6 +2,7 @@
 // globs. Its reads are made by ids, which are chosen from a catalogue that has no other sensor.
 #pragma once
 
+#include "base/host.h"
 #include "freezeframe/reader.h"
 
 namespace freezeframe::web {
@@ -23,9 +24,19 @@ class Guest {
   // The options that read what the guest asked for, and by which no expression can see more.
   Result<ReadOptions> narrow(const Dataset& dataset, ReadOptions options) const;
 
-  // For a stream: fails once one of its sensors has been renamed out of the guest's reach.
-  Result<> check_still_covers(const std::shared_ptr<const Dataset>& dataset,
-                              const ReadOptions& options);
+  // That catalogue without the tags that tell of gateways and of devices' addresses.
+  std::shared_ptr<const Dataset> without_private_tags(const Dataset& dataset) const;
+
+  // The answer may tell of these sensors of that reader's dataset, which are sorted.
+  void may_be_shown(std::shared_ptr<Reader> reader, const std::vector<SensorId>& sensors);
+
+  // Fails once one of those has been renamed out of the guest's reach, or if that cannot be known.
+  Result<> check_still_covers();
+
+  // A stream sends many parts a second, and its reads bring news of renames by themselves. So for
+  // one, the catalogue is confirmed only now and then.
+  bool is_streaming = false;
+  std::vector<std::string> classes;  // That it reads. The groups of others may be down.
 
   // The one answer to whatever is absent or hidden.
   static tl::unexpected<Error> nothing_matches();
@@ -37,7 +48,10 @@ class Guest {
   bool covers(const Sensor& sensor) const;
 
   std::vector<std::string> globs_;
+  std::shared_ptr<Reader> reader_;
+  std::vector<SensorId> shown_;
   std::shared_ptr<const Dataset> checked_;
+  Uptime confirm_at_ = long_ago;
 };
 
 }  // namespace freezeframe::web

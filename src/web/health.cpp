@@ -1,8 +1,10 @@
 // The pages that say how the cluster, and this server, are doing.
 #include <fmt/format.h>
 
+#include "admin/credential_warnings.h"
 #include "admin/diagnosis.h"
 #include "runtime/clock.h"
+#include "runtime/security/tls.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
 #include "web/routes.h"
@@ -58,7 +60,11 @@ Result<> serve_status(Call& call) {
   if (call.guest) return serve_guests_status(call, *call.guest);
   const std::string dataset = call.take_dataset();
   TRY(call.query.finish());
-  const Diagnosis diagnosis = TRY(diagnose(*TRY(call.site.recent_survey()), dataset));
+  const std::shared_ptr<const Survey> survey = TRY(call.site.recent_survey());
+  Diagnosis diagnosis = TRY(diagnose(*survey, dataset));
+  const ClusterFile cluster = TRY(read_cluster_file(call.site.cluster_file()));
+  std::ranges::move(warnings_of_credentials(cluster, *survey->catalog),
+                    std::back_inserter(diagnosis.warnings));
   return call.response.write(json_line(to_json(diagnosis)));
 }
 
@@ -79,6 +85,11 @@ Result<> serve_metrics(Call& call) {
                static_cast<double>(counts.failures));
   page.gauge("http_reads_in_progress", "Reads being answered, subscriptions included.",
              static_cast<double>(counts.reads_in_progress));
+  if (const ClusterFile cluster = TRY(read_cluster_file(call.site.cluster_file()));
+      cluster.uses_tls()) {
+    const auto tls = TRY(runtime::TlsContext::create(cluster, {Role::reader}));
+    add_expiry_metric(page, tls->certificate_expiry());
+  }
   call.response.type = "text/plain; version=0.0.4; charset=utf-8";
   return call.response.write(page.text());
 }

@@ -46,7 +46,13 @@ Result<> Response::write(std::string_view text) {
   return {};
 }
 
+Result<> Response::check_rights() {
+  if (further_check) TRY(further_check());
+  return check_credential();
+}
+
 Result<> Response::flush() {
+  TRY(check_rights());
   Result<> sent = send(false);
   held_.clear();
   share_.reset();

@@ -51,6 +51,11 @@ class Response {
   Result<> write(std::string_view text);
   Result<> flush();
 
+  // Whether the client's credential still stands, and `further_check` passes. No piece is sent, and
+  // no body is handed over, unless it does.
+  Result<> check_rights();
+  std::function<Result<>()> further_check;
+
   bool untouched() const { return !written_; }
 
   // For a handler that waits with nothing to write.
@@ -64,6 +69,8 @@ class Response {
 
  protected:
   ~Response() = default;
+
+  virtual Result<> check_credential() = 0;
 
   // Sends what is held, after the head if that has not gone yet.
   virtual Result<> send(bool last) = 0;

@@ -11,6 +11,8 @@
 namespace freezeframe {
 namespace {
 
+constexpr std::size_t name_bytes_max = 1024;  // As for a stored channel.
+
 template <class T>
 Result<T> as_usage(Result<T> parsed) {
   if (!parsed) parsed.error().code = ErrorCode::usage;
@@ -40,7 +42,10 @@ Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
   options.derive = derive;
   options.classes = classes;
   for (const std::string& text : derive) TRY(derive::parse_definition(text));
-  for (const std::string& text : aliases) options.aliases.push_back(TRY(reads::parse_alias(text)));
+  for (const std::string& text : aliases) {
+    if (options.aliases.emplace_back(TRY(reads::parse_alias(text))).name.size() > name_bytes_max)
+      return fail(ErrorCode::usage, "the name of an alias may have {} bytes", name_bytes_max);
+  }
   if (!revision.empty()) {
     const Zone in_zone = TRY(as_usage(parse_zone(zone)));
     const Result<Instant> parsed = parse_instant(revision, in_zone, wall_now());

@@ -3,6 +3,7 @@
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/span_start.h"
 #include "text/digest_printer.h"
 #include "web/read_arguments.h"
 #include "web/routes.h"
@@ -18,7 +19,7 @@ AnswerOutput output_of(const Read& read, Response& response, bool is_long = fals
 
 // A header goes before the answer, so little time is spent on it. A span that is not stable fails
 // here, so that it is not waited for twice.
-Result<> add_gap_header(const Read& read, Response& response) {
+Result<> add_span_headers(const Read& read, Response& response) {
   const GapNotice notice = find_gap_notice(*read.reader, read.instants[0], read.instants[1],
                                            read.options, std::chrono::milliseconds(200));
   if (notice.why_not.code == ErrorCode::unstable || notice.why_not.code == ErrorCode::unavailable)
@@ -26,6 +27,8 @@ Result<> add_gap_header(const Read& read, Response& response) {
   response.headers.emplace_back(
       "Freezeframe-Sensors-With-Gaps",
       notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
+  const auto cut = find_sensors_cut_at_start(*read.reader, read.instants[0], read.options);
+  response.headers.emplace_back("Freezeframe-Sensors-Cut-At-Start", std::to_string(cut.size()));
   return {};
 }
 
@@ -37,6 +40,11 @@ void add_notice_headers(const Read& read, Response& response) {
   const DoubtNotice doubt = find_doubt_notice(*read.reader, read.instants, read.options);
   response.headers.emplace_back("Freezeframe-Sensors-In-Doubt",
                                 doubt.sensors ? std::to_string(doubt.sensors->size()) : "unknown");
+}
+
+Result<> refuse_late_view(const Query& query) {
+  if (!query.has("with_late") && !query.has("revision")) return {};
+  return fail(ErrorCode::usage, "this page takes neither `with_late` nor `revision`");
 }
 
 }  // namespace
@@ -57,7 +65,7 @@ Result<> serve_range(Call& call) {
   const bool is_long = TRY(call.query.take_flag("long"));
   const std::optional<Duration> step = TRY(parse_step(call.query.take("every")));
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  TRY(add_gap_header(read, call.response));
+  TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);
   const AnswerOutput output = output_of(read, call.response, is_long);
   TRY(step ? output.pictures(read.instants[0], read.instants[1], *step)
@@ -66,6 +74,7 @@ Result<> serve_range(Call& call) {
 }
 
 Result<> serve_late(Call& call) {
+  TRY(refuse_late_view(call.query));
   const bool is_long = TRY(call.query.take_flag("long"));
   const bool every_reason = TRY(call.query.take_flag("all"));
   std::vector<std::string> ends{"t0", "t1"};
@@ -81,13 +90,14 @@ Result<> serve_summary(Call& call) {
   const std::optional<Duration> step = TRY(parse_step(call.query.take("every")));
   if (step && points) return fail(ErrorCode::usage, "give either `points` or `every`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  TRY(add_gap_header(read, call.response));
+  TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);
   return output_of(read, call.response)
       .summary(read.instants[0], read.instants[1], points.value_or(1), step);
 }
 
 Result<> serve_gaps(Call& call) {
+  TRY(refuse_late_view(call.query));
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   const Gaps found = TRY(read.reader->gaps(read.instants[0], read.instants[1], read.options));
   return output_of(read, call.response).gaps(found);
@@ -100,7 +110,7 @@ Result<> serve_events(Call& call) {
   if (ranks && conditions.size() != 1)
     return fail(ErrorCode::usage, "`rank` needs just one `where`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  TRY(add_gap_header(read, call.response));
+  TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);
   const AnswerOutput output = output_of(read, call.response);
   if (ranks) return output.ranking(read.instants[0], read.instants[1], conditions[0]);

@@ -76,22 +76,35 @@ Result<> run(std::string_view path, Call& call) {
   return fail(ErrorCode::not_found, "there is no such page; try /{}", known);
 }
 
+Result<> answer(const Request& request, Call& call) {
+  TRY(call.response.check_rights());
+  Result<> outcome = request.posts ? serve_write(request, call) : run(request.path, call);
+  // The dataset may have been dropped since its reader connected, and another given its name.
+  if (!outcome && outcome.error().code == ErrorCode::lost && call.response.untouched() &&
+      request.reads) {
+    call.site.forget_reader(Query(request).take("dataset").value_or(call.site.default_dataset()));
+    call.query = Query(request);
+    if (call.guest) call.guest.emplace(request.client->sensors);
+    outcome = run(request.path, call);
+  }
+  return outcome;
+}
+
 }  // namespace
 
 Result<> route(Site& site, const Request& request, Response& response) {
   ++site.counts.requests;
   TRY(log_request(request));
   Call call{site, Query(request), response};
-  if (request.client && !request.client->sensors.empty())
+  if (request.client && !request.client->sensors.empty()) {
     call.guest.emplace(request.client->sensors);
-  Result<> outcome = request.posts ? serve_write(request, call) : run(request.path, call);
-  // The dataset may have been dropped since its reader connected, and another given its name.
-  if (!outcome && outcome.error().code == ErrorCode::lost && response.untouched() &&
-      request.reads) {
-    site.forget_reader(Query(request).take("dataset").value_or(site.default_dataset()));
-    call.query = Query(request);
-    outcome = run(request.path, call);
+    response.further_check = [&] { return call.guest->check_still_covers(); };
   }
+  Result<> outcome = answer(request, call);
+  // The last piece has yet to be sent, and even a refusal may tell of a sensor.
+  const Result<> rights = response.check_rights();
+  response.further_check = nullptr;
+  if (!rights) outcome = rights;
   if (outcome) return {};
   ++site.counts.failures;
   log_refusal(request, outcome.error());

@@ -10,6 +10,7 @@
 #include "runtime/network/socket.h"
 #include "runtime/security/tls.h"
 #include "runtime/timing.h"
+#include "web/access_log.h"
 #include "web/connection.h"
 #include "web/revocations.h"
 
@@ -100,7 +101,9 @@ class Server::Impl {
       if (const bool writes = request.path == write_path;
           writes ? !request.posts : !request.reads) {
         const std::string allowed = writes ? "POST" : "GET, HEAD";
-        response.refuse({ErrorCode::usage, "this page takes only " + allowed});
+        const Error refusal{ErrorCode::usage, "this page takes only " + allowed};
+        log_refusal(request, refusal);
+        response.refuse(refusal);
         response.headers.emplace_back("Allow", allowed);
         response.status = 405;
         return {};

@@ -1,6 +1,9 @@
 #include "web/site.h"
 
+#include <set>
+
 #include "base/fail.h"
+#include "client/derive/expression.h"
 #include "client/picture_size.h"
 #include "reader/choice.h"
 #include "runtime/clock.h"
@@ -16,6 +19,17 @@ constexpr std::size_t readers_max = 8;
 constexpr std::size_t small_picture_bytes = 4 << 20;
 
 }  // namespace
+
+std::size_t bytes_of_new_names(const ReadOptions& options) {
+  std::set<std::string> names;
+  for (const ChannelAlias& alias : options.aliases) names.insert(alias.name);
+  for (const std::string& text : options.derive) {
+    if (const auto definition = derive::parse_definition(text)) names.insert(definition->name);
+  }
+  std::size_t bytes = 0;
+  for (const std::string& name : names) bytes += name.size();
+  return bytes;
+}
 
 Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
   std::unique_lock lock(readers_mutex_);
@@ -43,14 +57,18 @@ void Site::forget_reader(const std::string& dataset) {
 }
 
 Result<Allowance::Share> Site::room_for(Reader& reader, const ReadOptions& options, double rate) {
-  const auto held = [rate](std::size_t bytes) {
-    return rate > 0 ? bytes * pictures_held_max(bytes, rate) : bytes;
+  const std::size_t names = bytes_of_new_names(options);
+  const auto held = [&](std::size_t bytes, std::size_t sensors) {
+    return (rate > 0 ? bytes * pictures_held_max(bytes, rate) : bytes) + sensors * names;
   };
-  std::size_t bytes = held(picture_bytes(*reader.dataset()));
+  auto known = reader.dataset();
+  std::size_t bytes = held(picture_bytes(*known), known->sensors.size());
   if (bytes > small_picture_bytes && !options.filter.takes_all()) {
-    const auto known = reader.fetch_dataset();
-    if (reads::check_filter(*known, options.filter))
-      bytes = held(picture_bytes(*known, known->select(options.filter)));
+    known = reader.fetch_dataset();
+    if (reads::check_filter(*known, options.filter)) {
+      const std::vector<SensorId> selected = known->select(options.filter);
+      bytes = held(picture_bytes(*known, selected), selected.size());
+    }
   }
   return pictures_.take(bytes);
 }

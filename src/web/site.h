@@ -9,6 +9,9 @@
 
 namespace freezeframe::web {
 
+// Of the names that a read gives to channels.
+std::size_t bytes_of_new_names(const ReadOptions& options);
+
 // Thread-safe.
 class Site {
  public:

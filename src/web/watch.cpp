@@ -35,7 +35,6 @@ Result<> serve_watch(Call& call) {
     const std::optional<TimedPicture> report = TRY(stream.next(while_wanted));
     if (!report) break;
     const std::string_view text = TRY(series.print(report->picture));
-    TRY(call.check_still_allowed(read));
     TRY(call.response.write(text));
     TRY(call.response.flush());
   }
@@ -52,7 +51,6 @@ Result<> serve_followed_events(Call& call, const std::vector<std::string>& condi
   EventPrinter printer(read.notation);
   while (!call.response.client_has_gone()) {
     TRY(follow_events(*read.reader, stream, [&](std::span<const Event> events) -> Result<> {
-      TRY(call.check_still_allowed(read));
       printer.add(events);
       return call.response.write(printer.take());
     }));

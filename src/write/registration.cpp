@@ -1,5 +1,6 @@
 #include "write/registration.h"
 
+#include <boost/algorithm/string/trim.hpp>
 #include <unordered_set>
 
 #include "base/fail.h"
@@ -46,6 +47,13 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
       known.push_back(sensor->id);
       done.taken_on.emplace(name, sensor->id);
       listed.insert(name);
+      continue;
+    }
+    if (const std::string bare = boost::trim_copy(name);
+        bare != name && (registered.find(bare) != nullptr || listed.contains(bare))) {
+      done.refused.emplace(
+          line.ticket,
+          fmt::format("the name '{}' is that of the sensor '{}' with stray spaces", name, bare));
       continue;
     }
     Result<SensorSpec> spec = spec_of(line.record);

@@ -62,6 +62,7 @@ class TlsSite:
         own = cluster.dir / "console.pem"
         cluster.run("cert", "console", "--role", "writer", "--host", cluster.host, "--out", own)
         site = Site(cluster, env=cluster.env | {"FREEZEFRAME_CERT": str(own)})
+        self.process = site.process
         self.url = site.greeting.split()[-1]
         self.log: list[Any] = []
         threading.Thread(target=self._keep, args=[site.process.stderr], daemon=True).start()
@@ -71,11 +72,14 @@ class TlsSite:
             for line in lines:
                 self.log.append(json.loads(line))
 
-    def open(self, who: str, target: str, method: str = "GET") -> http.client.HTTPResponse:
+    def connect(self, who: str) -> http.client.HTTPSConnection:
         context = ssl.create_default_context(cafile=self.cluster.dir / "certs/ca.pem")
         context.load_cert_chain(self.cluster.dir / f"certs/{who}.pem")
-        connection = http.client.HTTPSConnection(self.cluster.host, PORT, timeout=PATIENCE_S,
-                                                 context=context)
+        return http.client.HTTPSConnection(self.cluster.host, PORT, timeout=PATIENCE_S,
+                                           context=context)
+
+    def open(self, who: str, target: str, method: str = "GET") -> http.client.HTTPResponse:
+        connection = self.connect(who)
         connection.request(method, target, headers={"Connection": "close"})
         return connection.getresponse()
 

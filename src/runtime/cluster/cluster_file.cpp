@@ -7,6 +7,8 @@
 #include "base/fail.h"
 #include "runtime/clock.h"
 #include "runtime/cluster/toml_fields.h"
+#include "runtime/files/last_sound.h"
+#include "runtime/files/turns.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/security/serial_numbers.h"
 
@@ -123,7 +125,16 @@ Result<ClusterFile> parse_cluster_file(std::string_view text, const std::filesys
 
 Result<ClusterFile> read_cluster_file(const std::filesystem::path& path) {
   if (path.empty()) return fail(ErrorCode::usage, "the name of the cluster file is empty");
-  return parse_cluster_file(TRY(read_whole_file(path)), path);
+  const Result<std::string> text = read_whole_file(path);
+  Result<ClusterFile> cluster = text ? parse_cluster_file(*text, path) : fail(text.error());
+  auto& last_sound = LastSound<ClusterFile>::of_process();
+  const std::string name = std::filesystem::absolute(path).lexically_normal();
+  if (cluster) {
+    last_sound.keep(name, *cluster);
+  } else if (std::optional<ClusterFile> last = last_sound.find(name)) {
+    return std::move(*last);
+  }
+  return cluster;
 }
 
 Result<> write_cluster_file(const ClusterFile& cluster) {
@@ -140,7 +151,7 @@ Result<> write_cluster_file(const ClusterFile& cluster) {
                         is_collector(node.id) ? "collectors" : "nodes", number_of(node.id),
                         in_quotes(node.address.text()), in_quotes(node.rack));
   }
-  return replace_whole_file(cluster.path, text);
+  return replace_whole_file(behind_links(cluster.path), text);
 }
 
 std::string new_cluster_id() { return fmt::format("{:016x}", random_seed()); }

@@ -26,6 +26,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "runtime/cluster/toml_depth.h"
 
 namespace freezeframe::toml_fields {
 
@@ -35,6 +36,8 @@ inline tl::unexpected<Error> fail_at(const toml::source_region& place, std::stri
 }
 
 inline Result<toml::table> parse_table(std::string_view text, const std::string& path) {
+  if (const auto line = line_of_deep_key(text))
+    return fail(ErrorCode::invalid, "{}:{}: a key may have {} parts", path, *line, key_parts_max);
   try {
     return toml::parse(text, path);
   } catch (const toml::parse_error& error) {

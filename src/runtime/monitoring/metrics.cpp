@@ -52,6 +52,11 @@ std::string Metrics::text() const {
   return page;
 }
 
+void add_expiry_metric(Metrics& metrics, Instant certificate_expiry) {
+  metrics.gauge("certificate_expiry_timestamp_seconds", "When this process's certificate expires.",
+                std::chrono::duration<double>(certificate_expiry.time_since_epoch()).count());
+}
+
 void add_process_metrics(Metrics& metrics) {
   metrics.gauge("build_info", "Always 1; the label names the release.", 1,
                 {{"version", release_version()}});

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "freezeframe/error.h"
+#include "freezeframe/time.h"
 
 namespace freezeframe {
 
@@ -39,6 +40,8 @@ class Metrics {
 
 // The release, CPU time and memory. A loop adds these to its page itself.
 void add_process_metrics(Metrics& metrics);
+
+void add_expiry_metric(Metrics& metrics, Instant certificate_expiry);
 
 // Both are optional, and run on the thread of the loop that serves them.
 struct Monitoring {

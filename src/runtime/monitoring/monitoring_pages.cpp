@@ -32,11 +32,7 @@ void add_traffic_metrics(Metrics& metrics, const Endpoint& endpoint) {
   metrics.gauge("connections", "Open connections.", static_cast<double>(counts.connections));
   metrics.gauge("realtime_priority", "1 while the network thread has real-time priority.",
                 endpoint.has_live_priority ? 1 : 0);
-  if (!endpoint.tls) return;
-  const std::chrono::duration<double> expiry =
-      endpoint.tls->certificate_expiry().time_since_epoch();
-  metrics.gauge("certificate_expiry_timestamp_seconds", "When this process's certificate expires.",
-                expiry.count());
+  if (endpoint.tls) add_expiry_metric(metrics, endpoint.tls->certificate_expiry());
 }
 
 Page page_at(std::string_view path, const Monitoring& monitoring, const Endpoint& endpoint) {

@@ -14,7 +14,6 @@ constexpr std::size_t read_size = 256 << 10;
 constexpr std::size_t tls_record_size = 16 << 10;
 
 constexpr std::size_t bad_credentials_max = 16;
-constexpr std::chrono::days expiry_shown_from{30};
 
 std::string describe(std::optional<NodeId> node) { return node ? name_of(*node) : "a client"; }
 

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "runtime/clock.h"
+#include "runtime/files/turns.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/security/serial_numbers.h"
 #include "text/time_text.h"
@@ -228,6 +229,11 @@ Result<Identity> identity_in_file(const fs::path& file) {
   return fail(ErrorCode::invalid, "{} holds no certificate as PEM", file.native());
 }
 
+bool serves_for(const Identity& held, const Identity& needed) {
+  return needed.name.empty() ? held.role >= needed.role
+                             : held.role == needed.role && held.name == needed.name;
+}
+
 bool revokes(const std::string& entry, const Identity& identity) {
   return entry == identity.name ||
          std::ranges::count(serials_spelled_by(entry), identity.serial) > 0;
@@ -286,8 +292,7 @@ Result<Credential> load_credential(const fs::path& file, const Identity& needed)
   }
   Credential credential = TRY(read_credential(file));
   const Identity held = TRY(identity_in(*credential.certificate));
-  if (needed.name.empty() ? held.role < needed.role
-                          : held.role != needed.role || held.name != needed.name) {
+  if (!serves_for(held, needed)) {
     return fail(ErrorCode::denied, "{} is for \"{}\" in the role {}, and this needs {}",
                 file.native(), held.name, name_of(held.role),
                 needed.name.empty() ? name_of(needed.role) : needed.name);
@@ -317,6 +322,8 @@ Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
   const std::string_view unit = identity.sensors.empty() ? name_of(identity.role) : limited_unit;
   const Credential made =
       TRY(make_credential(unit, identity.name, lifetime, extensions, &authority, identity.sensors));
+  // Several cluster files may share the authority, and so its register.
+  const Descriptor turn = TRY(wait_for_turn_at(authority_key_of(cluster)));
   std::vector<Issued> all = TRY(read_register(cluster));
   if (const Owned<X509> replaced = certificate_in(file)) add_if_new(all, *replaced);
   add_if_new(all, *made.certificate);

@@ -32,6 +32,7 @@ struct Credential {
 Result<Identity> identity_in(const X509& certificate);
 // Takes those too, for a caller that honours `sensors`.
 Result<Identity> holder_of(const X509& certificate);
+bool serves_for(const Identity& held, const Identity& needed);
 bool revokes(const std::string& entry, const Identity& identity);  // An entry of `revoked`.
 Result<> check_not_revoked(const ClusterFile& cluster, const Identity& identity);
 Instant expiry_of(const X509& certificate);
@@ -66,6 +67,7 @@ Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
                           const std::filesystem::path& file);
 
 constexpr std::chrono::days default_credential_lifetime{2 * 365};
+constexpr std::chrono::days expiry_shown_from{30};  // By `status`.
 
 // Makes whichever are missing of the authority, each node's credential and one for each other role.
 // Returns the credentials' files.

@@ -4,6 +4,8 @@
 #include <openssl/ssl.h>
 
 #include "base/check.h"
+#include "runtime/clock.h"
+#include "runtime/files/last_sound.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
 
@@ -14,6 +16,12 @@ namespace {
 // the limit is 23 million.
 constexpr std::size_t key_wear_max = 256 << 20;
 constexpr std::size_t write_wear_min = 4 << 10;
+
+using SoundContexts = LastSound<std::shared_ptr<SSL_CTX>>;
+
+std::string key_of(const std::string& credential_file, const std::string& authority_file) {
+  return credential_file + '\0' + authority_file;
+}
 
 // As a peer that trusts the same authority would.
 Result<> check_trusted(X509& certificate, SSL_CTX& context) {
@@ -134,7 +142,15 @@ TlsContext::TlsContext(const ClusterFile& cluster, Identity needed)
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const ClusterFile& cluster,
                                                        const Identity& needed) {
   std::unique_ptr<TlsContext> made(new TlsContext(cluster, needed));
-  TRY(made->load_if_changed());
+  const Result<bool> loaded = made->load_if_changed();
+  if (loaded) return made;
+  const auto last =
+      SoundContexts::of_process().find(key_of(made->credential_file_, made->authority_file_));
+  if (!last || !serves_for(TRY(identity_in(*SSL_CTX_get0_certificate(last->get()))), needed))
+    return fail(loaded.error());
+  SSL_CTX_up_ref(last->get());
+  made->context_.reset(last->get());
+  if (made->certificate_expiry() < wall_now()) return fail(loaded.error());
   return made;
 }
 
@@ -179,6 +195,9 @@ Result<bool> TlsContext::load_if_changed() {
   SSL_CTX_set_mode(raw_context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(raw_context, 0);
   SSL_CTX_set_session_cache_mode(raw_context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_up_ref(raw_context);
+  SoundContexts::of_process().keep(key_of(credential_file_, authority_file_),
+                                   Owned<SSL_CTX>(raw_context));
   const std::scoped_lock lock(mutex_);
   context_ = std::move(context);
   return true;

@@ -17,11 +17,15 @@ const unitOf = ({ unit, type, transformer: ratio }) =>
 // A glob that matches just this text.
 export const literally = (text) => text.replace(/[*?[\\]/g, (sign) => `\\${sign}`);
 
-// Words with `=` are tags. The rest is a glob, or else any part of a name, in either case.
+// The last search whose tags no sensor had.
+let tagless = null;
+const searchKey = () => JSON.stringify([view.dataset, view.search]);
+
+// Words with `=` are tags, unless that finds nothing. The rest is a glob, or else any part of a name, in either case.
 export function searchFilter() {
   const words = view.search.trim().split(" ");
-  const tag = words.filter((word) => word.includes("="));
-  const name = words.filter((word) => !word.includes("=")).join(" ");
+  const tag = tagless === searchKey() ? [] : words.filter((word) => word.includes("="));
+  const name = words.filter((word) => !tag.includes(word)).join(" ");
   const eitherCase = (letter) => `[${letter.toLowerCase()}${letter.toUpperCase()}]`;
   const glob = /[*?[]/.test(name) ? name : `*${literally(name).replace(/\p{L}/gu, eitherCase)}*`;
   return { sensors: name ? glob : null, tag };
@@ -38,10 +42,11 @@ function channelsOfArrivals(plotted) {
   return fresh.filter((name) => !known.includes(name));
 }
 
+// If there is no room, the sensor that was plotted first gives way.
 export function plotSensor(name, fields = {}) {
   const plot = view.plot ?? [];
   if (!plot.includes(name)) arriving.add(name);
-  change({ ...fields, plot: plot.includes(name) || plot.length >= PLOTTED_MAX ? plot : [...plot, name] });
+  change({ ...fields, plot: plot.includes(name) ? plot : [...plot, name].slice(-PLOTTED_MAX) });
 }
 
 function choice(name, aside, properties) {
@@ -73,7 +78,8 @@ export class Chooser {
     };
     this.sensors = new Panel(byId("sensors"), {
       load: (query, signal) => readObject("sensors", query, signal),
-      show: ({ sensors, matching }) => {
+      show: ({ sensors, matching }, { tag }) => {
+        if (matching === 0 && tag.length && `${tag}` === `${searchFilter().tag}`) tagless = searchKey();
         Object.assign(this, { page: sensors, matching });
         render();
       },

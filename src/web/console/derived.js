@@ -6,6 +6,8 @@ import { change, view } from "./view.js";
 // A semicolon between quotes is part of a name.
 export const expressionsIn = (text) => (text.match(/(?:"[^"]*"|'[^']*'|[^;])+/g) ?? []).map((each) => each.trim()).filter(Boolean);
 
+export const inQuotes = (name) => (name.includes('"') ? `'${name}'` : `"${name}"`);
+
 // A phasor makes two.
 export function channelsOf(definition) {
   const [, , quoted, plain] = /^(?:(["'])(.*?)\1|([^=\s]*))/.exec(definition);
@@ -16,6 +18,13 @@ export function channelsOf(definition) {
 // A read is refused if one of its definitions fits none of its sensors.
 export const definitionsFor = (sensors) =>
   expressionsIn(view.derive).filter((each) => sensors.some(({ derived }) => derived?.includes(each)));
+
+// Those of the definitions that fit some sensor, for a `read` that is refused otherwise.
+export async function definitionsThatFit(read, definitions) {
+  const fitting = [];
+  for (const each of definitions) await read({ derive: [...fitting, each] }).then(() => fitting.push(each), () => {});
+  return fitting;
+}
 
 // With any derived channel the server reads every record, which plain conditions do not need.
 export function definitionsUsedBy(conditions) {

@@ -16,7 +16,7 @@ function firingRow({ trigger, stamp, sensor, channel, value, held, ...ends }) {
   const [at, start, end] = [stamp, ends.from, ends.to].map((each) => parseInstant(each));
   const from = start + least(CYCLE_ROOM, (at - start) / 2n);
   const window = from < end ? { from, to: end } : { from: at - MS, to: at + MS };
-  const onclick = () => plotSensor(sensor, { ...window, at, follow: null });
+  const onclick = () => plotSensor(sensor, { ...window, at, follow: null, channel: null });
   return row([html("button", { type: "button", title: "Plot its span", onclick }, showInstant(at)), trigger, sensor, channel,
     showNumber(Number(value)), held ? "held" : span("faint", "no longer held")], at === view.at ? "chosen" : "");
 }

@@ -1,7 +1,7 @@
 // The phasor diagram of the plotted channels, at the picture's instant. A PMU gives its own phasors,
 // and the server works out those of waveforms over the cycle before.
 
-import { channelsOf } from "./derived.js";
+import { channelsOf, inQuotes } from "./derived.js";
 import { byId, counted, row, say, span, swatch, table, themed } from "./page.js";
 import { flagWords } from "./picture.js";
 import { showNumber } from "./plot.js";
@@ -31,11 +31,11 @@ function phasorsOf({ channels, rate, nominal_hz: hertz, derived = [] }) {
 }
 
 async function readPhasors(query, [sensor, names, derived], signal) {
-  const derive = derived.concat(names.map((name, n) => `"phasor ${n}" = phasor(${name.includes('"') ? `'${name}'` : `"${name}"`})`));
+  const derive = derived.concat(names.map((name, n) => `"phasor ${n}" = phasor(${inQuotes(name)})`));
   const { records: [record] } = await readObject("at", { ...query, sensors: sensor, derive, channels: "phasor *" }, signal);
   return names.map((name, n) => ({
     sensor, name,
-    size: Number(record?.values[`phasor ${n}.mag`]),
+    size: record?.state === "ok" ? Number(record.values[`phasor ${n}.mag`]) : Number.NaN,
     angle: Number(record?.values[`phasor ${n}.angle`]),
     unit: record?.units?.[`phasor ${n}.mag`] ?? "",
     words: record ? [record.state, ...record.flags].filter((word) => word !== "ok") : [],

@@ -1,7 +1,7 @@
 // The picture at the chosen instant, of the plotted sensors and the page of the list.
 
 import { plotSensor, searchFilter } from "./chooser.js";
-import { definitionsFor } from "./derived.js";
+import { definitionsFor, definitionsThatFit } from "./derived.js";
 import { byId, counted, html, row, say, span, table } from "./page.js";
 import { keepDigits, offerDownload, Panel, readObject, readRows } from "./server.js";
 import { describe, greatest, least, parseInstant, showInstant, toMs } from "./time.js";
@@ -45,11 +45,12 @@ async function stampBeside({ read, late, at, from, to, bounds }, sensors, direct
   const query = { ...read, ...late, sensors };
   if (direction < 0n) {
     const { records } = await readObject("at", { ...query, t: at - 1n });
-    return records.length ? records.map(({ stamp }) => parseInstant(stamp)).reduce(greatest) : at;
+    if (records.length === 0) throw new Error("There is no earlier record.");
+    return records.map(({ stamp }) => parseInstant(stamp)).reduce(greatest);
   }
   const t1 = least(at + to - from, bounds.stable);
-  if (t1 <= at) return at;
-  const [next] = await readRows("range", { ...query, t0: at, t1 }, undefined, { most: 1 });
+  const [next] = t1 <= at ? [] : await readRows("range", { ...query, t0: at, t1 }, undefined, { most: 1 });
+  if (!next && (t1 <= at || at >= (bounds.last ?? at))) throw new Error("There is no later record.");
   return next ? parseInstant(next.stamp) : t1;
 }
 
@@ -62,13 +63,17 @@ export class Picture {
   constructor(render) {
     const box = byId("instant");
     this.panel = new Panel(byId("picture"), {
-      load: (query, _, signal) => readObject("at", query, signal, keepDigits),
+      load: async (query, { matching }, signal) => {
+        const ofFound = (more) => readObject("sensors", { dataset: query.dataset, ...searchFilter(), limit: 1, ...more }, signal);
+        const fitting = matching.pastThePage && view.search ? await definitionsThatFit(ofFound, query.derive) : query.derive;
+        return Object.assign(await readObject("at", query, signal, keepDigits), { fitting });
+      },
       show: (picture, query, { names, unknown, matching }) => {
         this.#showInstant(parseInstant(picture.at));
         this.panel.content.replaceChildren(pictureTable(names, unknown, picture));
         const { sensors } = query;
         offerDownload("picture", "at", { ...query, format: "csv" });
-        offerDownload("found", "at", { ...query, ...searchFilter(), format: "csv" });
+        offerDownload("found", "at", { ...query, ...searchFilter(), derive: picture.fitting, format: "csv" });
         document.querySelector("[data-download=found]").hidden = !matching.pastThePage;
         const stale = picture.records.filter(({ state }) => state !== "ok").length;
         const part = matching.pastThePage ? `${sensors.length} of ${counted(matching.count, "sensor")}: those plotted, and this page of the list`

@@ -191,7 +191,7 @@ export class Plots {
       if (!began || type === "pointercancel") return;
       const { from, to } = this.#shared;
       const ends = [began.x, clientX].sort((a, b) => a - b);
-      if (ends[1] - ends[0] < CLICK_PIXELS) change({ from, to, follow: null, at: this.#instantUnder(plot, clientX), list: "picture" });
+      if (ends[1] - ends[0] < CLICK_PIXELS) change({ from, to, follow: null, at: this.#instantUnder(plot, clientX), list: view.list === "phasors" ? view.list : "picture" });
       else if (began.pans) showWindow(from, to);
       else showWindow(plot.instantAt(ends[0]), plot.instantAt(ends[1]));
     };

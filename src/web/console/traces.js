@@ -7,6 +7,7 @@
 
 import { isNumeric, literally } from "./chooser.js";
 import { definitionsFor } from "./derived.js";
+import { isBad, markGoodValues } from "./quality.js";
 import { keepDigits, readObject, readRows } from "./server.js";
 import { least, parseInstant } from "./time.js";
 
@@ -42,10 +43,10 @@ function fromRecords(sensor, records, gaps, end) {
   const period = periodOf(sensor, stamps);
   const states = sensor.channels.filter(({ type }) => type === "bool").map(({ name }) => name);
   const samples = [];
-  records.forEach(({ values, flags }, index) => {
+  records.forEach(({ values, flags, good }, index) => {
     const [at, next] = [stamps[index], stamps[index + 1] ?? end];
-    const bad = flags.includes("bad_data");
-    const entries = bad ? [] : Object.entries(values).map(([name, value]) => [name, { value: finite(value), digits: [typeof value === "boolean" ? Number(value) : value] }]);
+    const bad = isBad({ flags });
+    const entries = Object.entries(values).filter(([name]) => !bad || good.has(name)).map(([name, value]) => [name, { value: finite(value), digits: [typeof value === "boolean" ? Number(value) : value] }]);
     const sample = { at, values: new Map(entries), bad, late: flags.includes("late"), record: true };
     samples.push(sample);
     const overdue = period !== null && Number(next - at) > OVERDUE_PERIODS * period;
@@ -75,7 +76,7 @@ function fromWindows(cells, finalCells) {
     const entries = window.map(({ channel, min, mean, max }) =>
       [channel, { value: finite(mean), low: finite(min), high: finite(max), digits: [min, max] }]);
     const late = finals !== null && totalOf(window) > totalOf(finals.get(from));
-    samples.push({ at, until, values: new Map(entries), bad: window[0].bad > 0, late });
+    samples.push({ at, until, values: new Map(entries), bad: window.some(({ bad }) => bad > 0), late });
   }
   return { samples, window: samples.length ? samples[0].until - samples[0].at : null };
 }
@@ -121,12 +122,18 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
   for (const sensor of sensors) {
     const { name } = sensor;
     const own = (rows) => rows.filter((each) => each.sensor === name);
+    const shown = isDense(sensor) ? [] : [...own(before.records), ...(records.get(name) ?? [])];
+    await markGoodValues(sensor, shown, async (choice) => {
+      const query = { ...read, ...late, sensors: name, ...choice };
+      const first = own(before.records).length ? await readObject("at", { ...query, t: t0 }, signal) : { records: [] };
+      return [...first.records, ...await readRows("range", { ...query, t0, t1 }, signal)];
+    });
     const units = totals.get(name) ?? [];
     sensor.channels = sensor.channels.map((channel) =>
       ({ ...channel, unit: units.find((cell) => cell.channel === channel.name)?.unit ?? channel.unit }));
     Object.assign(sensor, isDense(sensor)
       ? fromWindows(cells.get(name) ?? [], finalCells && (finalCells.get(name) ?? []))
-      : fromRecords(sensor, [...own(before.records), ...(records.get(name) ?? [])], own(gaps), t1));
+      : fromRecords(sensor, shown, own(gaps), t1));
   }
   const unshaded = gapRows.more ? "there are more gaps than are shaded" : gapRows.failure && `gaps are not shaded: ${gapRows.failure}`;
   const query = { ...read, ...late, t0, t1, ...choiceOf(sensors) };
