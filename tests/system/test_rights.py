@@ -6,6 +6,7 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlencode
 
 import pytest
@@ -49,9 +50,9 @@ def requests_of(site: TlsSite, who: str, event: str = "request") -> int:
                                     ("sensors", "tie/a", "--rename", "secret")])
 def test_no_waiting_read_outlasts_its_right(site: TlsSite, change: tuple[str, ...]) -> None:
     end = f"@{time.time_ns() + 12 * SECOND}"
-    span: dict[str, object] = {"t0": "@1", "t1": end, "wait": "60s"}
+    span: dict[str, Any] = {"t0": "@1", "t1": end, "wait": "60s"}
     late = {**span, "t1": "stable", "revision": end}
-    reads: list[tuple[str, dict[str, object]]] = [
+    reads: list[tuple[str, dict[str, Any]]] = [
         ("at", {"t": end, "wait": "60s"}), ("at", {"t": "stable", "revision": end, "wait": "60s"}),
         ("gaps", span), ("watch", {"rate": 10, "count": 1, "from": end}),
         *((page, query) for page in ("range", "summary", "export") for query in (span, late)),
@@ -132,7 +133,7 @@ def test_an_unfit_file_stops_no_running_process(site: TlsSite, name: str,
         link.request("POST", "/v1/write?wait=60s", json.dumps(record("other", 1)))
         assert outcome(link)[0]
         assert site.ask("reader", "at", t="now", wait="60s", dataset="west")[0] == 200
-        assert [site.ask(*each)[0] for each in (("reader", "audit"), ("nora", "status"))] == [200] * 2
+        assert site.ask("reader", "audit")[0] == site.ask("nora", "status")[0] == 200
         if start:
             assert "cluster.toml:1" in cluster("status", expect=None).stderr
             eventually(lambda: "cluster_file_ignored" in cluster.log(0))

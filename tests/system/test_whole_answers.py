@@ -23,7 +23,7 @@ def test_pages_with_no_late_view_refuse_a_revision(trio: Cluster) -> None:
 def test_a_record_that_is_cut_at_the_start_is_noticed(trio: Cluster) -> None:
     import_text(trio, "relay.csv", "time,v\n1700000000,1\n1700000001,2\n", "--dataset", "event")
     site, store = Site(trio), freezeframe.connect(trio.file)
-    for start, cut in (START, ["relay"]), (START - 1, []):
+    for start, cut in (START, ["relay"]), (START - 1, list[str]()):
         headers = site.headers("range", dataset="event", t0=f"@{start}", t1=f"@{START + SECOND}")
         assert headers["Freezeframe-Sensors-Cut-At-Start"] == str(len(cut))
         assert store.range(start, START + SECOND, dataset="event").sensors_cut_at_start == cut
@@ -46,13 +46,19 @@ def test_each_span_of_an_extent_can_be_read(trio: Cluster) -> None:
     assert sum(len(store.range(*span).load()) for span in store.extent().spans) == len(rows)
 
 
+def test_stray_spaces_make_no_second_sensor(trio: Cluster) -> None:
+    save(trio, "relay", 1)
+    line = '{"sensor": "relay ", "values": {"v": 2}}'
+    assert "stray spaces" in trio("write", input=line, expect=9).stdout
+
+
 def test_python_refuses_text_with_a_nul(trio: Cluster) -> None:
     with freezeframe.connect(trio.file).writer() as writer:
         writer.declare("relay", {"note": "U16"})
         for text in "A\0TRIP", "A\0":
             with pytest.raises(freezeframe.Invalid, match="NUL"):
                 writer.append("relay", {"note": text})
-        for texts in ["A", "B\0"], np.array(["A", "A\0TRIP"]):
+        for texts in np.array(["A", "B\0"], object), np.array(["A", "A\0TRIP"]):
             with pytest.raises(freezeframe.Invalid, match="NUL"):
                 writer.append_many("relay", {"note": texts})
 

@@ -1,0 +1,13 @@
+# A cycle of samples at another rate
+
+**Who found it.** An independent test of derived channels.
+
+**How it showed.** In a COMTRADE record with two near rates, `rms` was 8% off and `phasor` 16%.
+
+**Cause.** Each step could be a quarter of a period off, and nothing checked their sum.
+
+**Fix.** A window whose length is over 0.5% off is NaN.
+
+**Tests.** `test_a_cycle_of_samples_at_another_rate_is_nan`.
+
+**Cost.** Eight more bytes for each sample that is kept.

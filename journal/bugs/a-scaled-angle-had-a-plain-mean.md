@@ -1,0 +1,13 @@
+# A scaled angle had a plain mean
+
+**Who found it.** An independent test of reads.
+
+**How it showed.** For an int16 in degrees, 179 and -179 gave NaN, and 0, 0 and 170 gave 56.7.
+
+**Cause.** Nodes know no scales, so the reader scaled their plain mean of the counts.
+
+**Fix.** The plan carries the scale of an angle. It is in a new field, since an old node would have taken the counts for degrees.
+
+**Tests.** `test_a_scaled_angle_has_a_circular_mean`.
+
+**Cost.** Such a summary reads the records. Rollups have no direction for counts, so there its mean is NaN.
