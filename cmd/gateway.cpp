@@ -86,10 +86,10 @@ std::optional<std::size_t> reload(DeviceGateway& gateway, const Arguments& argum
 }
 
 Result<> run(const Arguments& arguments) {
+  const bench::Interruptions interruptions;  // An SCL file may take seconds to read.
   const auto settings = TRY(read_settings(arguments));
   std::size_t devices =
       settings.devices.size() + settings.taps.size() + settings.bad_devices.size();
-  const bench::Interruptions interruptions;
   start_logging();
   for (const devices::BadDevice& bad : settings.bad_devices)
     log_event(Level::error, "device_refused", {{"device", bad.place}, {"why", bad.why}});

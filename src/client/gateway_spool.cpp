@@ -13,6 +13,7 @@
 #include "runtime/clock.h"
 #include "runtime/files/data_folder.h"
 #include "runtime/files/whole_file.h"
+#include "runtime/monitoring/log.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -67,10 +68,30 @@ Result<> move_file(const fs::path& from, const fs::path& to) {
   return {};
 }
 
+std::string renumbered(const std::string& name, std::uint64_t serial) {
+  return fmt::format("{}{}", serial, name.substr(name.find('-')));
+}
+
+// In the order of their removal.
+constexpr std::array marker_names{Spool::witness_path, Spool::marker_path,
+                                  Spool::stopped_marker_path};
+
+void remove_markers_in(const fs::path& folder) {
+  for (const char* name : marker_names) ::unlink((folder / name).c_str());
+}
+
+bool has_leftovers(const fs::path& folder) {
+  std::error_code error;
+  const auto has = [&](const char* name) { return fs::exists(folder / name, error); };
+  return fs::exists(folder, error) &&
+         (std::ranges::any_of(marker_names, has) || !record_files_in(folder).empty());
+}
+
 // What the markers of ended runs say.
 struct Account {
   Instant lost_from = end_of_time;
   std::map<fs::path, Instant> heard_after;
+  std::optional<Marker> killed;
 };
 
 // False if the folder has none, and should have none.
@@ -86,6 +107,7 @@ Result<bool> add_markers(Account& account, const fs::path& folder) {
       const std::uint64_t size = fs::file_size(folder / name, error);
       return error ? 0 : size;
     };
+    if (killed) account.killed = marker;
     account.lost_from = std::min(account.lost_from, marker.lost_from(killed, size_of));
     for (const ListedFile& file : marker.files.value_or(std::vector<ListedFile>()))
       account.heard_after[folder / file.name] = file.heard_after;
@@ -116,25 +138,37 @@ Result<> move_spool(const fs::path& from, const fs::path& to) {
   if (marked) {
     TRY(add_markers(account, to));
     TRY(put_marker(account, to));
-    for (const char* name : {Spool::witness_path, Spool::marker_path, Spool::stopped_marker_path})
-      ::unlink((from / name).c_str());
+    remove_markers_in(from);
   }
   const auto present = record_files_in(to);
   std::uint64_t serial = present.empty() ? 0 : present.rbegin()->first + 1;
   for (const auto& [former, name] : record_files_in(from)) {
-    const fs::path path = to / fmt::format("{}{}", serial++, name.substr(name.find('-')));
+    const fs::path path = to / renumbered(name, serial++);
     TRY(move_file(from / name, path));
     if (account.heard_after.contains(from / name))
       account.heard_after[path] = account.heard_after[from / name];
   }
   if (marked) TRY(put_marker(account, to));
-  std::error_code error;
-  fs::remove(from, error);
   return {};
 }
 
+// Its marker is left with no list of files, since it would take each that has been moved for lost.
+Result<EndedSpool> read_ended_spool(const fs::path& folder, Descriptor lock) {
+  Account account;
+  TRY(add_markers(account, folder));
+  if (account.lost_from == end_of_time) {
+    remove_markers_in(folder);
+  } else {
+    TRY(put_marker({account.lost_from}, folder));
+    ::unlink((folder / Spool::stopped_marker_path).c_str());
+  }
+  EndedSpool ended{folder, std::move(lock), {}, std::move(account.killed), account.lost_from};
+  for (const auto& [serial, name] : record_files_in(folder)) ended.files.push_back(name);
+  return ended;
+}
+
 // It takes its folder at the first use that can.
-class SpoolDisk final : public Disk {
+class SpoolDisk final : public SpoolFolder {
  public:
   explicit SpoolDisk(std::string stem) : stem_(std::move(stem)) {
     std::ignore = disk();
@@ -160,7 +194,37 @@ class SpoolDisk final : public Disk {
   Result<std::uint64_t> free_bytes() override { return TRY(disk())->free_bytes(); }
   BootId boot() const override { return this_boot(); }
 
+  Others look_at_others() override {
+    Others others;
+    const fs::path own = folder();
+    for (int number = 0; !own.empty() && number < folders_max; ++number) {
+      const fs::path other = fmt::format("{}-{}", stem_, number);
+      if (other == own || !has_leftovers(other)) continue;
+      Result<Descriptor> lock = lock_folder(other);
+      if (!lock) continue;
+      if (!*lock) {
+        others.any_has_records = others.any_has_records || !record_files_in(other).empty();
+      } else if (Result<EndedSpool> ended = read_ended_spool(other, std::move(*lock))) {
+        others.ended.push_back(std::move(*ended));
+      } else {
+        log_spool_failure(ended.error());
+      }
+    }
+    return others;
+  }
+
+  Result<std::string> bring(const fs::path& file, std::uint64_t serial) override {
+    std::string name = renumbered(file.filename(), serial);
+    TRY(move_file(file, folder() / name));
+    return name;
+  }
+
  private:
+  fs::path folder() {
+    const std::lock_guard guard(mutex_);
+    return folder_;
+  }
+
   Result<Disk*> disk() {
     const std::lock_guard guard(mutex_);
     for (int number = 0; !disk_ && number < folders_max; ++number) {
@@ -169,7 +233,9 @@ class SpoolDisk final : public Disk {
       // What an earlier run left is found only at the start, and must not be written over later.
       if (tried_ && !TRY(opened->list("")).empty()) continue;
       lock_ = TRY(lock_folder(folder));
-      if (lock_) disk_ = std::move(opened);
+      if (!lock_) continue;
+      disk_ = std::move(opened);
+      folder_ = folder;
     }
     if (!disk_) return fail(ErrorCode::unsafe, "{} gateways are using {}", folders_max, stem_);
     return disk_.get();
@@ -177,6 +243,7 @@ class SpoolDisk final : public Disk {
 
   std::string stem_;
   std::mutex mutex_;
+  fs::path folder_;
   std::unique_ptr<Disk> disk_;
   Descriptor lock_;
   bool tried_ = false;
@@ -188,7 +255,12 @@ std::string spool_stem(const GatewayOptions& options, std::string_view cluster) 
   return stem_of(options.spool, cluster, options.dataset, options.slot);
 }
 
-std::unique_ptr<Disk> open_spool(const GatewayOptions& options, std::string_view cluster) {
+void log_spool_failure(const Error& error) {
+  log_event(Level::error, "spool_failed", {{"why", error.message}});
+}
+
+std::unique_ptr<SpoolFolder> open_spool(const GatewayOptions& options, std::string_view cluster) {
+  std::ignore = take_over_spool(options, options, cluster);  // What stays is tried again later.
   return std::make_unique<SpoolDisk>(spool_stem(options, cluster));
 }
 
@@ -205,8 +277,12 @@ Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& opt
   }
   for (int number = 0; own_lock && number < folders_max; ++number) {
     const std::string folder = folder_of(former, number);
-    if (const Result<Descriptor> lock = lock_folder(folder); lock && *lock)
-      TRY(move_spool(folder, own));
+    const Result<Descriptor> lock = lock_folder(folder);
+    if (!lock || !*lock) continue;
+    TRY(move_spool(folder, own));
+    // Another run of this slot may be about to lock it.
+    std::error_code error;
+    if (folder != folder_of(options, number)) fs::remove(folder, error);
   }
   return {};
 }

@@ -38,9 +38,11 @@ CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr 
       hooks_(setup.options.hooks),
       patience_(setup.options.patience),
       spool_limit_(spool_disk_ ? setup.options.spool_bytes : 0),
+      heir_(spool_disk_ ? make_heir(setup.options) : nullptr),
       core_(hook_ ? *hook_ : static_cast<Interposer&>(carriers_), observed(std::move(setup)),
             std::move(catalog), loop_->now()) {
   core_.add_source(inbox_);
+  if (!core_.has_spool()) heir_.reset();
   carriers_.life = core_.life();
   carriers_.machine = this;
   if (!hook_) return;
@@ -51,6 +53,14 @@ CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr 
 CoreThread::~CoreThread() {
   if (started_ && core_.has_spool()) std::ignore = spool_the_rest();
   loop_->stop();
+}
+
+std::unique_ptr<SpoolHeir> CoreThread::make_heir(const GatewayOptions& options) {
+  const auto on_own_thread = [this](const std::function<void(Core&)>& task) {
+    loop_->call([&] { task(core_); });
+  };
+  return std::make_unique<SpoolHeir>(*spool_disk_, on_own_thread, options.standby,
+                                     hooks_ != nullptr ? hooks_->newly_lost_from : nullptr);
 }
 
 Setup CoreThread::observed(Setup setup) {
@@ -76,7 +86,9 @@ Result<> CoreThread::start(const std::string& metrics_address) {
                     }});
     TRY(loop_->listen(TRY(parse_address(metrics_address))));
   }
+  if (heir_) heir_->prepare(core_);
   loop_->start(carriers_);
+  if (heir_) heir_->start();
   started_ = true;
   return {};
 }
@@ -219,6 +231,7 @@ Result<> CoreThread::finish() {
   inbox_.close({ErrorCode::usage, "the gateway has finished"});
   loop_->call([&] {
     on_turn(loop_->now());  // For what has reached the sources since the last.
+    if (hooks_ != nullptr && hooks_->has_successor) core_.expect_successor();
     while (!sources_.empty()) drop(*sources_.back());
     if (inbox_.taken_count() == inbox_.put_count()) core_.end_input();
   });
@@ -238,6 +251,7 @@ Result<> CoreThread::finish() {
 }
 
 Result<> CoreThread::spool_the_rest() {
+  std::call_once(heir_stopped_, [this] { heir_.reset(); });
   inbox_.close({ErrorCode::usage, "the gateway has finished"});
   loop_->call([&] {
     while (!sources_.empty()) drop(*sources_.back());

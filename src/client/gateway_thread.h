@@ -7,7 +7,7 @@
 #include "client/gateway_carriers.h"
 #include "client/gateway_inbox.h"
 #include "client/gateway_rejections.h"
-#include "client/gateway_spool.h"
+#include "client/spool_heir.h"
 #include "gateway/gateway_core.h"
 #include "runtime/event_loop.h"
 
@@ -55,6 +55,7 @@ class CoreThread final : private Machine {
   };
 
   Setup observed(Setup setup);
+  std::unique_ptr<SpoolHeir> make_heir(const GatewayOptions& options);
   Result<> wait_for(const Goal& goal, Uptime deadline_max);
   Result<> flush(Uptime deadline_max);
   Result<> spool_the_rest();
@@ -68,13 +69,15 @@ class CoreThread final : private Machine {
   void drop(Source& source);
   void add_metrics(Metrics& metrics) const;
 
-  std::unique_ptr<Disk> spool_disk_;  // It outlives the loop, whose jobs use it.
+  std::unique_ptr<SpoolFolder> spool_disk_;  // It outlives the loop, whose jobs use it.
   std::unique_ptr<EventLoop> loop_;
   Carriers carriers_{*loop_};
   std::unique_ptr<Interposer> hook_;  // Above the carriers, so that it sees every message.
   const Hooks* hooks_;
   Duration patience_;
   std::uint64_t spool_limit_;
+  std::unique_ptr<SpoolHeir> heir_;  // Until the spool is closed.
+  std::once_flag heir_stopped_;
   Inbox inbox_;
   RejectionTally rejections_;
   Core core_;

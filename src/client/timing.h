@@ -56,6 +56,11 @@ constexpr Duration closing_waits = protocol::timing::term_timeout_max;
 
 constexpr Duration lost_span_shown_for = 1h;
 
+// --- spool_heir.cpp
+
+constexpr Duration look_for_spools_every = 100ms;
+constexpr Duration former_run_ends_within = 5s;
+
 // --- subscription.cpp
 
 // Instants are asked for in runs, well ahead, so that no request is on a picture's path and one

@@ -48,7 +48,9 @@ void Admission::step() {
     return;
   retry_at_ = never;
   review_at_ = steady_now() + timing::review_lateness_every;
+  unseen_ = feed_.visit([](Feed::State& state) { return state.router.unseen(); });
   reconcile();
+  let_seals_pass();
   tell_at_ = doubts_.any() ? steady_now() + timing::tell_of_doubts_every : never;
 }
 
@@ -68,11 +70,19 @@ void Admission::reconcile() {
   const bool fits_first = !admin_.stale();
   if (fits_first) fit_lateness(**dataset, requests);
   adopt_known(**dataset, requests);
-  if (!fits_first) fit_lateness(**dataset, requests);
+  if (!fits_first) {
+    let_seals_pass();
+    fit_lateness(**dataset, requests);
+  }
   register_new(**dataset, requests);
   // Until now an old sensor has held the seal, so that the first records of a new one are on time.
   release_unused(**dataset);
   review_at_ = std::min(review_at_, fit_.restate());
+}
+
+// What is not admitted by now may wait for as long as the directory is away.
+void Admission::let_seals_pass() {
+  feed_.visit([this](Feed::State& state) { state.router.on_seen(std::exchange(unseen_, 0)); });
 }
 
 // Gives the catalogue that has them.
@@ -100,7 +110,7 @@ std::vector<Admission::Seen> Admission::survey(const Dataset& dataset) {
       if (sensor != nullptr) route->group = sensor->group;
       // A gateway of an earlier release stops a sensor's counting when it hears an uneven time.
       if (sensor != nullptr && (sensor->retired || (route->counted && !sensor->timing.rising)))
-        state.router.suspend(*route);
+        state.router.suspend(route);
       routes.push_back({route, route->state, route->sensor, route->regular, route->current});
     }
     return routes;
@@ -340,7 +350,7 @@ void Admission::release_unused(const Dataset& dataset) {
   holds_departed_ = std::ranges::any_of(idle_, [&](SensorId id) {
     const Sensor* sensor = dataset.find(id);
     if (sensor == nullptr || sensor->retired) return false;
-    // Letting go makes some records of the other sensors late, which a reload must not.
+    // Letting go holds up the other sensors' records, so it waits until another gateway asks.
     return released_.contains(id) ? !chooser.is_own(*sensor) : chooser.has_left(*sensor);
   });
 }

@@ -53,6 +53,7 @@ class Admission {
   };
 
   void reconcile();
+  void let_seals_pass();
   CatalogPtr tell_of_doubts(CatalogPtr catalog);
   std::vector<Seen> survey(const Dataset& dataset);
   std::vector<Request> decide(const Catalog& catalog, const Dataset& dataset,
@@ -87,6 +88,7 @@ class Admission {
   std::set<SensorId> released_;  // Those that a route of this run had.
   bool holds_departed_ = false;
   std::map<std::string, Uptime> awaiting_sender_since_;  // By device.
+  std::size_t unseen_ = 0;  // Routes that hold the seals until this step has dealt with them.
   std::uint64_t catalog_version_ = 0;
   Uptime retry_at_ = never;
   Uptime tell_at_ = never;    // Of the doubts that are left.

@@ -36,6 +36,14 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   void change_settings(DeviceSettings changed);
   void unlist();
 
+  // What that PMU would be under other settings.
+  PmuFacts facts_with(DeviceSettings other, std::size_t place) {
+    std::swap(settings, other);
+    PmuFacts facts = describe(place);
+    std::swap(settings, other);
+    return facts;
+  }
+
   DeviceSettings settings;
   bool listed = true;  // Otherwise it is kept only for its counts, and in case it is listed again.
   Link link;

@@ -1,6 +1,7 @@
 #include "devices/device_gateway.h"
 
 #include "client/catalog_copy.h"
+#include "devices/reload_check.h"
 #include "devices/timing.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
@@ -127,6 +128,8 @@ Result<> DeviceGateway::connect() {
   }
   const bool is_first = connected_ == never;
   hooks_.lost_from = is_first && spool_is_gone ? gateway::any_time : files_->lost_from();
+  hooks_.newly_lost_from = [this] { return files_->take_newly_lost(); };
+  hooks_.has_successor = false;
   hooks_.metrics = [this](Metrics& page) {
     const std::lock_guard lock(metrics_mutex_);
     page.include(metrics_);
@@ -257,6 +260,11 @@ Result<> DeviceGateway::reload(GatewaySettings changed) {
         {"spool_bytes", changed.spool_bytes != settings_.spool_bytes}}) {
     if (differs) return fail(ErrorCode::invalid, "only a restart can change `{}`", key);
   }
+  const auto check = [&](const CatalogPtr& catalog) {
+    return check_reload(settings_, changed, *feed_, *catalog, former_->gateways());
+  };
+  // Its class may have been made just now.
+  if (!check(admin_->cached())) TRY(check(admin_->catalog().value_or(admin_->cached())));
   feed_->listen_to(changed.devices, changed.taps);
   feed_->visit([&](Feed::State&) {
     settings_.devices.swap(changed.devices);
@@ -320,10 +328,10 @@ Result<> DeviceGateway::let_go_of_departed(const GatewayStatus& status) {
 // Frames wait on their routes until there is another. What it leaves in its spool is counted by the
 // next, unless that is of another dataset.
 Result<> DeviceGateway::close_gateway() {
-  gateway_->remove_source(*feed_);
+  hooks_.has_successor = true;
   feed_->visit([](Feed::State& state) {
     for (const RoutePtr& route : state.router.routes()) {
-      if (route->state == Route::State::admitted) state.router.suspend(*route);
+      if (route->state == Route::State::admitted) state.router.suspend(route);
     }
   });
   polled_ = false;
@@ -424,7 +432,7 @@ DeviceGateway::Totals DeviceGateway::finish() {
     totals.finished = gateway_->finish();
     totals.records = added(earlier_, gateway_->status());
   }
-  if (!totals.records.spool_trouble) totals.kept = totals.records.pending;
+  (totals.records.spool_trouble ? totals.records.lost : totals.kept) += totals.records.pending;
   stop_keeper();
   store_waiting(0s);
   files_->close();
@@ -441,6 +449,7 @@ DeviceGateway::Totals DeviceGateway::finish() {
       totals.unoffered.retired += device->losses.retired;
       totals.missing_frames += device->missing.count();
     }
+    (storing_fails_ ? totals.frames.undescribed : totals.kept) += state.bus.held().copied;
     for (const Tap& tap : state.bus.taps()) {
       add(totals.frames, losses_of(tap));
       totals.unoffered.lost += tap.losses.lost;

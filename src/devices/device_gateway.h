@@ -33,7 +33,7 @@ class DeviceGateway {
   Result<> step();
 
   // Takes the devices of a file that has been read again. It fails, and changes nothing, if any
-  // entry is bad or a key has changed that only a restart can apply.
+  // entry is bad or would be refused, or a key has changed that only a restart can apply.
   Result<> reload(GatewaySettings changed);
 
   // Every device that answered has been measured, and each frame from now on is offered on time.

@@ -27,7 +27,8 @@ Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& sett
 // No device leaves the list, so that each keeps its place in it.
 void Feed::listen_to(const std::vector<DeviceSettings>& devices,
                      const std::vector<TapSettings>& taps) {
-  Bus::Rings rings = Bus::open_rings(taps, std::exchange(taps_, taps));
+  Bus::Rings rings = Bus::open_rings(taps, taps_);
+  if (!std::exchange(taps_, taps).empty()) read_through(clock().now() + timing::networks_apart_max);
   const std::lock_guard lock(mutex_);
   state_.router.begin(nullptr, {});
   std::map<std::string, Device*> former;
@@ -56,6 +57,24 @@ std::vector<Heard*> Feed::State::all_heard() const {
   return all;
 }
 
+std::uint64_t Feed::State::count_lost() const {
+  std::uint64_t count = inherited.lost + undescribed;
+  for (const auto& device : devices)
+    count += device->losses.lost + device->link.losses().undescribed;
+  for (const Tap& tap : bus.taps()) count += tap.losses.lost + tap.port.dropped;
+  return count;
+}
+
+Instant Feed::State::waiting_from() const {
+  Instant from = bus.held().from;
+  for (const auto& device : devices) from = std::min(from, device->link.held_arrival(0));
+  if (router.queued_bytes() == 0) return from;
+  for (const RoutePtr& route : router.routes()) {
+    if (!route->queue.empty()) from = std::min(from, route->front().arrival);
+  }
+  return from;
+}
+
 Source::Progress Feed::poll(Instant now, Intake& intake) {
   const std::lock_guard lock(mutex_);
   const bool in_step = host_.clock.follow(now);
@@ -74,7 +93,7 @@ Source::Progress Feed::poll(Instant now, Intake& intake) {
 
 // P10. Records that have waited for their sensor take many turns to offer, and may still be saved.
 Instant Feed::offered_through() const {
-  const Instant waiting_from = state_.router.waiting_from();
+  const Instant waiting_from = std::min(state_.router.waiting_from(), state_.router.unseen_from());
   if (waiting_from == end_of_time) return host_.clock.retimed(offered_through_);
   const Instant read = offered_through_ != beginning_of_time ? offered_through_ : polled_from_;
   return std::min(waiting_from - 1ns, host_.clock.retimed(read));
@@ -88,10 +107,26 @@ void Feed::listen() {
   }
 }
 
+// A little at a time, so that the gateway does not fall silent. It reads too, unless it is full.
+void Feed::read_through(Instant arrival) {
+  const Uptime give_up_at = steady_now() + timing::catching_up_max;
+  const auto is_read = [&](State& state) {
+    state.router.begin(nullptr, {});
+    if (!closed_) sweep(nullptr);
+    return closed_ || host_.swept >= arrival;
+  };
+  while (!visit(is_read) && steady_now() < give_up_at)
+    std::this_thread::sleep_for(timing::poll_period / 4);
+}
+
+bool Feed::is_closing() {
+  return visit([this](State&) { return closing_; });
+}
+
 void Feed::close() {
   visit([this](State&) { closing_ = true; });
   listen();  // This may only end a sweep that had begun.
-  listen();
+  read_through(clock().now());
   const std::lock_guard lock(mutex_);
   if (std::exchange(closed_, true)) return;
   state_.router.begin(nullptr, {});

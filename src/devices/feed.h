@@ -23,6 +23,12 @@ class Feed : public Source {
     // The devices that are listed, and the streams of the bus.
     std::vector<Heard*> all_heard() const;
 
+    // What was heard and then given up, for want of a sensor, a configuration, a rate or room.
+    std::uint64_t count_lost() const;
+
+    // When the first frame came that has been read and is still to be offered, or `end_of_time`.
+    Instant waiting_from() const;
+
     Router router;
     Bus bus;
     std::vector<std::unique_ptr<Device>> devices;
@@ -36,7 +42,8 @@ class Feed : public Source {
   static Result<std::unique_ptr<Feed>> open(const std::vector<DeviceSettings>& settings,
                                             Limits limits);
 
-  // From now on it hears just these. Those that it had already go on with no gap.
+  // From now on it hears just these. Those that it had already go on with no gap. What has
+  // arrived is first read by the former settings.
   void listen_to(const std::vector<DeviceSettings>& devices, const std::vector<TapSettings>& taps);
 
   Progress poll(Instant now, Intake& intake) override;
@@ -46,6 +53,7 @@ class Feed : public Source {
 
   // Reads what has arrived by now, and no more. What it has read can still be polled.
   void close();
+  bool is_closing();
 
   // It holds up the gateway, so it must be quick.
   template <class Task>
@@ -64,6 +72,7 @@ class Feed : public Source {
   Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);
 
   Instant offered_through() const;
+  void read_through(Instant arrival);
   bool sweep(const Intake* intake);
   void plan();
 

@@ -3,13 +3,15 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <thread>
+
 #include "base/codec.h"
 #include "client/catalog_copy.h"
 #include "client/gateway_spool.h"
+#include "devices/timing.h"
 #include "devices/waiting_files.h"
 #include "formats/characters.h"
 #include "runtime/files/whole_file.h"
-#include "runtime/monitoring/log.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -29,7 +31,15 @@ std::string hash_of(const std::string& text) {
 }
 
 void log_failure(const Result<>& done) {
-  if (!done) log_event(Level::error, "spool_failed", {{"why", done.error().message}});
+  if (!done) gateway::log_spool_failure(done.error());
+}
+
+bool has_ended_by(const Descriptor& note, Uptime deadline) {
+  while (::flock(note.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (steady_now() >= deadline) return false;
+    std::this_thread::sleep_for(timing::listen_every);
+  }
+  return true;
 }
 
 }  // namespace
@@ -45,15 +55,18 @@ FormerRuns::FormerRuns(const GatewaySettings& settings, std::string cluster)
            std::move(cluster),
            settings.dataset,
            settings.slot,
-           settings.gateway},
-      standby_(settings.standby) {
+           settings.gateway} {
+  const Uptime stopped_by = steady_now() + timing::stop_awaited;
   std::error_code error;
   for (const auto& entry : fs::directory_iterator(settings.state_folder, error)) {
     if (entry.path().extension() != run_extension) continue;
     const Descriptor note(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
     const std::string text = read_whole_file(entry).value_or("");
     Result<Run> run = deserialize<Run>(formats::as_bytes(text));
-    if (run && run->file == own_.file && ::flock(note.get(), LOCK_EX | LOCK_NB) == 0)
+    if (!run || run->file != own_.file) continue;
+    // It may be stopping. What it leaves in this run's own folders is found whenever it ends.
+    const bool is_elsewhere = continues(*run) && run->waiting_folder() != own_.waiting_folder();
+    if (has_ended_by(note, is_elsewhere ? stopped_by : long_ago))
       former_.push_back(std::move(*run));
   }
   look_for_spools();
@@ -114,14 +127,10 @@ std::vector<fs::path> FormerRuns::waiting_folders() const {
   return folders;
 }
 
-// A slot has several folders if two runs overlapped. Those of a pair are left to the partner.
 void FormerRuns::take_over_spools() const {
-  const auto take_over = [&](const Run& run) {
-    log_failure(gateway::take_over_spool(run.options(), own_.options(), own_.cluster));
-  };
-  if (!standby_) take_over(own_);
   for (const Run& run : former_) {
-    if (continues(run) && run.waiting_folder() != own_.waiting_folder()) take_over(run);
+    if (continues(run) && run.waiting_folder() != own_.waiting_folder())
+      log_failure(gateway::take_over_spool(run.options(), own_.options(), own_.cluster));
   }
 }
 

@@ -52,7 +52,6 @@ class FormerRuns {
   bool continues(const Run& former) const;
 
   Run own_;
-  bool standby_;
   std::vector<Run> former_;
   bool had_dataset_ = false;
   bool left_no_spool_ = true;

@@ -65,8 +65,13 @@ RoutePtr Router::add_route(PmuFacts pmu, RouteLosses& losses, Bytes queue) {
   queued_bytes_ += route->stored = route->queue.size();
   for (std::size_t at = 0; at < route->queue.size(); at += route->stride())
     route->check_time(load<SensorTime>(&route->queue[at]));
+  unseen_.push_back(route);
   news_ = true;
   return route;
+}
+
+void Router::put_ended_first() {
+  std::ranges::stable_partition(routes_, [](const RoutePtr& route) { return !route->current; });
 }
 
 void Router::remove_spent_routes() {
@@ -74,9 +79,10 @@ void Router::remove_spent_routes() {
                 [](const RoutePtr& route) { return !route->current && route->queue.empty(); });
 }
 
-void Router::suspend(Route& route) {
-  route.state = Route::State::waiting;
-  std::erase(draining_, &route);
+void Router::suspend(const RoutePtr& route) {
+  route->state = Route::State::waiting;
+  std::erase(draining_, route.get());
+  unseen_.push_back(route);
   news_ = true;
 }
 
@@ -126,13 +132,22 @@ bool Router::drain() {
   return drained();
 }
 
-Instant Router::waiting_from() const {
+Instant Router::first_arrival_on(const std::vector<RoutePtr>& routes) const {
   Instant from = end_of_time;
-  for (const Route* route : draining_) from = std::min(from, retimed(route->front().arrival));
-  for (const RoutePtr& route : expected_) {
+  for (const RoutePtr& route : routes) {
     if (!route->queue.empty()) from = std::min(from, retimed(route->front().arrival));
   }
   return from;
+}
+
+Instant Router::waiting_from() const {
+  Instant from = first_arrival_on(expected_);
+  for (const Route* route : draining_) from = std::min(from, retimed(route->front().arrival));
+  return from;
+}
+
+void Router::on_seen(std::size_t count) {
+  unseen_.erase(unseen_.begin(), unseen_.begin() + static_cast<std::ptrdiff_t>(count));
 }
 
 std::uint8_t* Router::add(Route& route, Reading reading) {
@@ -144,7 +159,7 @@ std::uint8_t* Router::add(Route& route, Reading reading) {
   }
   if (route.state == Route::State::retired) {
     ++route.losses.retired;
-  } else if (route.state == Route::State::refused || queued_bytes_ >= queued_bytes_max_) {
+  } else if (route.state == Route::State::refused || is_full()) {
     ++route.losses.lost;
   } else {
     return enqueue(route, reading);

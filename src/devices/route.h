@@ -82,6 +82,9 @@ class Router {
   RoutePtr add_route(PmuFacts pmu, RouteLosses& losses, Bytes queue = {});
   const std::vector<RoutePtr>& routes() const { return routes_; }
 
+  // Routes are admitted in order, and one that has ended may have a current one's earlier records.
+  void put_ended_first();
+
   // Those that no device sends any more, and that have no queue.
   void remove_spent_routes();
 
@@ -91,7 +94,7 @@ class Router {
   void admit(Route& route, SensorId sensor, bool counted);
 
   // Its records wait until it is admitted or shut.
-  void suspend(Route& route);
+  void suspend(const RoutePtr& route);
 
   // From now on its records are only counted, as are those that wait.
   void shut(Route& route, Route::State state);
@@ -120,16 +123,26 @@ class Router {
 
   // When the first record came that waits on an admitted or expected route, or `end_of_time`.
   Instant waiting_from() const;
+
+  // P10. The same, of the routes that have come to need a decision and have yet to be looked at.
+  // They may belong to sensors that the gateway is writing.
+  Instant unseen_from() const { return first_arrival_on(unseen_); }
+  std::size_t unseen() const { return unseen_.size(); }
+  void on_seen(std::size_t count);  // The first so many.
+
   std::size_t queued_bytes() const { return queued_bytes_; }
+  bool is_full() const { return queued_bytes_ >= queued_bytes_max_; }
 
  private:
   std::uint8_t* offer(Route& route, const Reading& reading);
   std::uint8_t* enqueue(Route& route, const Reading& reading);
   void take_off(Route& route, std::size_t bytes);
+  Instant first_arrival_on(const std::vector<RoutePtr>& routes) const;
 
   const ArrivalClock& clock_;
   std::vector<RoutePtr> routes_;
   std::vector<RoutePtr> expected_;
+  std::vector<RoutePtr> unseen_;
   std::vector<Route*> draining_;  // Those that are admitted, and have a queue.
   std::size_t queued_bytes_ = 0;
   std::size_t queued_bytes_max_;

@@ -48,6 +48,8 @@ std::optional<RunFile> RunFile::take_up(const fs::path& path) {
   Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (descriptor ? ::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0 : errno == ENOENT)
     return std::nullopt;
+  // Its run may have removed or renamed it as it ended.
+  if (std::error_code error; !fs::exists(path, error) && !error) return std::nullopt;
   return RunFile{path, std::move(descriptor)};
 }
 

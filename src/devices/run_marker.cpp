@@ -49,6 +49,10 @@ std::uint64_t size_in(const std::vector<fs::path>& folders, const std::string& n
 
 RunMarker::RunMarker(const std::vector<fs::path>& folders, Now now)
     : folder_(folders.back()), opened_(now) {
+  take_up_ended(folders);
+}
+
+void RunMarker::take_up_ended(const std::vector<fs::path>& folders) {
   for (const std::string_view kind : {running_extension, stopped_extension}) {
     for (const fs::path& path : RunFile::all_in(folders, kind)) take_up(path, folders);
   }
@@ -59,7 +63,7 @@ RunMarker::RunMarker(const std::vector<fs::path>& folders, Now now)
 
 void RunMarker::take_up(const fs::path& path, const std::vector<fs::path>& folders) {
   std::optional<RunFile> file = RunFile::take_up(path);
-  if (!file) return;
+  if (!file || !seen_.insert(path).second) return;
   const std::string bytes = read_whole_file(path).value_or("");
   gateway::Marker marker = gateway::decode_marker(formats::as_bytes(bytes), opened_);
   if (!gateway::is_whole(marker) && is_there(beside(path, witness_extension)))

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "devices/run_file.h"
@@ -17,6 +18,9 @@ class RunMarker {
  public:
   // Reads what ended runs left in `folders`. Its own goes in the last of them.
   RunMarker(const std::vector<std::filesystem::path>& folders, Now now);
+
+  // The same, for runs that have ended since.
+  void take_up_ended(const std::vector<std::filesystem::path>& folders);
 
   // Those runs may have lost what they heard from this on. Its statements keep that span.
   std::optional<Instant> lost_from(Now now) const;
@@ -36,6 +40,7 @@ class RunMarker {
                const std::vector<std::filesystem::path>& folders);
 
   std::filesystem::path folder_;
+  std::set<std::filesystem::path> seen_;  // One that cannot be opened is not removed.
   Now opened_;
   Instant began_;
   Instant lost_from_ = end_of_time;

@@ -238,6 +238,20 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
   return choice;
 }
 
+// None unless its entry gives it a name. A stream may as well be heard first by another entry.
+std::vector<std::string> SensorChooser::names_for(const PmuFacts& pmu) const {
+  std::vector<std::string> names;
+  if (const auto device = devices_.find(pmu.device); device != devices_.end())
+    names.push_back(device->second->name);
+  const auto tap = std::ranges::find(taps_, pmu.device, &TapSettings::label);
+  for (const TapSettings& each : taps_) {
+    if (tap != taps_.end() && !tap->name.empty() && each.protocol == tap->protocol)
+      names.push_back(each.name);
+  }
+  std::erase(names, "");
+  return names;
+}
+
 // Its sensors are STATION, STATION~2 and so on, since one sensor's channels never change.
 SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
                                           const std::set<SensorId>& others) const {
@@ -281,14 +295,15 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   }
   // A name in the settings is the operator's latest word. Otherwise a sensor keeps its PMU under
   // whatever name it has been given since.
-  const auto device = devices_.find(pmu.device);
-  const bool named = device != devices_.end() && !device->second->name.empty();
+  const std::vector<std::string> names = names_for(pmu);
   const Installation& site = pmu.spec.installation;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
     const Sensor& sensor = *each->second;
     const bool is_its_own = is_own(sensor) && device_of(sensor) == pmu.device;
-    if (!named || (is_its_own && is_named_after(sensor, device->second->name)) ||
+    const auto is_its_name = [&](const std::string& name) { return is_named_after(sensor, name); };
+    if (names.empty() ||
+        ((is_its_own || is_of_bus(pmu.device)) && std::ranges::any_of(names, is_its_name)) ||
         match_of(sensor) == Match::operators_word)
       consider(sensor, Match::address);
   }

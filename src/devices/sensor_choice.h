@@ -80,6 +80,7 @@ class SensorChooser {
   };
 
   Match match(const PmuFacts& pmu, const Sensor& sensor) const;
+  std::vector<std::string> names_for(const PmuFacts& pmu) const;
   Choice find(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   Choice find_by_either_frame(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;

@@ -78,8 +78,19 @@ constexpr Duration poll_period = 1ms;
 constexpr Duration tick_period = 20ms;
 constexpr Duration plan_period = 500ms;
 
+// One of two redundant networks may be this much slower than the other.
+constexpr Duration networks_apart_max = 20ms;
+
+// Many times what the fullest rings take to read.
+constexpr Duration catching_up_max = 10s;
+
 // After a pause every socket is full, and a gateway that read them in one turn would seem silent.
 constexpr Duration reading_time_max = poll_period;
+
+// --- former_runs.cpp
+
+// A stop during an outage takes a second or two.
+constexpr Duration stop_awaited = 5s;
 
 // --- link.cpp
 
@@ -101,6 +112,10 @@ constexpr Duration needed_config3_wait = config_period + 5s;
 constexpr Duration ask_config3_again_after = 2 * ask_again_after;
 
 constexpr Duration count_drops_every = 1s;
+
+// --- loss_log.cpp
+
+constexpr Duration log_losses_every = 5s;
 
 // --- publish/client_session.cpp
 
@@ -132,6 +147,10 @@ constexpr Duration review_lateness_every = 10s;
 // The gateway judges a record by the clock that it read before the turn. If the process is paused
 // within the turn, what arrives meanwhile would seem to come from the future.
 constexpr Duration turn_length_max = 2 * reading_time_max;
+
+// --- waiting_files.cpp
+
+constexpr Duration look_for_ended_runs_every = 200ms;
 
 // --- read_plan.cpp
 

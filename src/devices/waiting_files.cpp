@@ -4,12 +4,14 @@
 #include <sys/file.h>
 
 #include "base/codec.h"
+#include "devices/sample_entries.h"
 #include "devices/timing.h"
 
 namespace freezeframe::devices {
 namespace {
 
 constexpr std::string_view extension = ".waiting";
+constexpr std::string_view samples_extension = ".samples";
 
 // It is stored, so new fields go at the end.
 struct Entry {
@@ -53,23 +55,39 @@ Instant earliest_arrival(const Route& route, std::size_t from) {
                                    : end_of_time;
 }
 
+bool is_in_use(const std::filesystem::path& path) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file ? ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 : errno == ENOENT;
+}
+
 }  // namespace
 
 WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed)
-    : folder_(folders.back()),
+    : folders_(folders),
+      folder_(folders.back()),
       feed_(feed),
       stated_(statement_of(feed.now(), feed.both_clocks(), false)),
       marker_(folders, feed.both_clocks()),
+      losses_(feed.clock().now()),
       held_(folders, feed),
-      own_(folder_, extension) {
+      own_(folder_, extension),
+      samples_(folder_, samples_extension) {
   marker_.add_to_lost_span(held_.lost_from());
-  for (const std::filesystem::path& path : RunFile::all_in(folders, extension)) take_up(path);
+  take_up_files();
+  feed_.visit([this](Feed::State& state) { losses_.look(state); });
   std::ignore = state();  // Each `store` tries again, and tells.
 }
 
 std::optional<Instant> WaitingFiles::lost_from() {
   const std::lock_guard lock(marker_mutex_);
   return marker_.lost_from(real_now());
+}
+
+Instant WaitingFiles::take_newly_lost() {
+  const std::lock_guard lock(marker_mutex_);
+  if (span_given_at_ != never) return end_of_time;
+  span_given_at_ = steady_now() + gateway::Spool::loss_max;
+  return marker_.lost_from(real_now()).value_or(end_of_time);
 }
 
 void WaitingFiles::on_spool_safe(Uptime through, bool clock_confirmed) {
@@ -79,48 +97,107 @@ void WaitingFiles::on_spool_safe(Uptime through, bool clock_confirmed) {
 
 std::vector<std::filesystem::path> WaitingFiles::unused_folders(
     const std::filesystem::path& spool) {
-  const auto is_unused = [](const std::filesystem::path& path) {
-    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    return file && ::flock(file.get(), LOCK_SH | LOCK_NB) == 0;
-  };
   std::vector<std::filesystem::path> folders;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(spool, error)) {
     const auto has_unused = [&](std::string_view kind) {
-      return std::ranges::any_of(RunFile::all_in({entry.path()}, kind), is_unused);
+      return !std::ranges::all_of(RunFile::all_in({entry.path()}, kind), is_in_use);
     };
-    if (has_unused(extension) || has_unused(HeldFiles::extension)) folders.push_back(entry);
+    if (has_unused(extension) || has_unused(samples_extension) || has_unused(HeldFiles::extension))
+      folders.push_back(entry);
   }
   return folders;
 }
 
-void WaitingFiles::take_up(const std::filesystem::path& path) {
-  const ArrivalClock clock = feed_.clock();
-  const Now now = clock.gateways_now();
-  std::map<std::uint32_t, Entry> routes;
-  std::optional<EntryFile> file = EntryFile::take_up(
-      path, now, [&](ByteSpan entry) { return read_entry(entry, clock, routes); });
-  if (!file) return;
+// A run may outlive the start of the next. Its marker comes first, since that lists its files.
+void WaitingFiles::take_up_ended_runs() {
+  look_at_ = steady_now() + timing::look_for_ended_runs_every;
+  if (feed_.is_closing()) return;
+  const std::lock_guard lock(marker_mutex_);
+  const Now now = real_now();
+  const std::optional<Instant> before = marker_.lost_from(now);
+  marker_.take_up_ended(folders_);
+  take_up_files();
+  if (marker_.lost_from(now) != before) span_given_at_ = never;
+}
+
+void WaitingFiles::take_up_files() {
+  for (const auto& path : RunFile::all_in(folders_, extension)) take_up_records(path);
+  for (const auto& path : RunFile::all_in(folders_, samples_extension)) take_up_samples(path);
+}
+
+bool WaitingFiles::take_up(const std::filesystem::path& path, const EntryFile::Take& take) {
+  if (unreadable_.contains(path) || is_in_use(path)) return false;
+  const Now now = feed_.both_clocks();
+  std::optional<EntryFile> file = EntryFile::take_up(path, now, take);
+  if (!file) {
+    if (!is_in_use(path)) unreadable_.insert(path);
+    return false;
+  }
   if (file->damaged()) marker_.add_to_lost_span(file->heard_after(now));
+  inherited_.push_back(std::move(*file));
+  ++entries_;
+  return true;
+}
+
+void WaitingFiles::take_up_records(const std::filesystem::path& path) {
+  const ArrivalClock clock = feed_.clock();
+  std::map<std::uint32_t, Entry> routes;
+  if (!take_up(path, [&](ByteSpan entry) { return read_entry(entry, clock, routes); })) return;
   feed_.visit([&](Feed::State& state) {
     for (auto& [number, entry] : routes) {
       if (!entry.pmu) continue;
       state.router.add_route(std::move(*entry.pmu), state.inherited, std::move(entry.records))
           ->current = false;
     }
+    state.router.put_ended_first();
   });
-  inherited_.push_back(std::move(*file));
+}
+
+void WaitingFiles::take_up_samples(const std::filesystem::path& path) {
+  const ArrivalClock clock = feed_.clock();
+  std::vector<iec61850::HeldSamples> streams;
+  if (!take_up(path, [&](ByteSpan entry) { return read_sample_entry(entry, clock, streams); }))
+    return;
+  feed_.visit([&](Feed::State& state) {
+    for (const iec61850::HeldSamples& held : streams) {
+      if (!state.bus.inherit(held)) state.undescribed += held.samples.size();
+    }
+  });
 }
 
 Result<> WaitingFiles::store(Duration waited) {
+  if (waited > 0s && steady_now() >= look_at_) take_up_ended_runs();
   // The records of frames that no longer wait may be on any route.
   HeldFiles::Counts released = held_.released();
-  const Result<> stored = store_due(released.empty() ? waited : 0s);
+  const bool needed_samples = needs_samples_;
+  const Result<> sampled = store_samples(waited);
+  Result<> stored = store_due(released.empty() && !needed_samples ? waited : 0s);
+  if (stored) stored = sampled;
   const Result<> held = held_.store(waited);
   if (!stored || own_.torn()) released.clear();
   note_moment(stored.has_value(), std::move(released));
   const Result<> stated = use_moments();
   return !stored ? stored : !held ? held : stated;
+}
+
+Result<> WaitingFiles::store_samples(Duration waited) {
+  // As for the routes. But a disk that stays full must not keep files that are no longer needed.
+  const bool has_room = samples_.write().has_value();
+  const ArrivalClock clock = feed_.clock();
+  const Instant arrived_by = waited > 0s ? clock.now() - waited : end_of_time;
+  std::vector<iec61850::HeldSamples> due;
+  feed_.visit([&](Feed::State& state) {
+    if (has_room) due = state.bus.copy_held(arrived_by);
+    needs_samples_ = state.bus.held().copied > 0;
+  });
+  for (iec61850::HeldSamples& held : due) {
+    ++entries_;
+    const Instant first = clock.retimed(held.samples.front().arrival.at);
+    samples_.add(serialize(SampleEntry{std::move(held), clock.setting()}), first,
+                 clock.gateways_now());
+  }
+  return samples_.write();
 }
 
 Result<> WaitingFiles::store_due(Duration waited) {
@@ -154,13 +231,15 @@ Result<> WaitingFiles::store_due(Duration waited) {
 void WaitingFiles::note_moment(bool stored, HeldFiles::Counts released) {
   const Now now = feed_.both_clocks();
   feed_.visit([&](Feed::State& state) {
-    Instant heard = std::min(state.read_through, held_.unstored_from(state));
-    bool spent = true;
+    Instant heard = std::min({state.read_through, held_.unstored_from(state),
+                              state.bus.held().uncopied_from, losses_.look(state)});
+    bool spent = !needs_samples_;
     for (const RoutePtr& route : state.router.routes()) {
       heard = std::min(heard, earliest_arrival(*route, std::max(route->first, route->stored)));
       spent = spent && route->stored <= route->first;
     }
-    const bool known = heard != beginning_of_time && (spent || (stored && !own_.torn()));
+    const bool known =
+        heard != beginning_of_time && (spent || (stored && !own_.torn() && !samples_.torn()));
     // The feed takes on the gateway's clock as it is polled.
     const bool confirmed = state.offered_at > clock_confirmed_at_.load();
     moments_.add(state.offered_at,
@@ -179,6 +258,7 @@ Result<> WaitingFiles::use_moments() {
     if (moment->spent_after == entries_ && through > long_ago) {
       spent = std::exchange(inherited_, {});
       spent.push_back(std::exchange(own_, {folder_, extension}));
+      spent.push_back(std::exchange(samples_, {folder_, samples_extension}));
       numbers_.clear();
     }
   }
@@ -193,13 +273,15 @@ Result<> WaitingFiles::state() {
   gateway::Statement statement = stated_;
   for (const EntryFile& file : inherited_) file.list_in(statement, now);
   own_.list_in(statement, now);
+  samples_.list_in(statement, now);
   held_.list_in(statement, now);
   const std::lock_guard lock(marker_mutex_);
-  if (spool_safe_through_.load() > long_ago) marker_.on_span_handed_over();
+  if (spool_safe_through_.load() > span_given_at_) marker_.on_span_handed_over();
   return marker_.state(std::move(statement), now);
 }
 
 void WaitingFiles::close() {
+  feed_.visit([this](Feed::State& state) { losses_.flush(state); });
   const Uptime offered_at = feed_.visit([](Feed::State& state) { return state.offered_at; });
   if (offered_at <= spool_safe_through_.load()) marker_.close();
 }

@@ -1,6 +1,6 @@
 // Keeps on disk the records that wait on a route, as they do while the cluster cannot register
-// their sensor, and the frames that wait for a configuration. The next run takes them up, and
-// reports the span that a kill may have lost.
+// their sensor, and the frames that wait for a configuration or a rate. The next run takes them up,
+// and reports the span that a kill may have lost.
 // docs/stored-formats.md has the format.
 #pragma once
 
@@ -11,6 +11,7 @@
 #include "devices/entry_file.h"
 #include "devices/feed.h"
 #include "devices/held_files.h"
+#include "devices/loss_log.h"
 #include "devices/run_marker.h"
 #include "gateway/spool/safety.h"
 
@@ -26,6 +27,9 @@ class WaitingFiles {
 
   // Earlier runs may have lost what they heard from this on. Any thread may ask.
   std::optional<Instant> lost_from();
+
+  // For `Hooks::newly_lost_from`.
+  Instant take_newly_lost();
 
   // From any thread. The gateway's spool has that span, and all that had left its route by then and
   // has no verdict.
@@ -46,23 +50,36 @@ class WaitingFiles {
     HeldFiles::Counts released;
   };
 
-  void take_up(const std::filesystem::path& path);
+  void take_up_files();
+  bool take_up(const std::filesystem::path& path, const EntryFile::Take& take);
+  void take_up_records(const std::filesystem::path& path);
+  void take_up_samples(const std::filesystem::path& path);
+  void take_up_ended_runs();
+  Result<> store_samples(Duration waited);
   Result<> store_due(Duration waited);
   void note_moment(bool stored, HeldFiles::Counts released);
   Result<> use_moments();
   Result<> state();
 
+  std::vector<std::filesystem::path> folders_;
   std::filesystem::path folder_;
   Feed& feed_;
   gateway::Statement stated_;  // Less its files.
   std::mutex marker_mutex_;
   RunMarker marker_;
+  // The gateway was given the marker's span by then. While it has yet to be, `never`.
+  Uptime span_given_at_ = long_ago;
+  LossLog losses_;
   HeldFiles held_;
+  std::set<std::filesystem::path> unreadable_;
+  Uptime look_at_ = long_ago;
   std::atomic<Uptime> clock_confirmed_at_ = never;
   std::atomic<Uptime> spool_safe_through_ = long_ago;
   gateway::Moments<Moment> moments_;
   std::vector<EntryFile> inherited_;
   EntryFile own_;
+  EntryFile samples_;
+  bool needs_samples_ = false;  // Some on disk still waited, before the routes were last stored.
   std::map<RoutePtr, std::uint32_t> numbers_;  // Of the routes that `own_` describes.
   std::uint64_t entries_ = 0;
 };

@@ -54,13 +54,25 @@ class Core final : public Machine, private Intake {
   void finish();
   bool finished() const;
 
+  // Its sources go on to another gateway of this slot. So it seals no more, and `finish` leaves
+  // their streams for that one to take over.
+  void expect_successor() { context_.has_successor = true; }
+
   // For a clean stop: writes to the spool all that has no verdict, now and from now on.
   bool has_spool() const { return spool_.has_value(); }
   void spool_all();
   bool spooled_all() const { return spool_->closed(); }
 
+  // An earlier run has records in a spool that it still uses. Meanwhile nothing is judged or
+  // sealed.
+  void await_spool(bool awaits) { context_.awaits_spool = awaits; }
+
+  // Offers what the spool has been given since its start.
+  void take_remains();
+
   // Somebody has been told of `status().lost_span`, so the next run need not repeat it.
   void on_lost_span_told() { spool_->on_lost_span_told(); }
+  Spool* spool() { return spool_ ? &*spool_ : nullptr; }
   const Spool* spool() const { return spool_ ? &*spool_ : nullptr; }
 
   // Refuses every record from now on, and leaves to the spool what has no verdict.
@@ -123,7 +135,6 @@ class Core final : public Machine, private Intake {
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
   void recover();
-  void take_remains();
   void place(const Sensor& sensor);
   const Place* place_for_leftovers(SensorId id);
   void judge_early();

@@ -250,6 +250,10 @@ bool GroupWriter::is_quiet() const {
 // P10. With no stream, the frontier could pass an idle script's next record.
 bool GroupWriter::expects_times() const {
   if (!group_.had_recent && (group_.had_old || group_.had_untimed)) return false;
+  return expects_records();
+}
+
+bool GroupWriter::expects_records() const {
   for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
     if (group_.sensors[index].is_here() && !group_.sensors[index].released) return true;
   }
@@ -274,12 +278,12 @@ void GroupWriter::keep_open_for_the_other() {
   if (context_.policy.shares_slot) kept_open_until_ = context_.now.steady + 2 * timing::ask_every;
 }
 
-// P10. Were it closed, the clock would seal the group until the other's request is heard.
+// P10. Were it closed, the frontier would go on until the next writer's request is heard. So it is
+// left as a kill would leave it, if the other of a pair or the next run has records to bring.
 void GroupWriter::leave_stream_to_the_other() {
-  if (!context_.policy.shares_slot || !stream().is_open() || !group_.sensors.any_present() ||
-      group_.claims.stopped()) {
-    return;
-  }
+  const bool more_will_come = (context_.policy.shares_slot && group_.sensors.any_present()) ||
+                              !Writer::is_quiet() || (context_.has_successor && expects_records());
+  if (!more_will_come || !stream().is_open() || group_.claims.stopped()) return;
   group_.stream.leave();
   on_closed();
 }

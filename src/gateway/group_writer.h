@@ -149,6 +149,7 @@ class GroupWriter final : public Writer {
 
   bool is_quiet() const;
   bool expects_times() const;
+  bool expects_records() const;
   bool wants_stream() const;
   void keep_open_for_the_other();
   void leave_stream_to_the_other();

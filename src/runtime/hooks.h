@@ -28,7 +28,10 @@ struct Hooks {
   std::function<std::optional<Duration>(SensorId)> path_delay;
   // Likewise. The source's earlier runs may have lost what they heard from this on.
   std::optional<Instant> lost_from;
-  bool directory_is_silent = false;  // Likewise. The source has just waited for it.
+  // The same, of those that have ended since it was last called; or `end_of_time`. From any thread.
+  std::function<Instant()> newly_lost_from;
+  bool has_successor = false;  // As it finishes: its sources go on to another gateway of its slot.
+  bool directory_is_silent = false;  // Gateways only. The source has just waited for it.
   // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.
   std::function<void(Uptime, bool)> on_spool_safe;
   std::optional<std::string> host;  // Nodes only: the machine that it stands for.

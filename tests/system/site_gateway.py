@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import select
 import signal
 from collections.abc import Iterator, Mapping
@@ -9,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from gateways import settings
-from harness import PATIENCE_S, Cluster, pause_process
+from harness import PATIENCE_S, Cluster, eventually, pause_process
 from usage import nanos, rows
 
 
@@ -38,6 +39,19 @@ class Gateway:
         self.process.terminate()
         lines = self.process.communicate(timeout=PATIENCE_S)[0].splitlines()
         return json.loads(lines[-1]) if lines else {}
+
+    def reload(self, text: str) -> str:
+        """Gives the event that says what came of it."""
+        def outcomes() -> list[str]:
+            return re.findall('"(reloaded|reload_refused)"', self.log())
+
+        before = len(outcomes())
+        self.ask_to_reload(text)
+        return str(eventually(lambda: outcomes()[before:])[0])
+
+    def ask_to_reload(self, text: str) -> None:
+        (self.folder / "gateway.toml").write_text(text)
+        self.process.send_signal(signal.SIGHUP)
 
     def kill(self) -> None:
         self.process.kill()

@@ -44,9 +44,10 @@ Bus::Rings Bus::open_rings(const std::vector<TapSettings>& wanted,
   Rings rings;
   for (const TapSettings& each : wanted) {
     if (lists(had, each.label())) continue;
-    rings.emplace(each.label(), PacketRing::open(raw(each.protocol), each.protocol == Protocol::sv
-                                                                         ? sampled_block_size
-                                                                         : goose_block_size));
+    auto ring = PacketRing::open(
+        raw(each.protocol), each.protocol == Protocol::sv ? sampled_block_size : goose_block_size);
+    if (ring) std::ignore = (*ring)->attach(each.interface);  // Its tap tries again, and tells.
+    rings.emplace(each.label(), std::move(ring));
   }
   return rings;
 }
@@ -181,7 +182,43 @@ void Bus::on_rejected(SensorId sensor, SensorTime time) {
   }
 }
 
+std::vector<iec61850::SampledStream*> Bus::sampled_streams() const {
+  std::vector<iec61850::SampledStream*> all;
+  for (const auto& stream : decoder_.streams()) {
+    if (stream->identity.protocol == Protocol::sv)
+      all.push_back(static_cast<iec61850::SampledStream*>(stream.get()));
+  }
+  return all;
+}
+
+Bus::Held Bus::held() const {
+  Held held{.copied = left_count_};
+  for (const auto* stream : sampled_streams()) {
+    held = {std::min(held.from, stream->held_from()),
+            std::min(held.uncopied_from, stream->uncopied_from()), held.copied + stream->copied()};
+  }
+  return held;
+}
+
+std::vector<iec61850::HeldSamples> Bus::copy_held(Instant arrived_by) {
+  std::vector<iec61850::HeldSamples> copies = std::exchange(left_, {});
+  for (auto* stream : sampled_streams()) {
+    if (auto copy = stream->copy_held(arrived_by)) copies.push_back(std::move(*copy));
+  }
+  return copies;
+}
+
+bool Bus::inherit(const iec61850::HeldSamples& copy) {
+  return std::ranges::any_of(taps_, [&](Tap& tap) {
+    return tap.listed && tap.settings.protocol == Protocol::sv &&
+           decoder_.inherit(copy, clock_.now(), tap.port);
+  });
+}
+
 void Bus::close() {
+  left_ = copy_held(end_of_time);
+  left_count_ = held().copied;
+  for (auto* stream : sampled_streams()) stream->leave_copied();
   end_streams([](const HeardStream&) { return true; });
   for (Tap& tap : taps_) {
     tap.log_damage_at = long_ago;

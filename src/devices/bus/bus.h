@@ -34,7 +34,9 @@ class HeardStream final : public Heard, public iec61850::Sink {
 
   void on_described(const iec61850::Stream& /*stream*/) override;
   std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) override;
+  void on_break() override { missing.restart(); }
   void leave_route();
+  PmuFacts facts_with(const TapSettings& settings) const;
 
   Tap& tap() const { return taps_[stream.port->number]; }
   std::uint64_t count_missing() const;
@@ -60,7 +62,8 @@ class Bus {
 
   Bus(const ArrivalClock& clock, Router& router, Duration measuring_time);
 
-  // Those of `wanted` that are not among `had`. It is slow, so no lock should be held.
+  // Those of `wanted` that are not among `had`, which hear from now on. It is slow, so no lock
+  // should be held.
   static Rings open_rings(const std::vector<TapSettings>& wanted,
                           const std::vector<TapSettings>& had = {});
 
@@ -80,8 +83,18 @@ class Bus {
   // That record of a sensor was not saved.
   void on_rejected(SensorId sensor, SensorTime time);
 
-  // No more will be read.
+  // No more will be read. Samples that wait for a rate can still be copied.
   void close();
+
+  // Of the samples that wait for their streams' rates. See `SampledStream`.
+  struct Held {
+    Instant from = end_of_time;
+    Instant uncopied_from = end_of_time;
+    std::size_t copied = 0;
+  };
+  Held held() const;
+  std::vector<iec61850::HeldSamples> copy_held(Instant arrived_by);
+  bool inherit(const iec61850::HeldSamples& copy);  // False if no entry wants them.
 
   // Whether it has listened for long enough to know its streams and their delays.
   bool measured() const;
@@ -93,11 +106,14 @@ class Bus {
   static void look_after(Tap& tap, Instant now);
   void end_streams(const std::function<bool(const HeardStream&)>& has_ended);
   bool has_successor(const HeardStream& heard) const;
+  std::vector<iec61850::SampledStream*> sampled_streams() const;
 
   const ArrivalClock& clock_;
   const Instant measured_at_;
   std::deque<Tap> taps_;
   iec61850::Decoder decoder_;
+  std::vector<iec61850::HeldSamples> left_;  // By the streams that it has closed.
+  std::size_t left_count_ = 0;
   Instant read_through_;
   Uptime look_after_at_ = long_ago;
 };

@@ -24,8 +24,7 @@ HeardStream::HeardStream(const iec61850::Stream& heard, std::deque<Tap>& taps, R
       measuring_time_(measuring_time) {}
 
 // Its origin names no interface, since the other of a pair may hear it on another.
-void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
-  const TapSettings& settings = tap().settings;
+PmuFacts HeardStream::facts_with(const TapSettings& settings) const {
   const iec61850::Identity& identity = stream.identity;
   SensorSpec spec = stream.sensor;
   if (!settings.name.empty()) spec.name = settings.name + "/" + spec.name;
@@ -34,11 +33,16 @@ void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
                        iec61850::format_mac(identity.sender), identity.app_id));
   spec.timing.path_delay = settings.path_delay;
   spec.sensor_class = settings.sensor_class;
-  if (!routes_.empty() && is_same(routes_.front()->pmu.spec, spec)) return;
+  const auto rate = static_cast<std::int16_t>(spec.timing.rate <= INT16_MAX ? spec.timing.rate : 0);
+  return {std::move(spec), settings.label(), rate};
+}
+
+void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
+  PmuFacts facts = facts_with(tap().settings);
+  if (!routes_.empty() && is_same(routes_.front()->pmu.spec, facts.spec)) return;
   leave_route();
   missing.restart();
-  const auto rate = static_cast<std::int16_t>(spec.timing.rate <= INT16_MAX ? spec.timing.rate : 0);
-  routes_ = {router_.add_route({std::move(spec), settings.label(), rate}, tap().losses)};
+  routes_ = {router_.add_route(std::move(facts), tap().losses)};
 }
 
 void HeardStream::leave_route() {

@@ -91,6 +91,14 @@ Stream* Decoder::stream_for(const Identity& identity, std::string_view id, Insta
   return &stream;
 }
 
+bool Decoder::inherit(const HeldSamples& copy, Instant now, Port& port) {
+  Stream* stream = stream_for(copy.identity, copy.id, now, port);
+  if (stream == nullptr) return false;
+  --stream->frames;
+  static_cast<SampledStream*>(stream)->inherit(copy);
+  return true;
+}
+
 void Decoder::describe_again() {
   for (const auto& stream : streams_) stream->described = false;
 }

@@ -20,6 +20,10 @@ class Decoder {
   // ports is still one.
   void take(const LinkFrame& frame, Arrival arrival, Port& port);
 
+  // Gives its stream what an earlier listener held, as if it had been heard `now`. False if no such
+  // stream is wanted there.
+  bool inherit(const HeldSamples& copy, Instant now, Port& port);
+
   // The ports' options may have changed. Each stream is described again at its next frame.
   void describe_again();
 

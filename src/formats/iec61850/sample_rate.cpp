@@ -45,6 +45,27 @@ std::uint32_t rate_by_pace(Counted first, Counted last) {
   return 0;
 }
 
+std::uint32_t rate_by_promptest(std::span<const Counted> samples) {
+  const double span = samples.empty() ? 0 : seconds_between(samples.front(), samples.back());
+  if (span < 0.2) return 0;
+  const std::size_t half = samples.size() / 2;
+  for (const std::uint32_t rate : usual_rates) {
+    const auto least_delay = [&](std::span<const Counted> some) {
+      double least = 1;
+      for (const Counted& each : some) {
+        const double counted = (static_cast<double>(each.count) - samples.front().count) / rate;
+        least =
+            std::min(least, std::remainder(seconds_between(samples.front(), each) - counted, 1));
+      }
+      return least;
+    };
+    if (std::abs(least_delay(samples.first(half)) - least_delay(samples.subspan(half))) <
+        span / 200)
+      return rate;
+  }
+  return 0;
+}
+
 double usual_hertz_at(std::uint32_t rate) {
   if (rate == 4000 || rate == 12'800) return 50;
   return rate == 5760 || rate == 15'360 ? 60 : 0;

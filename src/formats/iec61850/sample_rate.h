@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "freezeframe/time.h"
 
@@ -32,6 +33,9 @@ class RateFinder {
 
 // For a capture that ends within its first second: the usual rate that fits their pace, or zero.
 std::uint32_t rate_by_pace(Counted first, Counted last);
+
+// The same, but to within a hundredth, by the promptest samples of each half. It needs 0.2 s.
+std::uint32_t rate_by_promptest(std::span<const Counted> samples);
 
 // Zero unless only grids of one frequency have that rate.
 double usual_hertz_at(std::uint32_t rate);

@@ -132,6 +132,8 @@ void SampledStream::hold(const Sample& sample, Arrival arrival) {
 
 void SampledStream::release_held() {
   describe();
+  release_inherited();
+  held_in_vain_ = false;
   for (std::size_t i = 0; i < held_.size(); ++i) {
     held_[i].count < rate_
         ? give(held_[i], ByteSpan(held_data_).subspan(i * identity.shape, identity.shape))
@@ -143,6 +145,8 @@ void SampledStream::release_held() {
 void SampledStream::drop_held() {
   if (held_.empty()) return;
   port->dropped += held_.size();
+  held_in_vain_ = true;
+  drop_inherited();
   if (rate_ == 0)
     trouble =
         "its rate is not known, since its smpCnt has not been seen to start again each second";
@@ -153,6 +157,7 @@ void SampledStream::forget_held() {
   held_bytes_ -= held_.size() * sizeof(Held) + held_data_.size();
   held_ = std::vector<Held>();
   held_data_ = Bytes();
+  copied_ = 0;
 }
 
 void SampledStream::tick(Arrival now) {

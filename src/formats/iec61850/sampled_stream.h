@@ -9,6 +9,23 @@
 
 namespace freezeframe::formats::iec61850 {
 
+// These two are stored, so new fields go at the end.
+struct HeldSample {
+  std::uint32_t count = 0;
+  std::uint32_t synch = 0;
+  Arrival arrival;
+};
+
+// Of one stream, for a later listener that learns its rate.
+struct HeldSamples {
+  Identity identity;
+  std::string id;
+  std::uint32_t own_rate = 0;  // As in a `Sample`, and likewise its unit.
+  std::uint32_t own_rate_unit = 0;
+  std::vector<HeldSample> samples;
+  Bytes data;
+};
+
 class SampledStream final : public Stream {
  public:
   // `held_bytes` counts what all streams hold until they know their rates.
@@ -17,17 +34,33 @@ class SampledStream final : public Stream {
 
   void take(const Sample& sample, Arrival arrival);
   void tick(Arrival now) override;
-  void finish() override { drop_held(); }
+  void finish() override;
 
   // At the end of a capture. True if its rate was not known, and its pace suggests one.
   bool guess_rate();
 
+  // ---- held_samples.cpp ----
+
+  // When the first sample came that waits for the rate, or the first of which there is no copy.
+  // Otherwise `end_of_time`.
+  Instant held_from() const;
+  Instant uncopied_from() const;
+
+  // Those of which there is no copy yet, if the first that waits had come by then.
+  std::optional<HeldSamples> copy_held(Instant arrived_by);
+  std::size_t copied() const;
+
+  // Forgets those of which there is a copy. They do not count as dropped.
+  void leave_copied();
+
+  // An earlier listener's copy. They become records before this one's own.
+  void inherit(HeldSamples copy);
+
  private:
-  struct Held {
-    std::uint32_t count = 0;
-    std::uint32_t synch = 0;
-    Arrival arrival;
-  };
+  using Held = HeldSample;
+
+  void release_inherited();
+  void drop_inherited();
 
   std::uint32_t stated_rate() const;
   void describe();
@@ -52,6 +85,9 @@ class SampledStream final : public Stream {
   std::vector<Held> held_;
   Bytes held_data_;
   std::size_t& held_bytes_;
+  std::size_t copied_ = 0;     // Of those.
+  bool held_in_vain_ = false;  // The last were dropped, so no more are copied.
+  std::vector<HeldSamples> inherited_;
 
   // Hashes of the last samples, by their counts. A redundant network delivers each twice.
   std::array<std::uint64_t, 128> recent_{};

@@ -37,7 +37,8 @@ struct Port {
   boost::unordered_flat_map<std::uint64_t, bool> wanted;  // By the hash of a stream's id.
 };
 
-// Frames that differ in any of this are never read as one stream, whatever their destinations.
+// Frames that differ in any of this are never read as one stream, whatever their destinations. It
+// is stored, so new fields go at the end.
 struct Identity {
   Protocol protocol = Protocol::sv;
   std::uint16_t app_id = 0;
@@ -59,6 +60,9 @@ class Sink {
 
   // Comes before the first record, and whenever the stream's `sensor` may have changed.
   virtual void on_described(const Stream& stream) = 0;
+
+  // The next record does not follow on from the last, since another listener heard one of them.
+  virtual void on_break() {}
 
   // Gives room for the record's values, to be filled at once; or null.
   virtual std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) = 0;

@@ -108,12 +108,13 @@ Instant Sealer::least_reported() {
 
 // The other of a pair hears what comes once this one has stopped listening, and should take over.
 bool Sealer::hands_over() const {
+  if (context_.has_successor) return true;
   return context_.policy.shares_slot &&
          (context_.input_ended || (context_.spool != nullptr && context_.spool->closing()));
 }
 
 Instant Sealer::furthest_seal() {
-  if (hands_over() || !context_.clock_confirmed) return seal();
+  if (hands_over() || !context_.clock_confirmed || context_.awaits_spool) return seal();
   if (may_be_starting(context_, context_.grace()) && any_released(group_.sensors)) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
   const Instant limit = std::min(group_.waiting.seal_limit(), limit_by_rivals(group_));
@@ -156,7 +157,7 @@ Uptime Sealer::cut_if_due(bool prompt) {
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
-  if (hands_over() && group_.drafts.open().empty()) return never;
+  if (hands_over() && context_.policy.shares_slot && group_.drafts.open().empty()) return never;
   const Pacer::State state = pace(prompt);
   const Instant reachable = furthest_seal();
   // Replicas close the stream of a writer that cannot hear and holds the frontier, but only those

@@ -11,11 +11,12 @@ class LostSpan {
  public:
   using Span = GatewayStatus::Span;
 
-  // Before the clock has moved.
+  // It takes the place of one that is no longer owed.
   void add(Span more) {
-    found_ = span_ ? widest(found_, more) : more;
+    found_ = span_ && owed_ ? widest(*span_, more) : more;
     span_ = found_;
     owed_ = true;
+    told_ = false;
   }
 
   // Until it is confirmed, the span must do for each clock that the gateway has had.

@@ -45,12 +45,7 @@ void Spool::recover(std::optional<Instant> lost_from) {
   }
   const std::optional<Marker> killed = read_marker(marker_path, *names);
   if (lost_from) add_to_lost_span(*lost_from);
-  for (const std::string& name : *names) {
-    const auto parsed = parse_name(name);
-    if (!parsed) continue;
-    next_serial_ = std::max(next_serial_, parsed->first + 1);
-    recover_file(name, parsed->second, killed);
-  }
+  for (const std::string& name : *names) look_at(name, killed);
   if (killed) heed(*killed, true);
   const std::optional<Marker> stopped = read_marker(stopped_marker_path, *names);
   if (stopped) heed(*stopped, false);
@@ -59,20 +54,32 @@ void Spool::recover(std::optional<Instant> lost_from) {
     add_to_lost_span(any_time);
     on_trouble({ErrorCode::damaged, "its marker is missing or damaged"});
   }
-  for (const FilePtr& file : files_) {
-    file->kept = file->size;
-    file->heard_at = started_at_ - (started_ - file->heard_after);
-    if (file->end != SpoolFile::End::removed) add_to_lost_span(file->heard_after);
-  }
+  inherit(end_of_time);
   stated_ = statement();
   began_ = stated_.safe_through;
   const Result<> marked = put_marker(disk_, encode_marker(began_, stated_));
   vouches_ = marked_ = marked.has_value();
   if (!marked) on_trouble(marked.error());
-  // After a kill they may be only in the kernel's memory, and this run reports no loss from before
-  // it.
-  for (const FilePtr& file : files_) unsynced_.insert(file->path);
   start_sync();
+}
+
+void Spool::look_at(const std::string& name, const std::optional<Marker>& killed) {
+  const auto parsed = parse_name(name);
+  if (!parsed) return;
+  next_serial_ = std::max(next_serial_, parsed->first + 1);
+  recover_file(name, parsed->second, killed);
+}
+
+void Spool::inherit(Instant lost_from) {
+  if (lost_from != end_of_time) add_to_lost_span(lost_from);
+  for (const Left& left : found_) {
+    SpoolFile& file = *left.file;
+    file.kept = file.size;
+    file.heard_at = context_.clock_read_at - (context_.clock - file.heard_after);
+    if (file.end != SpoolFile::End::removed) add_to_lost_span(file.heard_after);
+    // After a kill it may be only in the kernel's memory, and this run reports no loss from before.
+    unsynced_.insert(file.path);
+  }
   order_what_is_left();
 }
 
@@ -111,7 +118,7 @@ void Spool::heed(const Marker& marker, bool killed) {
 // A clock that is now behind the last run's must not empty the span.
 void Spool::add_to_lost_span(Instant from) {
   from = std::clamp(from, any_time, end_of_time - loss_max);
-  lost_.add({from, from < started_ ? started_ : from + loss_max});
+  lost_.add({from, from < context_.clock ? context_.clock : from + loss_max});
   context_.counts.lost_span = lost_.span();
 }
 
@@ -135,8 +142,9 @@ void Spool::recover_file(const std::string& path, GroupId group,
     on_trouble({why.code, fmt::format("{}: {}", path, why.message)});
   }
   bytes_ += file.size;
+  file.newest = never;
   files_.push_back(left.file);
-  left_.push_back(std::move(left));
+  found_.push_back(std::move(left));
 }
 
 // A kill may cut the last entry short. But so may damage, and then what followed was safe by the
@@ -180,18 +188,19 @@ Result<> Spool::read_labels(Left& left, bool killed) {
 // Their arrivals become uptimes from before this run, in the same order.
 void Spool::order_what_is_left() {
   std::vector<std::pair<Left*, std::pair<Instant, Parcel>*>> all;
-  for (Left& left : left_) {
+  for (Left& left : found_) {
+    left.file->newest = long_ago;
     for (auto& dated : left.parcels) all.emplace_back(&left, &dated);
   }
   std::ranges::stable_sort(all, {}, [](const auto& each) { return each.second->first; });
-  Uptime order = long_ago;
   for (const auto& [left, dated] : all) {
-    dated->second.arrival = {order += 1ns, started_at_, never, Origin::recovered};
-    left->file->newest = order;
+    dated->second.arrival = {last_left_ += 1ns, context_.now.steady, never, Origin::recovered};
+    left->file->newest = last_left_;
     context_.counts.offered += dated->second.count;
   }
-  had_remains_ = !all.empty();
-  if (had_remains_) RARE_PATH("gateway: a spool is recovered");
+  had_remains_ = had_remains_ || !all.empty();
+  if (!all.empty()) RARE_PATH("gateway: a spool is recovered");
+  std::ranges::move(std::exchange(found_, {}), std::back_inserter(left_));
 }
 
 // An earlier release wrote down no life. Its dataset at least cannot be younger than its records.

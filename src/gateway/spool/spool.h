@@ -78,6 +78,19 @@ class Spool {
   // on.
   void recover(std::optional<Instant> lost_from);
 
+  // For a run that has ended since: each of its files is put here under a serial that is reserved,
+  // and is then looked at, which blocks. `inherit` adds them all to the remains.
+  std::uint64_t reserve_serials(std::size_t count) {
+    return std::exchange(next_serial_, next_serial_ + count);
+  }
+  void look_at(const std::string& name, const std::optional<Marker>& killed);
+  void inherit(Instant lost_from);
+
+  // Whether a kill of this run would leave to the next any span that is still owed.
+  bool has_marked_lost_span() const {
+    return marked_ && !marking_ && stated_.safe_through <= lost_.owed_from();
+  }
+
   // What can be offered again by the present catalogue. The rest waits for a later one, or is of
   // another life of the dataset. Such files are never sent, and never removed.
   std::map<GroupId, Remains> take_remains();
@@ -138,7 +151,7 @@ class Spool {
   // An error may pass. But the seal may be waiting, so what cannot be read soon is counted as lost.
   static constexpr int read_tries_max = 4;
 
-  // A file of an earlier run.
+  // A file of an earlier run. Its `newest` is `never` until its parcels have their arrivals.
   struct Left {
     FilePtr file;
     GroupId group{};
@@ -193,7 +206,9 @@ class Spool {
   std::map<BootId, Instant> boots_;  // As in `Hindsight`.
   Instant started_;
   Uptime started_at_;
+  std::vector<Left> found_;
   std::vector<Left> left_;
+  Uptime last_left_ = long_ago;  // The arrival of the last of their parcels.
   bool had_remains_ = false;
   std::vector<std::string> unsent_files_;
   LostSpan lost_;

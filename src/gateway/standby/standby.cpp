@@ -150,7 +150,10 @@ void Standby::end() {
   group_.backlog.mark_overheard();
 }
 
+// Until the nodes have confirmed its clock, it cannot say since when it has heard. So it goes last,
+// and waits for the whole grace.
 Instant Standby::hears_from() const {
+  if (!context_.clock_confirmed) return end_of_time;
   return context_.clock_at(hearing_since()) + group_.stream.lateness() + start_slack;
 }
 

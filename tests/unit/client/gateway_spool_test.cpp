@@ -54,5 +54,16 @@ TEST_F(TakenOverSpool, PassesOnThatItsMarkerIsGone) {
   EXPECT_FALSE(fs::exists(from / folder));
 }
 
+TEST_F(TakenOverSpool, HasWhatARunLeftInTheSlotsSecondFolder) {
+  const GatewayOptions options{.slot = "north", .spool = to};
+  {
+    const auto first = open_spool(options, "cluster");
+    const auto second = open_spool(options, "cluster");
+    ASSERT_TRUE(second->create("7-3.spool"));
+  }
+  EXPECT_EQ(open_spool(options, "cluster")->list("").value(),
+            std::vector<std::string>{"0-3.spool"});
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway

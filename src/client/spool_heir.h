@@ -1,0 +1,42 @@
+// Takes on the spools of a slot's other runs, as they end. A run may outlive the start of the next:
+// it is still stopping, it has yet to hear of its successor, or it is the other of a pair.
+#pragma once
+
+#include <thread>
+
+#include "client/gateway_spool.h"
+#include "gateway/gateway_core.h"
+
+namespace freezeframe::gateway {
+
+class SpoolHeir {
+ public:
+  // Runs a task on the gateway's thread, and waits for it.
+  using Call = std::function<void(const std::function<void(Core&)>&)>;
+
+  // A pair `shares_slot`. `lost_from` may be empty, and is as `Hooks::newly_lost_from`.
+  SpoolHeir(SpoolFolder& folder, Call call, bool shares_slot, std::function<Instant()> lost_from)
+      : folder_(folder),
+        call_(std::move(call)),
+        lost_from_(std::move(lost_from)),
+        waits_until_(shares_slot ? long_ago : never) {}
+
+  // Call the first before the gateway's thread starts, and the second after.
+  void prepare(Core& core);
+  void start();
+
+ private:
+  void look();
+  void inherit(EndedSpool ended);
+  void review_wait(Core& core, bool another_has_records);
+
+  SpoolFolder& folder_;
+  Call call_;
+  std::function<Instant()> lost_from_;
+  Uptime waits_until_;
+  bool waits_ = false;
+  std::vector<EndedSpool> emptied_;  // Their lost spans are not yet in this run's marker.
+  std::jthread thread_;
+};
+
+}  // namespace freezeframe::gateway

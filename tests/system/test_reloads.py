@@ -1,0 +1,32 @@
+"""A reload is tried out before it applies, and makes no frame late."""
+
+import pytest
+from gateways import MakeDevice, assert_all_kept, sensors, wait_for_frames
+from harness import Cluster, eventually
+from pmu import Device
+from site_gateway import Gateway
+
+
+def entry(device: Device, more: str = "") -> str:
+    return f'[[devices]]\naddress = "{device.address}"\n{more}\n'
+
+
+@pytest.mark.parametrize("mistake", ['name = "east"\nclass = "defualt"', 'name = "twin"'],
+                         ids=["class", "name"])
+def test_a_file_that_would_end_a_recording_is_refused(trio: Cluster, make_device: MakeDevice,
+                                                      mistake: str) -> None:
+    device = make_device()
+    twin = entry(make_device(), 'name = "twin"')
+    gateway = Gateway(trio, entry(device) + twin)
+    eventually(lambda: len(sensors(trio)) == 2 and gateway.log().count("sensor_admitted") == 2)
+    assert gateway.reload(entry(device, mistake) + twin) == "reload_refused"
+    wait_for_frames(device)
+    assert_all_kept(trio, device, len(device.sent))
+    assert gateway.stop()["lost"] == 0
+
+
+def test_a_class_that_was_just_made_is_accepted(patient: Cluster, make_device: MakeDevice) -> None:
+    device = make_device()
+    gateway = Gateway(patient, entry(device))
+    patient("dataset", "set", "live", "--class", "slow", "--lateness", "6s")
+    assert gateway.reload(entry(device, 'class = "slow"')) == "reloaded"
