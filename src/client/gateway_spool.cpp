@@ -255,6 +255,8 @@ std::string spool_stem(const GatewayOptions& options, std::string_view cluster) 
   return stem_of(options.spool, cluster, options.dataset, options.slot);
 }
 
+void EndedSpool::remove_markers() const { remove_markers_in(folder); }
+
 void log_spool_failure(const Error& error) {
   log_event(Level::error, "spool_failed", {{"why", error.message}});
 }

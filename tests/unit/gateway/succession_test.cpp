@@ -64,7 +64,8 @@ TEST(GatewayWithASuccessor, LeavesItTheRecordsThatComeInBetween) {
   ASSERT_TRUE(rig.run_until([&] { return former.core().finished(); }));
   rig.run_for(100ms);
   former.kill();
-  EXPECT_EQ(name_of(rig.add_gateway({sensor}).write(between).verdict), "saved");
+  EXPECT_EQ(name_of(rig.add_gateway({sensor}, {.slot = "north"}, false).write(between).verdict),
+            "saved");
 }
 
 TEST(SpoolThatComesAfterTheStart, IsSavedIfItWasAwaited) {
