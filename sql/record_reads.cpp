@@ -130,7 +130,9 @@ Result<TableRead> read_records(Use use, RecordKind kind, const ReadRecords& read
                      ReadOptions fewer = options;
                      fewer.channels = channels_for(catalog, std::move(names));
                      if (fewer.channels.empty()) return whole;
-                     return scan_of(fewer, TRY(use.reader->catalog_at(end, fewer)));
+                     const CatalogView narrow = TRY(use.reader->catalog_at(end, fewer));
+                     // The name of a derived channel selects every sensor that it fits.
+                     return narrow.sensors == catalog.sensors ? scan_of(fewer, narrow) : whole;
                    }};
 }
 

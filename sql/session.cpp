@@ -1,5 +1,7 @@
 #include "session.h"
 
+#include "client/dataset_reads.h"
+#include "client/moved_sensors.h"
 #include "runtime/cluster/cluster_file.h"
 #include "tables/answer_tables.h"
 #include "web/read_arguments.h"
@@ -51,6 +53,9 @@ Result<TableRead> Session::bind(Read read, const std::vector<std::string>& insta
   const Key key(cluster, named.take("dataset").value_or("live"));
   const auto attempt = [&](bool afresh) -> Result<TableRead> {
     const std::shared_ptr<Reader> reader = TRY(reader_of(key, afresh));
+    // Some reads fail only when they run, which is too late to bind again.
+    reader->fetch_dataset();
+    TRY(ReaderInside::of(*reader).check_not_dropped());
     Use use{reader, options, {}, named};
     use.instants = TRY(moments.resolve(*reader, options));
     if (!instants.empty()) use.options = TRY(reader->with_revision(use.instants.back(), options));

@@ -70,7 +70,9 @@ def _convert(name: str, values: Array, target: np.dtype[Any]) -> Array:
         raise Invalid(f"channel {name!r} takes numbers that fit {target}, not {values.dtype}")
     with np.errstate(all="ignore"):
         converted = values.astype(target)
-        if values.dtype.kind == target.kind == "f":
+        if values.dtype.kind == "f" and target == np.float64:
+            changed = (converted != values) & ~np.isnan(values)
+        elif values.dtype.kind == target.kind == "f":
             changed = np.isinf(converted) != np.isinf(values)
         else:
             changed = (converted.astype(values.dtype) != values) | ((converted < 0) != (values < 0))
@@ -90,10 +92,23 @@ def _check_present(name: str, given: Any) -> None:
         raise _has_a_nul(name)
 
 
+def _check_not_rounded(name: str, given: Any, column: Array) -> None:
+    """A table's column of integers becomes floats on its way to NumPy, if it has a null."""
+    if isinstance(given, np.ndarray) or column.dtype.kind != "f" or column.ndim != 1:
+        return
+    if not (np.abs(column) >= 2**53).any():
+        return
+    items = given.to_pylist() if hasattr(given, "to_pylist") else list(given)
+    for item, number in zip(items, column.tolist()):
+        if isinstance(item, (int, np.integer)) and int(item) != number:
+            raise Invalid(f"channel {name!r} has {item} beside a null, which would round it")
+
+
 def _parts(name: str, given: Any, rows: int) -> Iterator[tuple[Any, Array]]:
     """Rows and their values, a type at a time. NumPy would round or pad a list to fit one type."""
     _check_present(name, given)
     column = np.asarray(given, None if hasattr(given, "__array__") or np.isscalar(given) else "O")
+    _check_not_rounded(name, given, column)
     if column.shape not in ((), (rows,)):
         raise Invalid(f"channel {name!r} has shape {column.shape}, for {rows} records")
     if column.dtype != object or column.ndim == 0:

@@ -7,7 +7,7 @@ import pytest
 from harness import Cluster
 from pmu_fleet import LARGE, PERIOD, PMUS, SPAN, START, load_fleet, load_mixed
 from python_package import freezeframe as ff
-from usage import MS, save
+from usage import MS, import_text, save, write
 
 duckdb = pytest.importorskip("duckdb", reason="Debian has no DuckDB")
 WHOLE = f"'{SPAN[0]}', '{SPAN[1]}'"
@@ -80,3 +80,27 @@ def test_a_refusal_fails_the_query(trio: Cluster) -> None:
                       ("at('stable', dataset := ['a', 'b'])", "one value")):
         with pytest.raises(duckdb.Error, match=why):
             store.sql(f"from freezeframe_{call}").fetchall()
+
+
+def test_a_derived_column_adds_no_rows(trio: Cluster) -> None:
+    write(trio, {"sensor": "a", "values": {"i": 1, "x": 2}}, {"sensor": "b", "values": {"i": 5}})
+    query = ("select sensor, p from freezeframe_at('now', derive := 'p = i * 2', channels := 'x', "
+             "wait := '60s')")
+    assert ff.connect(trio.file).sql(query).fetchall() == [("a", 2)]
+
+
+def test_a_dataset_that_is_made_again_is_read(trio: Cluster) -> None:
+    store = ff.connect(trio.file)
+    for value in 1, 2:
+        import_text(trio, "relay.csv", f"time,v\n1700000000,{value}\n", "--dataset", "event")
+        query = "select max from freezeframe_summary('@1', 'now', dataset := 'event')"
+        assert store.sql(query).fetchall() == [(value,)]
+        trio("dataset", "drop", "event", "--yes")
+
+
+def test_an_integer_beside_a_null_is_not_rounded(trio: Cluster) -> None:
+    column = pytest.importorskip("pyarrow").array([2**53 + 1, None])
+    with ff.connect(trio.file).writer() as writer:
+        writer.declare("meter", {"v": "float64"})
+        with pytest.raises(ff.Invalid, match="round"):
+            writer.append_many("meter", {"v": column})
