@@ -20,6 +20,8 @@ using Failure = boost::system::error_code;
 constexpr std::uint64_t body_size_max = 1 << 30;
 // Beast reads only as much at once as its buffer has room for.
 constexpr std::size_t read_size = 64 << 10;
+// Such as `100 Continue`, which a server may send unasked.
+constexpr int interim_answers_max = 100;
 
 }  // namespace
 
@@ -35,6 +37,17 @@ class HttpClient::Line {
 
   bool timed_out() const { return timed_out_; }
   bool may_be_reused() const { return keeps_alive_; }
+
+  // Whatever has come since the last answer would be taken for the next.
+  bool is_quiet() {
+    Failure failure;
+    std::ignore = socket_.socket().non_blocking(true, failure);
+    if (failure || buffer_.size() > 0) return false;
+    std::array<char, 1> byte{};
+    const std::size_t size = tls_ ? tls_->read_some(asio::buffer(byte), failure)
+                                  : socket_.read_some(asio::buffer(byte), failure);
+    return size == 0 && failure == asio::error::would_block;
+  }
 
   Result<> connect(const HttpServer& server) {
     std::vector<asio::ip::tcp::endpoint> endpoints;
@@ -125,12 +138,21 @@ class HttpClient::Line {
   Result<HttpAnswer> exchange(Stream& stream, const HttpRequest& request) {
     const Result<> written = write(stream, request);
     if (timed_out_) return fail(written.error());
-    http::response_parser<http::vector_body<std::uint8_t, Bytes::allocator_type>> parser;
-    parser.body_limit(body_size_max);
-    while (!parser.is_done())
-      TRY(await([&](auto done) { http::async_read_some(stream, buffer_, parser, done); }));
-    keeps_alive_ = written && parser.keep_alive();
-    return HttpAnswer{parser.get().result_int(), std::move(parser.get().body())};
+    for (int interim = 0; interim <= interim_answers_max; ++interim) {
+      http::response_parser<http::vector_body<std::uint8_t, Bytes::allocator_type>> parser;
+      parser.body_limit(body_size_max);
+      while (!parser.is_done()) {
+        const Result<> read =
+            await([&](auto done) { http::async_read_some(stream, buffer_, parser, done); });
+        if (!read && !timed_out_ && parser.is_header_done())
+          return fail(ErrorCode::damaged, "its answer breaks off: {}", read.error().message);
+        TRY(read);
+      }
+      if (parser.get().result_int() / 100 == 1) continue;
+      keeps_alive_ = written && parser.keep_alive();
+      return HttpAnswer{parser.get().result_int(), std::move(parser.get().body())};
+    }
+    return fail(ErrorCode::unavailable, "it gives only interim answers");
   }
 
   asio::io_context context_{1};
@@ -157,7 +179,7 @@ Result<HttpAnswer> HttpClient::send(const HttpRequest& request) {
   std::unique_ptr<Line> line = take_idle_line();
   const auto attempt = [&]() -> Result<HttpAnswer> {
     // The server may have closed an idle connection, and that says nothing of a new one.
-    if (line) {
+    if (line && line->is_quiet()) {
       if (Result<HttpAnswer> answer = line->exchange(request); answer || line->timed_out())
         return answer;
     }
@@ -172,7 +194,7 @@ Result<HttpAnswer> HttpClient::send(const HttpRequest& request) {
     answer = fail(ErrorCode::unavailable, "{}", error.code().message());
   }
   if (!answer) {
-    return fail(ErrorCode::unavailable, "no answer from {}: {}", server_.address.text(),
+    return fail(answer.error().code, "no answer from {}: {}", server_.address.text(),
                 answer.error().message);
   }
   const std::lock_guard lock(mutex_);

@@ -37,7 +37,8 @@ class HttpClient {
   explicit HttpClient(HttpServer server);
   ~HttpClient();
 
-  // Fails as `unavailable` unless a whole answer comes, of whatever status.
+  // Fails as `unavailable` unless a whole answer comes, of whatever status; or as `damaged`,
+  // if the server breaks off in the body.
   Result<HttpAnswer> send(const HttpRequest& request);
 
  private:

@@ -18,11 +18,29 @@ std::string first_given(std::initializer_list<std::string> values) {
   return given != values.end() ? *given : "";
 }
 
+// A key with no value, such as `s3 =`, has the lines that are indented beneath it. Those are one
+// service's own, and may repeat other keys.
+std::string without_nested_keys(const std::string& text) {
+  std::istringstream in(text);
+  std::string kept;
+  std::size_t nests_past = std::string::npos;
+  for (std::string line; std::getline(in, line); kept += '\n') {
+    const std::size_t indent = line.find_first_not_of(" \t\r");
+    if (indent == std::string::npos || indent > nests_past || line[indent] == '#' ||
+        line[indent] == ';')
+      continue;
+    const bool nests = line.find('=') == line.find_last_not_of(" \t\r");
+    nests_past = nests ? indent : std::string::npos;
+    kept += line;
+  }
+  return kept;
+}
+
 Result<Profile> read_profile(const std::string& path, const std::string& section) {
   const Result<std::string> text = read_whole_file(path);
   // A service may have no home, or one that is closed to it.
   if (!text) return Profile();
-  std::istringstream in(*text);
+  std::istringstream in(without_nested_keys(*text));
   Profile all;
   try {
     boost::property_tree::read_ini(in, all);

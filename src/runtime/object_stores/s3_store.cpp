@@ -19,6 +19,20 @@ bool may_pass(unsigned status) {
   return status == 409 || status == 429 || (status >= 500 && status <= 504 && status != 501);
 }
 
+// `SlowDown` is Amazon's word for too many requests. MinIO's for a damaged object is
+// `SlowDownRead`.
+bool withholds(const Result<HttpAnswer>& answer) {
+  if (!answer) return answer.error().code == ErrorCode::damaged;
+  return (answer->status == 500 || answer->status == 503) &&
+         s3_error_in(*answer).message.find(" SlowDown:") == std::string::npos;
+}
+
+Result<HttpAnswer> as_an_outage(Result<HttpAnswer> answer) {
+  if (!answer && answer.error().code == ErrorCode::damaged)
+    answer.error().code = ErrorCode::unavailable;
+  return answer;
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(const StoreUrl& url, Environment environment)
@@ -32,7 +46,7 @@ class S3Store final : public ObjectStore {
       request.headers["range"] =
           fmt::format("bytes={}-{}", range->offset, range->offset + range->size - 1);
     }
-    HttpAnswer answer = TRY(send(request));
+    HttpAnswer answer = TRY(fetch(key, request));
     if (range && answer.status == 416) return Bytes();
     if (!is_success(answer)) return fail(s3_error_in(answer));
     if (!range || answer.status == 206) return std::move(answer.body);
@@ -119,7 +133,20 @@ class S3Store final : public ObjectStore {
     return link_;
   }
 
-  Result<HttpAnswer> send(const HttpRequest& request) {
+  // A server that checks its own sums gives no wrong bytes. It fails for that key alone.
+  Result<HttpAnswer> fetch(const std::string& key, const HttpRequest& request) {
+    Result<HttpAnswer> answer = exchange(request);
+    if (!withholds(answer) || !list(key.substr(0, key.rfind('/') + 1), "", 1))
+      return as_an_outage(std::move(answer));
+    answer = exchange(request);
+    if (!withholds(answer)) return answer;
+    return fail(ErrorCode::damaged, "the object {} is unreadable ({})", key,
+                answer ? s3_error_in(*answer).message : answer.error().message);
+  }
+
+  Result<HttpAnswer> send(const HttpRequest& request) { return as_an_outage(exchange(request)); }
+
+  Result<HttpAnswer> exchange(const HttpRequest& request) {
     const auto [settings, client] = TRY(link());
     Duration pause = store_timing::first_pause;
     for (int attempt = 1;; ++attempt, pause *= 2) {
