@@ -1,5 +1,6 @@
 #include "admin/backup/backup.h"
 
+#include "class_moves.h"
 #include "operator.h"
 #include "text/table.h"
 #include "text/time_text.h"
@@ -140,6 +141,9 @@ Result<> print(const Options& options, const backup::Outcome& outcome, const Rep
   if (report.changed_key != nullptr) json[report.changed_key] = json_of(outcome.changed);
   options.common.print(json, fmt::format("{}{}\n{}{}", table.take(), report.verdict, holds,
                                          text_of_copies(outcome, report)));
+  for (const std::string& warning : outcome.warnings)
+    fmt::print(stderr, "{}\n", printable(warning));
+  if (outcome.failure) return fail(*outcome.failure);
   return {};
 }
 
@@ -234,6 +238,18 @@ Action define_backup(CLI::App& app) {
   return [options] { return back_up(*options); };
 }
 
+// The catalogue is taken after the records, so it may have a change of class that they lack.
+void finish_moves(const Options& options, const backup::Outcome& outcome) {
+  const Result<std::unique_ptr<Admin>> admin = options.common.connect(Role::admin);
+  if (!admin || !(*admin)->catalog(Admin::default_patience)) return;
+  for (const backup::Outcome::Dataset& restored : outcome.datasets) {
+    const CatalogPtr catalog = (*admin)->cached();
+    const Dataset* dataset = catalog->find(restored.name);
+    if (dataset != nullptr && !dataset->classes.empty())
+      carry_out_moves(options.common, **admin, restored.name, dataset->select({}));
+  }
+}
+
 Action define_restore(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->common.add_to(app);
@@ -250,6 +266,7 @@ Action define_restore(CLI::App& app) {
   return [options]() -> Result<> {
     const backup::Outcome outcome =
         TRY(backup::restore(options->common.cluster, options->folder, options->choice));
+    finish_moves(*options, outcome);
     return print(*options, outcome,
                  {fmt::format("Restored {}.", describe_bytes(outcome.bytes)), "restored",
                   "From earlier copies:"});

@@ -2,6 +2,7 @@
 #include "directory/decide.h"
 #include "freezeframe/extent.h"
 #include "freezeframe/reader.h"
+#include "log/spans.h"
 #include "operator.h"
 #include "runtime/clock.h"
 #include "text/table.h"
@@ -54,6 +55,7 @@ Result<DatasetOptions> settings_in(const Options& options) {
 }
 
 const char* state_of(const Dataset& dataset) {
+  if (dataset.restoring != 0) return "restoring";
   constexpr std::array names{"forming", "open", "finishing", "finished"};
   return names.at(static_cast<std::size_t>(dataset.state));
 }
@@ -253,6 +255,36 @@ Result<std::uint64_t> records_past(const Options& options, const Dataset& datase
   return count + TRY(count_rejected(*reader, at));
 }
 
+// Once a retention has been lengthened, older spans may lie beyond expired ones: those of holds
+// that were dropped since, and those of a replica that was away. Reads do not find them, so the
+// replicas are asked.
+bool may_keep_stray_spans(Admin& admin, const Catalog& catalog, const Dataset& dataset,
+                          Duration retention) {
+  if (dataset.least_retention >= dataset.retention.value_or(Duration::max())) return false;
+  std::map<GroupId, Nodes> rosters;
+  for (const GroupId id : dataset.groups) rosters[id] = replicas_of(catalog.groups.at(id));
+  ClusterStatus status = admin.ask_replicas(rosters, AskStatus{}, timing::status_patience);
+  for (const auto& [id, roster] : rosters) {
+    Instant horizon = beginning_of_time;
+    Instant present = wall_now();
+    storage::Spans kept;
+    for (const NodeId node : roster) {
+      const ReplicaStatus& replica = status[id][node];
+      const std::optional<Inventory> has = replica.keeping.value_or(Keeping()).inventory;
+      if (!has) return true;
+      horizon = std::max(horizon, has->horizon);
+      present = std::max({present, replica.clock, replica.frontier});
+      kept = storage::either(kept,
+                             storage::without({{has->expiry, end_of_time}}, has->without_records));
+    }
+    const storage::Spans held = storage::merged(directory::settings_for(dataset, id).holds);
+    const storage::Spans unheld = storage::without(kept, held);
+    if (!unheld.empty() && unheld.front().from < std::min(horizon, present - retention))
+      return true;
+  }
+  return false;
+}
+
 Result<> confirm_retention(const Options& options, Admin& admin, Duration retention) {
   const CatalogPtr catalog = TRY(admin.catalog());
   const Dataset& dataset = *TRY(catalog->dataset(options.name));
@@ -260,7 +292,9 @@ Result<> confirm_retention(const Options& options, Admin& admin, Duration retent
       retention >= dataset.retention.value_or(Duration::max())) {
     return check_not_months("--retention", *options.retention);
   }
-  const Result<std::uint64_t> count = records_past(options, dataset, retention);
+  Result<std::uint64_t> count = records_past(options, dataset, retention);
+  if (count && may_keep_stray_spans(admin, *catalog, dataset, retention))
+    count = fail(ErrorCode::expired, "some records lie beyond a span that has expired");
   if (count == 0) return check_not_months("--retention", *options.retention);
   return confirm_deletion(fmt::format(
       "{} records of '{}' that are older than {}{}",
@@ -294,12 +328,12 @@ Result<> set(const Options& options) {
   if (!options.yes && settings.retention && *settings.retention) {
     TRY(confirm_retention(options, *admin, **settings.retention));
   }
+  if (!options.yes && (settings.rollup || settings.rollup_retention))
+    TRY(confirm_rollups(options, settings, *admin));
   if (options.sensor_class) {
     const Duration lateness = *std::exchange(settings.lateness, std::nullopt);
     TRY(admin->set_class(options.name, {*options.sensor_class, lateness}, options.groups));
   }
-  if (!options.yes && (settings.rollup || settings.rollup_retention))
-    TRY(confirm_rollups(options, settings, *admin));
   TRY(admin->set_dataset(options.name, settings));
   return show(options, *admin);
 }

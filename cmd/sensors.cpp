@@ -1,8 +1,7 @@
 #include "admin/sensor_listing.h"
+#include "class_moves.h"
 #include "directory/placement.h"
-#include "freezeframe/gateway.h"
 #include "operator.h"
-#include "stream/opening.h"
 #include "text/cells.h"
 #include "web/read_arguments.h"
 
@@ -96,41 +95,6 @@ Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& a
   return ids;
 }
 
-// Those of the sensors whose last move was to another class, and that no stream has where they
-// were.
-std::vector<SensorId> stranded_among(Admin& admin, const std::string& name,
-                                     std::vector<SensorId> ids) {
-  const CatalogPtr catalog = admin.cached();
-  const Dataset& dataset = *catalog->find(name);
-  std::map<GroupId, Nodes> groups;
-  std::erase_if(ids, [&](SensorId id) {
-    const Sensor& sensor = *dataset.find(id);
-    if (sensor.retired || sensor.former_groups.empty() ||
-        dataset.class_of(sensor.former_groups.back()) == dataset.class_of(sensor.group))
-      return true;
-    for (const GroupId group : sensor.former_groups)
-      groups[group] = replicas_of(*catalog->find(group));
-    groups[sensor.group] = replicas_of(*catalog->find(sensor.group));
-    return false;
-  });
-  if (ids.empty()) return ids;
-  for (const auto& [group, status] : admin.ask_replicas(groups, AskStatus{}, timing::answer_wait)) {
-    const ReplicaStatus* best = best_informed(status);
-    if (best == nullptr) continue;
-    std::erase_if(ids, [&](SensorId id) { return claimant_of(*best->config, id) != nullptr; });
-  }
-  return ids;
-}
-
-// Only a writer carries out a move, and a later one would save its first records in the old class.
-Result<> carry_out_moves(const Options& options, const std::vector<SensorId>& ids) {
-  if (ids.empty()) return {};
-  const auto writer = TRY(Gateway::open(options.common.cluster, {.dataset = options.dataset}));
-  TRY(writer->adopt(ids));
-  TRY(writer->wait_until_ready());
-  return writer->finish();
-}
-
 Result<> run(const Options& options) {
   const bool adding = !options.add.empty();
   if (options.globs.empty() && (adding || (options.changes_some() && options.tags.empty()))) {
@@ -145,11 +109,8 @@ Result<> run(const Options& options) {
     std::ranges::sort(sorted);
     TRY(admin->await_labels(options.dataset, sorted));
   }
-  if (adding || options.move_to || options.move_to_class) {
-    const Result<> moved = carry_out_moves(options, stranded_among(*admin, options.dataset, ids));
-    if (!moved)
-      fmt::print(stderr, "The move is left to their next writer: {}.\n", moved.error().message);
-  }
+  if (adding || options.move_to || options.move_to_class)
+    carry_out_moves(options.common, *admin, options.dataset, ids);
   const CatalogPtr catalog = admin->cached();
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
   if (options.rename && dataset.archive && dataset.state != Dataset::State::open) {

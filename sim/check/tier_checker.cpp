@@ -51,6 +51,7 @@ void TierChecker::make_cuts(const std::map<GroupId, GroupChecker>& groups) {
   }
   for (std::uint32_t id = 0; id < sensors_listed; ++id) dataset.sensors.push_back({});
   entries.head = entries.when_tiered = static_cast<const DatasetHead&>(dataset);
+  entries.when_tiered.settings_version = 0;
   std::ignore = cutter_.run(entries, {world_.now(), Uptime(world_.now() - start_of_run)});
 
   if (!cuts_.refresh()) return;

@@ -150,7 +150,7 @@ std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::strin
 }
 
 void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
-  std::set<std::string> troubled_tiers;
+  std::set<std::pair<std::string, bool>> troubled_tiers;
   for (const auto& [id, group] : survey.catalog->groups) {
     const std::optional<Holdup> holdup = holdup_of(survey, group);
     if (holdup && !diagnosis.stopped && group.state != Group::State::forming &&
@@ -161,9 +161,10 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
       diagnosis.warnings.push_back(holdup->why);
     }
     for (const auto& [node, replica] : survey.status.at(id)) {
-      // One outage troubles every replica, and one line for each tier says as much.
+      // One outage troubles every replica, and one line for each tier says as much. Only the
+      // directory knows why there are no cuts.
       if (replica.tier && !replica.tier->trouble.empty() &&
-          troubled_tiers.insert(replica.tier->url).second) {
+          troubled_tiers.emplace(replica.tier->url, id == directory_group).second) {
         diagnosis.warnings.push_back(fmt::format("node {}, in {}: {}", raw(node),
                                                  describe_group(id), replica.tier->trouble));
       }

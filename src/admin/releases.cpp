@@ -8,11 +8,15 @@
 
 namespace freezeframe {
 
-bool is_at_least(std::pair<int, int> release, const std::string& version) {
+std::pair<int, int> release_in(const std::string& version) {
   std::pair<int, int> runs;
   char point = 0;
   std::istringstream(version) >> runs.first >> point >> runs.second;
-  return runs >= release;
+  return runs;
+}
+
+bool is_at_least(std::pair<int, int> release, const std::string& version) {
+  return release_in(version) >= release;
 }
 
 Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& status) {

@@ -5,6 +5,9 @@
 
 namespace freezeframe {
 
+// Its first two numbers.
+std::pair<int, int> release_in(const std::string& version);
+
 // Whether a version such as "0.6.0" is of this major and minor release, or of a later one.
 bool is_at_least(std::pair<int, int> release, const std::string& version);
 

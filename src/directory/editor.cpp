@@ -27,6 +27,20 @@ constexpr std::size_t entry_size_max = batch_size_max - 1024;
 // About a millisecond of work, after which the node's live replicas get a turn.
 constexpr std::size_t replay_bytes_per_turn = 128 << 10;
 
+// A restore decodes each entry and encodes it again. One of 0.6.0 or before leaves out all that it
+// does not know, such as a channel's scale, and it cannot tell that a backup of 0.7.0 has those.
+// Its entries are known by their lack of `credentials`.
+Result<> check_can_restore(const RestoreEntry& change) {
+  Entry entry{.credentials{{.serial = "not given"}}};
+  codec::Reader reader(change.entry.span());
+  reader.get(entry);
+  if (!reader.ok() || entry.credentials.empty() || entry.credentials.front().serial != "not given")
+    return {};
+  return fail(ErrorCode::unsafe,
+              "this `restore` is of release 0.6.0 or before, and could leave out parts of the "
+              "backup; use the command of the nodes' release");
+}
+
 }  // namespace
 
 Editor::Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster,
@@ -163,6 +177,7 @@ Result<> Editor::make_change(const Request& request, Now now) {
   if (followed && catalog_.dropped_groups.contains(followed->anchor))
     return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed->dataset);
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
+  if (const auto* restored = std::get_if<RestoreEntry>(&change)) TRY(check_can_restore(*restored));
   const std::uint32_t least_group_id =
       is_one_of<CreateDataset, AddGroup>(change) ? reconciler_.losses().free_group_id(catalog_) : 0;
   // Clocks that are behind must not take a retired sensor out of pictures early.

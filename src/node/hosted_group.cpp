@@ -525,7 +525,7 @@ ReplicaStatus HostedGroup::status(Now now) const {
   status.full = usage.full || no_space;
   status.growth = usage.growth;
   status.frontier_speed = parts_->speed.at(status.frontier, now.steady);
-  status.tier = std::move(usage.tier);
+  status.tier = parts_->cuts ? parts_->cuts->trouble() : usage.tier;
   if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {
     status.waiting_for.clear();  // It has not been listening for its peers.
   }

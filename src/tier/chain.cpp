@@ -20,48 +20,67 @@ Result<> check_conditional_writes(ObjectStore& store) {
               "manifests. Nothing is stored there");
 }
 
-Result<std::vector<std::uint64_t>> Versions::newest(std::size_t count) {
-  std::vector<std::uint64_t> numbers;
-  for (std::string after; numbers.size() < count;) {
-    const std::vector<std::string> keys = TRY(store_->list(folder_, after, count));
-    for (const std::string& key : keys) {
-      if (const auto number = number_in(key)) numbers.push_back(*number);
-    }
-    if (keys.size() < count) break;
-    after = keys.back();
+Result<std::uint64_t> Versions::newest() {
+  for (std::string after;;) {
+    const std::vector<std::string> keys = TRY(store_->list(folder_, after, 1));
+    if (keys.empty()) return 0;
+    if (const auto number = number_in(keys.front())) return *number;
+    after = keys.front();
   }
-  return numbers;
 }
 
-Result<std::optional<Bytes>> Versions::read_news() {
-  const std::vector<std::uint64_t> first = TRY(newest(1));
-  if (first.empty() && number_ > 0) {
+// Empty if it is damaged. A copy that the store will not give may yet be sound.
+Result<std::optional<Bytes>> Versions::read(std::uint64_t number) {
+  const std::string first = key_of_number(folder_, number);
+  std::optional<Error> withheld;
+  bool is_damaged = false;
+  for (const std::string& key : {first, twin_of(first)}) {
+    const Result<Bytes> bytes = store_->get(key, {});
+    if (!bytes) {
+      if (bytes.error().code == ErrorCode::not_found) continue;
+      if (bytes.error().code != ErrorCode::damaged) return fail(bytes.error());
+      withheld = bytes.error();
+      continue;
+    }
+    const Result<ByteSpan> payload = storage::unwrap(*bytes);
+    if (payload) return Bytes(payload->begin(), payload->end());
+    if (payload.error().code != ErrorCode::damaged)
+      return fail(payload.error().code, "{}: {}", folder_, payload.error().message);
+    is_damaged = true;
+  }
+  if (number == number_ || (is_damaged && !withheld)) return std::nullopt;
+  if (withheld) return fail(*withheld);
+  return fail(ErrorCode::unavailable, "{} has changed meanwhile", folder_);
+}
+
+Result<std::optional<Bytes>> Versions::read_news(bool rereads) {
+  has_vanished_ = false;
+  const std::uint64_t latest = TRY(newest());
+  has_vanished_ = latest == 0 && number_ > 0;
+  if (has_vanished_) {
     return fail(ErrorCode::unavailable, "{} is gone from it. Is it mounted, and the right one?",
                 folder_);
   }
-  if (first.empty() || first.front() == number_) return std::nullopt;
-  const std::uint64_t latest = first.front();
+  if (latest == 0 || (latest == number_ && !rereads)) return std::nullopt;
   for (std::uint64_t back = 0; back < std::min(latest, versions_kept); ++back) {
-    const Result<Bytes> bytes = store_->get(key_of_number(folder_, latest - back), {});
-    if (!bytes && bytes.error().code != ErrorCode::not_found) return fail(bytes.error());
-    if (!bytes) return fail(ErrorCode::unavailable, "{} has changed meanwhile", folder_);
-    const Result<ByteSpan> payload = storage::unwrap(*bytes);
-    if (payload) {
-      number_ = latest;
-      return Bytes(payload->begin(), payload->end());
-    }
-    if (payload.error().code != ErrorCode::damaged)
-      return fail(payload.error().code, "{}: {}", folder_, payload.error().message);
+    std::optional<Bytes> payload = TRY(read(latest - back));
+    if (!payload && latest - back != number_) continue;
+    if (back > 0) lost_ = key_of_number(folder_, latest);
+    number_ = latest;
+    return payload;
   }
   return fail(ErrorCode::damaged, "every object in {} is damaged", folder_);
 }
 
 Result<bool> Versions::append(ByteSpan payload) {
   const std::uint64_t number = number_ + 1;
-  if (!TRY(store_->create(key_of_number(folder_, number), storage::wrap(payload)))) return false;
+  const std::string key = key_of_number(folder_, number);
+  const Bytes bytes = storage::wrap(payload);
+  if (!TRY(store_->create(key, bytes))) return false;
   // After a long pause, the number may have been free only because its version was removed.
-  const std::vector<std::uint64_t> first = TRY(newest(1));
-  if (first.empty() || first.front() >= number + versions_kept) return false;
+  const std::uint64_t latest = TRY(newest());
+  if (latest == 0 || latest >= number + versions_kept) return false;
+  TRY(store_->replace(twin_of(key), bytes));
   number_ = number;
   // What is left over goes the next time.
   if (number % versions_kept == 0) std::ignore = prune();
@@ -70,7 +89,7 @@ Result<bool> Versions::append(ByteSpan payload) {
 
 Result<> Versions::prune() {
   const std::string oldest_kept = key_of_number(folder_, number_ - versions_kept);
-  const std::vector<std::string> keys = TRY(store_->list(folder_, oldest_kept, 4 * versions_kept));
+  const std::vector<std::string> keys = TRY(store_->list(folder_, oldest_kept, 8 * versions_kept));
   for (const std::string& key : keys) TRY(store_->remove(key));
   return {};
 }

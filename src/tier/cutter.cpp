@@ -14,19 +14,6 @@ constexpr std::size_t catalogue_piece_bytes = 1 << 20;
 // The count of a dropped dataset is saved so many times in its grace: once an hour.
 constexpr int saves_per_grace = 168;
 
-Cut under_rules_of(const DatasetHead& head, Cut cut = {}) {
-  cut.retention = head.retention;
-  cut.holds = directory::settings_for(head, head.groups.front()).holds;
-  cut.rollups_last = directory::rollups_last(head);
-  return cut;
-}
-
-bool keeps_less(const Cut& cut, const Cut& before) {
-  return cut.retention.value_or(Duration::max()) < before.retention.value_or(Duration::max()) ||
-         cut.rollups_last < before.rollups_last ||
-         !storage::without(storage::merged(before.holds), storage::merged(cut.holds)).empty();
-}
-
 // A change of a name that the group has heard of may be in force before the cut. Until the
 // directory has logged its instant, a restored dataset would give it another.
 bool goes_with(const Snapshot& snapshot, const Dataset& dataset, GroupId group) {
@@ -38,6 +25,18 @@ bool goes_with(const Snapshot& snapshot, const Dataset& dataset, GroupId group) 
   return snapshot.awaited.empty() && snapshot.settings_version <= dataset.settings_version &&
          snapshot.sensors <= dataset.sensors.size() &&
          std::ranges::none_of(dataset.unfixed_changes, is_heard);
+}
+
+std::uint64_t entries_in(const std::vector<Piece>& catalogue) {
+  return catalogue.empty() ? 0 : catalogue.back().order;
+}
+
+// A rule deletes while it is in force, even if it is taken back before the next cut. The rules are
+// compared too, since a directory that has lost entries counts them anew.
+bool was_shortened_since(const std::optional<Cut>& last, const DatasetEntries& dataset) {
+  return dataset.shortened_by > (last ? entries_in(last->catalogue) : dataset.tiered_by) ||
+         keeps_less(under_rules_of(dataset.head),
+                    last ? *last : under_rules_of(dataset.when_tiered));
 }
 
 }  // namespace
@@ -80,37 +79,90 @@ void Cutter::keep_for_grace(Cuts& cuts, Cut cut, Now now) const {
 
 Result<> Cutter::run(const DatasetEntries& dataset, Now now) {
   if (now.steady < rests_until_) return {};
-  TRY(cuts_.refresh());
   if (dataset.head.state == Dataset::State::dropped) return tend_dropped(dataset.head, now);
-  if (!marked_) {
-    TRY(check_conditional_writes(*store_));
-    TRY(store_->create(mark_of(life_), {}));
-    marked_ = true;
+  if (dataset.head.restoring != 0) return {};
+  TRY(read_cuts(dataset.head));
+  if (!checked_) TRY(check_conditional_writes(*store_));
+  checked_ = true;
+  // An earlier cut's trouble must not keep a new one from being made.
+  Result<> audited;
+  if (now.steady >= audit_due_) {
+    audited = audit(dataset);
+    if (audited) audit_due_ = now.steady + timing_.audit_every();
   }
+  TRY(make_cut(dataset, now));
+  return audited;
+}
 
-  const std::optional<Cut> cut = TRY(next_cut(dataset));
-  const bool has_new_catalogue =
-      cut && cut->catalogue != cuts_.latest().latest.value_or(Cut()).catalogue;
+// If the cuts have vanished from a store that has the groups' manifests, it is the right store. The
+// chain begins again, with those of its cuts whose snapshots are still there.
+Result<> Cutter::read_cuts(const DatasetHead& head) {
+  Result<> read = cuts_.refresh();
+  if (read || !cuts_.has_vanished()) return read;
+  for (const GroupId group : head.groups) {
+    Chain<Manifest>& manifests = objects_of(head, group).manifests;
+    manifests = {store_, Home{life_, group}.manifests()};
+    TRY(manifests.refresh());
+    if (!manifests.exists()) return read;
+  }
+  const auto is_gone = [&](const Cut& cut) {
+    return std::ranges::any_of(cut.parts, [&](const Cut::Part& part) {
+      return objects_of(head, part.group).manifest().find(part.snapshot) == nullptr;
+    });
+  };
+  Chain<Cuts> afresh(store_, cuts_of(life_));
+  TRY(afresh.change([&](Cuts& next) -> Result<> {
+    if (afresh.exists()) return {};
+    next = cuts_.latest();
+    if (next.latest && is_gone(*next.latest)) next.latest.reset();
+    std::erase_if(next.earlier, [&](const Cuts::Earlier& each) { return is_gone(each.cut); });
+    return {};
+  }));
+  cuts_ = std::move(afresh);
+  checked_ = false;
+  audit_due_ = long_ago;
+  return {};
+}
+
+Result<> Cutter::audit(const DatasetEntries& dataset) {
+  if (!store_->get(mark_of(life_), {})) TRY(store_->create(mark_of(life_), {}));
+  return auditor_.run(dataset, cuts_.latest());
+}
+
+Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
+  const std::vector<Piece> catalogue = TRY(upload_catalogue(dataset));
+  std::optional<Cut> cut = TRY(next_cut(dataset));
+  if (cut) cut->catalogue = catalogue;
+  const std::set<Piece> named_before = catalogue_pieces(cuts_.latest());
   TRY(cuts_.change([&](Cuts& next) -> Result<> {
+    if (next.purge_at) return {};
     next.name = dataset.head.name;
-    if (!cut || next.purge_at || (next.latest && next.latest->at >= cut->at)) return {};
+    const bool is_later = cut && (!next.latest || next.latest->at < cut->at);
+    if (is_later || entries_in(catalogue) >= entries_in(next.catalogue)) {
+      next.catalogue = catalogue;
+      next.lateness = dataset.head.longest_lateness();
+    }
+    if (!cut || !is_later) return {};
     next.count = count_to(now.steady);
     std::erase_if(next.earlier,
                   [&](const Cuts::Earlier& each) { return each.until <= next.count; });
     // The first cut is the earliest, and so has the most of what was shortened before it.
-    if (keeps_less(*cut, next.latest ? *next.latest : under_rules_of(dataset.when_tiered))) {
+    if (was_shortened_since(next.latest, dataset))
       keep_for_grace(next, next.latest.value_or(*cut), now);
-    }
     next.latest = cut;
     return {};
   }));
-  return has_new_catalogue ? remove_old_catalogues(dataset.entries.size()) : Result<>();
+  const std::set<Piece> named = catalogue_pieces(cuts_.latest());
+  if (named == named_before) return {};
+  return remove_pieces(*store_, catalogue_of(life_), dataset.entries.size(), named);
 }
 
 Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
   const Dataset* whole = dataset.catalog.find(dataset.head.name);
   if (whole == nullptr || whole->state != Dataset::State::open) return std::nullopt;
   const std::optional<Cut>& last = cuts_.latest().latest;
+  // One from before the dataset left this tier may need sources that the catalogue no longer names.
+  const std::uint64_t least_version = dataset.when_tiered.settings_version;
   Candidates candidates;
   for (const GroupId group : whole->groups) {
     GroupObjects& objects = objects_of(*whole, group);
@@ -118,6 +170,7 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
     std::ranges::copy_if(objects.manifest().snapshots, std::back_inserter(candidates[group]),
                          [&](const Snapshot& each) {
                            return (!last || each.through > last->at) &&
+                                  each.settings_version >= least_version &&
                                   goes_with(each, *whole, group);
                          });
     if (candidates[group].empty()) return std::nullopt;
@@ -125,14 +178,13 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
   std::optional<Cut> cut = choose_cut(candidates, !last);
   if (!cut) return cut;
   RARE_PATH("tier: a cut is made");
-  cut->catalogue = TRY(upload_catalogue(dataset));
   return under_rules_of(*whole, *cut);
 }
 
 // They are cut from the start, so all but the last stay the same.
 Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& dataset) {
   const std::vector<SharedBytes>& entries = dataset.entries;
-  std::vector<Piece> listed = cuts_.latest().latest.value_or(Cut()).catalogue;
+  std::vector<Piece> listed = cuts_.latest().catalogue;
   if (catalogue_ == std::pair(entries.size(), listed)) return listed;
   std::vector<Piece> pieces;
   for (std::size_t next = 0; next < entries.size();) {
@@ -148,19 +200,23 @@ Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& datase
   return pieces;
 }
 
-Result<> Cutter::remove_old_catalogues(std::uint64_t entries) {
-  const std::vector<Piece> latest = cuts_.latest().latest.value_or(Cut()).catalogue;
-  std::set<Piece> kept(latest.begin(), latest.end());
-  for (const Cuts::Earlier& each : cuts_.latest().earlier)
-    kept.insert(each.cut.catalogue.begin(), each.cut.catalogue.end());
-  return remove_pieces(*store_, catalogue_of(life_), entries, kept);
-}
-
 Result<> Cutter::tend_dropped(const DatasetHead& head, Now now) {
+  TRY(cuts_.refresh());
   const Duration count = count_to(now.steady);
   // With no objects at all it was purged already, or is of a restore that never got to its end.
   const bool has_objects = cuts_.exists() || !TRY(store_->list(folder_of(life_), "", 1)).empty();
-  if (has_objects && cuts_.latest().count < cuts_.latest().purge_at.value_or(Duration::max())) {
+  if (!has_objects) {
+    // Nothing is deleted, since the folder may be mounted at any moment.
+    for (const GroupId group : head.groups) {
+      GroupObjects& objects = objects_of(head, group);
+      objects.manifests = {store_, objects.home.manifests()};
+      TRY(objects.manifests.refresh());
+      if (!objects.manifests.exists()) TRY(objects.tend_pin(Need()));
+    }
+    rests_until_ = now.steady + timing_.grace / saves_per_grace;
+    return {};
+  }
+  if (cuts_.latest().count < cuts_.latest().purge_at.value_or(Duration::max())) {
     TRY(cuts_.change([&](Cuts& next) -> Result<> {
       next.count = std::max(next.count, count);
       if (next.latest) keep_for_grace(next, *std::exchange(next.latest, std::nullopt), now);
@@ -191,7 +247,7 @@ Result<> Cutter::tend_dropped(const DatasetHead& head, Now now) {
 Result<bool> Cutter::purge(GroupObjects& objects) {
   TRY(objects.manifests.refresh());
   if (!objects.manifests.exists()) {
-    TRY(objects.tend_pins(Need()));
+    TRY(objects.tend_pin(Need()));
     return true;
   }
   TRY(objects.manifests.change([](Manifest& next) -> Result<> {
@@ -201,7 +257,7 @@ Result<bool> Cutter::purge(GroupObjects& objects) {
   if (TRY(deleters_[objects.home.group].step(*store_, objects.home, objects.manifests)))
     return false;
   TRY(remove_pieces(*store_, objects.home.snapshots(), UINT64_MAX, objects.manifest().pieces()));
-  TRY(objects.tend_pins(objects.manifest().kept));
+  TRY(objects.tend_pin(objects.manifest().kept));
   return true;
 }
 

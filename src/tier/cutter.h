@@ -2,7 +2,7 @@
 // and deleting the objects of a dropped dataset after that (O4).
 #pragma once
 
-#include "tier/dataset_entries.h"
+#include "tier/cut_auditor.h"
 #include "tier/deleter.h"
 #include "tier/group_objects.h"
 #include "tier/timing.h"
@@ -21,15 +21,18 @@ class Cutter {
 
   // Blocks.
   Result<> run(const DatasetEntries& dataset, Now now);
+  std::string flaw() const { return auditor_.flaw_in(cuts_.latest()); }
   // It has begun to delete, and should be run again at once.
   bool is_purging() const { return purging_.has_value(); }
 
  private:
   Duration count_to(Uptime now);
   GroupObjects& objects_of(const DatasetHead& head, GroupId group);
+  Result<> read_cuts(const DatasetHead& head);
+  Result<> make_cut(const DatasetEntries& dataset, Now now);
+  Result<> audit(const DatasetEntries& dataset);
   Result<std::optional<Cut>> next_cut(const DatasetEntries& dataset);
   Result<std::vector<Piece>> upload_catalogue(const DatasetEntries& dataset);
-  Result<> remove_old_catalogues(std::uint64_t entries);
   void keep_for_grace(Cuts& cuts, Cut cut, Now now) const;
   Result<> tend_dropped(const DatasetHead& head, Now now);
   // Returns whether all that can go has gone.
@@ -42,7 +45,9 @@ class Cutter {
   std::map<GroupId, GroupObjects> groups_;
   std::map<GroupId, Deleter> deleters_;
   std::optional<std::size_t> purging_;  // The place of a group in the dataset's list.
-  bool marked_ = false;
+  CutAuditor auditor_{store_, life_};
+  bool checked_ = false;
+  Uptime audit_due_ = long_ago;
   std::optional<Uptime> count_began_;                     // By this process's clock.
   std::pair<std::size_t, std::vector<Piece>> catalogue_;  // Of so many entries.
   Uptime rests_until_ = long_ago;

@@ -3,12 +3,27 @@
 #include <set>
 
 #include "base/codec.h"
+#include "directory/decide.h"
 
 namespace freezeframe::tier {
 
 using directory::Edit;
 using directory::Entry;
 using directory::PutDataset;
+
+Cut under_rules_of(const DatasetHead& head, Cut cut) {
+  cut.retention = head.retention;
+  cut.holds.clear();
+  for (const EventHold& hold : head.holds) cut.holds.push_back({hold.from, hold.to});
+  cut.rollups_last = directory::rollups_last(head);
+  return cut;
+}
+
+bool keeps_less(const Cut& cut, const Cut& before) {
+  return cut.retention.value_or(Duration::max()) < before.retention.value_or(Duration::max()) ||
+         cut.rollups_last < before.rollups_last ||
+         !storage::without(storage::merged(before.holds), storage::merged(cut.holds)).empty();
+}
 
 void TieredDatasets::take(const SharedBytes& encoded) {
   const Entry entry = deserialize<Entry>(encoded.span()).value_or(Entry());
@@ -34,7 +49,7 @@ void TieredDatasets::take(const SharedBytes& encoded) {
     if (tiered == tiered_.end()) continue;
     for (const SharedBytes& each : std::exchange(present->second.unsorted, {}))
       add(tiered->second, name, each);
-    if (is_of_a_restore) tiered->second.when_tiered = tiered->second.head;
+    if (is_of_a_restore) start_afresh(tiered->second);
   }
   for (const std::string& name : dropped) present_.erase(name);
 }
@@ -49,10 +64,16 @@ void TieredDatasets::add(DatasetEntries& dataset, const std::string& name,
   for (const Edit& edit : entry.edits) {
     const auto* put = std::get_if<PutDataset>(&edit);
     if (put == nullptr) continue;
-    if (put->head.tier != dataset.head.tier || dataset.head.restoring != 0)
-      dataset.when_tiered = put->head;
-    dataset.head = put->head;
+    const DatasetHead before = std::exchange(dataset.head, put->head);
+    if (keeps_less(under_rules_of(dataset.head), under_rules_of(before)))
+      dataset.shortened_by = dataset.entries.size();
+    if (before.tier != dataset.head.tier || before.restoring != 0) start_afresh(dataset);
   }
+}
+
+void TieredDatasets::start_afresh(DatasetEntries& dataset) {
+  dataset.when_tiered = dataset.head;
+  dataset.tiered_by = dataset.entries.size();
 }
 
 }  // namespace freezeframe::tier

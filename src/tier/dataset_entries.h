@@ -2,8 +2,13 @@
 #pragma once
 
 #include "directory/edit.h"
+#include "tier/manifest.h"
 
 namespace freezeframe::tier {
+
+// The cut, with that head's retentions and holds.
+Cut under_rules_of(const DatasetHead& head, Cut cut = {});
+bool keeps_less(const Cut& cut, const Cut& before);
 
 struct DatasetEntries {
   std::vector<SharedBytes> entries;  // Those that touch the dataset, with its edits alone.
@@ -12,6 +17,9 @@ struct DatasetEntries {
   // As it was given this tier, or as a restore left it. Earlier settings never governed its
   // objects.
   DatasetHead when_tiered;
+  // How many entries it had by then, and by the last that made it keep less than before.
+  std::size_t tiered_by = 0;
+  std::size_t shortened_by = 0;
 };
 
 class TieredDatasets {
@@ -29,6 +37,7 @@ class TieredDatasets {
   };
 
   static void add(DatasetEntries& dataset, const std::string& name, const SharedBytes& encoded);
+  static void start_afresh(DatasetEntries& dataset);
 
   std::map<std::string, Present> present_;
   std::map<Life, DatasetEntries> tiered_;

@@ -11,19 +11,29 @@ class DirectoryTier::Cutters {
   struct Outcome {
     bool has_tiers = false;
     bool has_more = false;
+    std::optional<TierStatus> trouble;
   };
 
-  // Blocks. A failure needs no report of its own: the groups see that the cuts have stopped.
+  // Blocks.
   Outcome run(const std::vector<SharedBytes>& news, Now now) {
     for (const SharedBytes& entry : news) datasets_.take(entry);
+    std::erase_if(cutters_, [this](const auto& each) {
+      return datasets_.all().at(each.first.first).tiered_by != each.first.second;
+    });
     Outcome outcome{!datasets_.all().empty()};
     for (const auto& [life, dataset] : datasets_.all()) {
       const std::string& url = dataset.head.tier;
       if (url.empty() || datasets_.is_restoring()) continue;
-      auto cutter = cutters_.find({life, url});
-      if (cutter == cutters_.end())
-        cutter = cutters_.try_emplace({life, url}, open_(url), life, timing_).first;
-      outcome.has_more |= cutter->second.run(dataset, now) && cutter->second.is_purging();
+      const std::pair stay(life, dataset.tiered_by);
+      if (!cutters_.contains(stay)) cutters_.try_emplace(stay, open_(url), life, timing_);
+      Cutter& cutter = cutters_.at(stay);
+      const Result<> done = cutter.run(dataset, now);
+      outcome.has_more |= done && cutter.is_purging();
+      const std::string why = done ? cutter.flaw() : done.error().message;
+      // The tier of a dropped dataset may well be gone.
+      if (why.empty() || outcome.trouble || dataset.head.state == Dataset::State::dropped) continue;
+      outcome.trouble = {
+          url, fmt::format("the tier {}, in the cuts of '{}': {}", url, dataset.head.name, why)};
     }
     return outcome;
   }
@@ -32,13 +42,15 @@ class DirectoryTier::Cutters {
   const OpenStore open_;
   const Timing timing_;
   TieredDatasets datasets_;
-  std::map<std::pair<Life, std::string>, Cutter> cutters_;
+  // By life and `tiered_by`: what one remembers is of no use once its dataset has left the tier.
+  std::map<std::pair<Life, std::size_t>, Cutter> cutters_;
 };
 
 DirectoryTier::DirectoryTier(const Host& host, Workers& workers)
     : host_(host), jobs_(workers), cutters_(std::make_shared<Cutters>(host)) {}
 
 Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Now now) {
+  if (!is_writer) trouble_.reset();
   if (busy_ || !is_writer || (!has_tiers_ && entries.size() == entries_taken_)) return never;
   if (now.steady < due_) return due_;
   due_ = now.steady + host_.timing.round_pause;
@@ -52,6 +64,7 @@ Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_w
       [this](Cutters::Outcome outcome) {
         busy_ = false;
         has_tiers_ = outcome.has_tiers;
+        trouble_ = std::move(outcome.trouble);
         if (outcome.has_more) due_ = long_ago;
       });
   return never;

@@ -3,6 +3,7 @@
 
 #include "log/jobs.h"
 #include "tier/host.h"
+#include "wire/tier_facts.h"
 
 namespace freezeframe::tier {
 
@@ -13,6 +14,9 @@ class DirectoryTier {
   // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
   Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Now now);
 
+  // Set while a dataset's cuts cannot be made, or one of them cannot be restored.
+  const std::optional<TierStatus>& trouble() const { return trouble_; }
+
  private:
   class Cutters;
 
@@ -21,6 +25,7 @@ class DirectoryTier {
   std::shared_ptr<Cutters> cutters_;  // Only the job touches it.
   std::size_t entries_taken_ = 0;
   bool has_tiers_ = false;
+  std::optional<TierStatus> trouble_;
   bool busy_ = false;
   Uptime due_ = long_ago;
 };

@@ -15,21 +15,26 @@ Result<T> unwrapped(ByteSpan bytes) {
 
 GroupObjects::GroupObjects(const std::shared_ptr<ObjectStore>& store, const Home& home,
                            const std::vector<TierSettings::Source>& sources)
-    : store(store), home(home), manifests(store, home.manifests()) {
-  for (const auto& [life, group, pin] : sources) sources_.push_back({{life, group}, pin});
+    : store(store), home(home), manifests(store, home.manifests()), sources_(sources) {}
+
+bool GroupObjects::has_borrowed(const FileRef& file) const {
+  const std::optional<Manifest::Pin>& borrowed = manifest().borrowed;
+  return pinned_.covers(file) || (borrowed && borrowed->need().covers(file));
 }
 
 Result<std::optional<GroupObjects::Found>> GroupObjects::find(const FileRef& file,
                                                               Witness least) const {
   std::vector<std::string> keys{home.key_of(file)};
-  for (const Source& source : sources_) {
-    if (source.pinned.covers(file)) keys.push_back(source.home.key_of(file));
+  if (has_borrowed(file)) {
+    for (const auto& source : sources_)
+      keys.push_back(Home{source.life, source.group}.key_of(file));
   }
   for (const std::string& key : keys) {
     for (const Witness witness : {Witness::another_host, Witness::another_node}) {
       if (witness < least) break;
       const Result<Bytes> receipt = store->get(receipt_of(key, witness), {});
       if (receipt) return Found{key, unwrapped<Receipt>(*receipt)};
+      if (receipt.error().code == ErrorCode::damaged) return Found{key, fail(receipt.error())};
       if (receipt.error().code != ErrorCode::not_found) return fail(receipt.error());
     }
   }
@@ -40,6 +45,8 @@ Result<std::optional<GroupObjects::Found>> GroupObjects::find(const FileRef& fil
 Result<bool> GroupObjects::has_whole(const FileRef& file, Witness least, const Spans& kept) {
   const std::optional<Found> found = TRY(find(file, least));
   if (!found || !file.has_children()) return found.has_value();
+  // A dataset that has left its tier and returned has no sources, where the children may be.
+  if (sources_.empty() && has_borrowed(file)) return false;
   const Result<Receipt>& receipt = found->receipt;
   return receipt && without(common(kept, {span_of(file)}), receipt->upload.spans).empty();
 }
@@ -57,26 +64,31 @@ Result<GroupObjects::Object> GroupObjects::read(const std::string& key, const Fi
   return fail(ErrorCode::damaged, "the object {} is damaged", key);
 }
 
-Result<> GroupObjects::tend_pins(const Need& kept) {
-  if (pinned_for_ == kept) return {};
-  for (Source& source : sources_) {
-    Chain<Manifest> theirs(store, source.home.manifests());
-    TRY(theirs.refresh());
-    TRY(theirs.change([&](Manifest& next) -> Result<> {
-      source.pinned = {};
-      const auto pin = std::ranges::find(next.pins, source.pin, &Manifest::Pin::id);
-      if (pin == next.pins.end()) return {};
-      pin->snapshot.reset();
-      pin->spans = common(pin->spans, kept.spans);
-      pin->rollups = common(pin->rollups, kept.rollups);
-      std::erase_if(pin->late_files, [&](const FileRef& file) { return !kept.covers(file); });
-      source.pinned = pin->need();
-      if (source.pinned == Need()) next.pins.erase(pin);
-      return {};
-    }));
-  }
-  pinned_for_ = kept;
-  return {};
+Result<> GroupObjects::tend_pin(const Need& kept) {
+  if (sources_.empty()) return {};
+  const TierSettings::Source& source = sources_.front();
+  Chain<Manifest> theirs(store, Home{source.life, source.group}.manifests());
+  TRY(theirs.refresh());
+  if (!theirs.exists()) return {};
+  std::optional<Manifest::Pin> own;
+  TRY(theirs.change([&](Manifest& next) -> Result<> {
+    own = manifest().borrowed;
+    auto pin = std::ranges::find(next.pins, source.pin, &Manifest::Pin::id);
+    if (pin == next.pins.end() && !own) return {};
+    // The source has lost its manifest, or a version of it.
+    if (pin == next.pins.end()) pin = next.pins.insert(pin, *own);
+    pin->snapshot.reset();
+    pin->narrow_to(kept);
+    own = *pin;
+    if (pin->need() == Need()) next.pins.erase(pin);
+    return {};
+  }));
+  pinned_ = own ? own->need() : Need();
+  if (!manifests.exists()) return {};
+  return manifests.change([&](Manifest& next) -> Result<> {
+    next.borrowed = own;
+    return {};
+  });
 }
 
 }  // namespace freezeframe::tier

@@ -35,18 +35,15 @@ class GroupObjects {
   // Checks every byte. Fails as `damaged` if the object is missing too.
   Result<Object> read(const std::string& key, const FileRef& file) const;
 
-  // O5. Reads this group's pins at its sources, and gives back what it no longer keeps.
-  Result<> tend_pins(const Need& kept);
+  // O5. Makes this group's pin at its source cover what it keeps of that source's files. A pin at
+  // any earlier source is not its own: that source's heir holds it, for the sake of this one too.
+  Result<> tend_pin(const Need& kept);
 
  private:
-  struct Source {
-    Home home;
-    std::uint64_t pin = 0;
-    Need pinned;
-  };
+  bool has_borrowed(const FileRef& file) const;
 
-  std::vector<Source> sources_;
-  std::optional<Need> pinned_for_;
+  const std::vector<TierSettings::Source> sources_;
+  Need pinned_;  // A replica of 0.7.0 leaves `borrowed` out of each manifest that it writes.
 };
 
 }  // namespace freezeframe::tier

@@ -6,6 +6,7 @@ namespace freezeframe::tier {
 namespace {
 
 constexpr std::size_t digits = 16;
+constexpr std::string_view twin_suffix = ".twin";
 constexpr std::uint64_t sign_bit = std::uint64_t{1} << 63;
 
 std::string_view last_part_of(std::string_view key) { return key.substr(key.rfind('/') + 1); }
@@ -87,7 +88,10 @@ std::string key_of_number(const std::string& folder, std::uint64_t number) {
   return fmt::format("{}{:016x}", folder, ~number);
 }
 
+std::string twin_of(const std::string& key) { return key + std::string(twin_suffix); }
+
 std::optional<std::uint64_t> number_in(std::string_view key) {
+  if (key.ends_with(twin_suffix)) key.remove_suffix(twin_suffix.size());
   const auto inverse = field_in(key, 0);
   return inverse && last_part_of(key).size() == digits ? std::optional(~*inverse) : std::nullopt;
 }

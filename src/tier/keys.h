@@ -56,6 +56,7 @@ std::optional<Piece> piece_in(std::string_view key);
 
 // The newest comes first in a listing.
 std::string key_of_number(const std::string& folder, std::uint64_t number);
-std::optional<std::uint64_t> number_in(std::string_view key);
+std::string twin_of(const std::string& key);                   // Its second copy.
+std::optional<std::uint64_t> number_in(std::string_view key);  // Of either.
 
 }  // namespace freezeframe::tier

@@ -33,6 +33,12 @@ Need Manifest::Pin::need() const {
   return need;
 }
 
+void Manifest::Pin::narrow_to(const Need& kept) {
+  spans = common(spans, kept.spans);
+  rollups = common(rollups, kept.rollups);
+  std::erase_if(late_files, [&](const FileRef& file) { return !kept.covers(file); });
+}
+
 const Manifest::Claim* Manifest::claim_of(NodeId node) const {
   return find_in(claims, node, &Claim::node);
 }
@@ -120,8 +126,12 @@ void Manifest::follow(const Cuts& cuts, GroupId group) {
   }
   const auto past_cut = std::ranges::upper_bound(snapshots, cut, {}, &Snapshot::through);
   const std::span later(past_cut, snapshots.end());
+  // The slowest class has yet to reach the rest.
+  const std::size_t reached = std::ranges::count_if(later, [&](const Snapshot& each) {
+    return each.through <= later.back().through - cuts.lateness;
+  });
   for (std::size_t nth = 0; nth < later.size(); ++nth) {
-    if (nth < snapshots_at_each_end || nth + snapshots_at_each_end >= later.size())
+    if (nth < snapshots_at_each_end || nth + snapshots_at_each_end >= reached)
       named.insert(later[nth].head);
   }
   std::erase_if(snapshots, [&](const Snapshot& each) { return !named.contains(each.head); });

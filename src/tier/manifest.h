@@ -41,6 +41,8 @@ struct Cuts {
   std::uint32_t numbered = 0;
   Duration count{};                  // Monotonic time that the directory has seen pass.
   std::optional<Duration> purge_at;  // Set once the dataset is dropped.
+  std::vector<Piece> catalogue;      // The newest, even if no cut has it. A salvage needs that.
+  Duration lateness{};  // The longest. With no fault, a cut may trail a group by so much.
 };
 
 // O1. Tells one write of a file's object from any other under the same key. It follows the file's
@@ -88,6 +90,7 @@ struct Manifest {
     std::vector<Hold> rollups;
 
     Need need() const;
+    void narrow_to(const Need& kept);
   };
 
   std::vector<Claim> claims;
@@ -100,6 +103,8 @@ struct Manifest {
   Instant cut = beginning_of_time;  // The latest that a replica has seen.
   // No piece from before this is newly listed, so any that is not listed may be deleted.
   Instant closed_before = beginning_of_time;
+  // O5. This group's own pin at its source. Those files may be nowhere else in the tier.
+  std::optional<Pin> borrowed;
 
   const Claim* claim_of(NodeId node) const;
   bool has_claims_of(const Nodes& replicas) const;

@@ -9,14 +9,24 @@ namespace freezeframe::tier {
 
 // Every call blocks.
 
-// Those that have a cut, by life.
-Result<std::map<Life, Cuts>> list_datasets(const std::shared_ptr<ObjectStore>& store);
+// Those that have a cut, or whose cuts are all damaged, by life.
+Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectStore>& store);
 
 Result<std::vector<SharedBytes>> read_catalogue(ObjectStore& store, Life life, const Cut& cut);
+
+// Reads all that a restore would of that part of a cut.
+Result<> check_snapshot(const std::shared_ptr<ObjectStore>& store, Life life,
+                        const Cut::Part& part);
+
+// Whether such a call has failed because the tier lacks something, and not because it is down.
+inline bool is_a_loss(const Error& error) {
+  return error.code == ErrorCode::damaged || error.code == ErrorCode::expired;
+}
 
 struct PinnedSnapshot {
   Manifest::Snapshot listed;
   SnapshotHead head;
+  Instant newest;  // How far the group's latest snapshot goes.
 };
 
 // From then on the tier keeps the snapshot and its files. Fails as `expired` if the group has let

@@ -37,6 +37,7 @@ bool Round::was_evicted(const FileRef& file) const {
   for (const storage::LateRef& late : in.base->late.files) {
     if (late.file.name == file.name) made = late.logged.greatest;
   }
+  if (!objects.manifests.exists()) return made <= evictable_through;
   const auto had_it = [=](const Manifest::Snapshot& each) {
     return each.awaited.empty() && made <= each.base;
   };

@@ -70,6 +70,7 @@ class Round {
   const RoundInputs& in;
   GroupObjects& objects;
   RoundOutcome out;
+  Instant evictable_through = beginning_of_time;  // As the replica's note has it.
 
   // The best that the group's replicas can do.
   Witness witness() const;

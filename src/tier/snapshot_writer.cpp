@@ -10,6 +10,11 @@ constexpr std::uint64_t log_piece_bytes = 8 << 20;
 // With more than this, the uploads are too far behind for a snapshot to be of use.
 constexpr std::size_t awaited_max = 128;
 
+Result<Batch> read_logged(const Capture::Logged& batch) {
+  return storage::read_batch(
+      {.stream = batch.stream, .number = batch.number, .place = batch.place});
+}
+
 // Children first. Any of them may yet expire before it is uploaded, so each is named. Returns false
 // if that cannot be done.
 Result<bool> list_awaited(Round& round, const Uploader& uploader, const storage::Base& base,
@@ -61,10 +66,9 @@ Result<> SnapshotWriter::run(Round& round, Uploader& uploader) {
   return note_receipts(round, uploader);
 }
 
-// A new piece takes in the last ones while they are no larger. So there are few, and each batch is
-// uploaded only a few times.
-std::vector<const Capture::Logged*> SnapshotWriter::choose_batches(const Round& round,
-                                                                   const Capture& capture) {
+// Leaves only the pieces that the next snapshot can share. Earlier cuts may name one that is
+// unsound, so that is made again if the log still has all its batches.
+Result<> SnapshotWriter::mend_log(Round& round, const Capture& capture) {
   const std::set<Piece> listed = round.objects.manifest().pieces();
   // Each stream's batches must stay in order, so no piece can be replaced alone.
   if (!std::ranges::all_of(log_, [&](const LogPiece& each) { return listed.contains(each.piece); }))
@@ -73,6 +77,30 @@ std::vector<const Capture::Logged*> SnapshotWriter::choose_batches(const Round& 
     return std::ranges::none_of(capture.batches,
                                 [&](const auto& batch) { return each.has(batch); });
   });
+  ObjectStore& store = *round.objects.store;
+  const std::string folder = round.objects.home.snapshots();
+  std::set<Piece> shared;
+  for (const LogPiece& each : log_) shared.insert(each.piece);
+  std::set<Piece> unsound = TRY(watch_.find_unsound(store, folder, shared));
+  for (const LogPiece& each : log_) {
+    if (!unsound.contains(each.piece)) continue;
+    round.note_trouble(
+        fmt::format("the object {} is damaged or missing, and is being uploaded again",
+                    key_of(folder, each.piece)));
+    std::vector<Batch> batches;
+    for (const Capture::Logged& logged : capture.batches) {
+      if (each.has(logged)) batches.push_back(read_logged(logged).value_or(Batch()));
+    }
+    if (const Bytes bytes = serialize(batches); checksum(bytes) == each.piece.checksum)
+      unsound.erase(TRY(put_piece(store, folder, each.piece.order, bytes)));
+  }
+  if (!unsound.empty()) log_.clear();
+  return {};
+}
+
+// A new piece takes in the last ones while they are no larger. So there are few, and each batch is
+// uploaded only a few times.
+std::vector<const Capture::Logged*> SnapshotWriter::choose_batches(const Capture& capture) {
   const auto is_lacking = [this](const Capture::Logged& batch) {
     return std::ranges::none_of(log_, [&](const LogPiece& each) { return each.has(batch); });
   };
@@ -91,14 +119,14 @@ std::vector<const Capture::Logged*> SnapshotWriter::choose_batches(const Round& 
 }
 
 Result<bool> SnapshotWriter::write_log(Round& round, const Capture& capture) {
-  const std::vector<const Capture::Logged*> chosen = choose_batches(round, capture);
+  TRY(mend_log(round, capture));
+  const std::vector<const Capture::Logged*> chosen = choose_batches(capture);
   for (auto next = chosen.begin(); next != chosen.end();) {
     LogPiece written;
     std::vector<Batch> batches;
     for (; next != chosen.end() && written.bytes < log_piece_bytes; ++next) {
       const auto& [stream, number, place] = **next;
-      Result<Batch> batch =
-          storage::read_batch({.stream = stream, .number = number, .place = place});
+      Result<Batch> batch = read_logged(**next);
       if (!batch) return false;
       batches.push_back(std::move(*batch));
       written.bytes += place.size;

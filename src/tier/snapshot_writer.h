@@ -3,6 +3,7 @@
 #pragma once
 
 #include "tier/capture.h"
+#include "tier/pieces.h"
 #include "tier/uploader.h"
 
 namespace freezeframe::tier {
@@ -26,13 +27,15 @@ class SnapshotWriter {
   };
 
   Result<> write(Round& round, Uploader& uploader, const Capture& capture);
+  Result<> mend_log(Round& round, const Capture& capture);
   // Returns false if the disk would not give a batch.
   Result<bool> write_log(Round& round, const Capture& capture);
-  std::vector<const Capture::Logged*> choose_batches(const Round& round, const Capture& capture);
+  std::vector<const Capture::Logged*> choose_batches(const Capture& capture);
   static Result<> note_receipts(Round& round, const Uploader& uploader);
 
   Chain<Cuts> cuts_;
   std::vector<LogPiece> log_;  // Of its last snapshot, oldest first.
+  PieceWatch watch_;
 };
 
 }  // namespace freezeframe::tier

@@ -95,6 +95,8 @@ Result<Bytes> TierFiles::fetch(const FileRef& ref, ObjectStore::Range range) {
   for (const Home& home : homes_) {
     Result<Bytes> bytes = store_->get(home.key_of(ref), range);
     if (!bytes && bytes.error().code == ErrorCode::not_found) continue;
+    if (!bytes && bytes.error().code == ErrorCode::damaged)
+      return fail(ErrorCode::unavailable, "in the tier {}, {}", url_, bytes.error().message);
     if (!bytes) return fail(note_outage(bytes.error().message));
     RARE_PATH("tier: a read fetches a range");
     if (bytes->size() == range.size) return bytes;

@@ -29,6 +29,7 @@ Worker::Worker(Note note, storage::Folder folder, GroupId group,
 
 RoundOutcome Worker::run(const RoundInputs& inputs) {
   Round round(inputs, objects_);
+  round.evictable_through = note_.evictable_through;
   if (const Result<> read = read_manifest(round); !read) {
     files_->note_outage(read.error().message);
     round.out.failure = read.error();
@@ -42,7 +43,7 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
       [&] { return uploader_.run(round); },
       [&] { return snapshots_.run(round, uploader_); },
       [&] { return auditor_.run(round, uploader_, files_); },
-      [&] { return evictor_.run(round, uploader_); },
+      [&] { return evict(round); },
       [&]() -> Result<> {
         if (inputs.replicas.empty() || inputs.replicas.front() != inputs.node) return {};
         round.out.has_more |=
@@ -64,8 +65,15 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
 
 // An empty folder where a mount should be must not be taken for a new tier.
 Result<> Worker::read_manifest(Round& round) {
-  TRY(objects_.manifests.refresh());
-  if (objects_.manifests.exists()) return {};
+  Chain<Manifest>& manifests = objects_.manifests;
+  if (Result<> read = manifests.refresh(); !read) {
+    const bool was_emptied = manifests.has_vanished() &&
+                             objects_.store->get(std::string(tier_marker), {}) &&
+                             !has_evicted(round);
+    if (!was_emptied) return read;
+    manifests = {objects_.store, objects_.home.manifests()};
+  }
+  if (manifests.exists()) return {};
   bool is_new = !note_.sources.empty() || !has_evicted(round);
   if (!note_.sources.empty()) {
     const Home source{note_.sources.front().life, note_.sources.front().group};
@@ -76,7 +84,16 @@ Result<> Worker::read_manifest(Round& round) {
               "it has nothing of this group. Is it mounted, and the right one?");
 }
 
+void Worker::forget_what_is_stored() {
+  checked_ = false;
+  pin_due_ = long_ago;
+  uploader_ = {};
+  snapshots_ = SnapshotWriter(objects_);
+}
+
 Result<> Worker::claim(Round& round) {
+  // The tier may have been emptied since the last round, or another mounted in its place.
+  if (objects_.manifest().claim_of(round.in.node) == nullptr) forget_what_is_stored();
   if (!checked_) {
     TRY(check_conditional_writes(*objects_.store));
     TRY(folder_.save(note_name, note_));
@@ -89,10 +106,38 @@ Result<> Worker::claim(Round& round) {
     next.narrow(round.in.replicas, round.in.term);
     return {};
   }));
-  return objects_.tend_pins(objects_.manifest().kept);
+  return tend_pin(round);
+}
+
+// Once the group knows what it has borrowed, its own cuts need not wait for its source's manifest.
+Result<> Worker::tend_pin(Round& round) {
+  const bool knows = objects_.manifest().borrowed.has_value();
+  if (knows && round.in.now < pin_due_) return {};
+  Result<> tended = objects_.tend_pin(objects_.manifest().kept);
+  if (tended) pin_due_ = round.in.now + round.in.timing.audit_every();
+  if (tended || !knows) return tended;
+  round.note_trouble(tended.error().message);
+  return {};
+}
+
+// The note tells a replica that starts while the tier is down which files a newcomer can do
+// without. A full disk must evict even so.
+Result<> Worker::evict(Round& round) {
+  const Instant through = std::min(round.out.status.stored_through, round.in.evict_through);
+  if (through > note_.evictable_through) {
+    note_.evictable_through = through;
+    std::ignore = folder_.save(note_name, note_);
+  }
+  return evictor_.run(round, uploader_);
 }
 
 void Worker::look_for_obstacles(Round& round) {
+  if (std::string key = objects_.manifests.take_lost(); !key.empty())
+    lost_manifest_ = {std::move(key), round.in.now + round.in.timing.overdue()};
+  if (round.in.now < lost_manifest_.second) {
+    round.note_trouble(fmt::format("the manifest {} is damaged, and the one before it stands in",
+                                   lost_manifest_.first));
+  }
   for (const NodeId node : round.in.replicas) {
     if (round.objects.manifest().claim_of(node) != nullptr) continue;
     round.out.obstacle = fmt::format(

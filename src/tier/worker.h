@@ -15,6 +15,8 @@ struct Note {
   std::string url;
   Life life{};
   std::vector<TierSettings::Source> sources;
+  // Its files up to here had receipts, and were old enough to evict.
+  Instant evictable_through = beginning_of_time;
 
   bool operator==(const Note&) const = default;
 };
@@ -30,13 +32,18 @@ class Worker {
  private:
   Result<> read_manifest(Round& round);
   Result<> claim(Round& round);
-  static void look_for_obstacles(Round& round);
+  Result<> tend_pin(Round& round);
+  Result<> evict(Round& round);
+  void forget_what_is_stored();
+  void look_for_obstacles(Round& round);
 
-  const Note note_;
+  Note note_;
   const storage::Folder folder_;
   const std::shared_ptr<TierFiles> files_;
   GroupObjects objects_;
   bool checked_ = false;
+  Uptime pin_due_ = long_ago;
+  std::pair<std::string, Uptime> lost_manifest_{"", long_ago};  // It is reported until then.
   Uploader uploader_;
   SnapshotWriter snapshots_{objects_};
   Evictor evictor_;

@@ -65,7 +65,7 @@ def test_a_dropped_dataset_is_restored_by_its_name(
                                       expect=1).stderr
     report = new.json("restore", "--from", vault, "--dataset", "west", "--json")
     assert counts(report) == {"west": 2}
-    assert names(new) == ["west"]
+    assert names(new) == ["live", "west"]
     assert sorted(values(rows(new, "range", "@0", "now", "--dataset", "west"))) == [1, 2]
     assert write(new, record("a", 3), args=("--dataset", "west"))[0]["status"] == "saved"
 

@@ -8,6 +8,7 @@
 #include "admin/backup/earlier_copies.h"
 #include "admin/backup/inventory.h"
 #include "admin/backup/live_cut.h"
+#include "admin/backup/mending.h"
 #include "admin/timing.h"
 #include "runtime/clock.h"
 
@@ -44,7 +45,7 @@ bool archive_has_grown(const Catalog& before, const Catalog& after) {
   return std::ranges::any_of(before.datasets, [&](const auto& each) {
     const Dataset& was = each.second;
     const Dataset* now = after.find(each.first);
-    return was.archive && now != nullptr &&
+    return was.archive && was.restoring == 0 && now != nullptr &&
            (now->state != was.state || now->sensors.size() != was.sensors.size() ||
             imports_noted(*now) != imports_noted(was));
   });
@@ -61,11 +62,15 @@ class Backup {
   Result<Outcome> run() {
     CatalogPtr catalog = TRY(fetch_catalog());
     TRY(check_same_life());
+    last_ = TRY(contents_of(last_)).manifest;
+    for (const GroupCopy& group : last_.groups) TRY(folder_.keep_twice(group.id, group.base));
     const Inventory kept(folder_, last_);
     TRY(folder_.drop_groups([&](GroupId id) { return kept.has(id) || catalog->find(id); }));
     while (true) {
+      moved_.clear();
       for (const auto& [name, dataset] : catalog->datasets) {
-        if (!dataset.archive && !covers(*catalog, dataset)) TRY(copy_live(*catalog, dataset));
+        if (!dataset.archive && !covers(*catalog, dataset))
+          TRY(go_on_without(dataset, copy_live(*catalog, dataset)));
       }
       catalog = TRY(fetch_catalog());
       const auto is_covered = [&](const auto& each) {
@@ -75,7 +80,7 @@ class Backup {
         const bool agrees = TRY(copy_archives(*catalog));
         const CatalogPtr after = TRY(fetch_catalog());
         TRY(check_nothing_lost(*after));
-        if (agrees && !archive_has_grown(*catalog, *after)) break;
+        if (agrees && moved_.empty() && !archive_has_grown(*catalog, *after)) break;
         catalog = after;
       }
       std::this_thread::sleep_for(timing::agreement_pause);
@@ -92,6 +97,33 @@ class Backup {
     }
     TRY(catalog->check_not_restoring());
     return catalog;
+  }
+
+  // One that is being restored is not whole, and its source has all of it.
+  bool is_wanted(const Dataset& dataset) const {
+    return dataset.restoring == 0 && !failures_.contains(dataset.life) &&
+           !moved_.contains(dataset.life);
+  }
+
+  // A dataset whose groups cannot be copied at present does not keep the others from being copied.
+  Result<> go_on_without(const Dataset& dataset, const Result<>& copied) {
+    if (copied || !is_wanted(dataset)) return {};
+    const ErrorCode code = copied.error().code;
+    if (code != ErrorCode::unavailable && code != ErrorCode::unstable && code != ErrorCode::lost &&
+        code != ErrorCode::overloaded)
+      return copied;
+    // One whose group has moved to other nodes meanwhile is tried again.
+    const CatalogPtr present = TRY(fetch_catalog());
+    bool has_moved = false;
+    for (const GroupId id : dataset.groups) {
+      const auto copier = copiers_.extract(id);
+      const Group* group = present->find(id);
+      has_moved =
+          has_moved || (copier && group != nullptr &&
+                        !std::ranges::is_permutation(copier.mapped().roster(), group->roster));
+    }
+    (has_moved ? moved_ : failures_).try_emplace(dataset.life, copied.error());
+    return {};
   }
 
   // A cluster that has started again keeps its id, and gives its groups' ids to other data.
@@ -143,7 +175,8 @@ class Backup {
   }
 
   bool covers(const Catalog& catalog, const Dataset& dataset) const {
-    return std::ranges::all_of(groups_of(catalog, dataset),
+    return !is_wanted(dataset) ||
+           std::ranges::all_of(groups_of(catalog, dataset),
                                [&](const Group* group) { return copiers_.contains(group->id); });
   }
 
@@ -159,9 +192,10 @@ class Backup {
           continue;
         labels_due_ = std::min(labels_due_, steady_now() + timing::replica_patience);
         if (steady_now() < labels_due_) return false;
-        return fail(ErrorCode::unavailable,
-                    "a change of sensor '{}' has no instant yet; see `freezeframe status`",
-                    dataset.find(change.sensor)->name);
+        TRY(go_on_without(
+            dataset, fail(ErrorCode::unavailable,
+                          "a change of sensor '{}' has no instant yet; see `freezeframe status`",
+                          dataset.find(change.sensor)->name)));
       }
     }
     labels_due_ = never;
@@ -190,14 +224,14 @@ class Backup {
   Result<bool> copy_archives(const Catalog& catalog) {
     std::vector<std::pair<GroupCopier*, const Dataset*>> wanted;
     for (const auto& [name, dataset] : catalog.datasets) {
-      if (!dataset.archive) continue;
+      if (!dataset.archive || !is_wanted(dataset)) continue;
       cuts_[dataset.groups.front()] = {name, end_of_time};
       for (const Group* group : groups_of(catalog, dataset)) {
         if (!is_unchanged(*group)) wanted.emplace_back(&copier_for(*group), &dataset);
       }
     }
     std::atomic<bool> agrees = true;
-    TRY(in_parallel(wanted.size(), archive_threads_max, [&](std::size_t i) -> Result<> {
+    const auto copy_group = [&](std::size_t i) -> Result<> {
       const auto [copier, dataset] = wanted[i];
       if (dataset->state != Dataset::State::finished) copier->survey();
       TRY(copier->catch_up(true));
@@ -206,9 +240,17 @@ class Backup {
       if (!finished) return {};
       TRY(copier->check_keeps_last(end_of_time));
       return copier->take_digest(end_of_time);
-    }));
+    };
+    std::vector<Result<>> copied(wanted.size());
+    std::ignore = in_parallel(wanted.size(), archive_threads_max, [&](std::size_t i) -> Result<> {
+      copied[i] = copy_group(i);
+      return {};
+    });
+    for (std::size_t i = 0; i < wanted.size(); ++i)
+      TRY(go_on_without(*wanted[i].second, copied[i]));
     for (const auto& [name, dataset] : catalog.datasets) {
-      if (!dataset.archive || dataset.state == Dataset::State::finished) continue;
+      if (!dataset.archive || !is_wanted(dataset) || dataset.state == Dataset::State::finished)
+        continue;
       std::vector<GroupCopier*> copiers;
       for (const auto& [copier, own] : wanted) {
         if (own == &dataset) copiers.push_back(copier);
@@ -240,12 +282,29 @@ class Backup {
   }
 
   // The folder's own copy of these entries may be damaged.
-  Result<Catalog> last_catalog() const {
-    Catalog catalog;
-    const std::vector<SharedBytes> entries = admin_.entries();
-    for (const SharedBytes& entry : std::span(entries).first(last_.entry_count))
-      TRY(directory::apply_entry(TRY(deserialize<directory::Entry>(entry.span())), catalog));
-    return catalog;
+  Result<Contents> contents_of(const Manifest& manifest) const {
+    Contents contents{.manifest = manifest};
+    std::vector<SharedBytes> entries = admin_.entries();
+    entries.resize(manifest.entry_count);
+    TRY(contents.add_entries(entries));
+    TRY(contents.trim());
+    return contents;
+  }
+
+  // It stays as the last backup had it, with the catalogue that it had then.
+  Result<> leave_behind(const Dataset& dataset, Manifest& manifest) const {
+    const auto cut = std::ranges::find(last_.datasets, dataset.name, &DatasetCut::name);
+    if (cut == last_.datasets.end() || last_.find(dataset.groups.front()) == nullptr) {
+      const Contents all = TRY(contents_of({.entry_count = manifest.entry_count}));
+      manifest.left_behind.push_back({dataset.name, entries_before(dataset, all.entries)});
+      return {};
+    }
+    manifest.left_behind.push_back({dataset.name, last_.entry_count_of(dataset.name)});
+    manifest.datasets.push_back(*cut);
+    for (const GroupId id : dataset.groups) {
+      if (const GroupCopy* group = last_.find(id)) manifest.groups.push_back(*group);
+    }
+    return {};
   }
 
   Result<Outcome> commit(const Catalog& catalog) {
@@ -254,7 +313,15 @@ class Backup {
                       .entries = TRY(save_entries(catalog.version)),
                       .entry_count = catalog.version};
     for (auto& [id, copier] : copiers_) TRY(copier.take_stock());
+    std::optional<Error> failure;
+    std::set<GroupId> unfinished;  // The next backup goes on from their files.
     for (const auto& [name, dataset] : catalog.datasets) {
+      if (failures_.contains(dataset.life)) {
+        if (!failure) failure = failures_.at(dataset.life);
+        unfinished.insert(dataset.groups.begin(), dataset.groups.end());
+        TRY(leave_behind(dataset, manifest));
+      }
+      if (!is_wanted(dataset)) continue;
       const DatasetCut uncopied{name, beginning_of_time};
       manifest.datasets.push_back(
           cuts_.try_emplace(dataset.groups.front(), uncopied).first->second);
@@ -264,13 +331,19 @@ class Backup {
                                                            : *last_.find(group->id));
       }
     }
+    if (failure && manifest.left_behind.size() == catalog.datasets.size()) return fail(*failure);
     TRY(check_same_life());
-    TRY(keep_earlier_copies(folder_, last_, TRY(last_catalog()), manifest));
+    for (const GroupCopy& group : manifest.groups) TRY(folder_.keep_twice(group.id, group.base));
+    TRY(keep_earlier_copies(folder_, last_, TRY(contents_of(last_)).catalog, manifest));
+    const std::vector<std::string> flaws = TRY(mend_earlier_copies(folder_, manifest, copiers_));
+    Outcome outcome = outcome_of(folder_, manifest, TRY(contents_of(manifest)).catalog);
     TRY(folder_.commit(manifest));
-    Outcome outcome = outcome_of(folder_, manifest, catalog);
-    outcome.changed.assign(manifest.earlier.begin() + std::ssize(last_.earlier),
-                           manifest.earlier.end());
-    outcome.bytes = TRY(Inventory(folder_, manifest).delete_the_rest());
+    std::ranges::copy(flaws, std::back_inserter(outcome.warnings));
+    outcome.failure = failure;
+    std::ranges::copy_if(
+        manifest.earlier, std::back_inserter(outcome.changed),
+        [&](const EarlierCopy& copy) { return copy.number > last_.copies_numbered; });
+    outcome.bytes = TRY(Inventory(folder_, manifest).delete_the_rest(unfinished));
     outcome.new_bytes = folder_.bytes_written();
     return outcome;
   }
@@ -278,10 +351,12 @@ class Backup {
   Admin& admin_;
   NodeCalls& calls_;
   BackupFolder& folder_;
-  const Manifest last_;
+  Manifest last_;
   const Instant started_ = wall_now();
   Uptime labels_due_ = never;
   std::map<GroupId, GroupCopier> copiers_;
+  std::map<Life, Error> failures_;
+  std::map<Life, Error> moved_;         // Likewise, but only until the next pass.
   std::map<GroupId, DatasetCut> cuts_;  // By anchor, since a name may pass to another dataset.
 };
 

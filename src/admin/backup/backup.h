@@ -27,10 +27,13 @@ struct Outcome {
   std::vector<EarlierCopy> changed;  // That were kept, pruned or restored this time.
   std::uint64_t bytes = 0;           // Of the whole folder, or of what was restored.
   std::uint64_t new_bytes = 0;       // That were written this time.
+  std::vector<std::string> warnings;
+  std::optional<Error> failure;  // A part of the work could not be done, and this is the rest.
 };
 
 // Makes the folder a backup of the cluster as it is now, copying only what it lacks. A dataset of
 // which the last backup had more stays as an earlier copy. If it fails, the last backup stands.
+// So it does for a dataset that cannot be copied at present, while the others are.
 Result<Outcome> back_up(const std::string& cluster_file, const std::filesystem::path& to);
 
 // What to restore. By default it is each dataset of the latest backup.

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "admin/releases.h"
+#include "base/version.h"
 #include "node/hosted_group.h"
 #include "runtime/files/data_folder.h"
 #include "runtime/files/whole_file.h"
@@ -42,6 +44,16 @@ bool take_lock(const Descriptor& mark, const fs::path& path, bool exclusive) {
                              .l_start = static_cast<off_t>(folder.st_ino % INT32_MAX),
                              .l_len = 1};
   return ::fcntl(mark.get(), F_OFD_SETLK, &byte) == 0;
+}
+
+Result<> delete_all_but(const storage::Folder& folder, const std::set<std::string>& names) {
+  const Result<std::vector<std::string>> present = folder.disk->list(folder.path);
+  if (!present)
+    return present.error().code == ErrorCode::not_found ? Result<>() : fail(present.error());
+  for (const std::string& name : *present) {
+    if (!names.contains(name)) TRY(folder.disk->remove(folder.path_of(name)));
+  }
+  return {};
 }
 
 }  // namespace
@@ -89,18 +101,32 @@ Result<std::optional<Manifest>> BackupFolder::load_manifest(std::string_view nam
     return fail(code == ErrorCode::damaged ? ErrorCode::mismatch : code, "in {}, {}",
                 path_.native(), loaded.error().message);
   }
-  if (loaded->version == 0 || loaded->version > Manifest::version_with_earlier_copies) {
+  if (loaded->version == 0 || loaded->version > Manifest::latest_version) {
     return fail(ErrorCode::invalid, "{} has format {}, and this program reads up to format {}",
-                path_.native(), loaded->version, Manifest::version_with_earlier_copies);
+                path_.native(), loaded->version, Manifest::latest_version);
+  }
+  if (!is_at_least(release_in(loaded->release), std::string(release_version()))) {
+    return fail(ErrorCode::invalid, "{} was written by a release later than {}; use that one",
+                path_.native(), release_version());
   }
   return std::move(*loaded);
 }
 
 Result<> BackupFolder::commit(Manifest manifest) {
-  manifest.version = manifest.version_needed();
+  manifest.version = Manifest::latest_version;
+  manifest.release = release_version();
   const storage::Folder top{disk_.get(), "."};
   TRY(top.save(manifest_name, manifest));
   return top.save(twin_name, manifest);
+}
+
+// The twin gives up its room, while the manifest stands.
+Result<> BackupFolder::commit_less(const Manifest& manifest) {
+  Result<> done = commit(manifest);
+  if (done || done.error().code != ErrorCode::no_space || !TRY(load_manifest(manifest_name)))
+    return done;
+  TRY(disk_->remove(std::string(twin_name)));
+  return commit(manifest);
 }
 
 Result<> BackupFolder::drop_groups(const std::function<bool(GroupId)>& is_wanted) {
@@ -118,7 +144,7 @@ Result<std::uint64_t> BackupFolder::bytes_of(const GroupCopy& copy) const {
   std::set<FileName> seen;
   std::uint64_t bytes = 0;
   const auto count = [&](const auto& file) -> Result<> {
-    if (!has(copy.id, {file.name, file.size})) return blame(copy.id, file.name, "it is not whole");
+    TRY(check_has(copy.id, {file.name, file.size}));
     if (seen.insert(file.name).second) bytes += file.size;
     return {};
   };
@@ -135,12 +161,33 @@ bool BackupFolder::has(GroupId group, const Piece& file) const {
   return opened && (*opened)->size().value_or(0) == file.size;
 }
 
-Result<> BackupFolder::keep_only(GroupId group, const std::set<std::string>& names) const {
-  const std::vector<std::string> present = TRY(disk_->list(folder_of(group)));
-  for (const std::string& name : present) {
-    if (!names.contains(name)) TRY(disk_->remove(of(group).path_of(name)));
-  }
+Result<> BackupFolder::check_has(GroupId group, const Piece& file) const {
+  if (has(group, file)) return {};
+  return blame(of(group), file.name, "it is not whole");
+}
+
+bool BackupFolder::has_twin(const Piece& piece) const {
+  return disk_->open(twins().path_of(storage::file_name(piece.name))).has_value();
+}
+
+Result<Bytes> BackupFolder::get_twin(const Piece& piece) const {
+  return read_piece(twins(), piece);
+}
+
+Result<> BackupFolder::keep_twice(GroupId group, const Piece& piece) const {
+  const Result<Bytes> first = get(group, piece);
+  const Result<Bytes> twin = get_twin(piece);
+  if (first && !twin) return twins().replace(storage::file_name(piece.name), *first);
+  if (twin && !first) return of(group).replace(storage::file_name(piece.name), *twin);
   return {};
+}
+
+Result<> BackupFolder::keep_only_twins(const std::set<std::string>& names) const {
+  return delete_all_but(twins(), names);
+}
+
+Result<> BackupFolder::keep_only(GroupId group, const std::set<std::string>& names) const {
+  return delete_all_but(of(group), names);
 }
 
 Result<> BackupFolder::write(GroupId group, FileName name, ByteSpan bytes) {
@@ -155,10 +202,10 @@ Result<Piece> BackupFolder::put(GroupId group, ByteSpan bytes) {
   return piece;
 }
 
-tl::unexpected<Error> BackupFolder::blame(GroupId group, FileName name,
+tl::unexpected<Error> BackupFolder::blame(const storage::Folder& folder, FileName name,
                                           std::string_view why) const {
   return fail(ErrorCode::mismatch, "{} is damaged or missing: {}",
-              (path_ / of(group).path_of(storage::file_name(name))).native(), why);
+              (path_ / folder.path_of(storage::file_name(name))).native(), why);
 }
 
 std::unique_ptr<BackupFolder> BackupFolder::over(Fetch fetch) {
@@ -169,16 +216,20 @@ std::unique_ptr<BackupFolder> BackupFolder::over(Fetch fetch) {
 
 Result<Bytes> BackupFolder::get(GroupId group, const Piece& piece) const {
   if (fetch_) return fetch_(group, piece);
-  Result<Bytes> bytes = of(group).read(storage::file_name(piece.name));
-  if (!bytes) return blame(group, piece.name, bytes.error().message);
+  return read_piece(of(group), piece);
+}
+
+Result<Bytes> BackupFolder::read_piece(const storage::Folder& folder, const Piece& piece) const {
+  Result<Bytes> bytes = folder.read(storage::file_name(piece.name));
+  if (!bytes) return blame(folder, piece.name, bytes.error().message);
   if (FileName{checksum(*bytes)} == piece.name) return bytes;
-  return blame(group, piece.name, "its checksum does not match");
+  return blame(folder, piece.name, "its checksum does not match");
 }
 
 Result<Bytes> BackupFolder::get(GroupId group, const storage::FileRef& file) const {
   Result<Bytes> bytes = of(group).read(storage::file_name(file.name));
   const Result<> checked = bytes ? storage::TreeFile::check(file, *bytes) : fail(bytes.error());
-  if (!checked) return blame(group, file.name, checked.error().message);
+  if (!checked) return blame(of(group), file.name, checked.error().message);
   return bytes;
 }
 
@@ -193,7 +244,7 @@ Result<> BackupFolder::walk(GroupId group, const storage::Base& base, const Prep
     TRY(prepare(file));
     if (!file.has_children()) continue;
     const Result<storage::TreeFile> index = storage::TreeFile::open(of(group), file);
-    if (!index) return blame(group, file.name, index.error().message);
+    if (!index) return blame(of(group), file.name, index.error().message);
     std::ranges::copy(index->contents().children, std::back_inserter(left));
   }
   return {};

@@ -30,6 +30,8 @@ class BackupFolder {
 
   // Makes this the backup. It deletes nothing.
   Result<> commit(Manifest manifest);
+  // The same for a manifest that is no larger than the present one, even if the disk is full.
+  Result<> commit_less(const Manifest& manifest);
 
   // Deletes the folders of groups that are not wanted.
   Result<> drop_groups(const std::function<bool(GroupId)>& is_wanted);
@@ -37,10 +39,18 @@ class BackupFolder {
   // The directory's log is kept under `directory_group`.
   storage::Folder of(GroupId group) const;
   bool has(GroupId group, const Piece& file) const;  // By its size alone.
+  Result<> check_has(GroupId group, const Piece& file) const;
   Result<> keep_only(GroupId group, const std::set<std::string>& names) const;
 
   Result<> write(GroupId group, FileName name, ByteSpan bytes);
   Result<Piece> put(GroupId group, ByteSpan bytes);
+
+  // No other file of a copy can be used without its base, and the cluster does not keep that. So it
+  // has a twin. This writes whichever of the two is unsound, from the other.
+  Result<> keep_twice(GroupId group, const Piece& piece) const;
+  bool has_twin(const Piece& piece) const;
+  Result<Bytes> get_twin(const Piece& piece) const;
+  Result<> keep_only_twins(const std::set<std::string>& names) const;
 
   // These fail with `mismatch`, and name the file, unless every byte is right.
   Result<Bytes> get(GroupId group, const Piece& piece) const;
@@ -67,7 +77,10 @@ class BackupFolder {
       : path_(std::move(path)), lock_(std::move(lock)), disk_(std::move(disk)) {}
 
   Result<std::optional<Manifest>> load_manifest(std::string_view name) const;
-  tl::unexpected<Error> blame(GroupId group, FileName name, std::string_view why) const;
+  storage::Folder twins() const { return {disk_.get(), "twins"}; }
+  tl::unexpected<Error> blame(const storage::Folder& folder, FileName name,
+                              std::string_view why) const;
+  Result<Bytes> read_piece(const storage::Folder& folder, const Piece& piece) const;
 
   std::filesystem::path path_;
   Descriptor lock_;

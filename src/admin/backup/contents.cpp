@@ -87,6 +87,7 @@ Result<Contents> Contents::open(const std::filesystem::path& path, BackupFolder:
     TRY(contents.add_entries(
         TRY(contents.folder->load<std::vector<SharedBytes>>(directory_group, piece))));
   }
+  TRY(contents.trim());
   if (agree(contents.manifest, contents.catalog)) return contents;
   return fail(ErrorCode::mismatch, "the manifest in {} does not match the catalogue there",
               path.native());
@@ -100,6 +101,32 @@ Result<> Contents::add_entries(const std::vector<SharedBytes>& encoded) {
   return {};
 }
 
+std::size_t entries_before(const Dataset& dataset, const std::vector<directory::Entry>& entries) {
+  return std::ranges::find(entries, RequestId{raw(dataset.life)}, &directory::Entry::request) -
+         entries.begin();
+}
+
+Result<> Contents::trim() {
+  std::map<std::string, std::uint64_t> counts;
+  for (const auto& [name, count] : manifest.left_behind) counts[name] = count;
+  for (const auto& each : catalog.datasets) {
+    const Dataset& dataset = each.second;
+    if (dataset.restoring == 0) continue;
+    counts[dataset.name] = entries_before(dataset, entries);
+    // Release 0.7.0 copied such a dataset.
+    std::erase_if(manifest.datasets,
+                  [&](const DatasetCut& cut) { return cut.name == dataset.name; });
+    std::erase_if(manifest.groups, [&](const GroupCopy& copy) {
+      return std::ranges::count(dataset.groups, copy.id) > 0;
+    });
+  }
+  if (counts.empty()) return {};
+  catalog = TRY(cut_entries(entries, [&](const std::string& name) {
+    return counts.contains(name) ? counts.at(name) : entries.size();
+  }));
+  return {};
+}
+
 bool Contents::is_consistent() const { return agree(manifest, catalog); }
 
 Result<std::vector<EarlierCopy>> Contents::choose(const Choice& choice) {
@@ -109,6 +136,8 @@ Result<std::vector<EarlierCopy>> Contents::choose(const Choice& choice) {
     return !chosen.contains(name) &&
            (choice.datasets.empty() || std::ranges::count(choice.datasets, name) > 0);
   };
+  std::erase_if(manifest.left_behind,
+                [&](const LeftBehind& each) { return !takes_latest(each.name); });
   std::erase_if(manifest.datasets, [&](const DatasetCut& cut) { return !takes_latest(cut.name); });
   std::erase_if(manifest.groups, [&](const GroupCopy& group) {
     return !takes_latest(catalog.find(group.id)->dataset);
@@ -135,9 +164,15 @@ Outcome outcome_of(const BackupFolder& folder, const Manifest& manifest, const C
   Outcome outcome{.earlier = manifest.earlier};
   for (const Piece& piece : manifest.entries) outcome.bytes += piece.size;
   for (const GroupCopy& group : manifest.groups) outcome.bytes += group.bytes;
-  for (const auto& [name, at, stalled_with_revision, saved_through] : manifest.datasets) {
-    const auto records = count_records(folder, manifest, *catalog.find(name), at);
-    outcome.datasets.push_back({name, at, records, {}, stalled_with_revision, saved_through});
+  for (const DatasetCut& cut : manifest.datasets) {
+    const auto records = count_records(folder, manifest, *catalog.find(cut.name), cut.at);
+    outcome.datasets.push_back(
+        {cut.name, cut.at, records, {}, cut.stalled_with_revision, cut.saved_through});
+  }
+  for (const LeftBehind& each : manifest.left_behind) {
+    outcome.warnings.push_back(fmt::format(
+        "The latest backup could not copy '{}', and has {}.", each.name,
+        catalog.find(each.name) != nullptr ? "it as an earlier backup did" : "nothing of it"));
   }
   return outcome;
 }
@@ -146,7 +181,12 @@ Result<Outcome> list(const std::filesystem::path& folder) {
   if (is_url(folder.native())) return TRY(TierContents::open(folder)).list();
   const Contents contents = TRY(Contents::open(folder));
   Outcome outcome = outcome_of(*contents.folder, contents.manifest, contents.catalog);
-  outcome.bytes = Inventory(*contents.folder, contents.manifest).bytes();
+  const Inventory inventory(*contents.folder, contents.manifest);
+  outcome.bytes = inventory.bytes();
+  for (const auto& [number, flaw] : inventory.find_flaws()) {
+    outcome.warnings.push_back(flaw);
+    outcome.failure = {ErrorCode::mismatch, "not all that is listed can be restored"};
+  }
   return outcome;
 }
 

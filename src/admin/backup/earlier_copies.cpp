@@ -34,6 +34,13 @@ bool takes(const Pruning& pruning, const EarlierCopy& copy, Instant now) {
 
 }  // namespace
 
+Result<EarlierCopy::Part> store_part(BackupFolder& folder, const GroupCopy& group) {
+  const Piece piece = TRY(folder.put(group.id, serialize(group)));
+  TRY(folder.keep_twice(group.id, piece));
+  TRY(folder.keep_twice(group.id, group.base));
+  return EarlierCopy::Part{group.id, piece};
+}
+
 // Within one life of a cluster no group's id is used twice, so a name need not be compared.
 Result<> keep_earlier_copies(BackupFolder& folder, const Manifest& last,
                              const Catalog& last_catalog, Manifest& next) {
@@ -52,13 +59,13 @@ Result<> keep_earlier_copies(BackupFolder& folder, const Manifest& last,
     if (dataset.sensors.empty() || std::ranges::none_of(groups, is_lacking)) continue;
     EarlierCopy copy{.number = ++next.copies_numbered,
                      .cut = cut,
-                     .entry_count = last.entry_count,
+                     .entry_count = last.entry_count_of(cut.name),
                      .kept_since = next.taken_at,
                      .dropped = next.find(groups.front()->id) == nullptr,
                      .spans = {{beginning_of_time, end_of_time}},
                      .records = count_records(folder, last, dataset, cut.at)};
     for (const GroupCopy* group : groups) {
-      copy.parts.push_back({group->id, TRY(folder.put(group->id, serialize(*group)))});
+      copy.parts.push_back(TRY(store_part(folder, *group)));
       copy.spans = storage::common(copy.spans, spans_of(folder, *group, cut.reach()));
     }
     next.earlier.push_back(std::move(copy));
@@ -79,7 +86,7 @@ Result<Outcome> prune(const std::filesystem::path& folder, const Pruning& prunin
     (takes(pruning, copy, now) ? pruned : manifest.earlier).push_back(std::move(copy));
   if (!pruned.empty()) {
     TRY(confirm(pruned));
-    TRY(contents.folder->commit(manifest));
+    TRY(contents.folder->commit_less(manifest));
     bytes = TRY(Inventory(*contents.folder, manifest).delete_the_rest());
   }
   Outcome outcome = outcome_of(*contents.folder, manifest, contents.catalog);

@@ -6,6 +6,8 @@
 
 namespace freezeframe::backup {
 
+Result<EarlierCopy::Part> store_part(BackupFolder& folder, const GroupCopy& group);
+
 // Gives `next` the earlier copies of `last`, and then one for each dataset of which `last` may have
 // something that `next` lacks.
 Result<> keep_earlier_copies(BackupFolder& folder, const Manifest& last,

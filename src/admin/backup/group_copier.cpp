@@ -196,6 +196,27 @@ Result<Bytes> GroupCopier::download(NodeId node, const storage::FileRef& ref) {
   }
 }
 
+Result<> GroupCopier::copy_file(NodeId node, const storage::FileRef& file) {
+  if (folder_.has(copy_.id, {file.name, file.size})) return {};
+  const Bytes bytes = TRY(download(node, file));
+  if (!storage::TreeFile::check(file, bytes)) return lacks(node, file);
+  return folder_.write(copy_.id, file.name, bytes);
+}
+
+bool GroupCopier::copy_again(const storage::FileRef& file) {
+  return std::ranges::any_of(roster_,
+                             [&](NodeId node) { return copy_file(node, file).has_value(); });
+}
+
+bool GroupCopier::copy_again(const LogPiece& piece) {
+  return std::ranges::any_of(roster_, [&](NodeId node) {
+    const auto batches =
+        fetch_batches(node, {piece.stream, piece.first}, piece.last.count, SIZE_MAX);
+    return batches && folder_.put(copy_.id, serialize(*batches)) &&
+           folder_.has(copy_.id, piece.file);
+  });
+}
+
 Result<> GroupCopier::copy_base(NodeId node) {
   const Bytes wrapped = TRY(download(node, {current_base}));
   const Result<ByteSpan> encoded = storage::unwrap(wrapped);
@@ -204,14 +225,11 @@ Result<> GroupCopier::copy_base(NodeId node) {
   // Beneath an index, only what its base kept was copied.
   if (base_ && !storage::without(base.kept, base_->kept).empty()) complete_.clear();
   std::set<FileName> seen;
-  const auto copy_file = [&](const storage::FileRef& file) -> Result<> {
+  const auto take = [&](const storage::FileRef& file) {
     seen.insert(file.name);
-    if (folder_.has(copy_.id, {file.name, file.size})) return {};
-    const Bytes bytes = TRY(download(node, file));
-    if (!storage::TreeFile::check(file, bytes)) return lacks(node, file);
-    return folder_.write(copy_.id, file.name, bytes);
+    return copy_file(node, file);
   };
-  TRY(folder_.walk(copy_.id, base, copy_file, complete_));
+  TRY(folder_.walk(copy_.id, base, take, complete_));
   complete_.merge(seen);
   copy_.base = TRY(folder_.put(copy_.id, *encoded));
   copy_.base_at = base.at();
@@ -274,11 +292,12 @@ Result<> GroupCopier::copy_log(NodeId node, const ReplicaStatus& status) {
   return {};
 }
 
-Result<> GroupCopier::fetch(NodeId node, StreamId stream, std::uint64_t goal) {
-  const std::uint64_t first = held(stream).count + 1;
+Result<std::vector<Batch>> GroupCopier::fetch_batches(NodeId node, Fetch from, std::uint64_t goal,
+                                                      std::size_t bytes_max) {
+  const std::uint64_t first = from.first;
   std::vector<Batch> batches;
-  for (std::size_t bytes = 0; first + batches.size() <= goal && bytes < log_piece_bytes;) {
-    const Fetch wanted{stream, first + batches.size()};
+  for (std::size_t bytes = 0; first + batches.size() <= goal && bytes < bytes_max;) {
+    const Fetch wanted{from.stream, first + batches.size()};
     Fetched fetched = TRY(calls_.call<GroupMessage, Fetched>(
         node, {copy_.id, wanted}, timing::chunk_patience, [&](const Fetched& each) {
           return Fetch{each.stream, each.first} == wanted;
@@ -288,10 +307,17 @@ Result<> GroupCopier::fetch(NodeId node, StreamId stream, std::uint64_t goal) {
       if (batch.number > goal) break;
       if (!checksum_matches(batch) || batch.number != first + batches.size()) return moved_on(node);
       bytes += batch.body.size() + sizeof batch;
-      added_from_ = std::min(added_from_, batch.least);
       batches.push_back(std::move(batch));
     }
   }
+  return batches;
+}
+
+Result<> GroupCopier::fetch(NodeId node, StreamId stream, std::uint64_t goal) {
+  const std::uint64_t first = held(stream).count + 1;
+  const std::vector<Batch> batches =
+      TRY(fetch_batches(node, {stream, first}, goal, log_piece_bytes));
+  for (const Batch& batch : batches) added_from_ = std::min(added_from_, batch.least);
   copy_.log.push_back(
       {stream, first, batches.back().prefix(), TRY(folder_.put(copy_.id, serialize(batches)))});
   return {};

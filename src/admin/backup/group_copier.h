@@ -46,6 +46,11 @@ class GroupCopier {
   // Once it is as far as it will go: counts its bytes, and fails if a file is missing.
   Result<> take_stock();
 
+  // For a file that an earlier copy has lost. These return whether any replica could still give it.
+  bool copy_again(const LogPiece& piece);
+  bool copy_again(const storage::FileRef& file);
+
+  const Nodes& roster() const { return roster_; }
   const GroupCopy& copy() const { return copy_; }
 
   // The copy has every record up to here, and every entry of the late log that was logged by then.
@@ -59,7 +64,10 @@ class GroupCopier {
   tl::unexpected<Error> lacks(NodeId node, const storage::FileRef& file);
   Result<Bytes> download(NodeId node, const storage::FileRef& ref);
   Result<> copy_log(NodeId node, const ReplicaStatus& status);
+  Result<> copy_file(NodeId node, const storage::FileRef& file);
   Result<> fetch(NodeId node, StreamId stream, std::uint64_t goal);
+  Result<std::vector<Batch>> fetch_batches(NodeId node, Fetch from, std::uint64_t goal,
+                                           std::size_t bytes_max);
   Prefix held(StreamId stream) const;
 
   NodeCalls& calls_;

@@ -17,8 +17,12 @@ class Inventory {
   // `mismatch` names a file that is damaged or missing.
   Result<std::uint64_t> read_through() const;
 
+  // Why each earlier copy that lacks a file cannot be restored, by its number. The latest backup
+  // has the number 0. It goes by the files' sizes.
+  std::map<std::uint32_t, std::string> find_flaws() const;
+
   // A group whose files cannot all be listed loses none, since any may be needed.
-  Result<std::uint64_t> delete_the_rest() const;
+  Result<std::uint64_t> delete_the_rest(const std::set<GroupId>& spared = {}) const;
 
  private:
   struct Copies {
@@ -26,9 +30,9 @@ class Inventory {
     std::vector<std::pair<std::uint32_t, Piece>> earlier;  // With their numbers.
   };
   class Lister;
+  class Total;
 
   Result<> list(GroupId group, Lister& lister) const;
-  std::uint64_t entries_bytes() const;
 
   BackupFolder& folder_;
   const Manifest& manifest_;

@@ -40,6 +40,7 @@ struct DatasetCut {
   std::optional<Instant> stalled_with_revision;
   // Set if it also has the records that were saved past a stalled frontier, up to this stamp.
   std::optional<Instant> saved_through;
+  bool rest_is_lost = false;  // Some of its records past `at` were in a file that is gone.
 
   // A restore leaves out later records, which some groups have and others lack.
   Instant reach() const { return saved_through.value_or(at); }
@@ -60,11 +61,17 @@ struct EarlierCopy {
   bool dropped = false;  // Otherwise some of its history had expired.
   storage::Spans spans;  // That all its groups have.
   std::optional<std::uint64_t> records;
+  bool has_remainder = false;  // It lacks a file, and what is left of it is a copy of its own.
+};
+
+// A dataset that the latest backup could not copy. It is as an earlier backup had it, or left out.
+struct LeftBehind {
+  std::string name;
+  std::uint64_t entry_count = 0;  // Its edits in any later entries do not count.
 };
 
 struct Manifest {
-  static constexpr std::uint16_t version_past_a_stall = 2;
-  static constexpr std::uint16_t version_with_earlier_copies = 3;
+  static constexpr std::uint16_t latest_version = 4;
 
   std::uint16_t version = 1;
   std::string cluster;
@@ -75,17 +82,18 @@ struct Manifest {
   std::vector<GroupCopy> groups;
   std::vector<EarlierCopy> earlier;  // Oldest first.
   std::uint32_t copies_numbered = 0;
+  // A program decodes what it copies, and would drop the parts that a later release has added.
+  std::string release;
+  std::vector<LeftBehind> left_behind;
 
   const GroupCopy* find(GroupId id) const {
     const auto found = std::ranges::find(groups, id, &GroupCopy::id);
     return found != groups.end() ? &*found : nullptr;
   }
 
-  // The least that shuts out a release which would restore it wrongly, or delete a part of it.
-  std::uint16_t version_needed() const {
-    if (!earlier.empty()) return version_with_earlier_copies;
-    const auto goes_past = [](const DatasetCut& cut) { return cut.saved_through.has_value(); };
-    return std::ranges::any_of(datasets, goes_past) ? version_past_a_stall : 1;
+  std::uint64_t entry_count_of(const std::string& dataset) const {
+    const auto found = std::ranges::find(left_behind, dataset, &LeftBehind::name);
+    return found != left_behind.end() ? found->entry_count : entry_count;
   }
 };
 

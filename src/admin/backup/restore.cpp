@@ -5,8 +5,10 @@
 
 #include "admin/admin.h"
 #include "admin/backup/contents.h"
+#include "admin/backup/lost_span.h"
 #include "admin/backup/node_calls.h"
 #include "admin/backup/replica_files.h"
+#include "admin/backup/restored_settings.h"
 #include "admin/backup/tier_contents.h"
 #include "admin/releases.h"
 #include "admin/timing.h"
@@ -25,7 +27,7 @@ using directory::Entry;
 constexpr std::size_t threads_max = 48;
 constexpr std::size_t chunk_bytes = 1 << 20;
 // A lost cluster's frontier may have been ahead by its `max_skew`. No more than this is waited out.
-constexpr Duration lead_max = 10s;
+constexpr Duration lead_max = 60s;
 
 // From the cut on, or from where its stream had stalled, every sensor that had a gateway is without
 // one.
@@ -69,6 +71,57 @@ Result<> check_name_is_free(const Catalog& present, const std::string& name) {
       name);
 }
 
+// The datasets that were made behind the mark of a restore which has not ended.
+Result<std::set<Life>> lives_of_open_restore(const std::vector<SharedBytes>& log) {
+  std::set<Life> lives;
+  bool is_open = false;
+  for (const SharedBytes& encoded : log) {
+    const Entry entry = TRY(deserialize<Entry>(encoded.span()));
+    for (const Edit& edit : entry.edits) {
+      if (const auto* mark = std::get_if<directory::SetRestoring>(&edit))
+        is_open = mark->restore != 0;
+    }
+    lives.insert(Life{raw(entry.request)});
+    if (!is_open) lives.clear();
+  }
+  return lives;
+}
+
+// The directory may have lost a group that the nodes still have, or that its anchor lists.
+std::uint32_t id_above_all_in(const ClusterStatus& status) {
+  std::uint32_t id = 0;
+  for (const auto& [group, replicas] : status) {
+    for (const auto& [node, replica] : replicas) {
+      id = std::max(id, replica.free_group_id);
+      if (!replica.config) continue;
+      for (const GroupId listed : replica.config->settings.groups)
+        id = std::max(id, raw(listed) + 1);
+    }
+  }
+  return id;
+}
+
+// Likewise it may have lost all the sensors of a dataset, which would then be taken for unused.
+Result<> check_none_hides_sensors(const Catalog& catalog, const ClusterStatus& status) {
+  for (const auto& [id, replicas] : status) {
+    const Group* group = catalog.find(id);
+    const Dataset* dataset = group != nullptr ? catalog.find(group->dataset) : nullptr;
+    const ReplicaStatus* best = best_informed(replicas);
+    if (dataset == nullptr || catalog.is_restoring(*group) || !dataset->sensors.empty() ||
+        best == nullptr || best->config->sensors_claimed == 0)
+      continue;
+    return fail(ErrorCode::unsafe,
+                "'{}' has sensors that the catalogue does not show; see `freezeframe status`",
+                dataset->name);
+  }
+  return {};
+}
+
+Edit drop_of(DatasetHead head) {
+  head.state = Dataset::State::dropped;
+  return directory::PutDataset{std::move(head)};
+}
+
 class Restore {
  public:
   // Given a name, it restores the backup's only dataset under that, beside the cluster's others.
@@ -83,18 +136,22 @@ class Restore {
   // The directory may have an entry of it.
   bool has_begun() const { return has_begun_; }
 
+  // A record from before then would be late.
+  Uptime lost_span_ends() const { return lost_span_ends_; }
+
   Result<Outcome> run() {
     Outcome outcome = outcome_of(*backup_.folder, backup_.manifest, backup_.catalog);
+    std::ranges::copy(backup_.warnings, std::back_inserter(outcome.warnings));
     TRY(make_cuts());
-    TRY(beside_.empty() ? begin() : begin_beside());
-    for (Entry& entry : backup_.entries) TRY(replay(std::move(entry)));
+    TRY(beside_.empty() ? at_one_version(&Restore::begin) : begin_beside());
+    for (const Entry& entry : backup_.entries) TRY(replay(entry));
     catalog_ = *admin_.cached();
     // The answer to the last change may come with later ones, which have dropped these datasets.
     const Dataset* restored = catalog_.find(beside_);
     if ((restored != nullptr ? restored->restoring : catalog_.restoring) != id_)
       return fail(ErrorCode::unsafe, "someone else is restoring the cluster");
     if (loses_) TRY(mark_lost_span(outcome.datasets.front()));
-    Entry last = TRY(hold_history(outcome));
+    Entry last = TRY(keep_history(outcome));
     TRY(directory::apply_entry(last, catalog_));
 
     const std::vector<GroupCopy>& groups = backup_.manifest.groups;
@@ -118,11 +175,12 @@ class Restore {
   }
 
  private:
-  // The directory makes changes of its own, as when it has just started or dropped a dataset.
-  Result<> begin() {
+  // `step` checks a catalogue, and asks for an entry that the directory takes only at that version.
+  // So nothing can come between the two, such as a writer's first sensor.
+  Result<> at_one_version(Result<> (Restore::*step)(const Catalog&)) {
     const Uptime deadline = steady_now() + Admin::default_patience;
     for (CatalogPtr present = TRY(admin_.catalog(Admin::default_patience));;) {
-      Result<> begun = begin_from(present);
+      Result<> begun = (this->*step)(*present);
       if (begun || begun.error().code != ErrorCode::unsafe || steady_now() > deadline) return begun;
       const std::uint64_t tried = present->version;
       present = TRY(admin_.catalog(Admin::default_patience));
@@ -130,37 +188,71 @@ class Restore {
     }
   }
 
-  Result<> begin_from(const CatalogPtr& present) {
+  // Only a dataset that the backup has gives way; and a new cluster's `live`, unless the operator
+  // has chosen other datasets.
+  bool replaces(const std::string& name) const {
+    const auto is_of_it = [&](const Edit& edit) { return dataset_in(edit) == name; };
+    return backup_.catalog.find(name) != nullptr ||
+           (name == "live" && std::ranges::any_of(backup_.entries, [&](const Entry& entry) {
+              return std::ranges::any_of(entry.edits, is_of_it);
+            }));
+  }
+
+  Result<> begin(const Catalog& present) {
+    const std::set<Life> unfinished = TRY(lives_of_open_restore(admin_.entries()));
     Entry entry{.edits{directory::SetRestoring{id_}}};
-    for (const auto& [name, dataset] : present->datasets) {
-      if (present->restoring == 0 && !dataset.sensors.empty()) {
+    staying_.clear();
+    for (const auto& [name, dataset] : present.datasets) {
+      if (present.restoring == 0 && !dataset.sensors.empty()) {
         return fail(ErrorCode::unsafe,
                     "a restore needs a new cluster, and '{}' has sensors here. Drop it first, if "
                     "it is of no use, or restore one --dataset beside it",
                     name);
       }
-      DatasetHead head = dataset;
-      head.state = Dataset::State::dropped;
-      entry.edits.emplace_back(directory::PutDataset{std::move(head)});
+      if (unfinished.contains(dataset.life) || replaces(name)) {
+        entry.edits.push_back(drop_of(dataset));
+      } else {
+        staying_.insert(name);
+      }
     }
-    TRY(choose_rosters(*present));
-    renumber_.offset = directory::next_group_id(*present);
-    return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present->version});
+    const ClusterStatus status = admin_.status();
+    TRY(check_none_hides_sensors(present, status));
+    TRY(choose_rosters(present, status));
+    renumber_.offset = std::max(directory::next_group_id(present), free_group_id_);
+    return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version});
+  }
+
+  Result<> free_the_name(const Catalog& present) {
+    TRY(check_name_is_free(present, beside_));
+    if (present.find(beside_) == nullptr) return {};
+    const Entry entry{.edits{drop_of(*TRY(directory::dataset_to_drop(present, beside_)))}};
+    return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version});
   }
 
   // Its first entry has all its groups, so that nobody else takes their ids meanwhile.
   Result<> begin_beside() {
     const CatalogPtr present = TRY(admin_.catalog(Admin::default_patience));
     TRY(check_name_is_free(*present, beside_));
-    TRY(check_upgraded_to({0, 7}, admin_.status()));
-    TRY(choose_rosters(*present));
-    if (const Dataset* unused = present->find(beside_))
-      TRY(admin_.change(DropDataset{beside_, unused->groups.front()}));
-
     const Dataset& dataset = backup_.catalog.datasets.begin()->second;
+    const Instant own_clock = wall_now();
+    time_told_ = steady_now();
+    const ClusterStatus status = admin_.status();
+    // O5. A node of 0.7.0 would take the pins of the dataset's own sources for the new one's.
+    const bool inherits = !backup_.tier.empty() && !dataset.tier_sources.empty();
+    TRY(check_upgraded_to({0, inherits ? 8 : 7}, status));
+    if (loses_)
+      time_ = TRY(latest_present(status, own_clock, backup_.uploaded_through - dataset.max_skew));
+    TRY(choose_rosters(*present, status));
+    ClusterStatus replaced = status;
+    std::erase_if(replaced, [&](const auto& each) {
+      return present->find(each.first) == nullptr || present->find(each.first)->dataset != beside_;
+    });
+    TRY(check_none_hides_sensors(*present, replaced));
+    TRY(at_one_version(&Restore::free_the_name));
+
     std::vector<Entry>& entries = backup_.entries;
     entries.erase(entries.begin(),
-                  std::ranges::find(entries, RequestId{raw(dataset.life)}, &Entry::request));
+                  entries.begin() + static_cast<std::ptrdiff_t>(entries_before(dataset, entries)));
     for (Entry& entry : entries) {
       std::erase_if(entry.edits,
                     [&](const Edit& edit) { return dataset_in(edit) != dataset.name; });
@@ -170,15 +262,15 @@ class Restore {
     directory::Edits& first = entries.front().edits;
     for (const auto& [id, roster] : rosters_)
       first.insert(first.begin(), directory::PutGroup{{id, dataset.name}});
-    renumber_.offset = directory::next_group_id(*admin_.cached()) - raw(rosters_.begin()->first);
+    renumber_.offset = std::max(directory::next_group_id(*admin_.cached()), free_group_id_) -
+                       raw(rosters_.begin()->first);
     return {};
   }
 
-  // The old cluster may have answered up to its last moment, and those answers must not be
-  // contradicted (P3).
   Result<> mark_lost_span(Outcome::Dataset& restored) {
     DatasetHead head = catalog_.datasets.at(beside_);
-    restored.lost_through = std::max(wall_now(), restored.at) + std::min(head.max_skew, lead_max);
+    restored.lost_through = time_ + (steady_now() - time_told_) + head.max_skew;
+    lost_span_ends_ = steady_now() + std::min(head.max_skew, lead_max) + timing::answer_wait;
     head.lost.push_back({restored.at, *restored.lost_through});
     ++head.settings_version;
     return directory::apply_entry({.edits{directory::PutDataset{std::move(head)}}}, catalog_);
@@ -189,12 +281,14 @@ class Restore {
   }
 
   // Spares stay spare while other nodes are as far apart, and live groups choose first.
-  Result<> choose_rosters(const Catalog& present) {
+  Result<> choose_rosters(const Catalog& present, const ClusterStatus& status) {
     const std::set<NodeId> running = admin_.running(directory::nodes_of(present));
     GroupStatus releases;
     for (const NodeId node : running) releases[node] = TRY(calls_.status(node, directory_group));
     // An earlier release cannot start from a log that has sheets.
     TRY(check_upgraded_to({0, 7}, {{directory_group, releases}}));
+    free_group_id_ =
+        std::max(id_above_all_in(status), id_above_all_in({{directory_group, releases}}));
     if (running.size() < directory::roster_size) {
       return fail(ErrorCode::unavailable, "a restore needs three running nodes");
     }
@@ -254,6 +348,7 @@ class Restore {
 
   // Returns false for what concerned only the old cluster's machines.
   bool translate(Edit& edit) {
+    if (staying_.contains(dataset_in(edit))) return false;  // The backup's namesake was dropped.
     if (auto* put = std::get_if<directory::PutGroup>(&edit)) {
       Group& group = put->group;
       if (group.id == directory_group) return false;
@@ -288,37 +383,12 @@ class Restore {
     return admin_.change(std::move(change));
   }
 
-  // The first span is from the least horizon, which an outage leaves further back than the
-  // retention. Any other is of a hold that had been dropped, and had yet to expire.
-  Result<storage::Spans> spans_to_hold(const DatasetHead& dataset) const {
-    Hold recent{cut_of(dataset.name).at, cut_of(dataset.name).reach()};
-    std::vector<Hold> kept;
-    for (const GroupCopy& group : backup_.manifest.groups) {
-      if (dataset_of(group.id).name != dataset.name) continue;
-      const auto base = TRY(backup_.folder->load<storage::Base>(group.id, group.base));
-      recent.from = std::min(recent.from, base.horizon);
-      std::ranges::copy(base.kept, std::back_inserter(kept));
-    }
-    std::vector<Hold> held{{recent.from, end_of_time}};
-    for (const EventHold& hold : dataset.holds) held.push_back({hold.from, hold.to});
-    storage::Spans spans = storage::without(storage::merged(kept), storage::merged(held));
-    // The end of a silence is kept for the sake of a hold, and needs none of its own.
-    std::erase_if(spans, [](const Hold& span) { return span.to - span.from == 1ns; });
-    spans.insert(spans.begin(), recent);
-    return spans;
-  }
-
-  // An old backup would otherwise expire as soon as it was restored.
-  Result<Entry> hold_history(Outcome& outcome) const {
+  Result<Entry> keep_history(Outcome& outcome) const {
     Entry entry;
     for (Outcome::Dataset& restored : outcome.datasets) {
-      DatasetHead head = restored_as(restored.name);
-      if (!head.retention || cut_of(restored.name).reach() == beginning_of_time) continue;
-      const storage::Spans spans = TRY(spans_to_hold(backup_.catalog.datasets.at(restored.name)));
-      for (const Hold& span : spans) {
-        restored.holds.push_back(++head.holds_made);
-        head.holds.push_back({head.holds_made, span.from, span.to, "restored from a backup"});
-      }
+      const DatasetHead& before = restored_as(restored.name);
+      DatasetHead head = TRY(settings_that_keep(backup_, before, restored));
+      if (serialize(head) == serialize(before)) continue;
       ++head.settings_version;
       entry.edits.emplace_back(directory::PutDataset{std::move(head)});
     }
@@ -397,7 +467,12 @@ class Restore {
   const std::string beside_;
   const bool loses_;  // The instants from the cut to the present become `lost`.
   bool has_begun_ = false;
+  Instant time_;  // The present, as of `time_told_`.
+  Uptime time_told_;
+  Uptime lost_span_ends_ = steady_now();
+  std::set<std::string> staying_;  // Datasets that a restore of the whole cluster leaves alone.
   const std::uint64_t id_ = random_seed() | 1U;
+  std::uint32_t free_group_id_ = 0;
   Renumbering renumber_;
   std::map<std::string, Cut> cuts_;   // By dataset.
   std::map<GroupId, Nodes> rosters_;  // By each group's old id.
@@ -412,6 +487,7 @@ struct Links {
   static Result<Links> to(const std::string& cluster_file) {
     Links links;
     links.admin = TRY(Admin::connect(cluster_file, Role::admin));
+    links.admin->keep_entries();
     links.calls = TRY(NodeCalls::connect(links.admin->cluster()));
     links.present = TRY(links.admin->catalog(Admin::default_patience));
     return links;
@@ -423,10 +499,9 @@ Result<Outcome> restore_backup(const std::string& cluster_file, const std::files
   Contents backup = TRY(Contents::open(from));
   std::vector<EarlierCopy> copies = TRY(backup.choose(choice));
   const auto [admin, calls, present] = TRY(Links::to(cluster_file));
-  const auto is_in_use = [](const auto& each) { return !each.second.sensors.empty(); };
   std::string beside = choice.new_name;
-  if (beside.empty() && choice.datasets.size() == 1 && present->restoring == 0 &&
-      std::ranges::any_of(present->datasets, is_in_use)) {
+  if (beside.empty() && choice.datasets.size() == 1 && backup.catalog.datasets.size() == 1 &&
+      present->restoring == 0) {
     beside = choice.datasets.front();
   }
   if (!beside.empty() && backup.catalog.datasets.size() != 1)
@@ -455,6 +530,7 @@ Result<Outcome> restore_tier(const std::string& cluster_file, const std::string&
     TRY(check_name_is_free(*links.present, name_for(point)));
 
   Outcome outcome;
+  Uptime writable_at = steady_now();
   for (const TierContents::Point& point : points) {
     Contents contents = TRY(tier.take(point, choice.salvage));
     const TierSource source = contents.source;
@@ -465,10 +541,11 @@ Result<Outcome> restore_tier(const std::string& cluster_file, const std::string&
     if (!one) return one;
     outcome.datasets.push_back(std::move(one->datasets.front()));
     outcome.bytes += one->bytes;
+    std::ranges::move(one->warnings, std::back_inserter(outcome.warnings));
+    writable_at = std::max(writable_at, restore.lost_span_ends());
   }
-  // A record from before then would be late.
-  std::this_thread::sleep_for(std::min<Duration>(
-      outcome.datasets.back().lost_through.value_or(wall_now()) - wall_now(), lead_max));
+  if (choice.datasets.empty()) outcome.failure = tier.unreadable();
+  std::this_thread::sleep_for(writable_at - steady_now());
   return outcome;
 }
 

@@ -1,8 +1,10 @@
 #include "admin/backup/tier_contents.h"
 
 #include "admin/backup/node_calls.h"
+#include "directory/health.h"
 #include "runtime/clock.h"
 #include "runtime/object_stores/open_store.h"
+#include "text/time_text.h"
 #include "tier/chain.h"
 #include "tier/pieces.h"
 
@@ -34,19 +36,56 @@ Result<const Dataset*> read_entries(ObjectStore& store, Life life, const tier::C
   return fail(ErrorCode::mismatch, "{} has no catalogue of one dataset", tier::folder_of(life));
 }
 
-// Each group's newest snapshot, whether or not the others have got as far.
+using Snapshots = std::vector<tier::Manifest::Snapshot>;
+
+Result<Snapshots> snapshots_of(const std::shared_ptr<ObjectStore>& store, const tier::Home& home) {
+  tier::Chain<tier::Manifest> manifests(store, home.manifests());
+  TRY(manifests.refresh());
+  return manifests.latest().snapshots;
+}
+
+// Each group's newest snapshot that goes with this catalogue, whether or not the others have got as
+// far. It fails as `expired` if a group has none.
 Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, Life life,
-                                  tier::Cut cut, const Dataset& dataset) {
-  for (tier::Cut::Part& part : cut.parts) {
-    tier::Chain<tier::Manifest> manifests(store, tier::Home{life, part.group}.manifests());
-    TRY(manifests.refresh());
-    for (const tier::Manifest::Snapshot& snapshot : manifests.latest().snapshots) {
-      if (!snapshot.awaited.empty() || snapshot.sensors > dataset.sensors.size()) continue;
-      part.snapshot = snapshot.head;
-      cut.at = std::max(cut.at, snapshot.through);
-    }
+                                  const std::vector<tier::Piece>& catalogue,
+                                  std::vector<std::string>& warnings) {
+  tier::Cut cut{.catalogue = catalogue};
+  Contents scratch;
+  const Dataset& dataset = *TRY(read_entries(*store, life, cut, scratch));
+  std::vector<std::string> left_out;
+  for (const GroupId group : dataset.groups) {
+    const Snapshots all = TRY(snapshots_of(store, {life, group}));
+    const auto best = std::find_if(all.rbegin(), all.rend(), [&](const auto& each) {
+      return each.awaited.empty() && each.sensors <= dataset.sensors.size();
+    });
+    if (best == all.rend())
+      return fail(ErrorCode::expired, "{} has no whole snapshot", describe_group(group));
+    cut.parts.push_back({group, best->head});
+    cut.at = std::max(cut.at, best->through);
+    if (best == all.rbegin()) continue;
+    left_out.push_back(fmt::format(
+        "The records of {} after {} are left out: the tier lacks some of their files or sensors.",
+        describe_group(group), format_instant(best->through)));
   }
+  warnings = std::move(left_out);
   return cut;
+}
+
+// The newest catalogue may have a group that never got to the tier.
+Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, Life life,
+                                  const tier::Cuts& cuts, std::vector<std::string>& warnings) {
+  if (!cuts.catalogue.empty()) {
+    Result<tier::Cut> cut = cut_for_salvage(store, life, cuts.catalogue, warnings);
+    if (cut || !tier::is_a_loss(cut.error())) return cut;
+  }
+  return cut_for_salvage(store, life, newest_of(cuts).catalogue, warnings);
+}
+
+Result<> check_cut(const std::shared_ptr<ObjectStore>& store, Life life, const tier::Cut& cut) {
+  TRY(tier::read_catalogue(*store, life, cut));
+  return in_parallel(cut.parts.size(), tier_threads_max, [&](std::size_t nth) {
+    return tier::check_snapshot(store, life, cut.parts[nth]);
+  });
 }
 
 // The bases are kept in memory, and the pieces of log are fetched when they are wanted.
@@ -55,7 +94,7 @@ std::unique_ptr<BackupFolder> folder_over(const std::shared_ptr<ObjectStore>& st
                                           std::vector<GroupCopy>& copies) {
   std::map<std::pair<GroupId, FileName>, std::variant<Bytes, tier::Piece>> pieces;
   for (std::size_t nth = 0; nth < copies.size(); ++nth) {
-    const auto& [listed, head] = snapshots[nth];
+    const auto& [listed, head, newest] = snapshots[nth];
     GroupCopy& copy = copies[nth];
     Bytes base = serialize(head.base);
     copy.config = head.config;
@@ -94,7 +133,11 @@ Result<TierContents> TierContents::open(const std::string& url) {
     return fail(ErrorCode::not_found, "the tier {} has no dataset that could be restored",
                 contents.url_);
   for (auto& [life, cuts] : *listed) {
-    Found& found = contents.datasets_[life] = {std::move(cuts)};
+    if (!cuts) {
+      contents.unreadable_ = cuts.error();
+      continue;
+    }
+    Found& found = contents.datasets_[life] = {std::move(*cuts)};
     // One that cannot be read must not keep the others from being restored.
     Contents scratch;
     const auto dataset = read_entries(*contents.store_, life, newest_of(found.cuts), scratch);
@@ -103,31 +146,30 @@ Result<TierContents> TierContents::open(const std::string& url) {
                            &TierSource::life);
     found.restored_at = (*dataset)->lost.back().through;
   }
+  if (contents.unreadable_ && contents.datasets_.empty()) return fail(*contents.unreadable_);
   return contents;
 }
 
-// One that was dropped gives way to any other. So does one that had stopped by the time that
-// another was restored from it. But a copy that runs beside its original is not preferred to it.
+// One that had stopped by the time that another was restored from it gives way to that. So does one
+// that was dropped, to any that is left. But a copy that runs beside its original is not preferred
+// to it.
 std::vector<Life> TierContents::meant_by(const std::string& name) const {
   std::vector<Life> lives;
-  std::optional<Life> last_dropped;
   const auto reach_of = [this](Life life) { return newest_of(datasets_.at(life).cuts).at; };
   for (const auto& [life, found] : datasets_) {
     if (with_life(found.cuts.name, life) == name) return {life};
-    if (found.cuts.name != name) continue;
-    if (found.cuts.latest) {
-      lives.push_back(life);
-    } else if (!last_dropped || reach_of(life) > reach_of(*last_dropped)) {
-      last_dropped = life;
-    }
+    if (found.cuts.name == name) lives.push_back(life);
   }
-  if (lives.empty() && last_dropped) return {*last_dropped};
   std::erase_if(lives, [&, all = lives](Life life) {
     return std::ranges::any_of(all, [&](Life other) {
       const Found& heir = datasets_.at(other);
       return std::ranges::count(heir.sources, life) > 0 && reach_of(life) <= heir.restored_at;
     });
   });
+  const auto was_dropped = [this](Life life) { return !datasets_.at(life).cuts.latest; };
+  if (!lives.empty() && std::ranges::all_of(lives, was_dropped))
+    return {std::ranges::max(lives, {}, reach_of)};
+  std::erase_if(lives, was_dropped);
   return lives;
 }
 
@@ -136,12 +178,45 @@ std::string TierContents::label_of(Life life) const {
   return meant_by(name) == std::vector{life} ? name : with_life(name, life);
 }
 
-Outcome TierContents::list() const {
-  Outcome outcome;
+// Gives the cut's instant. A running dataset lets each cut go soon after it has made the next, and
+// then it is seeing to its own pieces.
+Result<Instant> TierContents::check(Life life, std::optional<std::uint32_t> copy) const {
+  tier::Cut cut = *find_cut(datasets_.at(life).cuts, copy);
+  for (int attempt = 0; attempt < attempts_max; ++attempt) {
+    const Result<> checked = check_cut(store_, life, cut);
+    if (checked) break;
+    tier::Chain<tier::Cuts> cuts(store_, tier::cuts_of(life));
+    TRY(cuts.refresh());
+    const tier::Cut* present = find_cut(cuts.latest(), copy);
+    if (present == nullptr) break;
+    if (present->at == cut.at) return fail(checked.error());
+    cut = *present;
+  }
+  return cut.at;
+}
+
+Result<Outcome> TierContents::list() const {
+  Outcome outcome{.failure = unreadable_};
+  const auto reach_of = [&](Life life,
+                            std::optional<std::uint32_t> copy) -> Result<std::optional<Instant>> {
+    const Result<Instant> at = check(life, copy);
+    if (at) return *at;
+    if (!tier::is_a_loss(at.error()))
+      return fail(at.error().code, "the tier {}: {}", url_, at.error().message);
+    outcome.warnings.push_back(fmt::format("{} of '{}' cannot be restored: {}.",
+                                           copy ? fmt::format("Copy {}", *copy) : "The latest cut",
+                                           label_of(life), at.error().message));
+    outcome.failure = {ErrorCode::mismatch, "the tier has lost a part of a cut"};
+    return std::nullopt;
+  };
   for (const auto& [life, found] : datasets_) {
     const tier::Cuts& cuts = found.cuts;
-    if (cuts.latest) outcome.datasets.push_back({label_of(life), cuts.latest->at});
+    if (cuts.latest) {
+      if (const auto at = TRY(reach_of(life, {})))
+        outcome.datasets.push_back({label_of(life), *at});
+    }
     for (const tier::Cuts::Earlier& earlier : cuts.earlier) {
+      if (!TRY(reach_of(life, earlier.number))) continue;
       outcome.earlier.push_back({.number = earlier.number,
                                  .cut = {label_of(life), earlier.cut.at},
                                  .kept_since = earlier.kept_since,
@@ -204,9 +279,9 @@ Result<> TierContents::fill(Contents& contents, const Point& point, bool salvage
   TRY(cuts.refresh());
   const tier::Cut* found = find_cut(cuts.latest(), point.copy);
   if (found == nullptr) return fail(ErrorCode::not_found, "that cut of '{}' is gone", point.name);
-  const Dataset& dataset = *TRY(read_entries(*store_, point.life, *found, contents));
   const tier::Cut cut =
-      salvage ? TRY(cut_for_salvage(store_, point.life, *found, dataset)) : *found;
+      salvage ? TRY(cut_for_salvage(store_, point.life, cuts.latest(), contents.warnings)) : *found;
+  const Dataset& dataset = *TRY(read_entries(*store_, point.life, cut, contents));
 
   contents.source.groups = dataset.groups;
   contents.manifest.datasets = {{dataset.name, cut.at}};
@@ -221,6 +296,8 @@ Result<> TierContents::fill(Contents& contents, const Point& point, bool salvage
         TRY(tier::pin_snapshot(store_, {point.life, group}, snapshot, contents.source.pin));
     return {};
   }));
+  for (const tier::PinnedSnapshot& each : snapshots)
+    contents.uploaded_through = std::max(contents.uploaded_through, each.newest);
   contents.folder = folder_over(store_, point.life, snapshots, contents.manifest.groups);
   return {};
 }

@@ -18,7 +18,10 @@ class TierContents {
 
   static Result<TierContents> open(const std::string& url);
 
-  Outcome list() const;
+  // It reads all that a restore would, and leaves out each cut that has lost a piece.
+  Result<Outcome> list() const;
+  // Set if the tier has a dataset whose cuts are all damaged.
+  const std::optional<Error>& unreadable() const { return unreadable_; }
   Result<std::vector<Point>> choose(const Choice& choice) const;
   // Pins the files, and leaves them where they are.
   Result<Contents> take(const Point& point, bool salvage);
@@ -36,11 +39,13 @@ class TierContents {
   std::string label_of(Life life) const;
   std::vector<Life> meant_by(const std::string& name) const;
   Result<Point> point_for(const std::string& name, std::optional<std::uint32_t> copy) const;
+  Result<Instant> check(Life life, std::optional<std::uint32_t> copy) const;
   Result<> fill(Contents& contents, const Point& point, bool salvage);
 
   std::string url_;
   std::shared_ptr<ObjectStore> store_;
   std::map<Life, Found> datasets_;
+  std::optional<Error> unreadable_;
 };
 
 }  // namespace freezeframe::backup

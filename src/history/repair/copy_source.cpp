@@ -22,10 +22,17 @@ Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::siz
   return FileChunk{ask.serial, ask.file, ask.offset, size, SharedBytes(std::move(bytes))};
 }
 
+// A `backup` up to 0.6.0, which gives no `ref`, would keep a base that lists rollups without their
+// files, in place of a backup that can be restored.
+bool would_leave_files_out(Peer asker, const AskChunk& ask, const Base& base) {
+  return !is_node(asker) && ask.ref.empty() && !base.rollups.roots.empty();
+}
+
 }  // namespace
 
 void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   if (ask.file == current_base) {
+    if (would_leave_files_out(from, ask, *store_.base)) return send_(from, FileChunk{ask.serial});
     // The peer could not take this base, and pinning it would keep it from rising. The peer's own
     // stands while it asks again.
     if (ask.base > store_.base->at()) {
@@ -75,7 +82,9 @@ void CopySource::on_turn() {
   offer.in_tier = store_.in_tier;
   offer_ = wrap(serialize(offer));
   offer_name_ = FileName{checksum(offer_)};
-  for (const auto& [peer, ask] : std::exchange(waiting_, {})) send_base(peer, ask);
+  for (const auto& [peer, ask] : std::exchange(waiting_, {})) {
+    if (!would_leave_files_out(peer, ask, offer)) send_base(peer, ask);
+  }
 }
 
 void CopySource::send_base(Peer to, const AskChunk& ask) {

@@ -141,10 +141,40 @@ TEST_F(DeletionTest, APinOutlastsRetentionAndAPurge) {
   EXPECT_EQ(blocks(), 5);
 
   GroupObjects heir(store, {Life{8}, GroupId{3}}, {{home.life, home.group, 1}});
-  ASSERT_TRUE(heir.tend_pins(need_from(3)) && run(*cutter, 3 * grace));
+  ASSERT_TRUE(heir.tend_pin(need_from(3)) && run(*cutter, 3 * grace));
   EXPECT_EQ(blocks(), 2);
-  ASSERT_TRUE(heir.tend_pins(need_from(6)) && run(*cutter, 4 * grace));
+  ASSERT_TRUE(heir.tend_pin(need_from(6)) && run(*cutter, 4 * grace));
   EXPECT_THAT(store->list(folder_of(home.life), "", 1).value(), testing::IsEmpty());
+}
+
+TEST_F(DeletionTest, APinIsNotGivenBackByACopyOfItsHolder) {
+  ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
+  GroupObjects drill(store, {Life{9}, GroupId{4}},
+                     {{Life{8}, GroupId{3}, 2}, {home.life, home.group, 1}});
+  for (const Need& kept : {need_from(3), Need()}) {
+    ASSERT_TRUE(drill.tend_pin(kept));
+    settle(4, 0s);
+    EXPECT_EQ(blocks(), 5);
+  }
+}
+
+TEST_F(DeletionTest, APinThatItsSourceHasLostIsPutBack) {
+  ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
+  GroupObjects heir(store, {Life{8}, GroupId{3}}, {{home.life, home.group, 1}});
+  ASSERT_TRUE(heir.manifests.repeat() && heir.tend_pin(Need::everything()));
+  ASSERT_TRUE(unpin(store, home, 1) && heir.tend_pin(Need::everything()));
+  settle(4, 0s);
+  EXPECT_EQ(blocks(), 5);
+}
+
+TEST_F(DeletionTest, AGroupKeepsTheSnapshotsThatASlowerClassHasYetToReach) {
+  head.classes = {{"slow", 20s}};
+  settle(0, 0s);
+  for (int round = 0; round < 60; ++round) snapshot(0);
+  const std::vector<Manifest::Snapshot>& kept = manifests.latest().snapshots;
+  for (int behind = 0; behind < 25; ++behind)
+    EXPECT_EQ(std::ranges::count(kept, second(clock - behind), &Manifest::Snapshot::through), 1);
+  EXPECT_LT(kept.size(), 40U);
 }
 
 TEST_F(DeletionTest, APinThatIsKilledAtAnyStepEitherFailsOrHolds) {
@@ -172,7 +202,7 @@ TEST_F(DeletionTest, APurgeThatIsKilledAtAnyStepIsFinishedByTheNextWriter) {
   head.state = Dataset::State::dropped;
   ASSERT_TRUE(run(*cutter, 0s) && run(*cutter, grace - 2h) && run(*cutter, grace - 1h));
   EXPECT_EQ(blocks(), 10);
-  EXPECT_EQ(list_datasets(store)->at(home.life).earlier.size(), 1U);
+  EXPECT_EQ(list_datasets(store)->at(home.life)->earlier.size(), 1U);
   ASSERT_TRUE(run(*cutter, grace));
   bucket.objects[Home{Life{8}, home.group}.key_of({})];
   const auto before = bucket.objects;

@@ -1,0 +1,14 @@
+// Where the span ends that a restore from a tier marks as `lost`. The old cluster may have answered
+// up to its last moment, and those answers must not be contradicted (P3).
+#pragma once
+
+#include "directory/health.h"
+
+namespace freezeframe::backup {
+
+// An instant that the present is not past, unless this machine's clock and most of the nodes' are
+// all slow. Fails with `unsafe` if they are shown to be, by what the old cluster had uploaded; or
+// if `own` is so far ahead that the nodes would reject every record for a long time.
+Result<Instant> latest_present(const ClusterStatus& status, Instant own, Instant uploaded_through);
+
+}  // namespace freezeframe::backup

@@ -1,0 +1,14 @@
+// Earlier copies that have lost a file, as when an operator has deleted one that was damaged.
+#pragma once
+
+#include "admin/backup/group_copier.h"
+
+namespace freezeframe::backup {
+
+// Copies each such file again, if the cluster still has it. Otherwise what can be restored without
+// it becomes a copy of its own, which takes the broken one's place only if other copies have all
+// the rest. Gives a warning for each copy that still cannot be restored.
+Result<std::vector<std::string>> mend_earlier_copies(BackupFolder& folder, Manifest& manifest,
+                                                     std::map<GroupId, GroupCopier>& copiers);
+
+}  // namespace freezeframe::backup

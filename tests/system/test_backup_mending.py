@@ -1,0 +1,84 @@
+"""An earlier copy that has lost a file is mended, or is shown not to be whole."""
+
+import struct
+from pathlib import Path
+
+from disks import fill, small_disks
+from harness import Cluster
+from test_backup_earlier_copies import await_expiry, back_up, make_archive, values, vault
+from usage import now, rows, save
+
+__all__ = ["vault"]
+
+
+def file_with(vault: Path, value: float) -> Path:
+    packed = struct.pack("<d", value)
+    [file] = [each for each in vault.glob("group-0/*") if packed in each.read_bytes()]
+    return file
+
+
+def restore_last_copy(cluster: Cluster, vault: Path) -> None:
+    copy = back_up(cluster, vault)["earlier"][-1]["copy"]
+    cluster("restore", "--from", vault, "--dataset", "live", "--copy", copy, "--as", "past")
+
+
+def test_a_file_that_the_cluster_still_has_is_mended_in_an_earlier_copy(
+        trio: Cluster, vault: Path) -> None:
+    held = now(), save(trio, "relay", 1)
+    trio("hold", "add", *held, "--why", "a fault")
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    await_expiry(trio, now())
+    trio("dataset", "set", "live", "--retention", "forever")
+    recent = now(-0.5), save(trio, "relay", 1 / 3)
+    back_up(trio, vault)
+    file_with(vault, 1 / 3).unlink()
+    trio("hold", "add", recent[0], now(1), "--why", "another")
+    trio("hold", "drop", 1)
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    await_expiry(trio, held[1])
+    restore_last_copy(trio, vault)
+    assert values(rows(trio, "range", *held, "--dataset", "past")) == [1]
+
+
+def test_what_is_left_of_a_copy_is_restored_and_the_rest_is_lost(
+        trio: Cluster, vault: Path) -> None:
+    first = save(trio, "relay", 1)
+    back_up(trio, vault)
+    second = save(trio, "relay", 1 / 3)
+    back_up(trio, vault)
+    sound = (file := file_with(vault, 1 / 3)).read_bytes()
+    file.unlink()
+    trio("dataset", "drop", "live", "--yes")
+    restore_last_copy(trio, vault)
+    assert values(rows(trio, "range", "@1", first, "--dataset", "past")) == [1]
+    assert "lost" in trio("at", second, "--dataset", "past", expect=None).stderr
+    assert "Copy 1 cannot be restored" in trio("backup", "--list", vault, expect=7).stderr
+    assert len(back_up(trio, vault)["earlier"]) == 2
+    file.write_bytes(sound)  # As from another copy of the folder.
+    trio("backup", "--check", vault)
+
+
+def test_a_copy_outlives_the_loss_of_its_list_of_files(trio: Cluster, vault: Path) -> None:
+    stamp = save(trio, "relay", 1 / 3)
+    back_up(trio, vault)
+    trio("dataset", "drop", "live", "--yes")
+    back_up(trio, vault)
+    twins = list(vault.glob("twins/*"))
+    assert len(twins) == 2
+    for twin in twins:
+        (vault / "group-0" / twin.name).unlink()
+    restore_last_copy(trio, vault)
+    trio("backup", "--check", vault)
+    assert values(rows(trio, "range", "@1", stamp, "--dataset", "past")) == [1 / 3]
+
+
+def test_a_prune_frees_a_disk_that_is_quite_full(trio: Cluster, tmp_path: Path) -> None:
+    with small_disks({(disk := tmp_path / "disk"): 8}):
+        make_archive(trio, "event", 1, 2)
+        back_up(trio, disk / "vault")
+        trio("dataset", "drop", "event", "--yes")
+        back_up(trio, disk / "vault")
+        fill(disk, 0)
+        trio("backup", "--prune", disk / "vault", "--copy", 1, "--yes")
+        assert trio.json("backup", "--check", disk / "vault", "--json")["earlier"] == []
+        assert (disk / "vault/manifest.twin").exists()

@@ -1,0 +1,128 @@
+"""A restore takes nothing from the cluster that it fills, and changes no answer that was final."""
+
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from clocks import HOUR, Clock
+from harness import PATIENCE_S, Cluster, eventually
+from nodes import start_nodes
+from test_backup_earlier_copies import make_archive, names, vault
+from tiers import Site, await_cut, listing, site
+from usage import MakeCluster, archived, now, picture, record, rows, save, verdict, write
+
+__all__ = ["site", "vault"]
+
+
+def test_records_that_are_saved_as_a_restore_begins_are_kept(
+        trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
+    save(trio, "old")
+    trio("backup", "--to", vault)
+    new = make_cluster(groups=1, spares=1)
+    new("dataset", "create", "west")
+    write(new, record("other"), args=("--dataset", "west"))
+    with new.paused(3):  # The command waits for the spare, after it has looked at `live`.
+        restore = new.spawn("restore", "--from", vault, "--dataset", "live")
+        time.sleep(0.15)
+        saved = verdict(new, record("relay")) == "saved"
+        assert restore.wait(PATIENCE_S) in (0, 8)
+    assert "relay" in [each["sensor"] for each in rows(new, "range", "@1", now())] or not saved
+
+
+@pytest.mark.parametrize("chosen", ["", "a", "ab"])
+def test_a_restore_leaves_the_datasets_that_it_does_not_bring(
+        trio: Cluster, make_cluster: MakeCluster, vault: Path, chosen: str) -> None:
+    trio("dataset", "create", "west")
+    trio("dataset", "drop", "west", "--yes")
+    for name in "ab":
+        make_archive(trio, name, 1, 2)
+    trio("backup", "--to", vault)
+    new = make_cluster(groups=1)
+    new("dataset", "create", "west", "--retention", "90d")
+    command = ["restore", "--from", vault, *(f"--dataset={name}" for name in chosen)]
+    (vault / "group-2").rename(vault / "away")
+    new(*command, expect=7)
+    (vault / "away").rename(vault / "group-2")
+    new(*command)
+    assert names(new) == [*(chosen or "ab"), "live", "west"]
+    assert archived(new, "a") == archived(trio, "a")
+    assert verdict(new, record("relay"), "--dataset", "west") == "saved"
+
+
+def test_the_lost_span_does_not_go_by_the_clock_of_the_command(site: Site) -> None:
+    store = site.folder()
+    old = site.tiered(store)
+    await_cut(old, store, save(old, "breaker", 0))
+    opened = save(old, "breaker", 1)
+    before = old("at", opened, "--wait", "60s").stdout
+    old.close()
+
+    new = site.cluster(store)
+    new("restore", "--from", store.url, env=Clock(site.path, -HOUR).env)
+    after = new("at", opened, "--wait", "60s", expect=None)
+    assert after.stdout == before or "lost" in after.stderr
+    assert verdict(new, record("breaker", 2)) == "saved"
+    refused = new("restore", "--from", store.url, "--dataset", "live", "--as", "copy",
+                  env=Clock(site.path, HOUR).env, expect=8)
+    assert "clock" in refused.stderr and names(new) == ["live"]
+
+
+def test_changes_that_are_made_during_a_backup_are_not_half_restored(
+        trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "100ms")
+    trio("dataset", "set", "live", "--rollup", "1s", "--retention", "1s", "--yes")
+    trio("dataset", "create", "west", "--lateness", "5s")  # The backup waits for this one.
+    time.sleep(1)
+    start = int(time.time())
+    write(trio, record("door"), record("relay"))
+    summary = ("summary", f"@{start * 10**9}", f"@{int(time.time() + 1) * 10**9}", "--points", 1,
+               "--sensors", "relay", "--wait", "60s")
+    totals = trio(*summary).stdout
+    eventually(lambda: trio("at", summary[2], "--sensors", "relay", expect=4))
+    assert trio(*summary).stdout == totals
+    backup = trio.spawn("backup", "--to", vault)
+    eventually((vault / "group-2").exists)
+    trio("sensors", "door", "--move-to-class", "slow")
+    trio("dataset", "set", "live", "--rollup", "none", "--yes")
+    assert backup.wait(PATIENCE_S) == 0
+
+    new = make_cluster(groups=1)
+    new("restore", "--from", vault)
+    is_slow = "door" in new("sensors", "--class", "slow", expect=None).stdout
+    quick = [each["sensor"] for each in picture(new, now(2), "--class", "default")]
+    assert ("door" in quick) != is_slow
+    assert new(*summary).stdout == totals
+
+
+def test_a_restore_takes_no_id_of_a_group_that_the_directory_has_lost(
+        make_cluster: MakeCluster, vault: Path, tmp_path: Path) -> None:
+    cluster = make_cluster(groups=1, spares=3)
+    save(cluster, "relay")
+    cluster("backup", "--to", vault)
+    cluster.down()
+    for node in range(3):
+        shutil.copytree(cluster.data_dir(node) / "directory", tmp_path / str(node))
+    cluster.up()
+    cluster("rebalance", "--add-groups", 1)
+    cluster.down()
+    for node in range(3):
+        shutil.rmtree(cluster.data_dir(node) / "directory")
+        shutil.move(tmp_path / str(node), cluster.data_dir(node) / "directory")
+    start_nodes(cluster, 0, 1, 2)
+    eventually(lambda: cluster("at", "now", "--sensors", "relay"))
+    cluster("restore", "--from", vault, "--dataset", "live", "--as", "copy")
+    assert 1 not in cluster.json("dataset", "list", "--json")["datasets"][0]["groups"]
+
+
+def test_a_dataset_that_was_dropped_comes_before_its_dead_ancestor(site: Site) -> None:
+    old = site.tiered(store := site.folder())
+    await_cut(old, store, save(old, "relay", 1))
+    old.close()
+    new = site.cluster(store)
+    new("restore", "--from", store.url)
+    await_cut(new, store, stamp := save(new, "relay", 2))
+    new("dataset", "drop", "live", "--yes")
+    eventually(lambda: listing(new, store)["earlier"])
+    new("restore", "--from", store.url, "--dataset", "live")
+    assert [each["values"]["v"] for each in picture(new, stamp)] == [2]

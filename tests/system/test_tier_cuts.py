@@ -1,0 +1,140 @@
+"""A tier's cuts go on, and can be restored, whatever has become of its objects meanwhile."""
+
+import shutil
+import time
+
+import pytest
+from harness import Cluster, eventually
+from nodes import kill_nodes, settle
+from object_stores import Folder
+from test_tier_restore import restore
+from tiers import Site, answers, await_cut, fill, listing, site, troubles
+from usage import EXPIRED, digest, nanos, now, picture, place, save
+
+__all__ = ["site"]
+
+
+def leave_tier(cluster: Cluster, dataset: str = "live") -> None:
+    eventually(lambda: cluster("dataset", "set", dataset, "--tier", "none"))
+    eventually(lambda: not list(cluster.dir.glob("node-*/group-*/tier")))
+
+
+def remove(store: Folder, pattern: str) -> None:
+    """Each folder goes in one step, since the nodes may be writing to it."""
+    for folder in list(store.path.glob(pattern)):
+        shutil.rmtree(folder.rename(store.path.parent / "removed"))
+
+
+def test_a_retention_that_is_put_back_at_once_leaves_an_earlier_copy(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    stamp = save(cluster, "relay")
+    before = picture(cluster, stamp)
+    await_cut(cluster, store, stamp)
+    cluster("dataset", "set", "live", "--retention", "100ms", "--yes")
+    eventually(lambda: digest(cluster, stamp) == EXPIRED)
+    cluster("dataset", "set", "live", "--retention", "forever")
+    await_cut(cluster, store, now())
+    restore(cluster, store, "--dataset", "live", "--copy", 1, "--as", "before")
+    assert picture(cluster, stamp, "--dataset", "before") == before
+
+
+@pytest.mark.parametrize("harm", ["missing", "damaged"])
+def test_the_pieces_of_a_cut_are_uploaded_again(site: Site, harm: str) -> None:
+    cluster = site.tiered(store := site.folder())
+    written = fill(cluster, 12)
+    before = answers(cluster, written)
+    await_cut(cluster, store, written.end)
+    for folder in "catalogue", "group-0/snapshots":
+        piece = max(store.path.glob(f"*/{folder}/{'?' * 33}"),
+                    key=lambda path: path.stat().st_size if path.exists() else 0)
+        piece.unlink() if harm == "missing" else piece.write_bytes(b"other bytes")
+    if harm == "missing":
+        remove(store, "datasets")
+        remove(store, "*/cuts")
+    await_cut(cluster, store, now())
+    restore(cluster, store, "--dataset", "live", "--as", "copy")
+    assert answers(cluster, written, "--dataset", "copy") == before
+
+
+def test_an_earlier_copy_that_has_lost_its_snapshot_is_not_listed(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, save(cluster, "relay"))
+    cluster("dataset", "set", "live", "--retention", "1h", "--yes")
+    [copy] = eventually(lambda: listing(cluster, store)["earlier"])
+    order = nanos(copy["spans"][0]["to"]) + 2**63
+    for piece in store.path.glob(f"*/group-0/snapshots/{order:016x}-*"):
+        piece.unlink()
+    assert "Copy 1 of 'live' cannot" in cluster("backup", "--list", store.url, expect=7).stderr
+    eventually(lambda: "copy 1 cannot be restored" in troubles(cluster))
+
+
+@pytest.mark.parametrize("leaves", [True, False])
+def test_a_dataset_whose_folder_was_deleted_fills_it_again(site: Site, leaves: bool) -> None:
+    cluster = site.tiered(store := site.folder(), local="forever")
+    written = fill(cluster)
+    before = answers(cluster, written)
+    await_cut(cluster, store, written.end)
+    [folder] = cluster.json("dataset", "list", "--json")["datasets"][0]["tier_folders"]
+    if leaves:
+        leave_tier(cluster)
+    remove(store, folder)
+    cluster("dataset", "set", "live", "--tier", store.url, expect=0 if leaves else None)
+    await_cut(cluster, store, now())
+    restore(cluster, store, "--dataset", "live", "--as", "copy")
+    assert answers(cluster, written, "--dataset", "copy") == before
+
+
+def test_a_folder_that_one_node_reaches_late_gets_cuts(site: Site) -> None:
+    """Each node finds the folder by a link in its own working folder."""
+    cluster = site.cluster(store := site.folder())
+    store.path.mkdir()
+    for node in cluster.nodes:
+        cluster.kill(node)
+    for node in cluster.nodes:
+        (home := site.path / f"home-{node}").mkdir()
+        (home / "mount").symlink_to(store.path if node else home)
+        cluster.spawn("node", "--id", node, "--dir", cluster.data_dir(node), cwd=home, stderr=None)
+    settle(cluster)
+    cluster("dataset", "set", "live", "--tier", "file:///proc/self/cwd/mount")
+    eventually(lambda: list(site.path.glob("home-0/*/group-0/snapshots/*")))
+    (site.path / "link").symlink_to(store.path)
+    (site.path / "link").replace(site.path / "home-0/mount")
+    await_cut(cluster, store, save(cluster, "relay"))
+
+
+def test_a_restored_dataset_that_returns_to_its_tier_needs_its_source_no_more(site: Site) -> None:
+    old = site.tiered(store := site.folder(), local="forever")
+    written = fill(old)
+    before = answers(old, written)
+    await_cut(old, store, written.end)
+    old.close()
+    cluster = site.cluster(store)
+    restore(cluster, store)
+    await_cut(cluster, store, now())
+    source = cluster.json("dataset", "list", "--json")["datasets"][0]["tier_folders"][1]
+    leave_tier(cluster)
+    remove(store, source)
+    cluster("dataset", "set", "live", "--tier", store.url)
+    await_cut(cluster, store, now())
+    restore(cluster, store, "--dataset", "live", "--as", "copy")
+    assert answers(cluster, written, "--dataset", "copy") == before
+
+
+def test_a_salvage_has_the_sensors_that_came_after_the_last_cut(site: Site) -> None:
+    old = site.tiered(store := site.folder(), groups=2)
+    place(old, "far", 1)
+    await_cut(old, store, now())
+    kill_nodes(old, 3, 4, 5)
+
+    def await_snapshots() -> None:
+        least = f"{time.time_ns() + 2**63:016x}"
+        eventually(lambda: len({path.name[:16] for path in store.path.glob("*/group-0/snapshots/*")
+                                if path.name > least}) > 1)
+
+    await_snapshots()  # There may be one more cut.
+    stamp = save(old, "relay", 2)
+    await_snapshots()
+    old.close()
+    new = site.cluster(store)
+    restore(new, store, "--dataset", "live", "--as", "salvaged", "--salvage")
+    assert [each["values"]["v"] for each in picture(new, stamp, "--dataset", "salvaged")] == [2]
