@@ -15,8 +15,8 @@ __all__ = ["site"]
 
 
 def leave_tier(cluster: Cluster, dataset: str = "live") -> None:
-    eventually(lambda: cluster("dataset", "set", dataset, "--tier", "none"))
-    eventually(lambda: not list(cluster.dir.glob("node-*/group-*/tier")))
+    left = eventually(lambda: cluster.json("dataset", "set", dataset, "--tier", "none", "--json"))
+    eventually(lambda: not list(cluster.dir.glob(f"node-*/group-{left['groups'][0]}/tier")))
 
 
 def remove(store: Folder, pattern: str) -> None:

@@ -90,6 +90,16 @@ TEST_F(ObjectStoreTest, VariablesComeBeforeAProfile) {
   EXPECT_FALSE(settings_for("grid"));
 }
 
+TEST_F(ObjectStoreTest, TheKeysOfOneServiceAreNotTheProfiles) {
+  variables["AWS_CONFIG_FILE"] = folder / "config";
+  variables["AWS_ACCESS_KEY_ID"] = variables["AWS_SECRET_ACCESS_KEY"] = "V";
+  ASSERT_TRUE(replace_whole_file(folder / "config",
+                                 "[default]\r\nec2 =\r\n  endpoint_url = http://a.invalid\r\n"
+                                 "sts =\r\n\r\n  endpoint_url = http://b.invalid\r\n"
+                                 "region = eu-west-1\r\n"));
+  EXPECT_EQ(settings_for("grid").value().server.host_header(), "grid.s3.eu-west-1.amazonaws.com");
+}
+
 TEST_F(ObjectStoreTest, OnlyAMissingKeyIsNotFound) {
   const auto code_of = [](unsigned status, std::string_view name) {
     const std::string xml = fmt::format("<Error><Code>{}</Code></Error>", name);

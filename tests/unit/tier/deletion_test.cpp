@@ -167,6 +167,20 @@ TEST_F(DeletionTest, APinThatItsSourceHasLostIsPutBack) {
   EXPECT_EQ(blocks(), 5);
 }
 
+TEST_F(DeletionTest, AnIndexDoesNotVouchForFilesInASourceThatWasGivenUp) {
+  ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
+  GroupObjects heir(store, {Life{8}, GroupId{3}}, {{home.life, home.group, 1}});
+  ASSERT_TRUE(heir.manifests.repeat() && heir.tend_pin(Need::everything()));
+  const FileRef index{FileName{2}, 1, second(0), second(9)};
+  const std::vector<Hold> all = Need::everything().spans;
+  ASSERT_TRUE(store->create(receipt_of(heir.home.key_of(index), Witness::another_host),
+                            storage::wrap(serialize(Receipt{{.spans = all}}))));
+  EXPECT_TRUE(heir.has_whole(index, Witness::another_host, all).value());
+  GroupObjects returned(store, heir.home, {});
+  ASSERT_TRUE(returned.manifests.refresh());
+  EXPECT_FALSE(returned.has_whole(index, Witness::another_host, all).value());
+}
+
 TEST_F(DeletionTest, AGroupKeepsTheSnapshotsThatASlowerClassHasYetToReach) {
   head.classes = {{"slow", 20s}};
   settle(0, 0s);
