@@ -20,6 +20,13 @@ SensorSpec Device::spec_of(const c37::StreamConfig& told, std::size_t place) con
   if (!settings.name.empty())
     spec.name = settings.name + (told.pmus.size() == 1 ? "" : "/" + spec.name);
   add_tags(spec, settings.tags, settings.label_from(link.sender()));
+  // Nothing shows which of them is which once their number has changed.
+  const c37::Pmu& own = told.pmus[place];
+  const auto twins = std::ranges::count_if(told.pmus, [&](const c37::Pmu& other) {
+    return &other != &own && other.id == own.id && other.station == own.station &&
+           sensor_of(other, told).channels == spec.channels;
+  });
+  if (twins > 0) spec.tags.push_back({std::string(c37::twins_tag), std::to_string(twins)});
   spec.timing.clock = settings.clock;
   spec.timing.path_delay = settings.path_delay;
   spec.sensor_class = settings.sensor_class;
@@ -29,15 +36,13 @@ SensorSpec Device::spec_of(const c37::StreamConfig& told, std::size_t place) con
 PmuFacts Device::describe(std::size_t place) const {
   PmuFacts facts{spec_of(*config, place), label, config->data_rate};
   const c37::ConfigPtr second = link.retold_config();
-  if (!second || !retells(*second, *config)) return facts;
+  const bool is_retold = second && retells(*second, *config);
+  if (config->kind == c37::FrameKind::config3)
+    tag_config3(facts.spec, config->pmus[place], is_retold ? &second->pmus[place] : nullptr);
+  if (!is_retold || !give_same_values(config->pmus[place], second->pmus[place])) return facts;
   SensorSpec plain = spec_of(*second, place);
-  std::vector<Tag>& tags = facts.spec.tags;
-  if (give_same_values(config->pmus[place], second->pmus[place])) {
-    if (layout_of(plain.channels) == layout_of(facts.spec.channels))
-      facts.by_config2 = std::move(plain);
-  } else if (std::ranges::count(tags, c37::scales_tag, &Tag::key) == 0) {
-    tags.push_back({std::string(c37::scales_tag), std::string(c37::scales_of_config3)});
-  }
+  if (layout_of(plain.channels) == layout_of(facts.spec.channels))
+    facts.by_config2 = std::move(plain);
   return facts;
 }
 
@@ -82,6 +87,11 @@ void Device::leave_routes() {
 }
 
 void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
+  on_some_data(frame, read_arrival, {});
+}
+
+void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
+                          const std::vector<bool>& left_out) {
   if (!std::exchange(routed_, true)) {
     doubt_config2(router_.retimed(read_arrival));
     find_routes();
@@ -100,8 +110,11 @@ void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
   for (const c37::Pmu& pmu : config->pmus) {
     const std::uint32_t flags = c37::flags_of(c37::load_big<std::uint16_t>(from), when.flags);
     locked = locked && (flags & flag::unlocked) == 0;
-    if (std::uint8_t* values = router_.add(**route++, {when.time, arrival, flags}))
+    const bool is_read = left_out.empty() || !left_out[route - routes_.begin()];
+    if (std::uint8_t* values =
+            is_read ? router_.add(**route, {when.time, arrival, flags}) : nullptr)
       decode(pmu, from, values);
+    ++route;
     from += pmu.data_size();
   }
   ++frames;

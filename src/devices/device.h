@@ -3,16 +3,10 @@
 
 #include "devices/heard.h"
 #include "devices/link.h"
+#include "devices/misread_span.h"
 #include "devices/read_plan.h"
-#include "frontend/doubt_tag.h"
 
 namespace freezeframe::devices {
-
-// Of the sensor that a PMU had as it was then described. It is stored, so new fields go at the end.
-struct MisreadSpan {
-  PmuFacts pmu;
-  DoubtedSpan span;
-};
 
 class Device : public Heard, public c37::StreamDecoder::Listener {
  public:
@@ -20,6 +14,8 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
 
   void on_config(const c37::ConfigPtr& config) override;
   void on_data(const c37::Frame& frame, Instant arrival) override;
+  void on_some_data(const c37::Frame& frame, Instant read_arrival,
+                    const std::vector<bool>& left_out) override;
   void on_unannounced_change(Instant from, Instant to) override;
 
   // Discards what its present sender has sent, and hears only this host.

@@ -179,6 +179,8 @@ Result<> DeviceGateway::connect() {
     log_event(Level::error, "records_unsent", {{"why", why}});
   admission_ = std::make_unique<Admission>(settings_, former_->gateways(), cluster_file_, *feed_,
                                            *admin_, *gateway_, delays_, *doubts_);
+  unheard_ =
+      std::make_unique<UnheardPublishers>(cluster_file_, settings_, former_->gateways(), *feed_);
   connected_ = steady_now();
   return {};
 }
@@ -221,6 +223,8 @@ Result<> DeviceGateway::step() {
   if (!admission_) return {};
 
   tell_bus_of_rejections();
+  if (status.groups_standing_by == 0 || status.groups_writing > 0)
+    unheard_->step(*gateway_->catalog());
 
   const Uptime now = steady_now();
   if (now - opened_ < timing::first_frames_wait &&
@@ -339,6 +343,7 @@ Result<> DeviceGateway::close_gateway() {
   GatewayStatus status = gateway_->status();
   if (!status.stopped) status.pending = 0;
   earlier_ = added(earlier_, status);
+  unheard_.reset();
   admission_.reset();
   explainer_ = nullptr;
   gateway_.reset();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "devices/admission.h"
+#include "devices/bus/unheard_publishers.h"
 #include "devices/device_report.h"
 #include "devices/former_runs.h"
 #include "devices/waiting_files.h"
@@ -72,6 +73,7 @@ class DeviceGateway {
   std::unique_ptr<WaitingFiles> files_;  // The keeper's, while it runs.
   bool storing_fails_ = false;           // Likewise.
   std::unique_ptr<DoubtedValues> doubts_;
+  std::unique_ptr<UnheardPublishers> unheard_;
   Hooks hooks_;
   std::mutex metrics_mutex_;
   Metrics metrics_;  // Of the devices.

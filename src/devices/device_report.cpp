@@ -65,6 +65,8 @@ void add_reports(std::vector<DeviceReport>& reports, const Feed::State& state) {
     }
     add_troubles(report, *heard, heard->trouble);
   }
+  for (const std::string& label : state.bus.unheard)
+    by_label.try_emplace(label, DeviceReport{.device = label, .troubles = {fallen_silent}});
   for (auto& [label, report] : by_label) reports.push_back(std::move(report));
 }
 

@@ -20,12 +20,11 @@ DoubtedValues::DoubtedValues(const std::vector<fs::path>& folders, Feed& feed) :
 
 void DoubtedValues::collect() {
   feed_.visit([this](Feed::State& state) {
-    for (const auto& device : state.devices) {
-      for (MisreadSpan& misread : std::exchange(device->misread_spans, {})) {
-        pending_.push_back({std::move(misread)});
-        changed_ = true;
-      }
-    }
+    std::vector<MisreadSpan> found = state.bus.take_misread_spans();
+    for (const auto& device : state.devices)
+      std::ranges::move(std::exchange(device->misread_spans, {}), std::back_inserter(found));
+    for (MisreadSpan& misread : found) pending_.push_back({std::move(misread)});
+    changed_ = changed_ || !found.empty();
   });
 }
 

@@ -18,14 +18,11 @@ constexpr std::string_view sharers_tag = "also_heard_by";
 constexpr std::string_view sharers_separator = ", ";
 constexpr std::size_t sharers_size_max = 512;
 
-std::string_view value_of(const std::vector<Tag>& tags, std::string_view key) {
-  const auto tag = std::ranges::find(tags, key, &Tag::key);
-  return tag != tags.end() ? std::string_view(tag->value) : std::string_view();
-}
+using formats::tag_in;
 
 std::vector<std::string> sharers_of(const Sensor& sensor) {
   std::vector<std::string> sharers;
-  const std::string_view list = value_of(sensor.tags, sharers_tag);
+  const std::string_view list = tag_in(sensor.tags, sharers_tag);
   if (!list.empty()) boost::iter_split(sharers, list, boost::first_finder(sharers_separator));
   return sharers;
 }
@@ -46,9 +43,11 @@ bool has_same_id(const SensorSpec& spec, const std::vector<Tag>& tags) {
 // What makes a PMU the same sensor as another. The rate is part of it, since keys count reports.
 bool continues(const SensorSpec& spec, const std::vector<Channel>& channels,
                const std::vector<Tag>& tags, const Timing& timing) {
-  const std::string_view scales = value_of(tags, c37::scales_tag);
+  const std::string_view scales = tag_in(tags, c37::scales_tag);
   return std::ranges::equal(spec.channels, channels, &Channel::agrees_with) &&
-         (scales.empty() || scales == value_of(spec.tags, c37::scales_tag)) &&
+         !formats::differ_in({"destination"}, spec.tags, tags) &&
+         (scales.empty() || scales == tag_in(spec.tags, c37::scales_tag)) &&
+         tag_in(spec.tags, c37::twins_tag) == tag_in(tags, c37::twins_tag) &&
          spec.timing.rate == timing.rate && has_same_id(spec, tags);
 }
 
@@ -65,8 +64,8 @@ bool is_named_after(const Sensor& sensor, const std::string& name) {
 }  // namespace
 
 std::string_view origin_of(const std::vector<Tag>& tags) {
-  const std::string_view spare = value_of(tags, spare_origin_tag);
-  const std::string_view origin = spare.empty() ? value_of(tags, origin_tag) : spare;
+  const std::string_view spare = tag_in(tags, spare_origin_tag);
+  const std::string_view origin = spare.empty() ? tag_in(tags, origin_tag) : spare;
   return origin.starts_with("tcp://") || origin.starts_with("udp://") || is_of_bus(origin) ? origin
                                                                                            : "";
 }
@@ -81,7 +80,7 @@ std::string numeric_host_of(const std::vector<Tag>& tags) {
 
 bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other) {
   return origin_of(one) == origin_of(other) &&
-         value_of(one, gateway_tag) == value_of(other, gateway_tag);
+         tag_in(one, gateway_tag) == tag_in(other, gateway_tag);
 }
 
 SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& settings,
@@ -96,7 +95,7 @@ SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& sett
 }
 
 bool SensorChooser::is_own(const Sensor& sensor) const {
-  return gateways_.contains(std::string(value_of(sensor.tags, gateway_tag)));
+  return gateways_.contains(std::string(tag_in(sensor.tags, gateway_tag)));
 }
 
 bool SensorChooser::has_own_sensors() const {
@@ -104,8 +103,16 @@ bool SensorChooser::has_own_sensors() const {
                              [this](const auto& each) { return is_own(*each.second); });
 }
 
+std::vector<const Sensor*> SensorChooser::own_sensors_from(std::string_view scheme) const {
+  std::vector<const Sensor*> own;
+  for (const auto& [station, sensor] : by_station_) {
+    if (origin_of(sensor->tags).starts_with(scheme) && is_own(*sensor)) own.push_back(sensor);
+  }
+  return own;
+}
+
 bool SensorChooser::has_former_name(const Sensor& sensor) const {
-  return is_own(sensor) && value_of(sensor.tags, gateway_tag) != gateway_;
+  return is_own(sensor) && tag_in(sensor.tags, gateway_tag) != gateway_;
 }
 
 bool SensorChooser::is_shared(const Sensor& sensor) const {
@@ -116,11 +123,11 @@ bool SensorChooser::is_shared(const Sensor& sensor) const {
 // The tag `gateway` passes to a gateway as soon as its frames are seen to be the sensor's, while
 // the first may still be the writer. So that evidence is kept, for the first one's next start.
 void SensorChooser::note_sharers(Choice& choice) const {
-  if (choice.known == nullptr || !value_of(choice.spec.tags, sharers_tag).empty()) return;
+  if (choice.known == nullptr || !tag_in(choice.spec.tags, sharers_tag).empty()) return;
   std::vector<std::string> sharers = sharers_of(*choice.known);
   if (choice.taken_over) {
     if (!choice.foreign && choice.former_name.empty()) return;  // The device has moved here.
-    sharers.emplace(sharers.begin(), value_of(choice.known->tags, gateway_tag));
+    sharers.emplace(sharers.begin(), tag_in(choice.known->tags, gateway_tag));
   }
   std::string list;
   for (const std::string& name : sharers) {
@@ -144,7 +151,7 @@ std::string SensorChooser::device_of(const Sensor& sensor) const {
 std::set<std::string> SensorChooser::scaled_by_config3() const {
   std::set<std::string> labels;
   for (const auto& [station, sensor] : by_station_) {
-    if (value_of(sensor->tags, c37::scales_tag) != c37::scales_of_config3) continue;
+    if (tag_in(sensor->tags, c37::scales_tag) != c37::scales_of_config3) continue;
     if (is_own(*sensor) || is_shared(*sensor)) labels.insert(device_of(*sensor));
     for (const auto& [label, device] : devices_) {
       if (device->formerly == origin_of(sensor->tags)) labels.insert(label);
@@ -175,10 +182,10 @@ SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sen
                        sensor.installation.station == pmu.spec.installation.station;
     return is_it ? Match::both : Match::nothing;
   }
-  const std::string_view gateway = value_of(sensor.tags, gateway_tag);
+  const std::string_view gateway = tag_in(sensor.tags, gateway_tag);
   const bool own =
       is_own(sensor) || (gateway.empty() ? !device_of(sensor).empty()
-                                         : gateway == value_of(pmu.spec.tags, gateway_tag));
+                                         : gateway == tag_in(pmu.spec.tags, gateway_tag));
   if (own && (device_of(sensor) == pmu.device || origin == origin_of(pmu.spec.tags)))
     return has_former_name(sensor) ? Match::former_name : Match::both;
   if (device != devices_.end() && device->second->formerly == origin) {
@@ -213,7 +220,7 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
                                             const std::set<SensorId>& others) {
   Choice choice = find_by_either_frame(pmu, others);
   if (choice.retired) return choice;
-  if (value_of(choice.spec.tags, gateway_tag).empty())
+  if (tag_in(choice.spec.tags, gateway_tag).empty())
     choice.spec.tags.push_back({std::string(gateway_tag), gateway_});
   note_sharers(choice);
   if (choice.known != nullptr) {
@@ -311,10 +318,10 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
   choice.retired = choice.known == nullptr && (same_retired || last_retired);
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&
-                      !value_of(choice.known->tags, gateway_tag).empty();
+                      !tag_in(choice.known->tags, gateway_tag).empty();
   choice.foreign = best == Match::address || best == Match::unknown_gateway;
   if (choice.known != nullptr && (best == Match::shared || has_former_name(*choice.known)))
-    choice.former_name = value_of(choice.known->tags, gateway_tag);
+    choice.former_name = tag_in(choice.known->tags, gateway_tag);
   return choice;
 }
 

@@ -47,6 +47,9 @@ class SensorChooser {
   bool is_own(const Sensor& sensor) const;
   bool has_own_sensors() const;
 
+  // Those of them that are not retired, and whose origins begin so.
+  std::vector<const Sensor*> own_sensors_from(std::string_view scheme) const;
+
   // The labels of this gateway's devices that have a sensor whose scales only a CFG-3 gives.
   std::set<std::string> scaled_by_config3() const;
 

@@ -31,8 +31,12 @@ AngleUnit Channel::angle_unit() const {
   };
   if (is_bytes(field.type) || field.type == ChannelType::boolean || is_scaled())
     return AngleUnit::none;
-  if (is_any_of({"rad", "rads", "radian", "radians"})) return AngleUnit::radians;
-  if (is_any_of({"deg", "degs", "degree", "degrees", "°"})) return AngleUnit::degrees;
+  if (is_any_of({"rad", "rad.", "rads", "radian", "radians", "in rad", "in radians"}))
+    return AngleUnit::radians;
+  if (is_any_of({"deg",    "degs", "degree", "degrees", "°",      "º",      "˚",          "∘",
+                 "⁰",      "deg.", "degr",   "degr.",   "dg",     "in deg", "in degrees", "el. deg",
+                 "el.deg", "°el",  "degré",  "degrés",  "grados", "graus",  "gradi"}))
+    return AngleUnit::degrees;
   return AngleUnit::none;
 }
 

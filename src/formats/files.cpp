@@ -114,6 +114,7 @@ Result<Contents> read_either_protocol(ByteSpan file, const FileOptions& options)
 
 Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
   Contents contents = TRY(read_either_protocol(file, options));
+  for (Recording& recording : contents.recordings) recording.capture.is_captured = true;
   if (options.sensor.empty()) return contents;
   for (Recording& recording : contents.recordings) {
     const bool alone = contents.recordings.size() == 1;

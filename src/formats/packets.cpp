@@ -276,7 +276,8 @@ std::optional<LinkFrame> open_link(int link_type, ByteSpan frame) {
     const std::uint16_t type = load_big_u16(&frame[type_at]);
     const bool vlan = type == 0x8100 || type == 0x88A8 || type == 0x9100;
     if (!vlan && type != 0x892F)  // That is the tag of HSR, a substation's ring.
-      return LinkFrame{type, boost::endian::load_big_u48(&frame[sender_at]), after(frame, size)};
+      return LinkFrame{type, boost::endian::load_big_u48(&frame[sender_at]), after(frame, size),
+                       link_type == DLT_EN10MB ? boost::endian::load_big_u48(frame.data()) : 0};
     size += vlan ? 4 : 6;
   }
   return LinkFrame();

@@ -15,6 +15,7 @@ struct LinkFrame {
   std::uint16_t type = 0;    // Its EtherType.
   std::uint64_t sender = 0;  // Its MAC address, if the link has those.
   ByteSpan bytes;
+  std::uint64_t destination = 0;  // Likewise, but only on Ethernet.
 };
 
 constexpr int ethernet_link = 1;

@@ -137,27 +137,6 @@ auto place_of(const Recording& recording, std::size_t row) {
   return std::pair(recording.stamp_of(row), leap ? recording.times[row] : SensorTime::max());
 }
 
-// In seconds, from each time to the next.
-std::vector<double> steps_of(const Recording& recording) {
-  std::vector<double> steps;
-  for (std::size_t row = 1; row < recording.size(); ++row) {
-    const std::chrono::duration<double> step = recording.times[row] - recording.times[row - 1];
-    if (step.count() > 0) steps.push_back(step.count());
-  }
-  return steps;
-}
-
-// The longest step that is taken many times running, or zero. Lost reports are not so regular.
-double longest_steady(std::span<const double> steps) {
-  constexpr std::size_t steady_min = 8;
-  double longest = 0;
-  for (std::size_t first = 0, next = 0; next < steps.size(); ++next) {
-    if (!is_about(steps[next], steps[first])) first = next;
-    if (next - first + 1 == steady_min) longest = std::max(longest, steps[first]);
-  }
-  return longest;
-}
-
 }  // namespace
 
 void Contents::note_zone(const std::optional<Zone>& given) {
@@ -166,6 +145,19 @@ void Contents::note_zone(const std::optional<Zone>& given) {
   guesses.push_back({"its times name no zone, and were read as UTC (--tz gives another)",
                      "its times name no zone: give --tz, with UTC, a name such as America/Chicago "
                      "or an offset"});
+}
+
+std::string_view tag_in(const std::vector<Tag>& tags, std::string_view key) {
+  const auto tag = std::ranges::find(tags, key, &Tag::key);
+  return tag != tags.end() ? std::string_view(tag->value) : std::string_view();
+}
+
+bool differ_in(std::initializer_list<std::string_view> keys, const std::vector<Tag>& one,
+               const std::vector<Tag>& other) {
+  return std::ranges::any_of(keys, [&](std::string_view key) {
+    return !tag_in(one, key).empty() && !tag_in(other, key).empty() &&
+           tag_in(one, key) != tag_in(other, key);
+  });
 }
 
 Instant stamp_for(SensorTime time, std::uint32_t flags) {
@@ -186,7 +178,8 @@ Recording Recording::select(std::span<const std::uint32_t> rows) const {
           pick(values, rows, row_size()),
           pick(stamps, rows),
           station,
-          as_counts};
+          as_counts,
+          capture};
 }
 
 ByteSpan Recording::values_of(std::size_t row) const {
@@ -238,30 +231,6 @@ std::size_t count_shared_times(const Recording& recording) {
   for (std::size_t row = 1; row < recording.size(); ++row)
     count += place_of(recording, row) == place_of(recording, row - 1) ? 1 : 0;
   return count;
-}
-
-bool is_about(double one, double other) { return std::abs(one - other) <= other / 4; }
-
-double usual_rate(const Recording& recording) {
-  std::vector<double> steps = steps_of(recording);
-  if (steps.size() < 2) return 0;
-  const double steady = longest_steady(steps);
-  const auto middle = steps.begin() + std::ssize(steps) / 2;
-  std::ranges::nth_element(steps, middle);
-  const double median = *middle;
-  const auto even = std::ranges::count_if(steps, [&](double s) { return is_about(s, median); });
-  if (2 * even <= std::ssize(steps)) return 0;
-  // The mean of the steps near the usual one: gaps do not count, and times cut to a millisecond (16
-  // and 17 ms at 60 a second) even out.
-  const double usual = steady > median && !is_about(steady, median) ? steady : median;
-  std::erase_if(steps, [&](double step) { return !is_about(step, usual); });
-  const double rate = static_cast<double>(steps.size()) / std::reduce(steps.begin(), steps.end());
-  return std::abs(rate - std::round(rate)) < rate / 1000 ? std::round(rate) : rate;
-}
-
-bool keeps_to(const Recording& recording, double rate) {
-  return std::ranges::all_of(steps_of(recording),
-                             [&](double step) { return std::abs(step * rate - 1) < 0.5; });
 }
 
 void take_facts(SensorSpec& spec, const Sensor& sensor) {

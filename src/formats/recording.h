@@ -14,6 +14,23 @@ namespace freezeframe::formats {
 // that ends it.
 Instant stamp_for(SensorTime time, std::uint32_t flags);
 
+// Empty if there is no such tag.
+std::string_view tag_in(const std::vector<Tag>& tags, std::string_view key);
+
+// Only tags that both have can differ.
+bool differ_in(std::initializer_list<std::string_view> keys, const std::vector<Tag>& one,
+               const std::vector<Tag>& other);
+
+// What a packet capture shows of a source, besides its sensor.
+struct CaptureFacts {
+  std::string factors;       // Of a PMU's integer phasors.
+  bool is_captured = false;  // Otherwise the rest is empty.
+  // The tags of other streams that proved to be copies of this one.
+  std::vector<std::vector<Tag>> copies;
+  // When a GOOSE publisher was first and last heard. A row before that rests on its word alone.
+  std::optional<std::pair<SensorTime, SensorTime>> heard;
+};
+
 struct Recording {
   SensorSpec sensor;   // An import works out the rate if it is left at zero.
   std::string origin;  // Such as the file's name, for messages.
@@ -27,6 +44,7 @@ struct Recording {
   std::string station;
   // Channels of counts that would give exactly the values of its float64 channels of those names.
   std::vector<Channel> as_counts;
+  CaptureFacts capture;
 
   std::size_t size() const { return times.size(); }
   std::size_t row_size() const { return size_of(layout_of(sensor.channels)); }
@@ -76,16 +94,6 @@ bool contradict(const Recording& one, const Recording& other);
 
 // Of sorted rows: how many have the time of the one before.
 std::size_t count_shared_times(const Recording& recording);
-
-// The usual number of sorted rows in a second; or the slowest, if they keep to several in turn.
-// Zero if they keep to none, as when each reports an event.
-double usual_rate(const Recording& recording);
-
-// Whether two rates, or two steps, are the same but for jitter and rounding.
-bool is_about(double one, double other);
-
-// Whether every step between sorted rows is about that of this rate.
-bool keeps_to(const Recording& recording, double rate);
 
 // All that describes the sensor but its name and channels.
 void take_facts(SensorSpec& spec, const Sensor& sensor);

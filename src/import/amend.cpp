@@ -8,8 +8,10 @@
 #include "admin/releases.h"
 #include "base/fail.h"
 #include "client/moved_sensors.h"
+#include "formats/rates.h"
 #include "freezeframe/reader.h"
 #include "import/captured_names.h"
+#include "import/hearsay.h"
 #include "import/rows_by_time.h"
 #include "import/side_writers.h"
 #include "import/stored_rows.h"
@@ -37,6 +39,11 @@ constexpr Duration far_correction = same_report_corrected_within * 9 / 10;
 
 // A slower sensor counts as this slow, so that no sum of times overflows.
 constexpr Duration period_max = std::chrono::hours(24 * 365);
+
+Duration period_of(double rate) {
+  const std::chrono::duration<double> period(rate > 0 ? 1 / rate : 0);
+  return std::chrono::round<Duration>(std::min<decltype(period)>(period, period_max));
+}
 
 std::size_t bytes_of(const std::vector<Recording>& recordings) {
   std::size_t bytes = 0;
@@ -96,6 +103,7 @@ struct Cursor {
   RowKeys known;
   RowsByTime by_time{*recording};
   std::size_t row = 0;
+  Duration same_within{};  // As in its `FileClock`.
 
   bool at_end() const { return row == recording->size(); }
   Instant stamp() const { return recording->stamp_of(row); }
@@ -243,6 +251,7 @@ class Amendment {
     }
     const Result<> kept = finder_->check_is_kept(first, last);
     if (!kept) return fail(kept.error().code, "{}: {}", recording.origin, kept.error().message);
+    TRY(check_is_not_saved_elsewhere(recording));
     if (known != nullptr) TRY(check_clock(recording, *known, last));
     report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
                              recording.size(), formats::count_shared_times(recording), first,
@@ -252,11 +261,28 @@ class Amendment {
   }
 
   FileClock clock_of(const Recording& recording, const Sensor& sensor) const {
-    if (!options_.true_times) return {};
     const Dataset then = dataset().as_of(recording.stamp_of(recording.size() - 1));
     const double rate = then.find(sensor.id)->timing.rate;
-    const std::chrono::duration<double> period(rate > 0 ? 1 / rate : 0);
-    return {true, std::chrono::round<Duration>(std::min<decltype(period)>(period, period_max))};
+    double own_rate = recording.sensor.timing.rate;
+    if (own_rate == 0 && !recording.capture.heard &&
+        recording.size() >= formats::rows_that_show_a_rate)
+      own_rate = usual_rate(recording);
+    return {options_.true_times, period_of(rate), period_of(std::max(rate, own_rate)) / 2};
+  }
+
+  // A gateway has put those reports in another sensor, so the two read the source differently.
+  Result<> check_is_not_saved_elsewhere(const Recording& recording) {
+    for (const Sensor* kin : names_.kin_of(recording)) {
+      const StoredRows rows = TRY(finder_->find(recording, RowsByTime(recording), kin->id, {}));
+      if (rows.found <= (begins_with_hearsay(recording) ? 1 : 0)) continue;
+      return fail(
+          ErrorCode::invalid,
+          "{}: {} of its rows for the sensor '{}' are reports that its gateway has saved in "
+          "'{}', with other channels, scales or rate. An amendment cannot be undone: cut "
+          "the file down to the gap, or load an archive",
+          recording.origin, rows.found, recording.sensor.name, kin->name);
+    }
+    return {};
   }
 
   // Whether a record's own time is nearer to the true time of another report than to its own.
@@ -359,8 +385,9 @@ class Amendment {
 
   Result<> mark_stored(Cursor& cursor) {
     const Recording& recording = *cursor.recording;
-    Result<StoredRows> rows = finder_->find(recording, cursor.by_time, cursor.sensor->id,
-                                            clock_of(recording, *cursor.sensor));
+    const FileClock clock = clock_of(recording, *cursor.sensor);
+    cursor.same_within = clock.same_within;
+    Result<StoredRows> rows = finder_->find(recording, cursor.by_time, cursor.sensor->id, clock);
     if (!rows) return fail(rows.error().code, "{}: {}", recording.origin, rows.error().message);
     cursor.stored = std::move(rows->left_out);
     // A wide key would let a row give way to the record that has its time, which is another report.
@@ -385,10 +412,16 @@ class Amendment {
 
   // Files may overlap. Two runs would leave the second's rows out, and so does one.
   void mark_shared(const Cursor& earlier, Cursor& cursor) {
-    for (const auto& [theirs, own] : cursor.by_time.shared_with(*earlier.recording)) {
-      if (earlier.stored[theirs] || cursor.stored[own]) continue;
-      cursor.stored[own] = true;
-      ++report_.already_saved;
+    const Recording& other = *earlier.recording;
+    if (!cursor.by_time.may_meet(other, cursor.same_within)) return;
+    const Duration within = std::max(cursor.same_within, cursor.by_time.rounding_beside(other));
+    for (std::size_t theirs = 0; theirs < other.size(); ++theirs) {
+      if (earlier.stored[theirs]) continue;
+      for (const std::uint32_t own :
+           cursor.by_time.of_report(other.times[theirs], other.flags_of(theirs), within)) {
+        if (!cursor.stored[own]) ++report_.already_saved;
+        cursor.stored[own] = true;
+      }
     }
   }
 

@@ -11,8 +11,10 @@
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "directory/names.h"
+#include "formats/rates.h"
 #include "freezeframe/gateway.h"
 #include "import/captured_names.h"
+#include "import/hearsay.h"
 #include "import/pieces.h"
 #include "stream/opening.h"
 #include "text/time_text.h"
@@ -28,9 +30,6 @@ constexpr std::size_t kept_bytes_max = std::size_t{2} << 30;
 constexpr std::size_t unsaved_bytes_max = 64 << 20;
 constexpr std::size_t offered_bytes_max = 256 << 10;
 constexpr std::size_t noted_bytes_max = 256 << 10;
-
-// Nobody looks for gaps among fewer.
-constexpr std::size_t rows_that_show_a_rate = 20;
 
 // Keys follow from the rows alone, so a rerun offers the same keys and nothing is stored twice. The
 // session is their first second, so that files in time order have rising keys.
@@ -103,18 +102,42 @@ std::vector<Channel> narrowest_channels(const Recording& recording) {
   return channels;
 }
 
+// Keeps the spans for which the sensor's one rate would give other gaps.
+void tag_paces(SensorSpec& sensor, std::vector<Paced> paces) {
+  if (sensor.timing.rate == 0) return;
+  const auto nanos_of = [](const Paced& each) {
+    return static_cast<double>(each.step_max.count());
+  };
+  const double usual = 1.5e9 / sensor.timing.rate;
+  std::ranges::sort(paces, {}, &Paced::from);
+  std::vector<Paced> joined;
+  for (const Paced& each : paces) {
+    if (joined.empty() || !formats::is_about(nanos_of(each), nanos_of(joined.back())))
+      joined.push_back(each);
+    joined.back().to = std::max(joined.back().to, each.to);
+    joined.back().step_max = std::max(joined.back().step_max, each.step_max);
+  }
+  std::erase_if(joined, [&](const Paced& each) {
+    return nanos_of(each) > 0.8 * usual && nanos_of(each) < 1.01 * usual;
+  });
+  set_paces(sensor.tags, std::move(joined));
+}
+
 class Import {
  public:
   Import(const std::vector<ImportSource>& sources, const ImportOptions& options,
          const Dataset* existing, Admin& admin)
-      : sources_(sources), options_(options), admin_(admin), names_(existing) {}
+      : sources_(sources),
+        options_(options),
+        admin_(admin),
+        names_(existing, options.rate.has_value()),
+        heard_(existing) {}
 
   // Reads and checks every input. `existing` is the archive, if there is one yet.
   Result<> survey(const Dataset* existing) {
     std::size_t kept_bytes = 0;
     for (const ImportSource& source : sources_) {
-      formats::Contents contents = TRY(load_checked(source));
-      TRY(names_.assign(contents));
+      formats::Contents contents = TRY(load(source));
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       for (formats::Guess& guess : contents.guesses) guesses_.push_back(std::move(guess.note));
       Input& input = inputs_.emplace_back();
@@ -126,6 +149,7 @@ class Import {
         input.recordings.clear();
     }
     if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
+    for (auto& [sensor, paces] : paces_) tag_paces(sensors_[sensor], std::move(paces));
     std::ranges::copy(guesses_, std::back_inserter(report_.notes));
     if (options_.on_guesses && !guesses_.empty()) options_.on_guesses(guesses_);
     return {};
@@ -181,6 +205,13 @@ class Import {
     bool trimmed = false;  // Of rows that an earlier input has, so it cannot just be read again.
   };
 
+  Result<formats::Contents> load(const ImportSource& source) {
+    formats::Contents contents = TRY(load_checked(source));
+    TRY(names_.assign(contents));
+    for (Recording& recording : contents.recordings) heard_.drop_hearsay(recording);
+    return contents;
+  }
+
   Result<> survey(Recording recording, const Dataset* existing, Input& input) {
     const std::size_t sensor = TRY(merge_sensor(recording, existing));
     ImportReport::Part shown{
@@ -201,6 +232,8 @@ class Import {
         shown.last = std::max(shown.last, as_instant(piece.rows.last));
       }
       take_rate(piece.recording, sensors_[sensor].timing.rate);
+      if (!options_.rate && !piece.recording.capture.is_captured)
+        std::ranges::copy(paces_of(piece.recording), std::back_inserter(paces_[sensor]));
       places_[{sensor, piece.rows.hash}] = {inputs_.size() - 1, input.parts.size()};
       input.parts.push_back({sensor, std::move(piece.rows), copy});
       input.recordings.push_back(std::move(piece.recording));
@@ -218,7 +251,7 @@ class Import {
     }
     const double stated = sorted.sensor.timing.rate;
     const double own = stated > 0 ? stated : usual_rate(sorted);
-    if (own == 0 && rate == 0 && sorted.size() >= rows_that_show_a_rate) {
+    if (own == 0 && rate == 0 && sorted.size() >= formats::rows_that_show_a_rate) {
       guesses_.push_back(fmt::format(
           "{}: the rows of '{}' keep to no rate, so `gaps` finds none (--rate gives one)",
           sorted.origin, sorted.sensor.name));
@@ -226,6 +259,12 @@ class Import {
     if (own == 0) return;
     const bool differs = rate > 0 && !formats::is_about(own, rate);
     if (rate == 0 || (differs && own < rate)) rate = own;
+    if (stated == 0 && formats::may_hide_a_loss(sorted)) {
+      return guesses_.push_back(fmt::format(
+          "{}: the rows of '{}' seem to come {:.6g} a second, with times rounded to milliseconds, "
+          "so `gaps` may miss a single lost row (--rate gives another)",
+          sorted.origin, sorted.sensor.name, own));
+    }
     if (!differs && (stated > 0 || formats::keeps_to(sorted, rate))) return;
     guesses_.push_back(
         fmt::format("{}: the rows of '{}' come at uneven steps, and `gaps` takes its rate to be "
@@ -352,6 +391,7 @@ class Import {
         sensors_.back().channels = registered->schema->channels;
         sensors_.back().installation = registered->installation;
         sensors_.back().timing.rate = registered->timing.rate;
+        if (!options_.rate) paces_[found->second] = paces_in(registered->tags);
         const auto noted = existing->imports.find(registered->id);
         if (noted != existing->imports.end()) imports_.back() = noted->second;
       }
@@ -396,8 +436,7 @@ class Import {
     const auto changed = [&] {
       return fail(ErrorCode::failed, "input {} changed while it was being imported", index + 1);
     };
-    formats::Contents contents = TRY(load_checked(sources_[index]));
-    TRY(names_.assign(contents));
+    formats::Contents contents = TRY(load(sources_[index]));
     std::vector<Recording> recordings;
     for (Recording& recording : contents.recordings) {
       const auto sensor = sensor_by_name_.find(recording.sensor.name);
@@ -457,6 +496,7 @@ class Import {
   Admin& admin_;
   std::optional<bool> may_use_counts_;
   CapturedNames names_;
+  HeardSpans heard_;
   std::vector<Input> inputs_;
   std::vector<SensorSpec> sensors_;
   std::unordered_map<std::string, std::size_t> sensor_by_name_;
@@ -465,6 +505,7 @@ class Import {
   // By sensor and hash, the input and the part.
   std::map<std::pair<std::size_t, std::uint64_t>, std::pair<std::size_t, std::size_t>> places_;
   std::set<std::tuple<std::size_t, std::uint32_t, std::uint64_t>> seen_;  // Sensor, session, hash.
+  std::map<std::size_t, std::vector<Paced>> paces_;                       // By sensor.
   std::vector<std::string> guesses_;
   ImportReport report_;
   std::atomic<std::uint64_t> saved_ = 0;

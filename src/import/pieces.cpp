@@ -124,8 +124,8 @@ std::size_t drop_rows_of(const Recording& other, Recording& recording) {
   const auto [first, last] = std::ranges::minmax(recording.times);
   Rows near;
   for (std::uint32_t row = 0; row < other.size(); ++row) {
-    if (other.times[row] > first - same_report_within &&
-        other.times[row] < last + same_report_within)
+    if (other.times[row] >= first - same_report_within &&
+        other.times[row] <= last + same_report_within)
       near.push_back(row);
   }
   // Two files may order their columns differently, or need other types for them.

@@ -21,13 +21,14 @@ auto order_in(const Recording& recording) {
 }
 
 // Only of recordings whose stamps are their times can the first and last rows tell.
-bool ends_before(const Recording& one, const Recording& other) {
+bool ends_before(const Recording& one, const Recording& other, Duration margin) {
   return one.stamps.empty() && other.stamps.empty() &&
-         one.stamp_of(one.size() - 1) + same_report_within <= other.stamp_of(0);
+         one.stamp_of(one.size() - 1) + margin < other.stamp_of(0);
 }
 
+// A time that one file cuts and another rounds up differs by the whole microsecond.
 Duration rounding_of(const Recording& recording) {
-  Duration rounding = same_report_within;
+  Duration rounding = same_report_within + Duration(1);
   for (std::size_t row = 1; row < recording.size(); ++row) {
     const Duration step = std::chrono::abs(recording.times[row] - recording.times[row - 1]);
     if (step > Duration()) rounding = std::min(rounding, (step + Duration(1)) / 2);
@@ -50,6 +51,23 @@ std::span<const std::uint32_t> RowsByTime::near(SensorTime time, Duration within
           std::ranges::lower_bound(rows_, time + within, {}, time_of)};
 }
 
+boost::container::small_vector<std::uint32_t, 4> RowsByTime::of_report(SensorTime time,
+                                                                       std::uint32_t flags,
+                                                                       Duration within) const {
+  boost::container::small_vector<std::uint32_t, 4> rows;
+  for (const std::uint32_t row : near(time, within)) {
+    if (is_leap(*recording_, row) == ((flags & flag::leap_second) != 0)) rows.push_back(row);
+  }
+  return rows;
+}
+
+bool RowsByTime::may_meet(const Recording& other, Duration within) const {
+  within = std::max(within, same_report_within);
+  return !ends_before(*recording_, other, within) && !ends_before(other, *recording_, within);
+}
+
+Duration RowsByTime::rounding() const { return std::max(rounding_, same_report_within); }
+
 Duration RowsByTime::rounding_beside(const Recording& other) const {
   return std::min(rounding_, rounding_of(other));
 }
@@ -65,7 +83,7 @@ std::size_t RowsByTime::sharing_before(std::uint32_t row) const {
 std::vector<std::pair<std::uint32_t, std::uint32_t>> RowsByTime::shared_with(
     const Recording& other) const {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> pairs;
-  if (ends_before(*recording_, other) || ends_before(other, *recording_)) return pairs;
+  if (!may_meet(other, {})) return pairs;
   const Duration rounding = rounding_beside(other);
   std::vector<bool> paired(rows_.size());
   for (std::uint32_t row = 0; row < other.size(); ++row) {

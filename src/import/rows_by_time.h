@@ -2,6 +2,7 @@
 // differs where a record was lifted, and in a leap second.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,17 @@ class RowsByTime {
 
   // Those that are less than `within` from the time, in order of time.
   std::span<const std::uint32_t> near(SensorTime time, Duration within) const;
+
+  // Those that stand for the report with this time and these flags: they are in the same second,
+  // and less than `within` from it.
+  boost::container::small_vector<std::uint32_t, 4> of_report(SensorTime time, std::uint32_t flags,
+                                                             Duration within) const;
+
+  // False if that can give none for any of the other's rows.
+  bool may_meet(const formats::Recording& other, Duration within) const;
+
+  // A file's rounding has moved a row from its record by less than this.
+  Duration rounding() const;
 
   // How far apart its time and the other's may be for one report: less than a step from row to row
   // in either, however fast they come.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "formats/iec61850/stream.h"
+#include "import/hearsay.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 #include "wire/amendment_keys.h"
@@ -14,6 +16,8 @@ using formats::Recording;
 
 // Expiry goes on during a search, which then starts again.
 constexpr int expiries_max = 20;
+
+constexpr Duration same_state_within = 1s;
 
 // A record that was lifted in the store that a file came from may not have been in this one.
 Instant earliest_stamp(const Recording& recording) {
@@ -74,8 +78,8 @@ class StoredRowFinder::Search {
   // Empty if the records showed a greater correction than the pass had allowed for.
   Result<std::optional<StoredRows>> run() {
     const Duration margin = finder_.dataset_.max_skew;
-    const StampShifts allowed{corrections_.least - margin - longest_step(),
-                              corrections_.greatest + margin + longest_step()};
+    const Duration reach = margin + (recording_.capture.heard ? same_state_within : longest_step());
+    const StampShifts allowed{corrections_.least - reach, corrections_.greatest + reach};
     const Instant last = recording_.stamp_of(recording_.size() - 1);
     Instant to = std::min(last + allowed.greatest, std::max(finder_.stable_, last + margin));
     due_ = to + finder_.longest_delay_;
@@ -97,7 +101,7 @@ class StoredRowFinder::Search {
 
  private:
   // Between two records with no report missed.
-  Duration longest_step() const { return clock_.period * 3 / 2; }
+  Duration longest_step() const { return std::max(clock_.period, 2 * clock_.same_within) * 3 / 2; }
 
   // Reads whatever is kept of (from, to], and notes the rest.
   Result<> read(Instant from, Instant to) {
@@ -139,6 +143,7 @@ class StoredRowFinder::Search {
     for (std::size_t row = 0; row < records.size(); ++row) {
       const std::uint32_t flags = records.flags[row];
       has_passed_ |= records.stamp[row] > due_ && (flags & (flag::lifted | flag::late)) == 0;
+      if (const auto& heard = recording_.capture.heard) match_by_state(records, row, heard->first);
       if (clock_.is_right && (flags & flag::corrected) != 0) {
         match_by_stamp(records, row);
       } else {
@@ -150,13 +155,36 @@ class StoredRowFinder::Search {
   void match_by_time(const Records& records, std::size_t row) {
     if ((records.flags[row] & (flag::corrected | flag::lifted)) != 0)
       shifts_.add(shift_of(records, row));
-    for (const std::size_t own : by_time_.near(records.time[row], same_report_within)) {
-      if (rows_.left_out[own]) continue;
-      rows_.left_out[own] = true;
-      ++rows_.found;
-      compare(own, records.values_of(row));
-      break;
+    for (const std::size_t own :
+         by_time_.of_report(records.time[row], records.flags[row],
+                            std::max(clock_.same_within, by_time_.rounding()))) {
+      if (leave_out(own)) compare(own, records.values_of(row));
     }
+  }
+
+  // False if it was already.
+  bool leave_out(std::size_t row) {
+    if (rows_.left_out[row]) return false;
+    rows_.left_out[row] = true;
+    ++rows_.found;
+    return true;
+  }
+
+  // Two listeners time their observations of a GOOSE state differently, but its stNum names it. And
+  // a change from before the capture is known better by whoever was listening then.
+  void match_by_state(const Records& records, std::size_t row, SensorTime heard_from) {
+    const auto is_silent = [](std::uint32_t flags) {
+      return (flags & formats::iec61850::status::silent) != 0;
+    };
+    const SensorTime time = records.time[row];
+    for (const std::size_t own : by_time_.near(time, same_state_within)) {
+      if (is_silent(recording_.flags_of(own)) == is_silent(records.flags[row]) &&
+          std::ranges::equal(recording_.values_of(own), records.values_of(row)))
+        leave_out(own);
+    }
+    if (!is_silent(records.flags[row]) && begins_with_hearsay(recording_) &&
+        time >= recording_.times[0] && time < heard_from)
+      leave_out(0);
   }
 
   // A record covers half a period to either side, and back to the one before it if no report was
@@ -179,10 +207,8 @@ class StoredRowFinder::Search {
     const Instant before = std::exchange(last_covered_, at);
     const Instant from = before >= at - longest_step() ? std::min(before, at - half) : at - half;
     for (std::size_t own = first_row_from(recording_, from);
-         own < recording_.size() && recording_.stamp_of(own) < at + half; ++own) {
-      if (!rows_.left_out[own]) ++rows_.found;
-      rows_.left_out[own] = true;
-    }
+         own < recording_.size() && recording_.stamp_of(own) < at + half; ++own)
+      leave_out(own);
   }
 
   void compare(std::size_t row, ByteSpan stored) {

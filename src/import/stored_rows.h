@@ -25,6 +25,8 @@ struct StoredRows {
 struct FileClock {
   bool is_right = false;
   Duration period{};  // Of the sensor's reports. Zero if it has no rate.
+  // A row that is nearer than this to a record is that report, though another recorder timed it.
+  Duration same_within{};
 };
 
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.

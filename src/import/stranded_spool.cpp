@@ -10,6 +10,7 @@
 #include "devices/sensor_choice.h"
 #include "directory/edit.h"
 #include "formats/c37/capture.h"
+#include "formats/c37/data.h"
 #include "formats/characters.h"
 #include "gateway/records/held.h"
 #include "gateway/spool/entry.h"
@@ -102,7 +103,9 @@ void add_lives(Lives& lives, const std::vector<SharedBytes>& log) {
 std::string name_in(const Dataset& target, const Sensor& former) {
   const auto is_same = [&](const Sensor& sensor) {
     return devices::same_source(sensor.tags, former.tags) &&
-           sensor.installation == former.installation &&
+           sensor.installation == former.installation && sensor.timing.rate == former.timing.rate &&
+           formats::tag_in(sensor.tags, formats::c37::scales_tag) ==
+               formats::tag_in(former.tags, formats::c37::scales_tag) &&
            sensor.schema->layout == former.schema->layout &&
            std::ranges::equal(sensor.schema->channels, former.schema->channels,
                               &Channel::agrees_with);

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "reader/gatherer.h"
+#include "reader/paces_tag.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::reads {
@@ -13,6 +14,10 @@ namespace {
 Duration step_max_of(const Sensor& sensor) {
   const double nanos = 1.5e9 / sensor.timing.rate;
   return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
+}
+
+std::vector<Paced> paces_of(const Sensor& sensor) {
+  return sensor.timing.rate > 0 ? paces_in(sensor.tags) : std::vector<Paced>();
 }
 
 // `items` are by sensor.
@@ -32,7 +37,10 @@ GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Inst
       classes_(std::move(classes)),
       query_{.from = from, .to = to, .records_max = page_records_max} {
   for (const SensorId sensor : sensors) {
-    const Duration step_max = step_max_of(*dataset.find(sensor));
+    Duration step_max = step_max_of(*dataset.find(sensor));
+    for (const Paced& pace : paces_of(*dataset.find(sensor))) {
+      if (pace.from <= to && pace.to >= from) step_max = std::min(step_max, pace.step_max);
+    }
     if (query_.steps.empty() || query_.steps.back().step_max != step_max)
       query_.steps.push_back({.first = sensor, .step_max = step_max});
   }
@@ -72,12 +80,16 @@ Instant GapFinder::left_classes_at(SensorId sensor, Instant stamp) const {
 
 void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
                            std::vector<Gap>& gaps) const {
-  const Duration step_max = step_max_of(sensor);
+  const std::vector<Paced> paces = paces_of(sensor);
   const Instant from = query_.from;
   const Instant to = query_.to;
   const Instant first = stretches.empty() ? to : std::min(stretches.front().first, to);
-  if (first - from > step_max) gaps.push_back({sensor.id, from, first, 0, false});
+  if (first - from > step_max_of(sensor)) gaps.push_back({sensor.id, from, first, 0, false});
   for (auto stretch = stretches.begin(); stretch != stretches.end(); ++stretch) {
+    const auto pace = std::ranges::find_if(paces, [&](const Paced& each) {
+      return each.from <= stretch->last && stretch->last < each.to;
+    });
+    const Duration step_max = pace != paces.end() ? pace->step_max : step_max_of(sensor);
     const bool resumes = stretch + 1 != stretches.end() && stretch[1].first <= to;
     const Instant stop = std::min(resumes ? stretch[1].first : std::min(to, end),
                                   left_classes_at(sensor.id, stretch->last));

@@ -116,7 +116,7 @@ def test_stat_marks_what_is_bad_unlocked_or_stale(patient: Cluster) -> None:
         json.dumps({"sensor": name, "time": f"@{(first + step) * 10**9}", "flags": flags,
                     "values": {"n": 7}}) + "\n" for name, step, flags in rows))
     span = ["--from", f"@{(first - 2) * 10**9}", "--to", f"@{(first + 1) * 10**9}"]
-    with publishing(patient, "--rate", 1, *span) as address:
+    with publishing(patient, "--rate", 1, "--nominal-hz", 50, *span) as address:
         client = Client(address)
         client.command(START)
         parts = [list(struct.iter_unpack(">H8xf", each[14:-2])) for each in iter(client.frame, b"")]
@@ -193,7 +193,8 @@ def test_what_it_cannot_serve_is_refused_at_once(cluster: Cluster) -> None:
 
     assert "whole number" in refusal("--rate", 59.94, code=2)
     assert "no sensor" in refusal("--rate", 60, code=1)
-    cluster("sensors", *range(200), "--add", ",".join(f"c{n}" for n in range(100)))
+    cluster("sensors", *range(200), "--add", ",".join(f"c{n}" for n in range(100)),
+            "--tag", "nominal_hz=60")
     assert "only 159 of these 200 sensors" in refusal("--rate", 60, code=2)
     with publishing(cluster, "--rate", 60, "--sensors", "1??") as address:
         client = Client(address)
@@ -208,7 +209,7 @@ def test_a_phasor_of_another_time_than_its_frames_is_marked(cluster: Cluster,
         f"pmu,{time},{time},,1,2\n" for time in (f"2021-04-03T08:30:15.{2 * n:02}Z"
                                                  for n in range(11))))
     cluster("import", tmp_path / "pmu.csv", "--dataset", "a")
-    with publishing(cluster, "--rate", 20, "--dataset", "a") as address:
+    with publishing(cluster, "--rate", 20, "--dataset", "a", "--nominal-hz", 50) as address:
         client = Client(address)
         client.command(START)
         stats = [struct.unpack_from(">H", each, 14)[0] for each in iter(client.frame, b"")]

@@ -39,6 +39,7 @@ class Part:
     phasors: list[float]
     frequency: float
     analogs: list[float]
+    rocof: float
 
 
 class Estimator(Client):
@@ -82,7 +83,7 @@ class Estimator(Client):
                 n = 2 * len(pmu.phasors)
                 stat, *values = struct.unpack_from(f">H{n + 2 + len(pmu.analogs)}f", whole, at)
                 at += 2 + 4 * len(values) + 2 * pmu.words
-                parts.append(Part(stat, values[:n], values[n], values[n + 2:]))
+                parts.append(Part(stat, values[:n], values[n], values[n + 2:], values[n + 1]))
             assert at == len(whole) - 2
             second, micros = struct.unpack_from(">II", whole, 6)
             self.times.append(second * 10**6 + micros)
@@ -101,7 +102,7 @@ def described(cluster: Cluster, *args: object) -> list[Described]:
 
 
 def idcodes(cluster: Cluster, *args: object) -> dict[str, int]:
-    return {pmu.station: pmu.id for pmu in described(cluster, *args)}
+    return {pmu.station: pmu.id for pmu in described(cluster, "--nominal-hz", 50, *args)}
 
 
 def refusal(cluster: Cluster, *args: object) -> str:
@@ -128,7 +129,7 @@ def test_a_scaled_channel_is_sent_in_its_unit_and_in_no_other_way(trio: Cluster)
     trio("sensors", "feeder", "--add", "ia:int32*0.001,oil:int16*0.1-40,tap:int16")
     line = json.dumps({"sensor": "feeder", "values": {"ia": 350.5, "oil": 21.5, "tap": -3}})
     stamp = trio.json("write", input=line)["stamp"]
-    with publishing(trio, "--rate", RATE, "--from", stamp) as address:
+    with publishing(trio, "--rate", RATE, "--from", stamp, "--nominal-hz", 50) as address:
         with contextlib.closing(Estimator(address)) as client:
             assert next(client.parts())[0].analogs == [350.5, 21.5, -3]
     assert "--counts" in refusal(trio, "--counts")
@@ -157,13 +158,14 @@ def test_the_operator_may_give_an_idcode_but_not_twice(trio: Cluster) -> None:
     for wrong in "birch", "birch=0", "birch=65535", "birch=9x", "cedar=9":
         assert "--idcode" in refusal(trio, "--idcode", wrong)
     trio("sensors", "birch", "--add", "n", "--tag", "idcode=7")
-    assert [(pmu.id, pmu.changes) for pmu in described(trio)] == [(1, 0), (7, 1)]
+    assert [(pmu.id, pmu.changes) for pmu in described(trio, "--nominal-hz", 50)] == [
+        (1, 0), (7, 1)]
 
 
 def test_long_names_are_not_cut_to_look_alike(trio: Cluster) -> None:
     trio("sensors", "Substation North bay 1", "Substation North bay 2", "Another long name",
          "--add", "transformer load 1,transformer load 2")
-    pmus = described(trio)
+    pmus = described(trio, "--nominal-hz", 50)
     assert len({pmu.station for pmu in pmus}) == 3 and len(set(pmus[0].analogs)) == 2
     assert pmus[2].station == "Another long nam"
 
@@ -322,7 +324,7 @@ def test_only_a_state_of_a_sensor_in_service_outlasts_its_frame(trio: Cluster) -
 @pytest.mark.skipif(not shutil.which("tshark"), reason="needs tshark")
 def test_an_unknown_place_is_not_given_as_zero(trio: Cluster, tmp_path: Path) -> None:
     trio("sensors", "a", "--add", "n")
-    with publishing(trio, "--rate", RATE) as address:
+    with publishing(trio, "--rate", RATE, "--nominal-hz", 50) as address:
         client = Client(address)
         client.command(CFG3)
         text, = dissect(tmp_path, [client.frame()])

@@ -137,7 +137,7 @@ def test_goose_has_a_record_for_each_state_and_says_when_it_was_heard(trio: Clus
             (1004, START + SECOND, 2), (9000, START + SECOND, 2), (9500, old + SECOND, 2)]])
     observed, silent = ["device=0x8000"], ["bad_data", "device=0xc000"]
     assert [(nanos(each["time"]), each["values"]["value1"], each["flags"]) for each in records] == [
-        (old, False, []), (old + SECOND, True, []), (START, False, observed),
+        (old, False, []), (START, False, observed),
         (START + SECOND, True, []), (START + 2504 * MS, True, silent),
         (START + 9000 * MS, True, observed), (START + 9500 * MS, True, observed)]
 

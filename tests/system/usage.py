@@ -173,6 +173,6 @@ def import_text(cluster: Cluster, name: str, content: str | bytes, *args: object
 
 def archived(cluster: Cluster, dataset: str) -> list[Any]:
     """None if there is no such archive, as after an import that was refused."""
-    done = cluster("range", "1990-01-01T00:00:00Z", "2026-01-01T00:00:00Z", "--dataset", dataset,
+    done = cluster("range", "1990-01-01T00:00:00Z", "2100-01-01T00:00:00Z", "--dataset", dataset,
                    "--json", "--wait", "60s", expect=None)
     return list(map(json.loads, done.stdout.splitlines()))

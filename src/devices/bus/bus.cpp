@@ -124,7 +124,8 @@ void Bus::tick(Instant read_through) {
     const iec61850::Stream& stream = heard->stream;
     if (stream.identity.protocol == Protocol::sv)
       heard->silent = read_through_ - stream.last_arrival > timing::silence_max;
-    report(heard->label, heard->trouble, heard->silent ? "it has fallen silent" : stream.trouble);
+    report(heard->label, heard->trouble, heard->silent ? fallen_silent : stream.trouble);
+    heard->follow_lifetime();
   }
   // A sensor that is still expected makes every answer wait out the lateness.
   end_streams([this](const HeardStream& heard) {
@@ -229,6 +230,20 @@ void Bus::close() {
 bool Bus::measured() const {
   return taps_.empty() ||
          (read_through_ >= measured_at_ && std::ranges::all_of(streams(), &Heard::measured));
+}
+
+std::vector<MisreadSpan> Bus::take_misread_spans() {
+  std::vector<MisreadSpan> all;
+  for (Tap& tap : taps_)
+    std::ranges::move(std::exchange(tap.misread_spans, {}), std::back_inserter(all));
+  return all;
+}
+
+Tap* Bus::goose_tap() {
+  const auto tap = std::ranges::find_if(taps_, [](const Tap& each) {
+    return each.listed && each.settings.protocol == Protocol::goose;
+  });
+  return tap != taps_.end() ? &*tap : nullptr;
 }
 
 std::vector<HeardStream*> Bus::streams() const {

@@ -2,13 +2,21 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "devices/bus/packet_ring.h"
 #include "devices/heard.h"
+#include "devices/misread_span.h"
 #include "devices/settings.h"
 #include "formats/iec61850/decoder.h"
 
 namespace freezeframe::devices {
+
+constexpr const char* fallen_silent = "it has fallen silent";
+
+// The tag of a GOOSE sensor whose publisher may be silent for longer than most.
+constexpr std::string_view lifetime_tag = "allowed_to_live";
+constexpr Duration usual_lifetime_max = std::chrono::seconds(5);
 
 // One protocol on one interface.
 struct Tap {
@@ -21,6 +29,8 @@ struct Tap {
   std::uint64_t kernel_drops = 0;
   std::uint64_t missing = 0;  // Of its streams that have ended.
   RouteLosses losses;
+  std::vector<RoutePtr> stand_ins;         // For publishers that are not heard, until they are.
+  std::vector<MisreadSpan> misread_spans;  // Of its streams, until they are collected.
   Instant last_arrival;
   std::uint64_t logged_damage = 0;
   Uptime log_damage_at = long_ago;
@@ -38,6 +48,9 @@ class HeardStream final : public Heard, public iec61850::Sink {
   void leave_route();
   PmuFacts facts_with(const TapSettings& settings) const;
 
+  void on_mistimed(std::size_t /*count*/, SensorTime first, SensorTime last) override;
+  void follow_lifetime();
+
   Tap& tap() const { return taps_[stream.port->number]; }
   std::uint64_t count_missing() const;
 
@@ -46,11 +59,13 @@ class HeardStream final : public Heard, public iec61850::Sink {
   std::string trouble;  // As last logged.
 
  private:
+  Duration unusual_lifetime() const;
   void follow_sample(SensorTime time, Instant came, std::uint32_t& flags);
 
   std::deque<Tap>& taps_;
   Router& router_;
   Duration measuring_time_;
+  Duration lifetime_{};  // As its sensor was last described.
   std::uint64_t samples_ = 0;
   Duration least_delay_ = Duration::max();  // In this stretch of samples,
   Duration usual_delay_ = Duration::max();  // and in it or the last.
@@ -101,6 +116,12 @@ class Bus {
 
   const std::deque<Tap>& taps() const { return taps_; }
   std::vector<HeardStream*> streams() const;
+  std::vector<MisreadSpan> take_misread_spans();
+
+  Tap* goose_tap();  // The first, or null.
+  iec61850::Arrival now() const { return {clock_.now(), clock_.setting().gateways_lead}; }
+
+  std::set<std::string> unheard;  // The labels of publishers that only an earlier run heard.
 
  private:
   static void look_after(Tap& tap, Instant now);

@@ -1,5 +1,7 @@
 #include "devices/bus/bus.h"
 #include "devices/timing.h"
+#include "runtime/monitoring/log.h"
+#include "text/time_text.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -31,6 +33,8 @@ PmuFacts HeardStream::facts_with(const TapSettings& settings) const {
   add_tags(spec, settings.tags,
            fmt::format("{}://{}/{:04x}", name_of(identity.protocol),
                        iec61850::format_mac(identity.sender), identity.app_id));
+  if (const Duration lifetime = unusual_lifetime(); lifetime > 0s)
+    spec.tags.push_back({std::string(lifetime_tag), fmt::format("{}s", lifetime / 1s)});
   spec.timing.path_delay = settings.path_delay;
   spec.sensor_class = settings.sensor_class;
   const auto rate = static_cast<std::int16_t>(spec.timing.rate <= INT16_MAX ? spec.timing.rate : 0);
@@ -42,7 +46,36 @@ void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
   if (!routes_.empty() && is_same(routes_.front()->pmu.spec, facts.spec)) return;
   leave_route();
   missing.restart();
+  lifetime_ = unusual_lifetime();
+  // A sensor has only one current route.
+  for (Tap& each : taps_) {
+    std::erase_if(each.stand_ins, [](const RoutePtr& route) { return !route->current; });
+    for (const RoutePtr& route : each.stand_ins) {
+      if (route->pmu.spec.installation.station == stream.name()) route->current = false;
+    }
+  }
   routes_ = {router_.add_route(std::move(facts), tap().losses)};
+}
+
+// Zero unless it is longer than a later run would wait for it anyway.
+Duration HeardStream::unusual_lifetime() const {
+  const auto* goose = dynamic_cast<const iec61850::GooseStream*>(&stream);
+  const Duration longest = goose != nullptr ? goose->longest_lifetime() : 0s;
+  return longest > usual_lifetime_max ? std::chrono::ceil<std::chrono::seconds>(longest) : 0s;
+}
+
+void HeardStream::follow_lifetime() {
+  if (stream.described && unusual_lifetime() != lifetime_) on_described(stream);
+}
+
+void HeardStream::on_mistimed(std::size_t /*count*/, SensorTime first, SensorTime last) {
+  const DoubtedSpan span{as_instant(first), as_instant(last)};
+  for (const RoutePtr& route : routes_) tap().misread_spans.push_back({route->pmu, span});
+  log_event(Level::error, "values_in_doubt",
+            {{"device", label},
+             {"from", format_instant(span.from)},
+             {"to", format_instant(span.to)},
+             {"why", "its samples were timed by a rate that its count has disproved"}});
 }
 
 void HeardStream::leave_route() {

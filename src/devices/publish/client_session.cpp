@@ -37,6 +37,8 @@ std::optional<Instant> ClientSession::run(std::stop_token stop) {
             {{"client", name_},
              {"why", served ? "" : served.error().message},
              {"resume_from", acknowledged_through_ ? format_instant(*acknowledged_through_) : ""}});
+  // Otherwise the host could never be served again.
+  if (!served && served.error().code == ErrorCode::expired) return std::nullopt;
   return acknowledged_through_;
 }
 
@@ -107,6 +109,40 @@ Result<> ClientSession::subscribe() {
   return {};
 }
 
+// A sensor is registered before its first record is stable, so the directory knows of it by now.
+bool ClientSession::fetch_successors(const TimedPicture& report) {
+  const Uptime began = steady_now();
+  if (labels_->archive || began < fetch_at_ ||
+      !selection_.frames.may_lack_a_successor(report, *labels_))
+    return false;
+  const bool has_grown = reader_.fetch_dataset()->sensors.size() > selection_.sensors_seen;
+  if (steady_now() - began > timing::prompt_fetch_max) fetch_at_ = began + timing::slow_fetch_pause;
+  if (!has_grown) return false;
+  const auto now = reader_.catalog_now({.channels = publication_.options.channels});
+  return now && selector_.add_successors(selection_, *now->dataset);
+}
+
+// A first frame's DFREQ may need the record before it, or at an archive's start the one after it.
+// If this fails, that frame says that a value is missing.
+void ClientSession::look_around(Instant time) {
+  PictureFrames& frames = selection_.frames;
+  const auto note = [&](const Records& records) -> Result<> {
+    frames.note_frequencies(records);
+    return {};
+  };
+  const auto period =
+      std::chrono::ceil<Duration>(std::chrono::duration<double>(1 / publication_.rate));
+  if (const auto ids = frames.sensors_without_rocof(); !ids.empty()) {
+    if (const auto before =
+            reader_.at(time - period + timing::same_report, selector_.options_for(ids)))
+      frames.note_frequencies(*before->records);
+  }
+  if (const auto ids = frames.sensors_without_rocof();
+      !ids.empty() && reader_.dataset()->archive && !sent_through_)
+    std::ignore = reader_.range(time - period, time + timing::rocof_span_max,
+                                selector_.options_for(ids), note);
+}
+
 Result<> ClientSession::send_next() {
   bool interrupted = false;
   const auto next = reports_->next([&](const std::optional<Error>& stall) -> Result<> {
@@ -127,9 +163,18 @@ Result<> ClientSession::send_next() {
   if (labels) labels_ = *labels;
   if (!labels_) labels_ = TRY(reader_.catalog_now({.channels = options.channels})).dataset;
   // This picture lacks them, so it is read again.
-  if (selector_.add_successors(selection_, *labels_)) return subscribe();
+  if (selector_.add_successors(selection_, *labels_) || fetch_successors(*report))
+    return subscribe();
+  PictureFrames::Exact exact{selection_.frames.sensors_ahead(*report, *labels_)};
+  if (!exact.sensors.empty()) {
+    const Result<Picture> then =
+        reader_.at(report->time + timing::same_instant, selector_.options_for(exact.sensors));
+    if (!then) return is_stall(then.error()) ? subscribe() : fail(then.error());
+    exact.records = then->records;
+  }
+  if (!std::exchange(has_looked_around_, true)) look_around(report->time);
   Bytes frame;
-  TRY(selection_.frames.append_report(frame, *report, *labels_, wall_now()));
+  TRY(selection_.frames.append_report(frame, *report, exact, *labels_, wall_now()));
   unacknowledged_.emplace_back(bytes_sent_ + frame.size(), report->time);
   TRY(send(frame));
   sent_through_ = report->time;

@@ -19,6 +19,7 @@ class ClientSession {
 
   // Until the client leaves, the publication ends or `stop` is asked for. Closes the socket, and
   // gives the time of the last frame that the client's host has acknowledged, or else `from`.
+  // It gives none if what follows that has expired.
   std::optional<Instant> run(std::stop_token stop);
 
  private:
@@ -26,6 +27,8 @@ class ClientSession {
   Result<> read_commands();
   Result<> obey(c37::CommandCode code);
   Result<> subscribe();
+  bool fetch_successors(const TimedPicture& report);
+  void look_around(Instant time);
   Result<> send_next();
   Result<> send(ByteSpan bytes);
   short wait_for(short events, std::optional<Duration> wait = {}) const;
@@ -43,6 +46,8 @@ class ClientSession {
   c37::FrameCutter commands_;
   bool hearing_ = true;                  // The client may still send commands.
   std::optional<ReportStream> reports_;  // While its data are on.
+  bool has_looked_around_ = false;
+  Uptime fetch_at_ = long_ago;
   bool stalled_ = false;
   bool ended_ = false;
   std::optional<Instant> sent_through_;

@@ -6,6 +6,26 @@
 
 namespace freezeframe::devices {
 
+namespace {
+
+using Changes = std::multimap<SensorId, const LabelChange*>;  // Oldest first.
+
+// Whether the sensor moved to the device that `later` was registered with, and before that had any
+// change of its own. Otherwise it may only have taken a twin's place.
+bool had_moved_to(const Sensor& sensor, const Sensor& later, const Changes& changes) {
+  const auto own = changes.lower_bound(later.id);
+  const Instant until = changes.contains(later.id) ? own->second->asked_at : end_of_time;
+  for (auto [each, end] = changes.equal_range(sensor.id); each != end; ++each) {
+    const auto next = std::next(each);
+    if (each->second->asked_at < until &&
+        same_source(next != end ? next->second->before.tags : sensor.tags, later.tags))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
 std::optional<std::uint16_t> tagged_idcode(const Sensor& sensor) {
   const auto tag = std::ranges::find(sensor.tags, "idcode", &Tag::key);
   std::uint16_t id = 0;
@@ -21,26 +41,34 @@ std::vector<PmuIdentity> lasting_identities(const Dataset& dataset) {
   std::vector<bool> taken(UINT16_MAX + 1);
   // Devices are numbered from 1, so counting down leaves a later one its own.
   std::uint16_t spare = idcode_max;
-  std::multimap<std::tuple<std::string_view, std::string_view, std::string_view>, const Sensor*>
-      by_device;
+  Changes changes;
+  for (const LabelChange& change : dataset.label_changes) changes.emplace(change.sensor, &change);
+  std::map<std::pair<std::string_view, std::string_view>, std::vector<const Sensor*>> by_station;
   for (const Sensor& sensor : registered.sensors) {
-    const auto key = std::tuple<std::string_view, std::string_view, std::string_view>(
-        origin_of(sensor.tags), sensor.installation.station, sensor.installation.device);
-    const auto [from, to] = by_device.equal_range(key);
-    const auto former = std::find_if(
-        from, to, [&](const auto& each) { return same_source(each.second->tags, sensor.tags); });
-    if (former != to) {
-      identities.push_back(identities[raw(former->second->id)]);
+    const Sensor* former = nullptr;
+    const Sensor* moved = nullptr;
+    if (!origin_of(sensor.tags).empty()) {
+      auto& namesakes = by_station[{sensor.installation.station, sensor.installation.device}];
+      for (const Sensor* other : namesakes) {
+        if (former == nullptr && same_source(other->tags, sensor.tags)) former = other;
+        if (moved == nullptr && had_moved_to(*dataset.find(other->id), sensor, changes))
+          moved = other;
+      }
+      namesakes.push_back(&sensor);
+    }
+    if (former != nullptr) {
+      identities.push_back(identities[raw(former->id)]);
       continue;
     }
-    if (!origin_of(sensor.tags).empty()) by_device.emplace(key, &sensor);
     std::optional<std::uint16_t> idcode = tagged_idcode(sensor);
     if (!idcode || taken[*idcode]) {
       while (spare > 0 && taken[spare]) --spare;
       idcode = spare > 0 ? std::optional(spare) : std::nullopt;
     }
     if (idcode) taken[*idcode] = true;
-    identities.push_back({idcode, sensor.id});
+    // A move may come to light at any time, so it frees no IDCODE.
+    identities.push_back(moved != nullptr ? identities[raw(moved->id)]
+                                          : PmuIdentity{idcode, sensor.id});
   }
   // A tag that was changed since is the operator's word.
   for (const Sensor& sensor : dataset.sensors) {

@@ -19,7 +19,8 @@ struct PmuIdentity {
 std::optional<std::uint16_t> tagged_idcode(const Sensor& sensor);
 
 // By sensor. Each follows from what that sensor and the earlier ones were registered with, which
-// never changes. So no selection, retirement or newcomer gives one PMU's IDCODE to another.
+// never changes, and from their moves. So no selection, retirement or newcomer gives one PMU's
+// IDCODE to another.
 std::vector<PmuIdentity> lasting_identities(const Dataset& dataset);
 
 }  // namespace freezeframe::devices

@@ -6,6 +6,7 @@
 #include "base/fail.h"
 #include "base/host.h"
 #include "devices/publish/timing.h"
+#include "devices/sensor_choice.h"
 #include "formats/c37/data.h"
 #include "text/time_text.h"
 
@@ -15,8 +16,8 @@ namespace {
 constexpr std::size_t config2_name_size = 16;
 constexpr std::size_t config3_name_size = 255;
 
-// The standard announces a change for a minute. This one has happened already, so its PMU is absent
-// for as long as it is announced, and TCP loses no frame.
+// The standard announces a change for a minute. This one has happened already, so its PMU has only
+// its former channels for as long as it is announced, and TCP loses no frame.
 constexpr unsigned announcing_frames = 2;
 
 // Never in the middle of a character.
@@ -177,42 +178,98 @@ Result<> PictureFrames::follow_sources(Bytes& to, const Records& picture, Instan
   return kind_asked_ ? append_config(to, *kind_asked_, now) : Result<>();
 }
 
-// A frame gives all its values one time, so an older one is no reading. Only what is reported when
-// it changes, such as a switch, is never out of date.
+// A frame gives all its values one time, so an older one is no reading, unless its sensor reports
+// less often. Only what is reported when it changes, such as a switch, is never out of date.
 Duration PictureFrames::age_max(const PmuMapping& mapping, const Sensor& sensor) const {
   const Duration since_last_frame = config_.period() - 1ns;
   if (sensor.timing.rate > 0) {
-    const std::chrono::duration<double> own(std::min(1.5 / sensor.timing.rate, 1e6));
-    return std::min(since_last_frame, std::chrono::round<Duration>(own) + timing::same_report);
+    const std::chrono::duration<double> periods(std::min(1.5 / sensor.timing.rate, 1e6));
+    const Duration own = std::chrono::round<Duration>(periods) + timing::same_report;
+    return sensor.timing.rate < config_.rate() * 0.99 ? own : std::min(since_last_frame, own);
   }
   return mapping.measures_the_wave() || sensor.retired ? since_last_frame : Duration::max();
 }
 
-Result<> PictureFrames::append_report(Bytes& to, const TimedPicture& report, const Dataset& labels,
-                                      Instant now) {
+// A report's picture is taken a little late, for devices that round their times up. But a later
+// record is another reading if its sensor is fast, or reports only when something happens.
+std::vector<SensorId> PictureFrames::sensors_ahead(const TimedPicture& report,
+                                                   const Dataset& labels) const {
+  const Records& records = *report.picture.records;
+  std::vector<SensorId> ahead;
+  for (const Station& station : stations_) {
+    for (const Station::Source& source : station.sources) {
+      const SensorId id = source.mapping.sensor();
+      const std::optional<std::size_t> row = row_of(records, id);
+      if (!row || records.stamp[*row] <= report.time + timing::same_instant) continue;
+      const double rate = labels.find(id)->timing.rate;
+      if (rate > 0 ? rate > timing::rounding_rate_max : !source.mapping.measures_the_wave())
+        ahead.push_back(id);
+    }
+  }
+  std::ranges::sort(ahead);
+  return ahead;
+}
+
+bool PictureFrames::may_lack_a_successor(const TimedPicture& report, const Dataset& labels) const {
+  const Records& records = *report.picture.records;
+  return std::ranges::any_of(stations_, [&](const Station& station) {
+    const SensorId id = station.sources[station.latest_in(records)].mapping.sensor();
+    const std::optional<std::size_t> row = row_of(records, id);
+    const Duration age = row ? report.picture.at - records.stamp[*row] : 0s;
+    return age >= config_.period() && age < config_.period() + timing::change_takes_max &&
+           !origin_of(labels.find(id)->tags).empty();
+  });
+}
+
+std::vector<SensorId> PictureFrames::sensors_without_rocof() const {
+  std::vector<SensorId> ids;
+  for (const Station& station : stations_) {
+    const PmuMapping& mapping = station.sources[station.current].mapping;
+    if (mapping.awaits_a_frequency()) ids.push_back(mapping.sensor());
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void PictureFrames::note_frequencies(const Records& records) {
+  for (Station& station : stations_) {
+    PmuMapping& mapping = station.sources[station.current].mapping;
+    for (std::size_t row = 0; row < records.size() && mapping.awaits_a_frequency(); ++row) {
+      if (records.sensor[row] == mapping.sensor()) mapping.note_frequency(records[row]);
+    }
+  }
+}
+
+Result<> PictureFrames::append_report(Bytes& to, const TimedPicture& report, const Exact& exact,
+                                      const Dataset& labels, Instant now) {
   if (const Duration since = report.time.time_since_epoch();
       since < 0s || since >= std::chrono::seconds(UINT32_MAX)) {
     return fail(ErrorCode::usage, "C37.118 has no time such as {}: its times run from 1970 to 2106",
                 format_instant(report.time));
   }
-  const Records& records = *report.picture.records;
-  TRY(follow_sources(to, records, now));
+  TRY(follow_sources(to, *report.picture.records, now));
   Bytes body(config_.data_size());
   std::uint8_t* part = body.data();
-  for (const Station& station : stations_) {
-    const PmuMapping& mapping = station.sources[station.current].mapping;
+  for (Station& station : stations_) {
+    const std::size_t latest = station.latest_in(*report.picture.records);
+    PmuMapping& mapping = station.sources[latest].mapping;
+    const PmuMapping& announced = station.sources[station.current].mapping;
+    const Records& records = std::ranges::binary_search(exact.sensors, mapping.sensor())
+                                 ? *exact.records
+                                 : *report.picture.records;
     const std::optional<std::size_t> row = row_of(records, mapping.sensor());
-    const bool outdated = station.latest_in(records) != station.current;
-    const bool present =
-        row && !outdated &&
-        report.picture.at - records.stamp[*row] <= age_max(mapping, *labels.find(mapping.sensor()));
+    const bool present = row && report.picture.at - records.stamp[*row] <=
+                                    age_max(mapping, *labels.find(mapping.sensor()));
     std::uint8_t* values = part + sizeof(std::uint16_t);
-    std::uint16_t stat = present ? mapping.put_record(values, records[*row], report.time)
-                                 : mapping.put_filler(values);
+    std::uint16_t stat =
+        !present ? announced.put_filler(values)
+        : latest == station.current
+            ? mapping.put_record(values, records[*row], report.time)
+            : mapping.in_layout_of(announced).put_record(values, records[*row], report.time);
     // Of every PMU, since the place of each in the frame may change.
     if (announced_ > 0) stat |= c37::stat::config_changing;
     c37::store_big(part, stat);
-    part += mapping.pmu().data_size();
+    part += announced.pmu().data_size();
   }
   CHECK(part == body.data() + body.size(), "a data frame is not as its configuration says");
   c37::Frame frame = header(c37::FrameKind::data, report.time);

@@ -45,9 +45,27 @@ class PictureFrames {
   Result<> append_config(Bytes& to, c37::FrameKind kind, Instant now);
   void append_header(Bytes& to, std::string_view text, Instant now) const;
 
+  // Those whose records in the report's picture came too late for its frame.
+  std::vector<SensorId> sensors_ahead(const TimedPicture& report, const Dataset& labels) const;
+
+  // Whether a device's record is missing, and has not been for long. It may have gone on as a
+  // sensor that `labels` lack.
+  bool may_lack_a_successor(const TimedPicture& report, const Dataset& labels) const;
+
+  // A picture of those at the frame's own time.
+  struct Exact {
+    std::vector<SensorId> sensors;
+    std::shared_ptr<const Records> records;
+  };
+
+  // Those whose DFREQ follows from their frequencies, and still needs some of their records.
+  std::vector<SensorId> sensors_without_rocof() const;
+  void note_frequencies(const Records& records);
+
   // The report's data frame. If that is the first under a new configuration, the configuration goes
   // before it, in the kind that was last asked for. `labels` are those of the report's instant.
-  Result<> append_report(Bytes& to, const TimedPicture& report, const Dataset& labels, Instant now);
+  Result<> append_report(Bytes& to, const TimedPicture& report, const Exact& exact,
+                         const Dataset& labels, Instant now);
 
  private:
   Result<> describe();

@@ -11,6 +11,7 @@
 #include "devices/publish/idcodes.h"
 #include "devices/publish/timing.h"
 #include "formats/c37/data.h"
+#include "formats/csv/stat_word.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -119,6 +120,9 @@ class PmuMapping::Placer {
     }
     pmu_.polar = pmu_.phasors.empty() || std::ranges::any_of(mapping_.phasors_, &Phasor::polar);
     if (!mapping_.frequency_) mapping_.shortfalls_.emplace_back("no channel is sent as FREQ");
+    if (mapping_.awaits_a_frequency())
+      mapping_.shortfalls_.emplace_back(
+          "it has no channel for DFREQ, which follows from its frequencies");
   }
 
  private:
@@ -184,6 +188,7 @@ class PmuMapping::Placer {
       mapping_.rocof_ = source;
     } else {
       mapping_.has_angles_ = mapping_.has_angles_ || channel.angle_unit() != AngleUnit::none;
+      if (formats::names_stat(channel.name)) mapping_.stat_ = source;
       mapping_.analogs_.push_back(source);
       pmu_.analogs.push_back({channel.name});
     }
@@ -213,6 +218,9 @@ class PmuMapping::Placer {
 
 PmuMapping::PmuMapping(const Sensor& sensor, const Publication& publication)
     : sensor_(sensor.id), has_stat_(tagged_idcode(sensor).has_value()) {
+  const std::chrono::duration<double> periods(
+      sensor.timing.rate > 0 ? std::min(3 / sensor.timing.rate, 1e6) : 1e6);
+  slope_span_max_ = std::max(timing::rocof_span_max, std::chrono::round<Duration>(periods));
   Placer(sensor, publication, *this).place_all();
 }
 
@@ -220,9 +228,48 @@ std::optional<std::size_t> PmuMapping::frequency_channel() const {
   return frequency_ ? std::optional(frequency_->channel) : std::nullopt;
 }
 
-std::uint16_t PmuMapping::put_record(std::uint8_t* to, const Record& record,
-                                     Instant frame_time) const {
-  std::uint16_t stat = stat_of(record.flags, has_stat_);
+PmuMapping PmuMapping::in_layout_of(const PmuMapping& other) const {
+  const Source none{.scale = NAN};
+  PmuMapping fitted = *this;
+  fitted.pmu_ = other.pmu_;
+  fitted.phasors_.clear();
+  for (const c37::Pmu::Phasor& wanted : other.pmu_.phasors) {
+    const auto place =
+        static_cast<std::size_t>(std::ranges::find(pmu_.phasors, wanted) - pmu_.phasors.begin());
+    const bool has_it = place < phasors_.size() && pmu_.polar == other.pmu_.polar;
+    fitted.phasors_.push_back(has_it ? phasors_[place] : Phasor{none, none, other.pmu_.polar});
+  }
+  fitted.analogs_.clear();
+  for (const c37::Pmu::Analog& wanted : other.pmu_.analogs) {
+    const auto place =
+        static_cast<std::size_t>(std::ranges::find(pmu_.analogs, wanted) - pmu_.analogs.begin());
+    fitted.analogs_.push_back(place < analogs_.size() ? analogs_[place] : none);
+  }
+  fitted.lacks_bits_ = !boost::starts_with(pmu_.bits, other.pmu_.bits);
+  if (fitted.lacks_bits_) fitted.words_.clear();
+  fitted.words_.resize(other.words_.size());
+  return fitted;
+}
+
+void PmuMapping::note_frequency(const Record& record) {
+  if (!frequency_ || rocof_ || (record.flags & flag::bad_data) != 0) return;
+  const std::pair now(record.stamp.instant, frequency_->read(record.values));
+  if (!std::isfinite(now.second)) return;
+  const auto last = std::exchange(last_frequency_, now);
+  if (!last || last->first == now.first) return;
+  const std::chrono::duration<double> span = now.first - last->first;
+  slope_ =
+      std::chrono::abs(span) <= slope_span_max_ ? (now.second - last->second) / span.count() : NAN;
+}
+
+std::uint16_t PmuMapping::put_record(std::uint8_t* to, const Record& record, Instant frame_time) {
+  note_frequency(record);
+  std::uint32_t flags = record.flags;
+  const double word = stat_ && !has_stat_ ? stat_->read(record.values) : NAN;
+  const bool is_in_a_column = word >= INT16_MIN && word <= UINT16_MAX;
+  if (is_in_a_column)
+    flags = c37::flags_of(static_cast<std::uint16_t>(static_cast<int>(word)), flags);
+  std::uint16_t stat = stat_of(flags, has_stat_ || is_in_a_column);
   // The standard's one way to say that a value is missing is to say so of the whole PMU.
   if (!put_values(to, record.values) && (stat & c37::stat::data_error) == 0)
     stat |= c37::stat::absent;
@@ -241,12 +288,12 @@ std::uint16_t PmuMapping::put_filler(std::uint8_t* to) const {
 }
 
 double PmuMapping::Source::read(ByteSpan values) const {
-  return values.empty() ? NAN : scale * number_at(&values[offset], type);
+  return values.empty() || std::isnan(scale) ? NAN : scale * number_at(&values[offset], type);
 }
 
 // With no values, every number is NaN and every bit clear.
 bool PmuMapping::put_values(std::uint8_t* to, ByteSpan values) const {
-  bool whole = true;
+  bool whole = !lacks_bits_;
   const auto put = [&](double number) {
     const bool fits = std::abs(number) <= std::numeric_limits<float>::max();
     whole = whole && fits;
@@ -259,8 +306,8 @@ bool PmuMapping::put_values(std::uint8_t* to, ByteSpan values) const {
   }
   // Every PMU has these fields. Where the sensor has no such channel, nothing is missing from it.
   for (const std::optional<Source>& source : {frequency_, rocof_}) {
-    if (source) {
-      put(source->read(values));
+    if (source || frequency_) {
+      put(source ? source->read(values) : values.empty() ? NAN : slope_);
     } else {
       to = c37::store_big<float>(to, NAN);
     }

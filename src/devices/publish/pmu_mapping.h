@@ -1,6 +1,8 @@
 // How one sensor's records fill a PMU's part of a data frame. docs/publishing.md has the rules.
 #pragma once
 
+#include <cmath>
+
 #include "devices/publish/publication.h"
 #include "formats/c37/config.h"
 
@@ -27,8 +29,15 @@ class PmuMapping {
   // What a client might expect and will not get, for the operator to read.
   const std::vector<std::string>& shortfalls() const { return shortfalls_; }
 
+  // A sensor with a frequency and no channel for DFREQ gets the slope between its last two records.
+  void note_frequency(const Record& record);
+  bool awaits_a_frequency() const { return frequency_ && !rocof_ && std::isnan(slope_); }
+
+  // Fills the other's part of a frame from this sensor's channels of the same names.
+  PmuMapping in_layout_of(const PmuMapping& other) const;
+
   // Each writes all of the part but its STAT, and gives that.
-  std::uint16_t put_record(std::uint8_t* to, const Record& record, Instant frame_time) const;
+  std::uint16_t put_record(std::uint8_t* to, const Record& record, Instant frame_time);
   std::uint16_t put_filler(std::uint8_t* to) const;
 
  private:
@@ -61,10 +70,15 @@ class PmuMapping {
   SensorId sensor_{};
   bool has_stat_ = false;  // The device's word in its flags is a STAT.
   bool has_angles_ = false;
+  bool lacks_bits_ = false;
   c37::Pmu pmu_;
   std::vector<Phasor> phasors_;
   std::optional<Source> frequency_;
   std::optional<Source> rocof_;
+  Duration slope_span_max_{};
+  std::optional<std::pair<Instant, double>> last_frequency_;
+  double slope_ = NAN;
+  std::optional<Source> stat_;  // A table's column of STAT words.
   std::vector<Source> analogs_;
   std::vector<Word> words_;
   std::vector<std::string> shortfalls_;

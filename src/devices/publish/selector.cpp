@@ -71,10 +71,12 @@ Result<> check_identity(const Station& station, std::size_t holders, const Datas
   return {};
 }
 
-// `read` is the picture that might have shown it.
-Result<> check_needs_no_nominal(const Station& station, const Result<Picture>& read) {
+// `read` is the picture that might have shown it. One with no value that depends on it may take
+// that of the others, if they have just one.
+Result<> check_needs_no_nominal(const Station& station, std::size_t grids,
+                                const Result<Picture>& read) {
   const PmuMapping& mapping = station.sources[station.current].mapping;
-  if (mapping.pmu().phasors.empty() && !mapping.frequency_channel()) return {};
+  if (grids == 1 && mapping.pmu().phasors.empty() && !mapping.frequency_channel()) return {};
   if (!read) return fail(read.error());
   return fail(ErrorCode::usage,
               "nothing shows whether the grid of '{}' runs at 50 or at 60 Hz: give --nominal-hz",
@@ -224,21 +226,14 @@ Result<Selection> Selector::select_now(std::optional<Instant> from) {
   for (std::size_t index = 0; index < stations.size(); ++index) {
     Station& station = stations[index];
     Result<> settled = check_identity(station, holders[station.identity.idcode], dataset, latest);
-    if (settled && !nominals[index]) settled = check_needs_no_nominal(station, read);
+    if (settled && !nominals[index]) settled = check_needs_no_nominal(station, grids.size(), read);
     if (!settled) {
       selection.left_out.push_back(settled.error());
       continue;
     }
     for (std::string& shortfall : shortfalls_of(station, dataset))
       selection.shortfalls[std::move(shortfall)].push_back(station.name);
-    // No value of such a sensor depends on it, but the field cannot be left empty.
-    if (!nominals[index] && grids.size() != 1) {
-      selection
-          .shortfalls["its nominal frequency is unknown, and is sent as 60 Hz: give --nominal-hz"]
-          .push_back(station.name);
-    }
-    c37::Pmu start{.nominal_hertz =
-                       nominals[index].value_or(grids.size() == 1 ? *grids.begin() : 60)};
+    c37::Pmu start{.nominal_hertz = nominals[index].value_or(*grids.begin())};
     for (const SensorId id : sensors_of(station)) start.change_count += relabellings[id];
     describe(station, 0, start, dataset);
     describe_successors(station, dataset);

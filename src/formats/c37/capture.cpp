@@ -73,7 +73,7 @@ bool read_alike(const StreamConfig& one, const StreamConfig& other, std::size_t 
 void note_scales(const Pmu& pmu, const std::string& name, std::set<std::string>& notes) {
   for (const Pmu::Phasor& phasor : pmu.phasors) {
     if (phasor.scale != 0) continue;
-    notes.insert(fmt::format("'{}' gives its phasor '{}' a scale of 0, so it is always 0", name,
+    notes.insert(fmt::format("'{}' gives its phasor '{}' a scale of 0, so it has no values", name,
                              phasor.name));
   }
   for (const Pmu::Analog& analog : pmu.analogs) {
@@ -110,6 +110,13 @@ class CapturedStream : public StreamDecoder::Listener {
   // Counts the frames that it read by the configuration from before a break.
   std::size_t finish() {
     decoder.finish();
+    for (const auto& [third, first] : thirds_) {
+      const ConfigPtr second = decoder.second_of(*third);
+      for (std::size_t i = 0; i < third->pmus.size(); ++i) {
+        tag_config3(findings_.heard[first + i].recording.sensor, third->pmus[i],
+                    second ? &second->pmus[i] : nullptr);
+      }
+    }
     return outdated_ ? 0 : decoder.assume_no_change();
   }
 
@@ -117,9 +124,10 @@ class CapturedStream : public StreamDecoder::Listener {
     if (part_.frames > 0) former_ = part_;
     part_ = {config};
     findings_.has_second_config |= config->kind == FrameKind::config2;
+    if (config->kind == FrameKind::config3) thirds_.emplace_back(config, findings_.heard.size());
     std::map<std::string, std::size_t> namesakes;
     for (const Pmu& pmu : config->pmus) {
-      Recording recording{sensor_of(pmu, *config)};
+      Recording recording{.sensor = sensor_of(pmu, *config), .capture = {factors_of(pmu)}};
       note_scales(pmu, recording.sensor.name, findings_.notes);
       part_.targets.push_back({findings_.heard.size(), recording.row_size()});
       const std::size_t place = namesakes[recording.sensor.name]++;
@@ -127,20 +135,24 @@ class CapturedStream : public StreamDecoder::Listener {
     }
   }
 
-  void on_data(const Frame& frame, Instant /*arrival*/) override {
+  void on_data(const Frame& frame, Instant arrival) override { on_some_data(frame, arrival, {}); }
+
+  void on_some_data(const Frame& frame, Instant /*arrival*/,
+                    const std::vector<bool>& left_out) override {
     const StreamConfig& config = *part_.config;
     const auto [time, flags] = time_of(frame, config.time_base);
     if (part_.frames++ == part_.told_at) part_.requests = requests_;
     Announcement announced{part_.config};
     for (std::size_t i = 0, from = 0; i < config.pmus.size();
          from += config.pmus[i++].data_size()) {
+      if (frame.version > 1 && is_announcing(frame, from)) announced.offsets.push_back(from);
+      if (!left_out.empty() && left_out[i]) continue;
       Recording& recording = findings_.heard[part_.targets[i].heard].recording;
       const std::size_t offset = recording.values.size();
       recording.values.resize(offset + part_.targets[i].row_size);
       recording.times.push_back(time);
       recording.flags.push_back(
           flags_of(decode(config.pmus[i], &frame.body[from], &recording.values[offset]), flags));
-      if (frame.version > 1 && is_announcing(frame, from)) announced.offsets.push_back(from);
     }
     if (announcement_ != nullptr) *announcement_ = std::move(announced);
   }
@@ -154,18 +166,20 @@ class CapturedStream : public StreamDecoder::Listener {
     for (std::size_t i = 0; i < former.targets.size(); ++i) {
       if (read_alike(*former.config, *part_.config, i)) continue;
       Recording& recording = findings_.heard[former.targets[i].heard].recording;
+      const std::size_t sure =
+          recording.size() - std::min(recording.size(), former.frames - former.told_at);
+      if (sure == recording.size()) continue;
       (asked ? findings_.notes : findings_.doubts)
-          .insert(fmt::format("'{}' changed its configuration with no sign of when, so its frames "
-                              "from {} to {} {}: {}",
-                              recording.sensor.name,
-                              format_instant(as_instant(recording.times[former.told_at])),
-                              format_instant(as_instant(recording.times.back())),
-                              asked ? "are left out" : "may have been read wrongly",
-                              former.frames - former.told_at));
+          .insert(fmt::format(
+              "'{}' changed its configuration with no sign of when, so its frames "
+              "from {} to {} {}: {}",
+              recording.sensor.name, format_instant(as_instant(recording.times[sure])),
+              format_instant(as_instant(recording.times.back())),
+              asked ? "are left out" : "may have been read wrongly", recording.size() - sure));
       if (!asked) continue;
-      recording.times.resize(former.told_at);
-      recording.flags.resize(former.told_at);
-      recording.values.resize(former.told_at * former.targets[i].row_size);
+      recording.times.resize(sure);
+      recording.flags.resize(sure);
+      recording.values.resize(sure * former.targets[i].row_size);
     }
   }
 
@@ -201,6 +215,7 @@ class CapturedStream : public StreamDecoder::Listener {
   Origin origin_;  // Its port is 0 unless it serves on TCP.
   Announcement* announcement_;
   const std::uint64_t& requests_;
+  std::vector<std::pair<ConfigPtr, std::size_t>> thirds_;  // With their first places in `heard`.
   Part part_;
   Part former_;  // The last before it that had frames.
   bool has_data_ = false;

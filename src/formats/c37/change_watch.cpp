@@ -85,7 +85,7 @@ ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
   last_ = frame;
   last_->body = {};
   last_arrival_ = arrival;
-  return sign == Sign::none && outdated ? Sign::outdated : sign;
+  return sign == Sign::none && outdated && all_differ() ? Sign::outdated : sign;
 }
 
 ChangeWatch::Sign ChangeWatch::follow(Watched& pmu, const Frame& frame) {
@@ -102,9 +102,7 @@ ChangeWatch::Sign ChangeWatch::follow(Watched& pmu, const Frame& frame) {
   // A device may give its new configuration just before the first frame that is sent under it.
   const bool foretold = (std::exchange(pmu.replaces, false) && !was_marked) || pmu.leaving;
   broke_with_earlier_ = (std::exchange(pmu.is_news, false) && marks) || broke_with_earlier_;
-  // A bit that never falls announces nothing.
-  const std::chrono::seconds since(std::int64_t{frame.second} - configured_at_);
-  pmu.leaving = pmu.leaving && up && std::chrono::abs(since) <= announcement + reordering_max;
+  pmu.leaving = pmu.leaving && is_still_announcing(pmu, frame);
   return marks && !foretold ? Sign::change : Sign::none;
 }
 
@@ -112,8 +110,28 @@ bool ChangeWatch::note_configuration(Instant arrival) {
   configuration_arrival_ = arrival;
   if (std::exchange(configured_, true)) return true;
   configured_at_ = last_ ? last_->second : 0;
-  for (Watched& pmu : pmus_) pmu.leaving = pmu.replaces && pmu.up && !pmu.marked;
-  return std::ranges::none_of(pmus_, &Watched::leaving);
+  for (Watched& pmu : pmus_)
+    pmu.leaving = pmu.is_early = pmu.replaces && pmu.differs && pmu.up && !pmu.marked;
+  has_early_ = std::ranges::any_of(pmus_, &Watched::is_early);
+  return !has_early_ || !all_differ();
+}
+
+bool ChangeWatch::all_differ() const { return std::ranges::all_of(pmus_, &Watched::differs); }
+
+std::vector<bool> ChangeWatch::outdated_in(const Frame& frame) {
+  if (!has_early_) return {};
+  for (Watched& pmu : pmus_) pmu.is_early = pmu.is_early && is_still_announcing(pmu, frame);
+  has_early_ = std::ranges::any_of(pmus_, &Watched::is_early);
+  std::vector<bool> outdated;
+  for (std::size_t i = 0; has_early_ && i < pmus_.size(); ++i) outdated.push_back(pmus_[i].differs);
+  return outdated;
+}
+
+// A bit that never falls announces nothing.
+bool ChangeWatch::is_still_announcing(const Watched& pmu, const Frame& frame) const {
+  const std::chrono::seconds since(std::int64_t{frame.second} - configured_at_);
+  return (load_big<std::uint16_t>(&frame.body[pmu.offset]) & stat::config_changing) != 0 &&
+         std::chrono::abs(since) <= announcement + reordering_max;
 }
 
 }  // namespace freezeframe::formats::c37

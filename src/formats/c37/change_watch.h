@@ -41,7 +41,12 @@ class ChangeWatch {
   void interrupt();
 
   // The configuration has just come. False if the frames so far are still announcing its change.
+  // Then it describes none of their PMUs.
   bool note_configuration(Instant arrival);
+
+  // For each PMU, whether the frame is from before the change that the configuration tells of; or
+  // empty if none is. Call it for each frame that is to be read, in order.
+  std::vector<bool> outdated_in(const Frame& frame);
 
   // Whether the last frame, the first since the configuration came, marked a change of a PMU that
   // is described anew, or ended a silence. Then the frames before may have had another.
@@ -71,9 +76,12 @@ class ChangeWatch {
     bool differs = false;   // In more than its count of changes.
     bool marked = false;    // The frames have shown where that change may be.
     bool leaving = false;   // They are still announcing it.
+    bool is_early = false;  // So were the last that were read.
   };
 
   Sign follow(Watched& pmu, const Frame& frame);
+  bool is_still_announcing(const Watched& pmu, const Frame& frame) const;
+  bool all_differ() const;
 
   ConfigPtr config_;
   Duration silence_max_{};
@@ -91,6 +99,7 @@ class ChangeWatch {
   bool found_unannounced_ = false;
   bool began_afresh_ = false;
   bool has_seen_a_bit_ = false;
+  bool has_early_ = false;
 };
 
 }  // namespace freezeframe::formats::c37

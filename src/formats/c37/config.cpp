@@ -52,14 +52,19 @@ class Cursor {
   bool overrun_ = false;
 };
 
+// A device that has no use for a factor may leave it at zero, which would wipe out the values.
+double factor_or(double unused, float stated) {
+  return stated != 0 && std::isfinite(stated) ? stated : unused;
+}
+
 void parse_scales(Cursor& in, Pmu& pmu) {
   for (Pmu::Phasor& phasor : pmu.phasors) {
     const auto word = in.number<std::uint32_t>();
     if (in.third) {
       phasor.current = (word >> 8 & current_bit) != 0;
       phasor.phase = phases[word >> 8 & 7];
-      phasor.scale = in.number<float>();
-      phasor.angle_offset = in.number<float>();
+      phasor.scale = factor_or(pmu.float_phasors ? 1 : 0, in.number<float>());
+      phasor.angle_offset = factor_or(0, in.number<float>());
     } else {
       phasor.current = word >> 24 == 1;
       if (!pmu.float_phasors) phasor.scale = (word & 0xFF'FFFF) / 1e5;
@@ -67,8 +72,8 @@ void parse_scales(Cursor& in, Pmu& pmu) {
   }
   for (Pmu::Analog& analog : pmu.analogs) {
     if (in.third) {
-      analog.scale = in.number<float>();
-      analog.offset = in.number<float>();
+      analog.scale = factor_or(1, in.number<float>());
+      analog.offset = factor_or(0, in.number<float>());
     } else {
       analog.user_factor = static_cast<std::int32_t>(in.number<std::uint32_t>() << 8) >> 8;
     }

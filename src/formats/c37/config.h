@@ -12,8 +12,8 @@ namespace freezeframe::formats::c37 {
 struct Pmu {
   struct Phasor {
     std::string name;
-    bool current = false;  // Otherwise a voltage.
-    double scale = 1;
+    bool current = false;     // Otherwise a voltage.
+    double scale = 1;         // Zero if it is not known, as only that of integers can be.
     double angle_offset = 0;  // Radians, taken off the angle.
     std::string phase;        // "A", "B", "C", or a sequence: "0", "+" or "-". Only CFG-3 says.
     bool operator==(const Phasor&) const = default;

@@ -12,7 +12,8 @@
 namespace freezeframe::formats::c37 {
 namespace {
 
-constexpr std::int16_t filler = INT16_MIN;  // Stands for a reading that a concentrator lacks.
+constexpr std::size_t factors_size_max = 1000;  // What a tag has room for.
+constexpr std::int16_t filler = INT16_MIN;      // Stands for a reading that a concentrator lacks.
 
 bool is_verbatim(const Pmu& pmu, const Pmu::Phasor& phasor) {
   return pmu.float_phasors && phasor.scale == 1 && phasor.angle_offset == 0;
@@ -53,10 +54,11 @@ class Transfer {
       // 0x8000 is a fair magnitude, so only the angle can mark a filler.
       parts = {std::isnan(parts.imag()) ? NAN : parts.real(), parts.imag() / 1e4};
     }
+    const double scale = phasor.scale != 0 ? phasor.scale : NAN;
     if (pmu.polar) {
-      parts = {parts.real() * phasor.scale, parts.imag() - phasor.angle_offset};
+      parts = {parts.real() * scale, parts.imag() - phasor.angle_offset};
     } else {
-      parts *= phasor.scale;
+      parts *= scale;
       if (phasor.angle_offset != 0) parts *= std::polar(1.0, -phasor.angle_offset);
     }
     put(parts.real());
@@ -89,6 +91,23 @@ bool give_same_values(const Pmu& third, const Pmu& second) {
   };
   return std::ranges::equal(third.phasors, second.phasors, same_phasor) &&
          std::ranges::equal(third.analogs, second.analogs, same_analog);
+}
+
+std::string factors_of(const Pmu& pmu) {
+  std::string factors;
+  for (const Pmu::Phasor& phasor : pmu.phasors) {
+    if (pmu.float_phasors || factors.size() > factors_size_max) break;
+    factors += fmt::format("{}{:.6g}", factors.empty() ? "" : " ", phasor.scale);
+  }
+  return factors;
+}
+
+void tag_config3(SensorSpec& sensor, const Pmu& third, const Pmu* second) {
+  if (has_scales_of_config3(third)) return;
+  if (second != nullptr && !give_same_values(third, *second))
+    sensor.tags.push_back({std::string(scales_tag), std::string(scales_of_config3)});
+  if (std::string factors = factors_of(third); second == nullptr && !factors.empty())
+    sensor.tags.push_back({std::string(factors_tag), std::move(factors)});
 }
 
 SensorSpec sensor_of(const Pmu& pmu, const StreamConfig& config) {

@@ -26,6 +26,19 @@ constexpr std::uint16_t time_error = 7U << time_error_shift;
 constexpr std::string_view scales_tag = "scales";
 constexpr std::string_view scales_of_config3 = "CFG-3";
 
+// The tag of a sensor whose integer phasors a CFG-3 scaled, when no CFG-2 showed whether it agrees.
+constexpr std::string_view factors_tag = "cfg3_factors";
+
+// The tag that counts the other PMUs of its frame that look just like it.
+constexpr std::string_view twins_tag = "twins";
+
+// Of its integer phasors, as `factors_tag` lists them.
+std::string factors_of(const Pmu& pmu);
+
+// Adds to the `sensor_of` a CFG-3 whichever tag of its scales depends on its CFG-2, which may be
+// null.
+void tag_config3(SensorSpec& sensor, const Pmu& third, const Pmu* second);
+
 // Of a PMU in a CFG-3: whether a CFG-2 might not give its values.
 bool has_scales_of_config3(const Pmu& pmu);
 

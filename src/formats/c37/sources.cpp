@@ -7,6 +7,7 @@
 #include <set>
 
 #include "formats/c37/capture.h"
+#include "formats/c37/data.h"
 #include "formats/characters.h"
 #include "text/time_text.h"
 
@@ -82,12 +83,20 @@ bool share_a_time(const Recording& one, const Recording& other) {
       other.times, [&](SensorTime time) { return std::ranges::binary_search(one.times, time); });
 }
 
+// A PMU keeps its sensor when its factors change, since its values are in their units.
+std::vector<Tag> lasting_tags(std::vector<Tag> tags) {
+  std::erase_if(tags, [](const Tag& tag) { return tag.key == factors_tag; });
+  return tags;
+}
+
 bool is_same_source(const Heard& known, const Heard& other) {
   const SensorSpec& sensor = known.recording.sensor;
   const bool same_port = known.port == other.port || known.port == 0 || other.port == 0;
   return (same_port || share_a_time(known.recording, other.recording)) &&
          known.place == other.place && sensor.channels == other.recording.sensor.channels &&
-         sensor.tags == other.recording.sensor.tags &&
+         sensor.timing == other.recording.sensor.timing &&
+         lasting_tags(sensor.tags) == lasting_tags(other.recording.sensor.tags) &&
+         are_scaled_alike(known.recording, other.recording) &&
          !contradict(known.recording, other.recording);
 }
 
@@ -113,6 +122,17 @@ std::size_t drop_copies(Recording& recording) {
 }
 
 }  // namespace
+
+bool is_scaled_by_config3(const Recording& recording) {
+  return tag_in(recording.sensor.tags, scales_tag) == scales_of_config3 ||
+         !tag_in(recording.sensor.tags, factors_tag).empty();
+}
+
+bool are_scaled_alike(const Recording& one, const Recording& other) {
+  if (is_scaled_by_config3(one) == is_scaled_by_config3(other)) return true;
+  return tag_in(one.sensor.tags, scales_tag) == tag_in(other.sensor.tags, scales_tag) &&
+         one.capture.factors == other.capture.factors;
+}
 
 Contents sort_into_sensors(std::vector<Heard> heard) {
   Contents contents;

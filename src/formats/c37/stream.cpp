@@ -27,15 +27,26 @@ bool has_scales_of_its_own(const StreamConfig& config) {
          std::ranges::any_of(config.pmus, has_scales_of_config3);
 }
 
-// A device that has no use for a factor may leave it at zero, which would wipe out the values.
-void fill_in_scales(Pmu& third, const Pmu& second) {
-  const auto fill_in = [](double& scale, double& offset, double usual) {
-    if (scale == 0 || !std::isfinite(scale)) scale = usual;
-    if (!std::isfinite(offset)) offset = 0;
-  };
-  for (std::size_t i = 0; i < third.phasors.size(); ++i)
-    fill_in(third.phasors[i].scale, third.phasors[i].angle_offset, second.phasors[i].scale);
-  for (Pmu::Analog& analog : third.analogs) fill_in(analog.scale, analog.offset, 1);
+// Many devices count their changes differently in the two frames.
+bool describe_same_frames(StreamConfig second, const StreamConfig& third) {
+  for (std::size_t i = 0; i < std::min(second.pmus.size(), third.pmus.size()); ++i)
+    second.pmus[i].change_count = third.pmus[i].change_count;
+  return retells(second, third);
+}
+
+bool lacks_a_factor(const StreamConfig& config) {
+  return std::ranges::any_of(config.pmus, [](const Pmu& pmu) {
+    return std::ranges::count(pmu.phasors, 0.0, &Pmu::Phasor::scale) > 0;
+  });
+}
+
+void fill_in_factors(StreamConfig& third, const StreamConfig& second) {
+  for (std::size_t place = 0; place < third.pmus.size(); ++place) {
+    for (std::size_t i = 0; Pmu::Phasor & phasor : third.pmus[place].phasors) {
+      if (phasor.scale == 0) phasor.scale = second.pmus[place].phasors[i].scale;
+      ++i;
+    }
+  }
 }
 
 }  // namespace
@@ -141,18 +152,11 @@ ConfigPtr StreamDecoder::fullest_telling(ConfigPtr config) {
 }
 
 // A CFG-3 that answers a request must describe the frames that the device's CFG-2 does.
-Result<> StreamDecoder::check_answer(StreamConfig& third) const {
+Result<> StreamDecoder::check_answer(const StreamConfig& third) const {
   const ConfigPtr second = deferred_ ? deferred_ : retold_ ? retold() : second_;
-  if (!second) return {};
-  StreamConfig recounted = *second;
-  for (std::size_t i = 0; i < std::min(recounted.pmus.size(), third.pmus.size()); ++i)
-    recounted.pmus[i].change_count = third.pmus[i].change_count;
-  if (retells(recounted, third)) {
-    for (std::size_t i = 0; i < third.pmus.size(); ++i)
-      fill_in_scales(third.pmus[i], second->pmus[i]);
-  } else if (deferred_ || (!retold_ && third.data_size() != second->data_size())) {
+  if (!second || describe_same_frames(*second, third)) return {};
+  if (deferred_ || (!retold_ && third.data_size() != second->data_size()))
     return fail(ErrorCode::invalid, "its CFG-3 does not describe the same frames as its CFG-2");
-  }
   return {};
 }
 
@@ -166,8 +170,47 @@ Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arriv
     return fail(std::move(parsed.error()));
   }
   const auto config = std::make_shared<const StreamConfig>(std::move(*parsed));
+  if (kind == FrameKind::config2) {
+    take_config(config, arrival);
+    present_second_ = config;
+    if (incomplete_) take_incomplete(std::exchange(incomplete_, nullptr), arrival);
+  } else if (needs_config2_ = lacks_a_factor(*config); needs_config2_) {
+    take_incomplete(config, arrival);
+  } else {
+    incomplete_ = nullptr;
+    take_config(config, arrival);
+  }
+  return {};
+}
+
+// It waits for the CFG-2 that has its missing factors. A device that repeats it instead has none.
+void StreamDecoder::take_incomplete(const ConfigPtr& third, Instant arrival) {
+  const auto is_it = [&](const ConfigPtr& other) { return other && *other == *third; };
+  const bool is_repeated = is_it(std::exchange(incomplete_, nullptr));
+  if (present_second_ && describe_same_frames(*present_second_, *third)) {
+    auto whole = std::make_shared<StreamConfig>(*third);
+    fill_in_factors(*whole, *present_second_);
+    return take_config(whole, arrival);
+  }
+  if (is_repeated || is_it(last_config())) return take_config(third, arrival);
+  if (!in_doubt_) interrupt();
+  incomplete_ = third;
+  incomplete_arrival_ = arrival;
+}
+
+ConfigPtr StreamDecoder::second_of(const StreamConfig& third) const {
+  for (const auto* known : {&retellings_, &expected_}) {
+    for (const Retelling& each : *known) {
+      if (each.second && *each.third == third) return each.second;
+    }
+  }
+  return nullptr;
+}
+
+void StreamDecoder::take_config(const ConfigPtr& config, Instant arrival) {
+  const FrameKind kind = config->kind;
   checking_ = false;
-  if (kind == FrameKind::config2 && defer(config, arrival)) return {};
+  if (kind == FrameKind::config2 && defer(config, arrival)) return;
   const ConfigPtr second = deferred_;
   const ConfigPtr told = fullest_telling(config);
   if (second) forget_deferred();
@@ -178,7 +221,6 @@ Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arriv
   }
   apply(told, arrival);
   if (kind == FrameKind::config3) told_at_ = arrival;
-  return {};
 }
 
 // Only a CFG-3 has the scales, so no frame is read by a CFG-2 that one may be about to follow.
@@ -237,6 +279,7 @@ void StreamDecoder::interrupt() {
   accept_deferred();
   if (!in_doubt_) drop_held();
   in_doubt_ = interrupted_ = true;
+  present_second_ = nullptr;
   checking_ = false;
 }
 
@@ -336,6 +379,7 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
       return give(frame, arrival);
     }
     in_doubt_ = true;
+    present_second_ = nullptr;
     watch_ = before_;
   }
   dropped_ += held_.add(frame, arrival, std::exchange(interrupted_, false));
@@ -350,7 +394,10 @@ void StreamDecoder::give(const Frame& frame, Instant arrival) {
     if (time < changed_at_ && time > changed_at_ - reordering_max) return void(++dropped_);
     if (std::chrono::abs(time - changed_at_) > reordering_max) changed_at_ = SensorTime::min();
   }
-  listener_.on_data(frame, arrival);
+  const std::vector<bool> outdated = watch_.outdated_in(frame);
+  if (outdated.empty()) return listener_.on_data(frame, arrival);
+  ++dropped_;
+  listener_.on_some_data(frame, arrival, outdated);
 }
 
 void StreamDecoder::release_held() {
@@ -362,6 +409,8 @@ void StreamDecoder::release_held() {
 void StreamDecoder::drop_held() { dropped_ += held_.take().size(); }
 
 void StreamDecoder::finish() {
+  if (incomplete_ && !options_.live)
+    take_config(std::exchange(incomplete_, nullptr), incomplete_arrival_);
   if (!options_.live || !waits_for_config3()) accept_deferred();
   if (!in_doubt_) release_held();
 }

@@ -63,6 +63,10 @@ class StreamDecoder {
     // Its body has the size that the last configuration gives.
     virtual void on_data(const Frame& frame, Instant arrival) = 0;
 
+    // The same, but for PMUs that it does not describe yet. The frame counts as dropped.
+    virtual void on_some_data(const Frame& /*frame*/, Instant /*arrival*/,
+                              const std::vector<bool>& /*left_out*/) {}
+
     // The configuration changed between these arrivals, and no frame showed where. So those in
     // between may have been read wrongly.
     virtual void on_unannounced_change(Instant /*from*/, Instant /*to*/) {}
@@ -113,6 +117,12 @@ class StreamDecoder {
   bool needs_config3() const { return needs_config3_; }
   void need_config3();
 
+  // Whether its CFG-3 leaves out a factor that only a CFG-2 can give.
+  bool needs_config2() const { return needs_config2_; }
+
+  // The CFG-2 that this CFG-3 is known to stand in for, or null.
+  ConfigPtr second_of(const StreamConfig& third) const;
+
   // Whether a CFG-3 is being asked for with each CFG-2, which then settles nothing either.
   void await_config3(bool awaits) { awaits_config3_ = awaits; }
 
@@ -154,7 +164,9 @@ class StreamDecoder {
  private:
   Result<> take_fragment(ByteSpan body, Instant arrival);
   Result<> take_config(FrameKind kind, ByteSpan body, Instant arrival);
-  Result<> check_answer(StreamConfig& third) const;
+  void take_config(const ConfigPtr& config, Instant arrival);
+  void take_incomplete(const ConfigPtr& third, Instant arrival);
+  Result<> check_answer(const StreamConfig& third) const;
   bool waits_for_config3() const { return needs_config3_ || awaits_config3_; }
   bool defer(const ConfigPtr& second, Instant arrival);
   void forget_deferred();
@@ -179,6 +191,11 @@ class StreamDecoder {
   std::vector<Retelling> expected_;
   bool needs_config3_ = false;
   bool awaits_config3_ = false;
+
+  ConfigPtr present_second_;  // The last CFG-2, unless a change may have followed it.
+  ConfigPtr incomplete_;      // A CFG-3 that waits for the factors of one.
+  Instant incomplete_arrival_;
+  bool needs_config2_ = false;
 
   Instant told_at_;         // When `config_` last came, other than as a CFG-2 that it retells.
   Instant former_told_at_;  // Likewise for the one before it,

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "formats/characters.h"
+#include "formats/csv/angles.h"
 #include "formats/csv/midnights.h"
 #include "formats/csv/piece.h"
 #include "formats/csv/printed.h"
@@ -42,19 +43,6 @@ Result<std::vector<CsvPiece>> parse_body(std::string_view text, const CsvHeader&
     }
   }
   return pieces;
-}
-
-// Nothing unless the heading names an angle. Then its unit, as in "angle_deg", which may be empty.
-std::optional<std::string> unit_of_angle(const Heading& heading) {
-  std::vector<std::string> words;
-  boost::split(words, boost::to_lower_copy(heading.name), !boost::is_alpha());
-  const auto is_angle = [](const std::string& word) {
-    return word == "ang" || word.ends_with("angle");
-  };
-  if (std::ranges::none_of(words, is_angle)) return std::nullopt;
-  const Channel channel{.field = field_of(ChannelType::float64), .unit = words.back()};
-  return heading.unit.empty() && channel.angle_unit() != AngleUnit::none ? channel.unit
-                                                                         : heading.unit;
 }
 
 Result<std::vector<Channel>> choose_channels(std::string_view text, const CsvHeader& header,
@@ -261,10 +249,12 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
   for (const auto [column, words] : columns.values) {
     if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");
-    if (!words && unit_of_angle(header.headings[column]) == "") {
-      notes.push_back(describe_column(header, column) +
-                      " has no unit, so summaries do not average it as an angle: end its heading "
-                      "with [deg] or [rad]");
+    if (!words && is_an_unknown_angle(header.headings[column])) {
+      notes.push_back(
+          describe_column(header, column) +
+          (header.headings[column].unit.empty() ? " has no unit" : " has an unknown unit") +
+          ", so summaries do not average it as an angle: end its heading "
+          "with [deg] or [rad]");
     }
   }
   return notes;

@@ -119,6 +119,8 @@ bool holds_units(const Row& row) {
       "s",   "ms",   "°c",   "degc",    "°f",    "bar", "pa",  "kpa", "rpm",  "m/s"};
   const auto count = std::ranges::count_if(row.cells, [](std::string_view cell) {
     return cell.starts_with('[') || cell.starts_with('(') ||
+           Channel{.field = field_of(ChannelType::float64), .unit = std::string(cell)}
+                   .angle_unit() != AngleUnit::none ||
            units.contains(boost::to_lower_copy(std::string(cell)));
   });
   return 2 * static_cast<std::size_t>(count) >= row.filled();

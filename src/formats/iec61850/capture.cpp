@@ -16,6 +16,11 @@ using namespace std::chrono_literals;
 // way.
 constexpr Duration trusted_error_max = 250ms;
 
+constexpr std::uint32_t within_a_second = 10;  // As the quality of a clock.
+
+// A capture of two interfaces is not quite in order.
+constexpr Duration reordering_max = 20ms;
+
 class CapturedRows : public Sink {
  public:
   void on_described(const Stream& stream) override {
@@ -31,7 +36,14 @@ class CapturedRows : public Sink {
     return &*recording.values.insert(recording.values.end(), row_size_, 0);
   }
 
+  void on_mistimed(std::size_t count, SensorTime /*first*/, SensorTime /*last*/) override {
+    mistimed += count;
+    for (std::uint32_t& flags : std::span(recordings.back().flags).last(count))
+      flags |= flags_of_clock(within_a_second);
+  }
+
   std::vector<Recording> recordings;
+  std::size_t mistimed = 0;
   Duration least_error = Duration::max();  // Between a record's time and its arrival.
 
  private:
@@ -52,14 +64,21 @@ std::size_t drop_repeats(Recording& recording) {
   return repeats;
 }
 
-// A device may send one stream from two ports, or under two APPIDs.
+bool ever_changes(const Recording& recording) {
+  const ByteSpan values = recording.values;
+  const std::size_t row = recording.row_size();
+  return !std::ranges::equal(values.subspan(row), values.first(values.size() - row));
+}
+
+// A device may send one stream from two ports, or under two APPIDs. But two lines that are switched
+// off show the same values too.
 bool is_copy(const Recording& one, const Recording& other) {
   return one.sensor.installation == other.sensor.installation &&
          one.sensor.channels == other.sensor.channels && one.sensor.timing == other.sensor.timing &&
          std::ranges::any_of(
              other.times,
              [&](SensorTime time) { return std::ranges::binary_search(one.times, time); }) &&
-         !contradict(one, other);
+         ever_changes(one) && ever_changes(other) && !contradict(one, other);
 }
 
 class Collector {
@@ -75,33 +94,71 @@ class Collector {
       contents.guesses.push_back(
           {fmt::format("{}, which by its pace is {} a second (--rate gives another)", doubt,
                        stream.sensor.timing.rate),
-           doubt + ": give --scl"});
+           doubt + ": give --scl, with its true rate"});
     }
     stream.finish();
     if (!stream.trouble.empty()) {
       contents.notes.push_back(fmt::format("'{}': {}{}", name, stream.trouble,
                                            stream.described ? "" : "; give --rate or --scl"));
     } else if (options_.scl && stream.described &&
-               std::ranges::count(stream.sensor.tags, "ied", &Tag::key) == 0) {
+               stream.find_block(stream.destination).block == nullptr) {
       contents.notes.push_back(fmt::format("'{}' is not in the SCL file", name));
     }
-    if (sampled != nullptr && !rows.recordings.empty() && rows.least_error > trusted_error_max &&
-        !options_.clock_error) {
-      const std::string doubt = fmt::format(
-          "the samples of '{}' give no second, and the capture's clock is {} from theirs", name,
-          describe_duration(rows.least_error));
-      contents.guesses.push_back(
-          {doubt + ", so each is put in the nearest second (--clock-error settles it)",
-           doubt + ": give --clock-error, with how far it is ahead"});
+    if (sampled != nullptr) {
+      repeats += stream.repeats;
+      if (!rows.recordings.empty()) note_times(*sampled, rows);
+    } else if (const auto lead = static_cast<GooseStream&>(stream).clock_lead()) {
+      doubt_clock(fmt::format("'{}' dates a change {} from when the capture shows it", name,
+                              describe_duration(std::chrono::abs(*lead))),
+                  "such changes are timed by the capture's clock");
     }
-    if (sampled != nullptr) repeats += stream.repeats;
-    for (Recording& recording : rows.recordings) add(std::move(recording));
+    for (Recording& recording : rows.recordings) {
+      const Duration lead = -options_.clock_error.value_or(0s);
+      if (sampled == nullptr && stream.first_arrival != Instant())
+        recording.capture.heard.emplace(Arrival{stream.first_arrival, lead}.time(),
+                                        Arrival{stream.last_arrival, lead}.time());
+      add(std::move(recording));
+    }
   }
 
   Contents contents;
   std::uint64_t repeats = 0;
 
  private:
+  void doubt_clock(const std::string& doubt, std::string_view outcome) {
+    const std::string note = fmt::format("{}, so {}", doubt, outcome);
+    if (options_.clock_error) return contents.notes.push_back(note);
+    contents.guesses.push_back(
+        {note + " (--clock-error settles it)",
+         doubt + ": give --clock-error, with how far the capture's clock is ahead"});
+  }
+
+  void note_times(const SampledStream& stream, const CapturedRows& rows) {
+    const std::string name = stream.name();
+    if (rows.mistimed > 0) {
+      const std::string doubt = fmt::format(
+          "'{}' changed its rate with no sign of when, so {} samples may have wrong times", name,
+          rows.mistimed);
+      contents.guesses.push_back(
+          {doubt + ", and are flagged `unlocked`", doubt + ": cut that second out of the capture"});
+    }
+    if (stream.believes_stated_lead()) {
+      const Duration off = std::chrono::abs(stream.stated_lead().value_or(0s));
+      if (off <= trusted_error_max) return;
+      const std::string doubt = fmt::format("the capture's clock is {} from the refrTm of '{}'",
+                                            describe_duration(off), name);
+      const std::string outcome = "each sample gets the second that it states";
+      off > stated_lead_max ? doubt_clock(doubt, outcome)
+                            : contents.notes.push_back(doubt + ", so " + outcome);
+    } else if (rows.least_error > trusted_error_max && !options_.clock_error) {
+      doubt_clock(
+          fmt::format(
+              "the samples of '{}' give no second, and the capture's clock is {} from theirs", name,
+              describe_duration(rows.least_error)),
+          "each is put in the nearest second");
+    }
+  }
+
   void add(Recording recording) {
     if (recording.size() == 0) return;
     repeats += drop_repeats(recording);
@@ -112,6 +169,7 @@ class Collector {
       first.times.insert(first.times.end(), recording.times.begin(), recording.times.end());
       first.flags.insert(first.flags.end(), recording.flags.begin(), recording.flags.end());
       first.values.insert(first.values.end(), recording.values.begin(), recording.values.end());
+      first.capture.copies.push_back(recording.sensor.tags);
       repeats += drop_repeats(first);
       return;
     }
@@ -127,14 +185,25 @@ class Collector {
 }  // namespace
 
 Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
-  Port port{{.scl = options.scl, .rate = options.sample_rate}};
+  Port port{{.scl = options.scl,
+             .rate = options.sample_rate,
+             .is_capture = true,
+             .has_unchecked_clock = !options.clock_error}};
   Decoder decoder([](const Stream&) { return std::make_unique<CapturedRows>(); });
   Arrival last{.lead = -options.clock_error.value_or(0s)};
   std::uint64_t number = 0;
+  Duration leap{};
   std::string first_damage;
   TRY(read_packets(file, [&](int link_type, ByteSpan bytes, Instant captured) {
     ++number;
+    if (leap == 0s && captured < last.at - reordering_max &&
+        LeapSecond::midnight_near(Arrival{captured, last.lead}.time())) {
+      leap = 1s;
+      last.lead -= leap;
+    }
+    captured += leap;
     last.at = std::max(last.at, captured);
+    port.leap.follow(Arrival{captured, last.lead}.time(), last.lead);
     const std::optional<LinkFrame> frame = open_link(link_type, bytes);
     if (frame && is_iec61850(*frame)) decoder.take(*frame, {captured, last.lead}, port);
     if (port.damaged > 0 && first_damage.empty())
@@ -153,6 +222,9 @@ Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
   note(port.damaged, "damaged frames of IEC 61850 (the first is " + first_damage + ")");
   note(port.dropped, "samples or frames of IEC 61850 that could not be timed or read");
   note(collector.repeats, "samples that came again");
+  if (leap != 0s && !contents.recordings.empty())
+    contents.notes.emplace_back(
+        "its clock steps back for a leap second, whose rows are flagged so");
   if (!decoder.streams().empty()) contents.flags_used = {"--scl", "--clock-error"};
   return std::move(contents);
 }

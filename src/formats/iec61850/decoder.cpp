@@ -14,7 +14,7 @@ namespace {
 std::uint64_t hash_of(const Identity& identity, std::string_view id) {
   std::size_t hash = checksum(as_bytes(id));
   boost::hash_combine(hash, identity.sender << 16 | identity.app_id);
-  boost::hash_combine(hash, identity.shape);
+  boost::hash_combine(hash, identity.shape ^ identity.destination);
   boost::hash_combine(hash, std::uint64_t{identity.revision} << 1 | (identity.simulated ? 1 : 0));
   return hash;
 }
@@ -34,6 +34,7 @@ bool is_wanted(std::string_view id, Port& port) {
 }  // namespace
 
 void Decoder::take(const LinkFrame& frame, Arrival arrival, Port& port) {
+  port.leap.follow(arrival.time(), arrival.lead);
   const Parsed<> taken = read(frame, arrival, port);
   if (taken) return;
   ++port.damaged;
@@ -52,7 +53,7 @@ Parsed<> Decoder::read(const LinkFrame& frame, Arrival arrival, Port& port) {
       for (const Sample& sample : samples_) {
         identity.revision = sample.revision;
         identity.shape = sample.data.size();
-        if (Stream* stream = stream_for(identity, sample.id, arrival.at, port))
+        if (Stream* stream = stream_for(identity, sample.id, frame.destination, arrival.at, port))
           static_cast<SampledStream*>(stream)->take(sample, arrival);
       }
     });
@@ -61,22 +62,33 @@ Parsed<> Decoder::read(const LinkFrame& frame, Arrival arrival, Port& port) {
     identity.revision = goose_.revision;
     identity.simulated = identity.simulated || goose_.simulated;
     for (const Entry& entry : goose_.entries) boost::hash_combine(identity.shape, entry.kind);
-    if (Stream* stream = stream_for(identity, goose_.id, arrival.at, port))
+    if (Stream* stream = stream_for(identity, goose_.id, frame.destination, arrival.at, port))
       static_cast<GooseStream*>(stream)->take(goose_, arrival);
   });
 }
 
-Stream* Decoder::stream_for(const Identity& identity, std::string_view id, Instant arrival,
-                            Port& port) {
+Stream* Decoder::stream_for(Identity identity, std::string_view id, std::uint64_t destination,
+                            Instant arrival, Port& port) {
   if (!is_wanted(id, port)) return nullptr;
-  const std::uint64_t hash = hash_of(identity, id);
+  std::uint64_t hash = hash_of(identity, id);
   auto found = by_hash_.find(hash);
+  if (found != by_hash_.end() && found->second->destination != destination) [[unlikely]] {
+    Identity apart = identity;
+    apart.destination = destination;
+    if (by_hash_.contains(hash_of(apart, id)) || !found->second->is_also_sent_to(destination)) {
+      identity = apart;
+      hash = hash_of(identity, id);
+      found = by_hash_.find(hash);
+    }
+  }
   if (found == by_hash_.end() && streams_.size() < streams_max) [[unlikely]] {
     if (identity.protocol == Protocol::sv) {
       streams_.push_back(std::make_unique<SampledStream>(identity, id, port, held_bytes_));
     } else {
       streams_.push_back(std::make_unique<GooseStream>(identity, id, port));
     }
+    streams_.back()->destination = destination;
+    streams_.back()->first_arrival = arrival;
     streams_.back()->sink = make_sink_(*streams_.back());
     found = by_hash_.emplace(hash, streams_.back().get()).first;
   }

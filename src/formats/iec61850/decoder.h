@@ -35,7 +35,8 @@ class Decoder {
 
  private:
   Parsed<> read(const LinkFrame& frame, Arrival arrival, Port& port);
-  Stream* stream_for(const Identity& identity, std::string_view id, Instant arrival, Port& port);
+  Stream* stream_for(Identity identity, std::string_view id, std::uint64_t destination,
+                     Instant arrival, Port& port);
 
   MakeSink make_sink_;
   std::size_t held_bytes_ = 0;

@@ -1,5 +1,6 @@
 #include "formats/iec61850/frames.h"
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 #include "formats/characters.h"
@@ -74,6 +75,13 @@ Duration utc_time_in(ByteSpan bytes) {
          Duration(fraction * 1'000'000'000 >> 24);
 }
 
+// The clock has failed, or is not synchronised.
+bool is_unlocked(ByteSpan utc_time) { return (utc_time[7] & 0x60) != 0; }
+
+SensorTime locked_time_in(ByteSpan bytes) {
+  return SensorTime(bytes.size() == 8 && !is_unlocked(bytes) ? utc_time_in(bytes) : Duration());
+}
+
 // A position's first bit is its higher one. In any other string, the first is bit 0.
 Parsed<Entry> bits_in(ByteSpan bytes) {
   if (bytes.empty() || bytes.size() > 9 || bytes[0] > (bytes.size() > 1 ? 7 : 0))
@@ -146,6 +154,7 @@ Parsed<> parse_sample(ByteSpan bytes, Sample& sample) {
       case 0x80: id = fields.value; break;
       case 0x82: sample.count = fields.count(sound); break;
       case 0x83: sample.revision = fields.count(sound); break;
+      case 0x84: sample.refreshed = locked_time_in(fields.value); break;
       case 0x85: sample.synch = fields.count(sound); break;
       case 0x86: sample.rate = fields.count(sound); break;
       case 0x87: sample.data = fields.value; break;
@@ -203,7 +212,7 @@ Parsed<> parse_goose(ByteSpan body, Goose& goose) {
   ByteSpan id;
   ByteSpan time;
   ByteSpan data;
-  goose.simulated = goose.needs_commissioning = false;
+  goose.is_repeated = goose.simulated = goose.needs_commissioning = false;
   Fields fields(body);
   for (; fields.next(); seen |= fields.bit()) {
     // clang-format off
@@ -212,6 +221,7 @@ Parsed<> parse_goose(ByteSpan body, Goose& goose) {
       case 0x81: goose.lifetime = std::chrono::milliseconds(fields.count(sound)); break;
       case 0x84: time = fields.value; break;
       case 0x85: goose.state = fields.count(sound); break;
+      case 0x86: goose.is_repeated = std::ranges::any_of(fields.value, std::identity()); break;
       case 0x87: goose.simulated = fields.count(sound) != 0; break;
       case 0x88: goose.revision = fields.count(sound); break;
       case 0x89: goose.needs_commissioning = fields.count(sound) != 0; break;
@@ -228,7 +238,7 @@ Parsed<> parse_goose(ByteSpan body, Goose& goose) {
   for (Fields each(data); each.next();) --stated;
   if (stated != 0) return Fault("it does not have as many entries as it says");
   goose.changed = SensorTime{utc_time_in(time)};
-  goose.unlocked = (time[7] & 0x60) != 0;  // The clock has failed, or is not synchronised.
+  goose.unlocked = is_unlocked(time);
   goose.entries.clear();
   return id_in(id).and_then([&](std::string_view name) {
     goose.id = name;

@@ -40,6 +40,7 @@ struct Sample {
   std::uint32_t rate = 0;       // Zero if it is not given.
   std::uint32_t rate_unit = 0;  // 0 in a cycle, 1 in a second, 2 seconds for a sample.
   ByteSpan data;
+  SensorTime refreshed;  // refrTm, or zero if it is not given or its clock is not locked.
 };
 
 Parsed<> parse_samples(ByteSpan body, std::vector<Sample>& samples);
@@ -67,7 +68,8 @@ struct Goose {
   Duration lifetime{};  // timeAllowedtoLive
   SensorTime changed;
   bool unlocked = false;
-  std::uint32_t state = 0;  // stNum
+  std::uint32_t state = 0;   // stNum
+  bool is_repeated = false;  // By its sqNum. Otherwise it was sent as the state changed.
   std::uint32_t revision = 0;
   bool simulated = false;
   bool needs_commissioning = false;
@@ -80,6 +82,7 @@ Parsed<> parse_goose(ByteSpan body, Goose& goose);
 
 // A quality word is as Sampled Values have it. Tools disagree on which validity means "invalid", so
 // any but "good" is bad; and so is a value that is marked as a test.
-constexpr bool is_bad(std::uint32_t quality) { return (quality & 0x0803) != 0; }
+constexpr std::uint32_t bad_qualities = 0x0803;
+constexpr bool is_bad(std::uint32_t quality) { return (quality & bad_qualities) != 0; }
 
 }  // namespace freezeframe::formats::iec61850

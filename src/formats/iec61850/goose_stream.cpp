@@ -26,6 +26,11 @@ constexpr Duration observe_again_after = 50ms;
 // A longer jump of stNum is a device that has started again.
 constexpr std::uint32_t missed_states_max = 1000;
 
+// A bad quality in the device's word would confine the flag to the values of that quality.
+std::uint32_t wholly_bad(std::uint32_t flags) {
+  return (flags & ~(bad_qualities << flag::device_shift)) | flag::bad_data;
+}
+
 Field field_for(Kind kind) {
   using enum ChannelType;
   constexpr std::array types{boolean, uint16, uint16, int64, float32, float64, text, text};
@@ -72,8 +77,10 @@ void GooseStream::describe(const Goose& goose) {
 
 void GooseStream::take(const Goose& goose, Arrival arrival) {
   expire(arrival);
+  longest_lifetime_ = std::max(longest_lifetime_, goose.lifetime);
   if (!described) describe(goose);
-  std::uint32_t flags = goose.needs_commissioning ? flag::bad_data : 0;
+  std::uint32_t flags = 0;
+  bool is_wholly_bad = goose.needs_commissioning;
   packed_.clear();
   for (std::size_t i = 0; i < sensor.channels.size(); ++i) {
     const Entry entry =
@@ -90,8 +97,9 @@ void GooseStream::take(const Goose& goose, Arrival arrival) {
     if (entry.kind == Kind::quality)
       flags |= flags_of_qualities(static_cast<std::uint32_t>(entry.number));
     if (type == ChannelType::int32 && !std::in_range<std::int32_t>(entry.number))
-      flags |= flag::bad_data;
+      is_wholly_bad = true;
   }
+  if (is_wholly_bad) flags = wholly_bad(flags);
 
   // A device may start its time again under one stNum.
   const std::uint64_t hash =
@@ -99,23 +107,43 @@ void GooseStream::take(const Goose& goose, Arrival arrival) {
   if (hash != hash_ && is_outdated(hash, arrival.at)) return void(++repeats);
   expires_ = goose.lifetime > 0s ? arrival.at + goose.lifetime : end_of_time;
   const bool same_flags = std::exchange(flags_, flags) == flags;
-  if (hash == hash_) return same_flags ? void(++repeats) : observe(arrival);
+  if (hash != hash_) {
+    take_change(goose, hash, arrival);
+  } else {
+    same_flags ? void(++repeats) : observe(arrival);
+  }
+  known_through_ = std::max(arrival.time(), latest_);
+}
 
+void GooseStream::take_change(const Goose& goose, std::uint64_t hash, Arrival arrival) {
   replaced_.emplace_back(std::exchange(hash_, hash), arrival.at);
   const std::uint32_t skipped = goose.state - number_.value_or(goose.state) - 1;
   if (skipped < missed_states_max) missed_states_ += skipped;
   number_ = goose.state;
   values_ = packed_;
+  const std::uint32_t flags = flags_ | (goose.unlocked ? flag::unlocked : 0);
   // A device or a capture that has no clock gives a time of zero.
-  const bool knows_arrival = arrival.at != Instant();
-  if (goose.changed != SensorTime() || !knows_arrival)
-    give(goose.changed, arrival.at, flags | (goose.unlocked ? flag::unlocked : 0));
-  if (goose.changed > latest_ && std::chrono::abs(arrival.time() - goose.changed) <= fresh_within) {
+  if (arrival.at == Instant()) return give(goose.changed, arrival.at, flags);
+  if (goose.changed == SensorTime()) return observe(arrival);
+
+  const Duration lead = goose.changed - arrival.time();
+  if (std::chrono::abs(lead) <= fresh_within) {
+    is_disbelieved_ = false;
+    if (goose.changed <= latest_) return observe(arrival);
     latest_ = goose.changed;
     lacks_record_ = false;
-  } else if (knows_arrival) {
-    observe(arrival);
+    return give(goose.changed, arrival.at, flags);
   }
+  // Its time stands only if the change can have gone unheard since then.
+  const bool is_first = known_through_ == SensorTime::min();
+  is_disbelieved_ = is_disbelieved_ || lead > 0s || goose.changed <= known_through_ ||
+                    !(is_first || goose.is_repeated);
+  if (is_disbelieved_) {
+    clock_lead_ = lead;
+  } else {
+    give(goose.changed, arrival.at, flags);
+  }
+  observe(arrival);
 }
 
 bool GooseStream::is_outdated(std::uint64_t hash, Instant arrival) {
@@ -130,9 +158,20 @@ void GooseStream::tick(Arrival now) {
   if (lacks_record_ && now.at >= observed_at_ + observe_again_after) observe(now);
 }
 
+void GooseStream::follow_clock(Arrival now) {
+  port->leap.follow(now.time(), now.lead);
+  const Duration step = now.lead - std::exchange(lead_, now.lead);
+  if (std::exchange(midnight_, port->leap.midnight()) == port->leap.midnight() || step > -500ms)
+    return;
+  for (SensorTime* time : {&latest_, &known_through_}) {
+    if (*time != SensorTime::min()) *time -= 1s;
+  }
+}
+
 void GooseStream::expire(Arrival now) {
+  follow_clock(now);
   if (now.at <= expires_) return;
-  flags_ |= flag::bad_data | status::silent;
+  flags_ = wholly_bad(flags_) | status::silent;
   observe({std::exchange(expires_, end_of_time), now.lead});
 }
 
@@ -144,6 +183,7 @@ void GooseStream::observe(Arrival when) {
 }
 
 void GooseStream::give(SensorTime time, Instant arrival, std::uint32_t flags) {
+  flags |= port->leap.place(time, lead_);
   if (std::uint8_t* to = sink->add(time, arrival, flags)) std::ranges::copy(values_, to);
 }
 

@@ -1,5 +1,6 @@
 #include "formats/iec61850/sample_rate.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <utility>
@@ -13,6 +14,9 @@ constexpr std::array<std::uint32_t, 7> usual_rates{4000,   4800,   5760,  12'800
 
 // In seconds. It is less than the 62 ms that would let one usual rate pass for another.
 constexpr double jitter_max = 0.03;
+
+// In seconds. From a sample to its arrival, where both clocks are right.
+constexpr double usual_delay_max = 0.005;
 
 double seconds_between(Counted first, Counted last) {
   return std::chrono::duration<double>(last.arrival - first.arrival).count();
@@ -69,6 +73,22 @@ std::uint32_t rate_by_promptest(std::span<const Counted> samples) {
 double usual_hertz_at(std::uint32_t rate) {
   if (rate == 4000 || rate == 12'800) return 50;
   return rate == 5760 || rate == 15'360 ? 60 : 0;
+}
+
+bool belies(std::uint32_t rate, Counted first, Counted last) {
+  const std::uint32_t paced = rate_by_pace(first, last);
+  const double steps = last.count - first.count;
+  return paced != 0 && paced != rate &&
+         (last.count >= rate || std::abs(steps / paced - steps / rate) > usual_delay_max / 5);
+}
+
+bool suggests_another_rate(std::uint32_t rate, std::uint32_t count, SensorTime came) {
+  const std::chrono::duration<double> fraction = came.time_since_epoch() % std::chrono::seconds(1);
+  const auto explains = [&](double each) {
+    return count < each &&
+           std::abs(std::remainder(fraction.count() - count / each, 1)) < usual_delay_max;
+  };
+  return !explains(rate) && std::ranges::any_of(usual_rates, explains);
 }
 
 }  // namespace freezeframe::formats::iec61850

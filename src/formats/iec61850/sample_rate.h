@@ -40,4 +40,10 @@ std::uint32_t rate_by_promptest(std::span<const Counted> samples);
 // Zero unless only grids of one frequency have that rate.
 double usual_hertz_at(std::uint32_t rate);
 
+// Whether the `rate_by_pace` is plainly another than this one.
+bool belies(std::uint32_t rate, Counted first, Counted last);
+
+// Whether a sample with this count came at a time of day that only another usual rate explains.
+bool suggests_another_rate(std::uint32_t rate, std::uint32_t count, SensorTime came);
+
 }  // namespace freezeframe::formats::iec61850

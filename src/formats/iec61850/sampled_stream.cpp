@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "formats/recording.h"
+#include "text/time_text.h"
 
 namespace freezeframe::formats::iec61850 {
 namespace {
@@ -17,6 +18,11 @@ using namespace std::chrono_literals;
 // Three seconds of 200 merging units.
 constexpr std::size_t held_bytes_max = 256 << 20;
 constexpr Duration held_for_max = 3s;
+
+// An unusual rate shows at the second wrap of the count.
+constexpr Duration proof_wait_max = 2100ms;
+constexpr Duration doubt_lasts = 100ms;  // It outlasts jitter.
+constexpr Duration restart_min = 500ms;
 
 // A stray frame makes no sensor.
 constexpr std::size_t first_samples = 3;
@@ -45,24 +51,73 @@ std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edit
 }  // namespace
 
 void SampledStream::take(const Sample& sample, Arrival arrival) {
-  const std::uint32_t seen = finder_.take({sample.count, arrival.at});
-  if (seen != 0) [[unlikely]] {
-    described = std::exchange(rate_, seen) == seen && described;
-    rate_was_seen_ = true;
-  }
-  if (described && sample.count < rate_) [[likely]]
-    return give({sample.count, sample.synch, arrival}, sample.data);
-  hold(sample, arrival);  // The next wrap shows whether a count past the rate was a stray.
-  if (described) return;
+  if (sample.refreshed != refreshed_) follow_clock(sample, arrival);
+  doubts_rate_ = doubts_rate_ || arrival.at > last_taken_ + restart_min;
+  last_taken_ = arrival.at;
   own_rate_ = sample.rate;
   own_rate_unit_ = sample.rate_unit;
-  if (!rate_was_seen_) rate_ = stated_rate();
-  if (rate_ != 0 && frames >= first_samples) release_held();
+  if (const std::uint32_t seen = finder_.take({sample.count, arrival.at}); seen != 0) [[unlikely]]
+    on_rate_seen(seen, arrival);
+  const Held taken{sample.count, sample.synch, arrival, lead_};
+  const bool is_running = described && !doubts_rate_;
+  if (is_running && sample.count < rate_) [[likely]]
+    return give(taken, sample.data);
+  hold(taken, sample.data);  // The next wrap shows whether a count past the rate was a stray.
+  if (is_running) return;
+  if (!rate_was_seen_ && !described) rate_ = stated_rate();
+  if (rate_ != 0 && frames >= first_samples && may_go_by_rate()) release_held();
+}
+
+// Only a refrTm that has just changed tells the time, since some units seldom or never renew it.
+void SampledStream::follow_clock(const Sample& sample, Arrival arrival) {
+  const SensorTime before = std::exchange(refreshed_, sample.refreshed);
+  if (before == SensorTime() || refreshed_ == SensorTime() || sample.synch != 2)
+    return lead_.reset();
+  // The two clocks need not take a leap second at one moment.
+  if (lead_ && std::chrono::abs(refreshed_ - arrival.time() - *lead_) > 500ms &&
+      LeapSecond::midnight_near(arrival.time()))
+    return;
+  stated_lead_ = refreshed_ - arrival.time();
+  lead_ = believes_stated_lead() ? stated_lead_ : std::nullopt;
+  if (lead_ || !trouble.empty()) return;
+  trouble = fmt::format(
+      "its refrTm is {} from its arrival, which gives each sample's second instead",
+      describe_duration(std::chrono::round<std::chrono::seconds>(std::chrono::abs(*stated_lead_))));
+}
+
+bool SampledStream::believes_stated_lead() const {
+  return stated_lead_ &&
+         (port->options.has_unchecked_clock || std::chrono::abs(*stated_lead_) <= stated_lead_max);
+}
+
+void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
+  if (seen != rate_ && unproven_ > 0)
+    sink->on_mistimed(unproven_, unproven_from_ - delay_max,
+                      arrival.time() + lead_.value_or(0s) + delay_max);
+  described = std::exchange(rate_, seen) == seen && described;
+  rate_was_seen_ = true;
+  if ((!described || doubts_rate_) && frames >= first_samples) release_held();
+  doubts_rate_ = false;
+  unproven_ = 0;
+}
+
+// A rate that is only stated, or is from before a silence, may be false. A capture waits for the
+// count to show it. Live samples would then be late, so they wait only if their arrivals belie it.
+bool SampledStream::may_go_by_rate() {
+  if (!doubts_rate_ || held_.empty() || held_bytes_ >= held_bytes_max / 2) return true;
+  const Held& last = held_.back();
+  if (last.arrival.at - held_.front().arrival.at > proof_wait_max) return true;
+  if (port->options.is_capture) return false;
+  if (last.count >= rate_ ||
+      (last.synch != 0 &&
+       suggests_another_rate(rate_, last.count, last.arrival.time() + lead_.value_or(0s))))
+    doubted_until_ = last.arrival.at + doubt_lasts;
+  return last.arrival.at > doubted_until_;
 }
 
 std::uint32_t SampledStream::stated_rate() const {
   double rate = own_rate_unit_ == 1 ? own_rate_ : 0;
-  if (const ControlBlock* block = find_block();
+  if (const ControlBlock* block = find_block(destination).block;
       rate == 0 && block != nullptr && block->revision == identity.revision) {
     const double hertz =
         block->nominal_hertz > 0 ? block->nominal_hertz : port->options.nominal_hertz;
@@ -123,15 +178,16 @@ bool SampledStream::name_channels(const std::vector<Attribute>& attributes) {
   return !attributes.empty() && attributes.size() * word_size == identity.shape;
 }
 
-void SampledStream::hold(const Sample& sample, Arrival arrival) {
+void SampledStream::hold(const Held& sample, ByteSpan data) {
   if (held_bytes_ >= held_bytes_max) return void(++port->dropped);
-  held_bytes_ += sizeof(Held) + sample.data.size();
-  held_.push_back({sample.count, sample.synch, arrival});
-  held_data_.insert(held_data_.end(), sample.data.begin(), sample.data.end());
+  held_bytes_ += sizeof(Held) + data.size();
+  held_.push_back(sample);
+  held_data_.insert(held_data_.end(), data.begin(), data.end());
 }
 
 void SampledStream::release_held() {
-  describe();
+  if (!described) describe();
+  doubts_rate_ = false;
   release_inherited();
   held_in_vain_ = false;
   for (std::size_t i = 0; i < held_.size(); ++i) {
@@ -143,6 +199,7 @@ void SampledStream::release_held() {
 }
 
 void SampledStream::drop_held() {
+  if (doubts_rate_ && rate_ != 0 && frames >= first_samples) guess_rate();
   if (held_.empty()) return;
   port->dropped += held_.size();
   held_in_vain_ = true;
@@ -165,11 +222,14 @@ void SampledStream::tick(Arrival now) {
 }
 
 bool SampledStream::guess_rate() {
-  if (described || held_.empty()) return false;
-  const bool is_guess = rate_ == 0;
-  if (is_guess) {
-    rate_ = rate_by_pace({held_.front().count, held_.front().arrival.at},
-                         {held_.back().count, held_.back().arrival.at});
+  if ((described && !doubts_rate_) || held_.empty()) return false;
+  const Counted first{held_.front().count, held_.front().arrival.at};
+  const Counted last{held_.back().count, held_.back().arrival.at};
+  const bool is_open = rate_ == 0 || belies(rate_, first, last);
+  const bool is_guess = is_open && (!port->options.is_capture || port->options.rate <= last.count);
+  if (is_open) {
+    const std::uint32_t rate = is_guess ? rate_by_pace(first, last) : port->options.rate;
+    described = std::exchange(rate_, rate) == rate && described;
   }
   if (rate_ != 0) release_held();
   return is_guess && rate_ != 0;
@@ -189,14 +249,18 @@ SensorTime SampledStream::time_of(std::uint32_t count, Arrival arrival) {
 
 void SampledStream::give(const Held& sample, ByteSpan data) {
   if (sensor.channels.empty()) return void(++port->dropped);
-  const SensorTime time = time_of(sample.count, sample.arrival);
+  Arrival by_its_clock = sample.arrival;
+  if (sample.synch == 2) by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
+  SensorTime time = time_of(sample.count, by_its_clock);
+  const std::uint32_t leap = port->leap.place(time, sample.arrival.lead);
   const std::uint64_t hash =
-      checksum(data, static_cast<std::uint64_t>(time.time_since_epoch().count()));
+      checksum(data, static_cast<std::uint64_t>(time.time_since_epoch().count()) + leap);
   if (std::exchange(recent_[sample.count % recent_.size()], hash) == hash) return void(++repeats);
 
+  if (unproven_++ == 0) unproven_from_ = time;
   std::uint32_t any_quality = 0;
   for (const std::uint32_t at : qualities_at_) any_quality |= load_big_u32(&data[at]);
-  std::uint32_t flags = flags_of_qualities(any_quality);
+  std::uint32_t flags = flags_of_qualities(any_quality) | leap;
   if (sample.synch != 2)
     flags |= flag::unlocked | (sample.synch == 0 ? status::no_clock : status::local_clock);
   std::uint8_t* to = sink->add(time, sample.arrival.at, flags);

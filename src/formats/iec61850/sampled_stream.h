@@ -1,5 +1,5 @@
 // Turns one merging unit's samples into records. A sample carries only its count within the second,
-// so its time needs the stream's rate, and its arrival to say which second that is.
+// so its time needs the stream's rate, and its refrTm or its arrival to say which second that is.
 #pragma once
 
 #include <array>
@@ -14,6 +14,7 @@ struct HeldSample {
   std::uint32_t count = 0;
   std::uint32_t synch = 0;
   Arrival arrival;
+  std::optional<Duration> lead;  // Of its own clock, if that was known by then.
 };
 
 // Of one stream, for a later listener that learns its rate.
@@ -26,6 +27,9 @@ struct HeldSamples {
   Bytes data;
 };
 
+// Some units give refrTm in TAI, GPS or local time. A clock that is checked is not so far off.
+constexpr Duration stated_lead_max = std::chrono::seconds(10);
+
 class SampledStream final : public Stream {
  public:
   // `held_bytes` counts what all streams hold until they know their rates.
@@ -36,8 +40,13 @@ class SampledStream final : public Stream {
   void tick(Arrival now) override;
   void finish() override;
 
-  // At the end of a capture. True if its rate was not known, and its pace suggests one.
+  // At the end of a capture. True if its rate is not known, or is belied, and its pace suggests
+  // one.
   bool guess_rate();
+
+  // How far its refrTm last was ahead of its arrival, if it gives one; and whether that is used.
+  std::optional<Duration> stated_lead() const { return stated_lead_; }
+  bool believes_stated_lead() const;
 
   // ---- held_samples.cpp ----
 
@@ -63,9 +72,12 @@ class SampledStream final : public Stream {
   void drop_inherited();
 
   std::uint32_t stated_rate() const;
+  void follow_clock(const Sample& sample, Arrival arrival);
+  void on_rate_seen(std::uint32_t seen, Arrival arrival);
+  bool may_go_by_rate();
   void describe();
   bool name_channels(const std::vector<Attribute>& attributes);
-  void hold(const Sample& sample, Arrival arrival);
+  void hold(const Held& sample, ByteSpan data);
   void release_held();
   void drop_held();
   void forget_held();
@@ -78,6 +90,15 @@ class SampledStream final : public Stream {
   std::uint32_t own_rate_unit_ = 0;
   RateFinder finder_;
   Duration delay_{};  // Of the last sample.
+  Instant last_taken_ = beginning_of_time;
+  bool doubts_rate_ = true;  // As at its start, and after a silence in which it may have been set.
+  Instant doubted_until_ = beginning_of_time;
+  std::size_t unproven_ = 0;  // Records that it has given since its count last showed its rate.
+  SensorTime unproven_from_;
+
+  SensorTime refreshed_;
+  std::optional<Duration> stated_lead_;
+  std::optional<Duration> lead_;  // That, if it is believed.
 
   std::vector<std::uint32_t> values_at_;     // Where each value lies in a sample,
   std::vector<std::uint32_t> qualities_at_;  // and each quality word.

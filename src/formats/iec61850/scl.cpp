@@ -199,19 +199,50 @@ class DataSetReader {
   double nominal_hertz_ = 0;
 };
 
-// By the names of the IED, the logical device and the control block.
-std::map<Path, std::optional<std::uint16_t>> app_ids_in(Node root) {
-  std::map<Path, std::optional<std::uint16_t>> ids;
+Address address_in(Node node) {
+  const auto part = [&](const char* type) {
+    std::string text = node.find_child_by_attribute("type", type).child_value();
+    boost::ierase_first(text, "0x");
+    std::erase_if(text, boost::is_any_of("-:"));
+    return text;
+  };
+  return {number_in<std::uint16_t>(part("APPID"), 16),
+          number_in<std::uint64_t>(part("MAC-Address"), 16)};
+}
+
+// By the names of the IED, the logical device and the control block. It has one on each network.
+std::map<Path, std::vector<Address>> addresses_in(Node root) {
+  std::map<Path, std::vector<Address>> addresses;
   for (const Node network : root.child("Communication").children("SubNetwork")) {
     for (const Node point : network.children("ConnectedAP")) {
       for (const Node each : point.children()) {
-        const Node id = each.child("Address").find_child_by_attribute("type", "APPID");
-        ids[{text_of(point, "iedName"), text_of(each, "ldInst"), text_of(each, "cbName")}] =
-            number_in<std::uint16_t>(id.child_value(), 16);
+        addresses[{text_of(point, "iedName"), text_of(each, "ldInst"), text_of(each, "cbName")}]
+            .push_back(address_in(each.child("Address")));
       }
     }
   }
-  return ids;
+  return addresses;
+}
+
+// How many parts of the address the block confirms, or -1 if it has only other addresses.
+int agreement(const ControlBlock& block, const Address& heard) {
+  int best = block.addresses.empty() ? 0 : -1;
+  for (const Address& own : block.addresses) {
+    const auto score = [](const auto& one, const auto& other) {
+      return !one || !other ? 0 : one == other ? 1 : -2;
+    };
+    best =
+        std::max(best, score(own.app_id, heard.app_id) + score(own.destination, heard.destination));
+  }
+  return best;
+}
+
+bool say_the_same(const ControlBlock& one, const ControlBlock& other) {
+  const auto said = [](const ControlBlock& block) {
+    return std::tie(block.revision, block.nominal_hertz, block.samples_a_second,
+                    block.samples_a_cycle, *block.attributes);
+  };
+  return one.attributes && other.attributes && said(one) == said(other);
 }
 
 ControlBlock block_of(Node control, const std::string& ied, DataSetReader reader) {
@@ -237,18 +268,31 @@ ControlBlock block_of(Node control, const std::string& ied, DataSetReader reader
 
 }  // namespace
 
-const ControlBlock* Scl::find(Protocol protocol, std::string_view id, std::uint16_t app_id,
-                              std::uint32_t revision) const {
+bool Scl::has_several(Protocol protocol, std::string_view id) const {
+  return std::ranges::count_if(blocks, [&](const ControlBlock& block) {
+           return block.protocol == protocol && block.id == id;
+         }) > 1;
+}
+
+Scl::Found Scl::find(Protocol protocol, std::string_view id, const Address& address,
+                     std::uint32_t revision) const {
   const auto fit = [&](const ControlBlock& block) {
-    return std::pair(block.app_id == app_id, block.revision == revision);
+    return std::pair(agreement(block, address), block.revision == revision);
   };
-  const ControlBlock* best = nullptr;
+  std::vector<const ControlBlock*> best;
   for (const ControlBlock& block : blocks) {
-    if (block.protocol == protocol && block.id == id &&
-        (best == nullptr || fit(block) > fit(*best)))
-      best = &block;
+    if (block.protocol != protocol || block.id != id) continue;
+    if (!best.empty() && fit(block) > fit(*best.front())) best.clear();
+    if (best.empty() || fit(block) == fit(*best.front())) best.push_back(&block);
   }
-  return best;
+  if (best.empty()) return {};
+  if (agreement(*best.front(), address) < 0)
+    return {.doubt = "its streams of that name have another APPID or destination"};
+  for (const ControlBlock* other : std::span(best).subspan(1)) {
+    if (!say_the_same(*best.front(), *other))
+      return {.doubt = "it has several streams of that name, which no address tells apart"};
+  }
+  return {best.front(), best.size() == 1};
 }
 
 Result<SclPtr> parse_scl(std::string_view text, std::string_view origin) {
@@ -269,7 +313,7 @@ Result<SclPtr> parse_scl(std::string_view text, std::string_view origin) {
   if (!remover.prefix.empty()) root.traverse(remover);
 
   const Types types(root.child("DataTypeTemplates"));
-  auto app_ids = app_ids_in(root);
+  auto addresses = addresses_in(root);
   auto scl = std::make_shared<Scl>();
   for (const Node node : root.children("IED")) {
     const Ied ied = parts_of(node);
@@ -278,7 +322,7 @@ Result<SclPtr> parse_scl(std::string_view text, std::string_view origin) {
         for (const Node control : device.child("LN0").children(kind)) {
           ControlBlock& block =
               scl->blocks.emplace_back(block_of(control, text_of(node, "name"), {types, ied}));
-          block.app_id = app_ids[{block.ied, instance, text_of(control, "name")}];
+          block.addresses = addresses[{block.ied, instance, text_of(control, "name")}];
         }
       }
     }

@@ -14,12 +14,19 @@ struct Attribute {
   std::string type;  // Its `bType`.
   std::string unit;
   Scaling scaling;
+  bool operator==(const Attribute&) const = default;
+};
+
+// Where a stream is sent, as far as that is known.
+struct Address {
+  std::optional<std::uint16_t> app_id;
+  std::optional<std::uint64_t> destination;
 };
 
 struct ControlBlock {
   Protocol protocol = Protocol::sv;
   std::string id;  // The svID or gocbRef of its frames.
-  std::optional<std::uint16_t> app_id;
+  std::vector<Address> addresses;
   std::uint32_t revision = 0;
   std::string ied;
   double nominal_hertz = 0;  // Zero if it is not known, as are the next two.
@@ -31,9 +38,18 @@ struct ControlBlock {
 struct Scl {
   std::vector<ControlBlock> blocks;
 
-  // Of those with this id, the one that fits best. Null if there is none.
-  const ControlBlock* find(Protocol protocol, std::string_view id, std::uint16_t app_id,
-                           std::uint32_t revision) const;
+  struct Found {
+    const ControlBlock* block = nullptr;
+    bool is_only = true;     // Otherwise others fit as well, and say the same of the stream.
+    std::string_view doubt;  // Why there is none, although some have its id.
+    bool operator==(const Found&) const = default;
+  };
+
+  bool has_several(Protocol protocol, std::string_view id) const;
+
+  // Devices leave the factory with one id, so a block with another address is another device's.
+  Found find(Protocol protocol, std::string_view id, const Address& address,
+             std::uint32_t revision) const;
 };
 
 using SclPtr = std::shared_ptr<const Scl>;

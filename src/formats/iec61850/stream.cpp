@@ -18,9 +18,16 @@ std::string Stream::name() const {
   return to_utf8(id).value_or("") + (identity.simulated ? "~sim" : "");
 }
 
-const ControlBlock* Stream::find_block() const {
+Scl::Found Stream::find_block(std::uint64_t sent_to) const {
   const SclPtr& scl = port->options.scl;
-  return scl ? scl->find(identity.protocol, id, identity.app_id, identity.revision) : nullptr;
+  const Address address{identity.app_id, sent_to != 0 ? std::optional(sent_to) : std::nullopt};
+  return scl ? scl->find(identity.protocol, id, address, identity.revision) : Scl::Found();
+}
+
+bool Stream::is_also_sent_to(std::uint64_t other) {
+  if (other != other_destination_ && find_block(other) != find_block(destination)) return false;
+  other_destination_ = other;
+  return true;
 }
 
 const ControlBlock* Stream::begin_description() {
@@ -31,17 +38,22 @@ const ControlBlock* Stream::begin_description() {
                      {"appid", fmt::format("0x{:04x}", identity.app_id)},
                      {"sender", format_mac(identity.sender)}},
             .installation = {name(), "confRev " + revision}};
+  if (port->options.scl && port->options.scl->has_several(identity.protocol, id) &&
+      destination != 0)
+    sensor.tags.push_back({"destination", format_mac(destination)});
   if (identity.simulated) sensor.tags.push_back({"simulated", "true"});
   described = true;
   trouble.clear();
-  const ControlBlock* block = find_block();
+  other_destination_ = 0;
+  const auto [block, is_only, doubt] = find_block(destination);
+  if (!doubt.empty()) distrust_scl(doubt);
   if (block == nullptr) return nullptr;
   if (block->revision != identity.revision) {
     distrust_scl(fmt::format("it has confRev {}, and the frames {}", block->revision, revision));
   } else if (!block->attributes) {
     distrust_scl(block->attributes.error().message);
   }
-  sensor.tags.push_back({"ied", to_utf8(block->ied).value_or("")});
+  if (is_only) sensor.tags.push_back({"ied", to_utf8(block->ied).value_or("")});
   return trouble.empty() ? block : nullptr;
 }
 

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "formats/iec61850/leap_second.h"
 #include "formats/iec61850/scl.h"
 
 namespace freezeframe::formats::iec61850 {
@@ -26,6 +27,8 @@ struct PortOptions {
   std::vector<std::string> streams;  // Globs. With none, all are wanted.
   std::uint32_t rate = 0;            // Of Sampled Values that do not give theirs.
   double nominal_hertz = 0;          // Likewise.
+  bool is_capture = false;           // So no sample is the worse for waiting.
+  bool has_unchecked_clock = false;  // It may be off by any amount.
 };
 
 struct Port {
@@ -35,6 +38,7 @@ struct Port {
   std::uint64_t dropped = 0;  // Samples or frames that could not be timed, or found no room.
   std::string last_damage;    // Who sent the last such frame, and what was wrong with it.
   boost::unordered_flat_map<std::uint64_t, bool> wanted;  // By the hash of a stream's id.
+  LeapSecond leap;
 };
 
 // Frames that differ in any of this are never read as one stream, whatever their destinations. It
@@ -46,6 +50,7 @@ struct Identity {
   std::uint64_t sender = 0;
   std::uint64_t shape = 0;  // The size of a sample, or a hash of the kinds of a GOOSE's entries.
   bool simulated = false;
+  std::uint64_t destination = 0;  // Zero unless its SCL file tells it from another only by that.
   bool operator==(const Identity&) const = default;
 };
 
@@ -66,6 +71,9 @@ class Sink {
 
   // Gives room for the record's values, to be filled at once; or null.
   virtual std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) = 0;
+
+  // The last so many records, whose times lie in that span, were timed by a rate that was false.
+  virtual void on_mistimed(std::size_t /*count*/, SensorTime /*first*/, SensorTime /*last*/) {}
 };
 
 // When a frame came: by any steady clock, and how far the time of day is ahead of that.
@@ -89,17 +97,23 @@ class Stream {
   virtual void finish() {}
 
   std::string name() const;
+  Scl::Found find_block(std::uint64_t sent_to) const;
+
+  // Whether its SCL file says the same of a frame that is sent there as of its first.
+  bool is_also_sent_to(std::uint64_t other);
 
   const Identity identity;
   const std::string id;
   Port* port;  // Whose options describe it.
   std::unique_ptr<Sink> sink;
+  std::uint64_t destination = 0;  // Of its first frame. Zero if the link does not show it.
 
   SensorSpec sensor;         // Empty until it has been described.
   bool described = false;    // By its port's present options.
   std::string trouble;       // Why it is not recorded, or not as its SCL has it.
   std::uint64_t frames = 0;  // Each sample counts as one.
   std::uint64_t repeats = 0;
+  Instant first_arrival;
   Instant last_arrival;
 
  protected:
@@ -107,7 +121,9 @@ class Stream {
   // is sound. If there is one that is not, `trouble` says so.
   const ControlBlock* begin_description();
   void distrust_scl(std::string_view why);
-  const ControlBlock* find_block() const;
+
+ private:
+  std::uint64_t other_destination_ = 0;
 };
 
 }  // namespace freezeframe::formats::iec61850

@@ -1,4 +1,5 @@
 #include "formats/csv/csv.h"
+#include "formats/rates.h"
 
 #include <fmt/format.h>
 

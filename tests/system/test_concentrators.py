@@ -1,0 +1,42 @@
+"""What happens to one PMU of a concentrator does nothing to another's records."""
+
+import pytest
+from harness import Cluster, eventually
+from pmu import CHANGING, RATE
+from scripted_pmu import Pmu, Scripted, config, data, magnitude
+from site_gateway import Gateway
+from usage import archived, rows
+
+FIRST = 1_700_000_000 * RATE
+
+
+@pytest.mark.parametrize("volts_per_bit", [1, 3])
+def test_an_early_configuration_costs_only_its_own_pmus_frames(trio: Cluster,
+                                                               volts_per_bit: int) -> None:
+    def frames(first: int, stat: int) -> bytes:
+        return b"".join(data(FIRST + first + n, (stat, 10), (0, 7)) for n in range(10))
+
+    new = config(Pmu(volts_per_bit=volts_per_bit, changes=1), Pmu("South", 2))
+    (path := trio.dir / "a.bin").write_bytes(
+        config(Pmu(), Pmu("South", 2)) + frames(0, 0) + frames(10, CHANGING) + new
+        + frames(20, CHANGING) + frames(30, 0) + new)
+    trio("import", path, "--dataset", "a")
+    found = {name: [magnitude(each) for each in archived(trio, "a") if each["sensor"] == name]
+             for name in ("North", "South")}
+    assert found == {"North": [10] * 40 if volts_per_bit == 1 else [10] * 20 + [30] * 10,
+                     "South": [7] * 40}
+
+
+def test_the_last_of_two_twins_does_not_go_on_in_the_others_sensor(trio: Cluster) -> None:
+    def found() -> set[tuple[str, int]]:
+        return {(each["sensor"], magnitude(each))
+                for each in rows(trio, "range", "@1", "now", "--with-late")}
+
+    volts = [230, 69]
+    with Scripted(lambda number, _: data(number, *((0, each) for each in volts)),
+                  lambda: config(*[Pmu()] * len(volts))) as device:
+        Gateway(trio, f'devices = ["{device.address}"]')
+        eventually(found)
+        volts = [69]
+        eventually(lambda: len(found()) > 1)
+    assert found() == {("North", 230), ("North~2", 69)}

@@ -1,0 +1,68 @@
+"""One report is stored once, however files have timed it."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+from usage import SECOND, archived, nanos, rows
+
+
+def reports() -> list[int]:
+    first = (int(time.time()) - 60) * SECOND
+    return [first + n * SECOND // 60 for n in range(60)]
+
+
+def table(cluster: Cluster, name: str, times: list[int]) -> Path:
+    path = cluster.dir / f"{name}.csv"
+    path.write_text("time,sensor,v\n" + "".join(f"{each},meter,1.5\n" for each in times))
+    return path
+
+
+def shown(cluster: Cluster) -> list[int]:
+    return [nanos(each["time"]) for each in rows(cluster, "range", "@1", "now", "--with-late")]
+
+
+def write_late(cluster: Cluster, times: list[int]) -> None:
+    cluster("write", expect=9, input="".join(
+        json.dumps({"sensor": "meter", "time": f"@{each}", "values": {"v": 1.5}}) + "\n"
+        for each in times))
+
+
+def rounded(times: list[int], unit: int) -> list[int]:
+    return [(each + unit // 2) // unit * unit for each in times]
+
+
+def cut(times: list[int]) -> list[int]:
+    return [each // 1000 * 1000 for each in times]
+
+
+def test_an_archive_knows_a_cut_time_for_a_rounded_one(trio: Cluster) -> None:
+    times = reports()
+    trio("import", table(trio, "a", cut(times)), table(trio, "b", rounded(times, 1000)),
+         "--dataset", "a")
+    assert [nanos(each["time"]) for each in archived(trio, "a")] == cut(times)
+
+
+@pytest.mark.parametrize("rate, unit, count", [(0, 1000, 12), (60, 1000, 60), (60, 10**6, 60)])
+def test_rounded_rows_fill_only_the_gap(trio: Cluster, rate: int, unit: int, count: int) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", rate)
+    times = reports()[:count]
+    own, given = cut(times), rounded(times, unit)
+    write_late(trio, own[:4] + own[8:])
+    trio("import", table(trio, "a", given), "--amend", "live")
+    assert shown(trio) == own[:4] + given[4:8] + own[8:]
+
+
+@pytest.mark.parametrize("rate, flags", [(60, []), (60, ["--true-times"]), (0, [])])
+@pytest.mark.parametrize("together", [False, True])
+def test_a_second_recorder_fills_only_what_the_first_left(trio: Cluster, rate: int,
+                                                          flags: list[str], together: bool) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", rate)
+    times = reports()
+    others = [each + 3_000_000 for each in times]
+    files = [table(trio, "a", times[:40]), table(trio, "b", others)]
+    for some in [files] if together else [files[:1], files[1:]]:
+        trio("import", *some, "--amend", "live", *flags)
+    assert shown(trio) == times[:40] + others[40:]

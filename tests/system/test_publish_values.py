@@ -1,0 +1,69 @@
+"""A published frame has the values of its own time, and its STAT says no more or less."""
+
+import contextlib
+import math
+import time
+
+import pytest
+from gateways import start, stop
+from harness import Cluster
+from pmu import RATE
+from test_publish import publishing
+from test_publish_meaning import (ABSENT, NOON, Changing, Estimator, idcodes, load, refusal,
+                                  replayed)
+from usage import rows
+
+
+def load_at(cluster: Cluster, rate: int, count: int) -> None:
+    """Each row's value is its number."""
+    (path := cluster.dir / "bay.csv").write_text(
+        "time,n\n" + "".join(f"{NOON * 10**9 + n * 10**9 // rate},{n}\n" for n in range(count)))
+    cluster("import", path, "--dataset", "bay")
+
+
+@pytest.mark.parametrize("rate", [4000, 960, 1])
+def test_a_frame_has_the_last_sample_by_its_time(trio: Cluster, rate: int) -> None:
+    load_at(trio, rate, 2 * rate + 1)
+    _, parts = replayed(trio, "--nominal-hz", 50)
+    assert [(part.stat, *part.analogs) for part in parts] == [(0, n * rate // RATE)
+                                                              for n in range(2 * RATE + 1)]
+
+
+def test_no_nominal_frequency_is_made_up(trio: Cluster) -> None:
+    load_at(trio, RATE, 3)
+    assert "--nominal-hz" in refusal(trio, "--dataset", "bay")
+
+
+def test_dfreq_follows_from_the_frequencies(trio: Cluster) -> None:
+    load(trio, "frequency [Hz]", [str(50 + n / 100) for n in range(5)])
+    _, parts = replayed(trio)
+    assert [(part.stat, part.rocof) for part in parts] == [(0, pytest.approx(0.5))] * 5
+    load(trio, "frequency [Hz]", ["50"], "lone")
+    _, [part] = replayed(trio, name="lone")
+    assert (part.stat, part.frequency) == (ABSENT, 50) and math.isnan(part.rocof)
+
+
+def test_a_tables_stat_is_passed_on(trio: Cluster) -> None:
+    load(trio, "frequency,rocof,STAT", ["50,0,0x0000", "50,0,0x2000", "50,0,0x0800"])
+    assert [part.stat for part in replayed(trio)[1]] == [0, 0x2000, 0x0800]
+
+
+def test_a_pmu_that_has_moved_is_followed_with_no_frame_missed(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "2s")
+    with Changing() as before:
+        stop(start(trio, f'slot = "site"\ndevices = ["{before.address}"]'))
+    with Changing() as device:
+        start(trio, f'slot = "site"\ndevices = ["{device.address}"]')
+        with publishing(trio, "--rate", RATE) as address:
+            with contextlib.closing(Estimator(address)) as client:
+                sent = set()
+                for north, _ in client.parts():
+                    device.grow_at = device.grow_at or int(time.time() * RATE) + 2
+                    if north.phasors[0] == 1000:
+                        sent.add(client.times[-1])
+                    if north.analogs == [7]:
+                        break
+        assert idcodes(trio) == {"North": 1, "South": 2}
+    saved = rows(trio, "range", f"@{client.times[0] * 1000 - 1}", f"@{client.times[-1] * 1000}",
+                 "--sensors", "North*")
+    assert len(sent) == len(saved)

@@ -1,0 +1,165 @@
+"""A PMU's values and rate mean the same by every way in, and two meanings never share a sensor."""
+
+import random
+import struct
+import time
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+from gateways import sensors
+from harness import Cluster, eventually
+from pmu import RATE, frame
+from scripted_pmu import Scripted, sending_unasked
+from site_gateway import Gateway
+from usage import archived, rows
+
+
+@dataclass(frozen=True)
+class Unit:
+    """Sends the number 230 for a phasor's magnitude, and for an analog."""
+
+    station: str = "North"
+    floats: bool = True
+    second_factor: int = 1
+    third_factor: float = 1
+    analog_factor: float = 1
+    rate: int = RATE
+
+    def second(self, number: int = 0) -> bytes:
+        return frame(3, struct.pack(
+            ">IH16s5H16s16sIIHHh", 10**6, 1, self.station.encode(), 7, 5 + 2 * self.floats, 1, 1, 0,
+            b"VA", b"MW", self.second_factor * 100_000, 1, 1, 0, self.rate), number)
+
+    def third(self, number: int = 0) -> bytes:
+        return frame(5, struct.pack(
+            f">HIH{len(self.station) + 1}pH16x4H3p3pI4f21xHHh", 0, 10**6, 1, self.station.encode(),
+            7, 5 + 2 * self.floats, 1, 1, 0, b"VA", b"MW", 0, self.third_factor, 0,
+            self.analog_factor, 0, 1, 0, self.rate), number)
+
+    def data(self, number: int, value: int = 230) -> bytes:
+        layout = ">Hffhhf" if self.floats else ">HHhhhf"
+        return frame(0, struct.pack(layout, 0, value, 0, 0, 0, value), number)
+
+    def capture(self, configs: str, numbers: Any) -> bytes:
+        """`configs` is such as "23", for a CFG-2 and then a CFG-3."""
+        told = {"2": self.second(numbers[0]), "3": self.third(numbers[0])}
+        return b"".join([*(told[each] for each in configs), *map(self.data, numbers)])
+
+
+class Serving(Scripted):
+    def __init__(self, unit: Unit) -> None:
+        self.unit = unit
+        super().__init__(lambda number, _: unit.data(number), unit.second)
+
+    def _asked_for_config3(self, client: Any) -> None:
+        self._send(client, self.unit.third())
+
+
+def saved(cluster: Cluster, name: str, content: bytes) -> Path:
+    (cluster.dir / name).write_bytes(content)
+    return cluster.dir / name
+
+
+def a_while_ago(start: int = 0, step: int = 1) -> range:
+    first = (int(time.time()) - 60) * RATE + start
+    return range(first, first + 50, step)
+
+
+def meanings(records: list[Any]) -> set[tuple[str, float, float]]:
+    return {(each["sensor"], each["values"]["VA.mag"], each["values"]["MW"]) for each in records}
+
+
+def everything(cluster: Cluster) -> list[Any]:
+    return rows(cluster, "range", "@1", "now", "--with-late")
+
+
+def record(cluster: Cluster, device: Serving, more: str = "") -> None:
+    cluster("dataset", "set", "live", "--lateness", "1s")
+    gateway = Gateway(cluster, f'devices = [{{ address = "{device.address}"{more} }}]')
+    eventually(lambda: len(everything(cluster)) > 30)
+    gateway.stop()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_unused_factor_gives_the_same_values_by_every_way_in(trio: Cluster, seed: int) -> None:
+    chance = random.Random(seed)
+    unused = [0, float("nan")][seed // 2]
+    unit = Unit("", seed % 2 == 0, chance.randrange(2, 100), unused, unused)
+    volts = 230 if unit.floats else 230 * unit.second_factor
+    asked, third, unasked = (replace(unit, station=name) for name in ("asked", "third", "unasked"))
+    order = chance.choice([1, -1])
+
+    def speak(number: int) -> list[bytes]:
+        told = [unasked.second(), unasked.third()][::order]
+        return told * (number % 25 == 0) + [unasked.data(number)]
+
+    with Serving(asked) as one, Serving(third) as other, sending_unasked(speak) as entry:
+        Gateway(trio, f'devices = ["{one.address}", {{ address = "{other.address}", cfg = 3 }}, '
+                      f'{entry}]')
+        eventually(lambda: len({each["sensor"] for each in everything(trio)}) >= 3)
+    assert meanings(everything(trio)) == {(each.station, volts, 230)
+                                          for each in (asked, third, unasked)}
+    for configs in "23", "32":
+        trio("import", saved(trio, "a.bin", asked.capture(configs, a_while_ago())),
+             "--dataset", f"a{configs}")
+        assert meanings(archived(trio, f"a{configs}")) == {("asked", volts, 230)}
+
+
+def test_a_phasor_that_no_frame_scales_has_no_value(trio: Cluster) -> None:
+    unit = Unit(floats=False, third_factor=0)
+    trio("import", saved(trio, "a.bin", unit.capture("3", a_while_ago())), "--dataset", "a")
+    [(_, volts, power)] = meanings(archived(trio, "a"))
+    assert not isinstance(volts, int | float) and power == 230
+
+
+@pytest.mark.parametrize("floats, configs", [(True, "3"), (False, "23"), (False, "3")])
+def test_a_capture_without_the_cfg3_joins_no_sensor_that_one_scales(trio: Cluster, floats: bool,
+                                                                    configs: str) -> None:
+    unit = Unit(floats=floats, third_factor=10)
+    whole = saved(trio, "whole.bin", unit.capture(configs, a_while_ago()))
+    lacking = saved(trio, "lacking.bin", unit.capture("2", a_while_ago(500)))
+    for name, files in ("a", [whole, lacking]), ("b", [lacking, whole]):
+        trio("import", *files, "--dataset", name)
+        assert sorted(each[0] for each in meanings(archived(trio, name))) == ["North", "North~2"]
+    with Serving(unit) as device:
+        record(trio, device, ", cfg = 3" * (configs == "3"))
+    for named in [], ["--sensor", "North"]:
+        assert "CFG-3" in trio("import", lacking, "--amend", "live", *named, expect=None).stderr
+    before = len(everything(trio))
+    trio("import", whole, "--amend", "live")
+    assert meanings(everything(trio)) == {("North", 2300, 230)}
+    assert len(everything(trio)) == before + 50
+
+
+def test_frames_that_agree_on_the_scales_share_a_sensor(trio: Cluster) -> None:
+    unit = Unit(floats=False, second_factor=10, third_factor=10)
+    trio("import", *(saved(trio, f"{n}.bin", unit.capture(configs, a_while_ago(500 * n)))
+                     for n, configs in enumerate(["3", "2", "23"])), "--dataset", "a")
+    assert meanings(archived(trio, "a")) == {("North", 2300, 230)}
+
+
+def test_a_change_of_rate_begins_another_sensor(trio: Cluster) -> None:
+    parts = (Unit().capture("23", a_while_ago()),
+             Unit(rate=RATE // 2).capture("23", a_while_ago(500, 2)))
+    both = saved(trio, "both.bin", b"".join(parts))
+    trio("import", both, "--dataset", "a")
+    trio("import", saved(trio, "1.bin", parts[0]), saved(trio, "2.bin", parts[1]), "--dataset", "b")
+    with Serving(Unit()) as device:
+        record(trio, device)
+    trio("import", both, "--amend", "live")
+    for records in archived(trio, "a"), archived(trio, "b"), everything(trio)[:75]:
+        assert [each["sensor"] for each in records] == ["North"] * 50 + ["North~2"] * 25
+
+
+def test_saved_reports_are_neither_replaced_nor_added_to_another_sensor(trio: Cluster) -> None:
+    with Serving(Unit()) as device:
+        record(trio, device)
+    before = everything(trio)
+    numbers = device.sent_on[0][10:20]
+    repeated = Unit().capture("23", numbers) + b"".join(Unit().data(n, 1) for n in numbers)
+    trio("import", saved(trio, "a.bin", repeated), "--amend", "live")
+    other = saved(trio, "b.bin", Unit(floats=False).capture("23", numbers))
+    assert "has saved in 'North'" in trio("import", other, "--amend", "live", expect=None).stderr
+    assert everything(trio) == before and list(sensors(trio)) == ["North"]

@@ -1,0 +1,33 @@
+"""What a table does not state: which columns are angles, and when a row is missing."""
+
+import pytest
+from harness import Cluster
+from usage import MS, SECOND, nanos, rows
+
+START = 1_700_000_000 * SECOND
+
+
+def test_an_angle_is_known_however_its_heading_spells_degrees(trio: Cluster) -> None:
+    headings = ["a [º]", "b (deg.)", "c angle °", "dAngleDeg", "angle in degrees of e", "phi/deg",
+                "f_phase_deg", "g [˚]"]
+    (path := trio.dir / "a.csv").write_text(f"time,{','.join(headings)},Winkel [Grad]\n" + "".join(
+        f"{START + n * SECOND}{f',{value}' * 9}\n" for n, value in enumerate([178, -176])))
+    [note] = trio.json("import", path, "--dataset", "a", "--json")["notes"]
+    assert "Winkel" in note and "[deg]" in note
+    means = [each["mean"] for each in rows(trio, "summary", "@1", "now", "--dataset", "a")]
+    assert means[:-1] == pytest.approx([-179] * len(headings))
+
+
+@pytest.mark.parametrize("rates, lost", [([50, 10], 1), ([10, 50, 25], 1), ([400], 1), ([600], 1),
+                                         ([800], 3), ([960], 3)])
+def test_gaps_are_just_where_rows_are_missing(trio: Cluster, rates: list[int], lost: int) -> None:
+    times, gaps, start = [], [], START
+    for rate in rates:
+        part = [start + round(n * 1000 / rate) * MS for n in range(401)]
+        start = part.pop()
+        times += part[:200] + part[200 + lost:]
+        gaps.append((part[199], part[200 + lost]))
+    (path := trio.dir / "a.csv").write_text("time,v\n" + "".join(f"{each},1\n" for each in times))
+    trio("import", path, "--dataset", "a")
+    assert [(nanos(each["from"]), nanos(each["to"]))
+            for each in rows(trio, "gaps", "@1", "now", "--dataset", "a")] == gaps
