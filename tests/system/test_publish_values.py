@@ -37,7 +37,7 @@ def test_no_nominal_frequency_is_made_up(trio: Cluster) -> None:
 def test_dfreq_follows_from_the_frequencies(trio: Cluster) -> None:
     load(trio, "frequency [Hz]", [str(50 + n / 100) for n in range(5)])
     _, parts = replayed(trio)
-    assert [(part.stat, part.rocof) for part in parts] == [(0, pytest.approx(0.5))] * 5
+    assert [(part.stat, round(part.rocof, 4)) for part in parts] == [(0, 0.5)] * 5
     load(trio, "frequency [Hz]", ["50"], "lone")
     _, [part] = replayed(trio, name="lone")
     assert (part.stat, part.frequency) == (ABSENT, 50) and math.isnan(part.rocof)

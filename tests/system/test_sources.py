@@ -125,8 +125,8 @@ def test_a_capture_without_the_cfg3_joins_no_sensor_that_one_scales(trio: Cluste
         assert sorted(each[0] for each in meanings(archived(trio, name))) == ["North", "North~2"]
     with Serving(unit) as device:
         record(trio, device, ", cfg = 3" * (configs == "3"))
-    for named in [], ["--sensor", "North"]:
-        assert "CFG-3" in trio("import", lacking, "--amend", "live", *named, expect=None).stderr
+    for flag in "--json", "--sensor=North":
+        assert "CFG-3" in trio("import", lacking, "--amend", "live", flag, expect=None).stderr
     before = len(everything(trio))
     trio("import", whole, "--amend", "live")
     assert meanings(everything(trio)) == {("North", 2300, 230)}

@@ -61,11 +61,12 @@ def test_scales_that_may_be_another_units_are_not_applied(trio: Cluster, units: 
 
 
 def test_namesakes_keep_their_sensors_from_file_to_file(trio: Cluster) -> None:
-    files = [write_capture(trio.dir / f"{n}.pcap", [
-        each for sender in order
-        for each in stream(range(3990 + 4000 * n, 4010 + 4000 * n), link={"sender": sender},
-                           values=[1000 * sender * (n > 0)] * 8)])
-        for n, order in enumerate([(1, 2), (1, 2), (2, 1), (2,)])]
+    files = []
+    for n, order in enumerate([(1, 2), (1, 2), (2, 1), (2,)]):
+        numbers = range(3990 + 4000 * n, 4010 + 4000 * n)
+        files.append(write_capture(trio.dir / f"{n}.pcap", [
+            each for sender in order for each in
+            stream(numbers, link={"sender": sender}, values=[1000 * sender * (n > 0)] * 8)]))
     trio("import", *files[:3], "--dataset", "a", "--keep-open")
     trio("import", files[3], "--dataset", "a")
     assert {(each["sensor"], each["values"]["Ia"]) for each in archived(trio, "a")} == {
