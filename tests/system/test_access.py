@@ -38,7 +38,7 @@ def test_publish_listens_beyond_loopback_only_when_told(
     with own_network():
         cluster = make_cluster(groups=1, tls=tls)
         cluster("sensors", "a", "--add", "n")
-        publish = ("publish", "--rate", 50, "--c37118")
+        publish = ("publish", "--rate", 50, "--nominal-hz", 50, "--c37118")
         for everywhere in "0.0.0.0", "[::]", "0":
             assert "--insecure" in cluster(*publish, everywhere, expect=UNSAFE, timeout=20).stderr
         wait_until_listening(cluster.spawn(*publish, "0.0.0.0:4712", "--insecure"))
@@ -58,7 +58,8 @@ def test_a_host_name_opens_only_its_own_address(make_cluster: Callable[..., Clus
             pytest.skip("needs a host name that means loopback")
         cluster = make_cluster(groups=1, tls=True)
         cluster("sensors", "a", "--add", "n")
-        wait_until_listening(cluster.spawn("publish", "--rate", 50, "--c37118", f"{name}:4712"))
+        wait_until_listening(cluster.spawn("publish", "--rate", 50, "--nominal-hz", 50,
+                                           "--c37118", f"{name}:4712"))
         wait_until_listening(cluster.spawn("serve", "--listen", f"{name}:4713"))
         for port in 4712, 4713:
             assert any(is_open(host, port) for host in own) and not is_open("127.9.9.9", port)
