@@ -80,9 +80,4 @@ constexpr std::size_t text_size = 256;
 
 Parsed<> parse_goose(ByteSpan body, Goose& goose);
 
-// A quality word is as Sampled Values have it. Tools disagree on which validity means "invalid", so
-// any but "good" is bad; and so is a value that is marked as a test.
-constexpr std::uint32_t bad_qualities = 0x0803;
-constexpr bool is_bad(std::uint32_t quality) { return (quality & bad_qualities) != 0; }
-
 }  // namespace freezeframe::formats::iec61850

@@ -26,11 +26,6 @@ constexpr Duration observe_again_after = 50ms;
 // A longer jump of stNum is a device that has started again.
 constexpr std::uint32_t missed_states_max = 1000;
 
-// A bad quality in the device's word would confine the flag to the values of that quality.
-std::uint32_t wholly_bad(std::uint32_t flags) {
-  return (flags & ~(bad_qualities << flag::device_shift)) | flag::bad_data;
-}
-
 Field field_for(Kind kind) {
   using enum ChannelType;
   constexpr std::array types{boolean, uint16, uint16, int64, float32, float64, text, text};
@@ -99,7 +94,8 @@ void GooseStream::take(const Goose& goose, Arrival arrival) {
     if (type == ChannelType::int32 && !std::in_range<std::int32_t>(entry.number))
       is_wholly_bad = true;
   }
-  if (is_wholly_bad) flags = wholly_bad(flags);
+  // A bad quality in the device's word would confine the flag to the values of that quality.
+  if (is_wholly_bad) flags = (is_partly_bad(flags) ? 0 : flags) | flag::bad_data;
 
   // A device may start its time again under one stNum.
   const std::uint64_t hash =
@@ -171,7 +167,7 @@ void GooseStream::follow_clock(Arrival now) {
 void GooseStream::expire(Arrival now) {
   follow_clock(now);
   if (now.at <= expires_) return;
-  flags_ = wholly_bad(flags_) | status::silent;
+  flags_ |= flag::bad_data | status::silent;
   observe({std::exchange(expires_, end_of_time), now.lead});
 }
 

@@ -5,6 +5,7 @@
 
 #include "formats/iec61850/leap_second.h"
 #include "formats/iec61850/scl.h"
+#include "wire/quality.h"
 
 namespace freezeframe::formats::iec61850 {
 
@@ -18,7 +19,8 @@ constexpr std::uint32_t observed = 0x8000U << flag::device_shift;  // It is time
 }  // namespace status
 
 constexpr std::uint32_t flags_of_qualities(std::uint32_t any) {
-  return (any << flag::device_shift & status::qualities) | (is_bad(any) ? flag::bad_data : 0);
+  return (any << flag::device_shift & status::qualities) |
+         (is_bad_quality(any) ? flag::bad_data : 0);
 }
 
 // What a user has said of the streams of one interface, or of one capture.
