@@ -7,6 +7,7 @@
 
 #include "devices/publish/selector.h"
 #include "frontend/report_stream.h"
+#include "runtime/clock.h"
 #include "runtime/descriptor.h"
 
 namespace freezeframe::devices {

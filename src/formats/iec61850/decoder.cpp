@@ -104,7 +104,7 @@ Stream* Decoder::stream_for(Identity identity, std::string_view id, std::uint64_
 }
 
 bool Decoder::inherit(const HeldSamples& copy, Instant now, Port& port) {
-  Stream* stream = stream_for(copy.identity, copy.id, now, port);
+  Stream* stream = stream_for(copy.identity, copy.id, copy.destination, now, port);
   if (stream == nullptr) return false;
   --stream->frames;
   static_cast<SampledStream*>(stream)->inherit(copy);

@@ -43,7 +43,8 @@ std::optional<HeldSamples> SampledStream::copy_held(Instant arrived_by) {
                      own_rate_,
                      own_rate_unit_,
                      {samples.begin(), samples.end()},
-                     {data.begin(), data.end()}};
+                     {data.begin(), data.end()},
+                     destination};
 }
 
 std::size_t SampledStream::copied() const {

@@ -25,6 +25,7 @@ struct HeldSamples {
   std::uint32_t own_rate_unit = 0;
   std::vector<HeldSample> samples;
   Bytes data;
+  std::uint64_t destination = 0;
 };
 
 // Some units give refrTm in TAI, GPS or local time. A clock that is checked is not so far off.
