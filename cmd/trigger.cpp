@@ -1,5 +1,7 @@
 #include "admin/releases.h"
+#include "client/event_walk.h"
 #include "directory/triggers.h"
+#include "frontend/triggers/watcher.h"
 #include "operator.h"
 #include "text/table.h"
 #include "text/time_text.h"
@@ -39,6 +41,13 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
                        {"value", firing.value},
                        {"hold", firing.hold}});
   }
+  Json missed = Json::array();
+  for (const auto& [after, through, cause] : trigger.missed) {
+    missed.push_back(
+        {{"from", format_instant(after)},
+         {"to", format_instant(through)},
+         {"why", cause == MissedSpan::Cause::expired ? "expired" : "lost in a restore"}});
+  }
   return {{"name", trigger.name},
           {"where", trigger.condition},
           {"before", format_duration(trigger.before)},
@@ -49,7 +58,9 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
           {"classes", trigger.classes},
           {"full", directory::is_full(trigger, dataset)},
           {"holds", holds},
-          {"firings", firings}};
+          {"firings", firings},
+          {"checked_through", format_instant(trigger.noted_through)},
+          {"missed", missed}};
 }
 
 // A list is shown by its length.
@@ -74,6 +85,35 @@ std::string table_of(const Json& triggers) {
                   {"name", "where", "before", "after", "firings", "holds", "full"});
 }
 
+// The stable instant, unless a restore left that out, or a quicker class is about to delete what
+// the trigger would hold before it.
+Instant start_of(const Trigger& trigger, const Dataset& dataset, Instant stable,
+                 ClusterStatus status) {
+  for (const LostSpan& lost : dataset.lost) stable = std::max(stable, lost.through + 1ns);
+  if (!dataset.retention) return stable;
+  const Duration spare =
+      std::max(*dataset.retention - trigger.before - directory::time_to_hold, Duration());
+  for (const GroupId group : dataset.groups) {
+    const Instant frontier = frontier_of(status[group]);
+    if (frontier > stable + spare) stable = frontier - spare;
+  }
+  return stable;
+}
+
+Result<> try_out(const Trigger& trigger, Reader& reader, Instant at, Duration wait) {
+  const auto walk = triggers::walk_for(trigger, reader, at, wait);
+  const Result<> read = walk->read_to(at, [](auto) { return Result<>(); });
+  if (!reads::is_gone(read)) TRY(read);
+  const std::optional<Error>& misfit = walk->misfit();
+  if (!misfit) return {};
+  if (!walk->watches_any() && misfit->code != ErrorCode::not_found) return fail(*misfit);
+  fmt::print(stderr, "{}: {}\n",
+             walk->watches_any() ? "It does not fit every sensor"
+                                 : "It cannot fire until a sensor fits it",
+             misfit->message);
+  return {};
+}
+
 Result<> add(const Options& options) {
   const ReadOptions read = TRY(options.read.parse());
   Trigger trigger{options.name, options.condition, read.derive, read.filter};
@@ -83,18 +123,17 @@ Result<> add(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   const std::unique_ptr<Reader> reader =
       TRY(Reader::connect(options.common.cluster, options.dataset));
+  Instant stable;
   if (!reader->dataset()->archive) {
-    const Instant start = trigger.noted_through =
-        TRY(reader->stable({.wait = read.wait, .classes = read.classes}));
-    const Result<> tried =
-        reader->events(start, start, {trigger.condition}, read, [](auto) { return Result<>(); });
-    if (!tried && tried.error().code != ErrorCode::not_found) return fail(tried.error());
-    if (!tried)
-      fmt::print(stderr, "It cannot fire until a sensor fits it: {}\n", tried.error().message);
+    stable = TRY(reader->stable({.wait = read.wait, .classes = read.classes}));
+    TRY(try_out(trigger, *reader, stable, read.wait));
   }
   // As the directory's writer, a node of an earlier release would drop the trigger.
-  TRY(fetch_catalog(*admin));
-  TRY(check_upgraded_to({0, 7}, admin->status()));
+  const CatalogPtr catalog = TRY(fetch_catalog(*admin));
+  const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
+  const ClusterStatus status = admin->status();
+  TRY(check_upgraded_to({0, 7}, status));
+  trigger.noted_through = start_of(trigger, dataset, stable, status);
   TRY(admin->change(AddTrigger{options.dataset, trigger}));
   const Json added = json_of(trigger, Dataset());
   options.common.print(added, table_of(Json::array({added})));
@@ -116,6 +155,12 @@ Result<> list(const Options& options) {
       return fail(ErrorCode::not_found, "'{}' has no trigger '{}'", dataset.name, options.name);
     text += "\n" + table_of(listed[0]["firings"], {"FIRED", "SENSOR", "CHANNEL", "VALUE", "HOLD"},
                             {"stamp", "sensor", "channel", "value", "hold"});
+  }
+  for (const Json& trigger : listed) {
+    if (trigger["missed"].empty()) continue;
+    text += fmt::format("\n'{}' may have missed faults in these spans:\n{}",
+                        printable(trigger["name"].get<std::string>()),
+                        table_of(trigger["missed"], {"FROM", "TO", "WHY"}, {"from", "to", "why"}));
   }
   options.common.print({{"triggers", listed}}, text);
   return {};

@@ -157,7 +157,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: A trigger is full, or {{ $labels.instance }} cannot check it.
+          summary: A trigger is full or has missed a span, or {{ $labels.instance }} cannot check it.
 
       - alert: FreezeframeRecordsRejected
         expr: rate(freezeframe_gateway_rejected_total[5m]) > 0

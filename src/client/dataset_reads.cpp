@@ -31,10 +31,13 @@ bool DatasetReads::refresh() {
     const std::lock_guard lock(fetching_);
     if (!fetch(directory::timing::brief_wait) || admin_->stale()) return false;
     const DatasetPtr known = dataset();
-    if (known->knows_labels(std::min(labels_heard(), known->settings_version)) ||
-        steady_now() >= deadline) {
-      return true;
-    }
+    const std::uint64_t heard = std::min(labels_heard(), known->settings_version);
+    if (steady_now() >= deadline) awaited_in_vain_ = heard;
+    const auto is_awaited = [&](std::size_t place) {
+      const std::uint64_t version = known->label_changes[place].version;
+      return awaited_in_vain_ < version && version <= heard;
+    };
+    if (std::ranges::none_of(known->unfixed_changes, is_awaited)) return true;
   }
 }
 
@@ -58,9 +61,23 @@ Result<ChoicePtr> DatasetReads::choose(Instant at, const ReadOptions& options) {
   return launch<ChoicePtr>([&](auto done) { choose(at, options, terms_of(options), done); }).get();
 }
 
-Result<ChoicePtr> DatasetReads::choose_known(const ReadOptions& options, Instant names_at) {
+Result<ChoicePtr> DatasetReads::choose_for_conditions(Instant at, const ReadOptions& options,
+                                                      std::span<const std::string> conditions) {
+  Wanted wanted = wanted_by(options);
+  add_expressions(conditions, wanted);
+  return launch<ChoicePtr>([&](Done<ChoicePtr> done) {
+           done = admit(at, std::move(done));
+           if (done)
+             matcher_.match(wanted, at, terms_of(options), std::move(done), revision_for(options));
+         })
+      .get();
+}
+
+Result<ChoicePtr> DatasetReads::choose_known(const ReadOptions& options, Instant names_at,
+                                             SensorId unrecorded) {
   TRY(check_not_dropped());
   Wanted wanted = wanted_by(options);
+  wanted.unrecorded = unrecorded;
   wanted.current_names |= names_at >= last_instant;
   return matcher_.chooser().choose(dataset(), names_at, wanted);
 }
@@ -88,7 +105,7 @@ Result<Covered> DatasetReads::cover_known(const ReadOptions& options, Instant na
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
   Chooser& chooser = matcher_.chooser();
-  return chooser.view(chooser.with_aliases(latest, options.aliases), at, options.current_names,
+  return chooser.view(chooser.with_aliases(latest, options.aliases), names_of(at, options),
                       options.channels);
 }
 
@@ -101,7 +118,7 @@ DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadO
 Result<Records> DatasetReads::shown(const Records& records, const ReadOptions& options) {
   Chooser& chooser = matcher_.chooser();
   const DatasetPtr named = chooser.with_aliases(dataset(), options.aliases);
-  return in_units(records, *chooser.view(named, {}, true, options.channels));
+  return in_units(records, *chooser.view(named, Instant::max(), options.channels));
 }
 
 Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
@@ -112,7 +129,8 @@ Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
   return each(TRY(shown(records, options)));
 }
 
-void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture> done) {
+void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture> done,
+                           bool with_departed) {
   if (!options.counts) {
     done = [this,
             wanted =
@@ -128,7 +146,8 @@ void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture>
       });
     };
   }
-  if (!options.is_with_late()) return read_at(at, options, false, std::move(done));
+  if (!options.is_with_late() || with_departed)
+    return read_at(at, options, with_departed, std::move(done));
   read_with_late(at, options, std::move(done));
 }
 
@@ -181,7 +200,8 @@ void DatasetReads::read_without_retired(PictureQuery query, const ReadTerms& ter
   query.omissions = omissions_.at(known, query.at);
   read_picture(query, terms, shown, [=, this, done = std::move(done)](Result<Picture> picture) {
     const auto heard = gatherer.update([](Placement& map) { return map.omissions_version(); });
-    if (!picture || known->knows_labels(heard)) return done(std::move(picture));
+    if (!picture || knows_labels_in(terms.classes.names, *known, heard))
+      return done(std::move(picture));
     if (fetches == fetches_max) return done(catalog_too_old());
     loops.refresh_within(
         terms, [=, this] { read_without_retired(query, terms, shown, done, fetches + 1); });

@@ -59,10 +59,13 @@ class DatasetReads {
 
   void choose(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<ChoicePtr> done);
   Result<ChoicePtr> choose(Instant at, const ReadOptions& options);
+  Result<ChoicePtr> choose_for_conditions(Instant at, const ReadOptions& options,
+                                          std::span<const std::string> conditions);
 
   // By the catalogue as last fetched, for which the caller answers. At the last instant of all,
   // names are the present ones.
-  Result<ChoicePtr> choose_known(const ReadOptions& options, Instant names_at = last_instant);
+  Result<ChoicePtr> choose_known(const ReadOptions& options, Instant names_at = last_instant,
+                                 SensorId unrecorded = SensorId{UINT32_MAX});
 
   // Only names, tags and channels have to wait for the catalogue.
   void cover(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<Covered> done);
@@ -77,7 +80,9 @@ class DatasetReads {
   Result<> show(const Records& records, const ReadOptions& options,
                 const std::function<Result<>(const Records&)>& each);
 
-  void show_at(Instant at, const ReadOptions& options, Done<Picture> done);
+  // Only without `with_departed` does it choose a revision, if the options need one.
+  void show_at(Instant at, const ReadOptions& options, Done<Picture> done,
+               bool with_departed = false);
   void show_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done);
 
   // Calls `then` once the catalogue has the records' sensors, or has been fetched in vain.
@@ -153,6 +158,8 @@ class DatasetReads {
   std::atomic<Instant> last_revision_ = beginning_of_time;  // That a read chose, and was given.
 
   std::mutex fetching_;  // So that a fetch is told its own outcome, and not another's.
+  std::uint64_t awaited_in_vain_ =
+      0;  // Changes of labels up to this version delay no more fetches.
   mutable std::mutex mutex_;
   std::uint64_t version_ = 0;
   std::shared_ptr<const Dataset> dataset_;

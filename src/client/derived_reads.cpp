@@ -1,5 +1,6 @@
 #include "client/derived_reads.h"
 
+#include "client/referred_classes.h"
 #include "reader/summaries.h"
 #include "text/time_text.h"
 
@@ -132,9 +133,8 @@ Result<DerivationPtr> if_within_classes(DerivationPtr derivation, const Dataset&
                                         const ReadOptions& options) {
   for (const derive::Reference& reference : derivation->references) {
     const Sensor& sensor = *dataset.find(reference.sensor);
-    if (dataset.is_in(options.classes, sensor.group)) continue;
-    return fail(ErrorCode::usage, "`of` names '{0}', which is in the class '{1}': add --class {1}",
-                sensor.name, dataset.class_of(sensor.group));
+    if (dataset.was_in(options.classes, sensor)) continue;
+    return needs_class(dataset, sensor.id, sensor.group);
   }
   return derivation;
 }
@@ -172,7 +172,7 @@ Result<DerivationPtr> DerivedReads::derivation_of(const ChoicePtr& choice,
   lock.unlock();
   DerivationPtr made =
       TRY(derive::Derivation::of(*choice->shown, choice->sensors, TRY(definitions_in(options)),
-                                 options.channels, options.referable));
+                                 options.channels, options.referable, {choice->unrecorded}));
   lock.lock();
   if (kept_.size() == kept_max) kept_.pop_front();
   kept_.push_back({choice, options.derive, options.channels, options.referable, made});
@@ -193,8 +193,19 @@ void DerivedReads::prepare(Instant at, const ReadOptions& options,
                 });
 }
 
-void DerivedReads::start_deriver(const DerivationPtr& derivation, Instant from,
+void DerivedReads::start_deriver(const DerivationPtr& derivation, Instant from, Instant to,
                                  const ReadOptions& options, Reader::Done<Derived> done) {
+  if (options.classes.empty() || derivation->references.empty())
+    return learn_states(derivation, from, options, std::move(done));
+  check_referred_classes(reads_, derivation, looking_back_from(from, *derivation), to, options,
+                         [=, this](const Result<>& whole) {
+                           whole ? learn_states(derivation, from, options, done)
+                                 : done(fail(whole.error()));
+                         });
+}
+
+void DerivedReads::learn_states(const DerivationPtr& derivation, Instant from,
+                                const ReadOptions& options, Reader::Done<Derived> done) {
   const auto deriver = std::make_shared<derive::Deriver>(derivation, from);
   const Instant start = looking_back_from(from, *derivation);
   if (derivation->states().empty() || start == beginning_of_time) return done(deriver);
@@ -212,8 +223,9 @@ Result<> DerivedReads::read_range(const DerivationPtr& derivation,
                                   const ReadOptions& options, const EachPage& each) {
   const ReadOptions whole = whole_records_of(derivation->with_references(sensors), options);
   const auto read = [&]() -> Result<> {
-    const Derived deriver = TRY(
-        launch<Derived>([&](auto done) { start_deriver(derivation, from, options, done); }).get());
+    const Derived deriver = TRY(launch<Derived>([&](auto done) {
+                                  start_deriver(derivation, from, to, options, done);
+                                }).get());
     Records out;
     const auto add = [&](bool is_last, const Records& page) -> Result<> {
       out.clear();
@@ -235,7 +247,7 @@ void DerivedReads::collect(const DerivationPtr& derivation, const std::vector<Se
                            Instant from, Instant to, const ReadOptions& options,
                            Reader::Done<Records> done) {
   const ReadOptions whole = whole_records_of(derivation->with_references(sensors), options);
-  start_deriver(derivation, from, options,
+  start_deriver(derivation, from, to, options,
                 [=, this, done = std::move(done)](const Result<Derived>& deriver) {
                   if (!deriver) return done(fail(explained(deriver.error(), *derivation)));
                   reads_.show_range(looking_back_from(from, *derivation), to, whole,

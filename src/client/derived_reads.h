@@ -49,8 +49,10 @@ class DerivedReads {
   using Derived = std::shared_ptr<derive::Deriver>;
 
   void prepare(Instant at, const ReadOptions& options, Reader::Done<DerivationPtr> done);
-  void start_deriver(const DerivationPtr& derivation, Instant from, const ReadOptions& options,
-                     Reader::Done<Derived> done);
+  void start_deriver(const DerivationPtr& derivation, Instant from, Instant to,
+                     const ReadOptions& options, Reader::Done<Derived> done);
+  void learn_states(const DerivationPtr& derivation, Instant from, const ReadOptions& options,
+                    Reader::Done<Derived> done);
 
   struct Kept {
     ChoicePtr choice;

@@ -91,7 +91,8 @@ Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant 
   }
   auto found = TRY(scan_logged(TRY(std::move(covered)).range(from, to), options));
   // The groups that were asked have told of any change of their sensors' names.
-  if (!confirmed && !known->knows_labels(labels_heard())) return catalog_too_old();
+  if (!confirmed && !knows_labels_in(options.classes, *known, labels_heard()))
+    return catalog_too_old();
   return found;
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/fail.h"
+#include "client/derive/expression.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 
@@ -12,7 +13,22 @@ namespace {
 
 std::atomic<bool> shows_no_clock = false;
 
+void add_referred(const derive::Term& term, std::vector<std::string>& names) {
+  if (term.name == "of" && !term.arguments.empty()) names.push_back(term.arguments[0].name);
+  for (const derive::Term& each : term.arguments) add_referred(each, names);
+}
+
 }  // namespace
+
+void add_expressions(std::span<const std::string> texts, Wanted& wanted) {
+  for (const std::string& text : texts) {
+    wanted.binds_channels = true;
+    if (text.find("of") == std::string::npos) continue;
+    Result<derive::Definition> parsed = derive::parse_definition(text);
+    if (!parsed) parsed = derive::parse_expression(text);
+    if (parsed) add_referred(parsed->value, wanted.referred);
+  }
+}
 
 void show_no_clock() { shows_no_clock = true; }
 
@@ -40,6 +56,9 @@ Wanted wanted_by(const ReadOptions& options) {
   wanted.counts = options.counts;
   wanted.classes = options.classes;
   wanted.aliases = options.aliases;
+  wanted.names_at = options.names_at;
+  wanted.binds_channels = !options.aliases.empty();
+  add_expressions(options.derive, wanted);
   if (Selection& ids = wanted.ids) {
     std::ranges::sort(*ids);
     ids->erase(std::unique(ids->begin(), ids->end()), ids->end());

@@ -19,6 +19,7 @@ ReadTerms terms_of(const ReadOptions& options);
 
 bool is_filtered(const ReadOptions& options);
 Wanted wanted_by(const ReadOptions& options);
+void add_expressions(std::span<const std::string> texts, Wanted& wanted);  // Or definitions.
 bool needs_catalog(const ReadOptions& options);
 ReadOptions of_final_view(ReadOptions options);
 

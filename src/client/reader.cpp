@@ -3,7 +3,7 @@
 #include <atomic>
 #include <thread>
 
-#include "client/derived_reads.h"
+#include "client/event_walk.h"
 #include "client/moved_sensors.h"
 #include "client/silences.h"
 #include "reader/summaries.h"
@@ -219,7 +219,9 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
                         const ReadOptions& given,
                         const std::function<Result<>(std::span<const Event>)>& each) {
   TRY(check_span(from, to));
-  return EventStream(*this, from, conditions, TRY(with_revision(to, given))).read_to(to, each);
+  return EventWalk(*this, from, conditions, TRY(with_revision(to, given)),
+                   EventWalk::Manner::one_span)
+      .read_to(to, each);
 }
 
 Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
@@ -346,7 +348,9 @@ Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture
                                                           const ReadOptions& options) {
   const DatasetPtr latest = TRY(impl_->dataset_with(picture.records->sensor));
   if (options.derive.empty()) return impl_->shown(latest, picture.at, options);
-  return TRY(impl_->derived.view_of(TRY(impl_->choose_known(options, picture.at)), options))
+  // The picture was read, so any sensor that does not fit is not in it.
+  return TRY(impl_->derived.view_of(TRY(impl_->choose_known(options, picture.at, SensorId{0})),
+                                    options))
       .dataset;
 }
 

@@ -10,6 +10,13 @@ Result<ReadOptions> options_for_parts(Reader& reader, Instant to, const ReadOpti
   ReadOptions pinned = TRY(reader.with_revision(to, options));
   const reads::ChoicePtr choice = TRY(ReaderInside::of(reader).choose(to, pinned));
   if (reads::is_filtered(pinned)) pinned.sensors = choice->sensors;
+  if (pinned.names_at) return pinned;
+  const Dataset& named = *choice->dataset;
+  if (!pinned.current_names) {
+    pinned.names_at = to;
+  } else if (!pinned.derive.empty() && named.unfixed_changes.empty()) {
+    pinned.names_at = named.labels_changed + 1ns;
+  }
   return pinned;
 }
 

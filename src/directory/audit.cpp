@@ -175,6 +175,7 @@ class Auditor {
     }
     for (const Trigger& trigger : head.triggers) {
       if (trigger.id > old->triggers_made) note(trigger, true);
+      note_missed(trigger, *old);
     }
     for (const LatenessClass& each : head.classes) note(each, *old);
     for (const EventHold& hold : old->holds) {
@@ -188,6 +189,17 @@ class Auditor {
   void note(const Trigger& trigger, bool added) {
     made_.subject = trigger.name;
     add("trigger", added ? "" : trigger.condition, added ? trigger.condition : "");
+  }
+
+  void note_missed(const Trigger& trigger, const DatasetHead& old) {
+    const auto before = std::ranges::find(old.triggers, trigger.id, &Trigger::id);
+    for (const auto& [after, through, cause] : trigger.missed) {
+      if (before == old.triggers.end() || through <= before->noted_through) continue;
+      made_.subject = trigger.name;
+      add("missed", "",
+          fmt::format("{} to {}", show_.instant(std::max(after, before->noted_through)),
+                      show_.instant(through)));
+    }
   }
 
   void note(const LatenessClass& now, const DatasetHead& old) {

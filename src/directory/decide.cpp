@@ -10,6 +10,7 @@
 #include "directory/names.h"
 #include "directory/placement.h"
 #include "directory/registration.h"
+#include "directory/settings_fit.h"
 #include "directory/triggers.h"
 
 namespace freezeframe::directory {
@@ -22,10 +23,6 @@ constexpr std::size_t classes_max = 16;
 constexpr std::size_t lateness_needs_max = 10'000;
 constexpr std::uint32_t ids_skipped_max = 100'000;  // So that no request can use up the ids.
 constexpr Duration lateness_max = std::chrono::hours(1);
-
-double in_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
 
 Result<const Dataset*> open_dataset(const Catalog& catalog, const std::string& name) {
   const Dataset* dataset = TRY(catalog.dataset(name));
@@ -49,11 +46,6 @@ Result<const Dataset*> live_dataset(const Catalog& catalog, const std::string& n
 Result<const Sensor*> sensor_in(const Dataset& dataset, SensorId id) {
   if (const Sensor* sensor = dataset.find(id)) return sensor;
   return fail(ErrorCode::not_found, "dataset '{}' has no sensor {}", dataset.name, raw(id));
-}
-
-Edits with_new_settings(DatasetHead head) {
-  ++head.settings_version;
-  return {PutDataset{std::move(head)}};
 }
 
 Result<> take_tier(const DatasetOptions& options, DatasetHead& head) {
@@ -90,16 +82,6 @@ Result<> take_lateness(const std::string& sensor_class, Duration lateness, Datas
     std::ranges::find(head.classes, sensor_class, &LatenessClass::name)->lateness = lateness;
   }
   return {};
-}
-
-// Each group counts the retention back from its own frontier.
-Result<> check_classes_meet(const DatasetHead& head) {
-  const auto [quick, slow] = std::ranges::minmax(head.all_classes(), {}, &LatenessClass::lateness);
-  if (!head.retention || slow.lateness - quick.lateness < *head.retention) return {};
-  return fail(ErrorCode::usage,
-              "an instant would expire in the class '{}' before it is stable in '{}': the "
-              "retention must be longer than that lateness, {} ms",
-              quick.name, slow.name, in_milliseconds(slow.lateness));
 }
 
 Result<> take_rollup(const DatasetOptions& options, DatasetHead& head) {
@@ -219,7 +201,6 @@ Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change,
 Result<Edits> edits_for(const Catalog& catalog, const SetDataset& change) {
   DatasetHead head = *TRY(live_dataset(catalog, change.name));
   TRY(take_options(change.options, head));
-  if (change.options.lateness || change.options.retention) TRY(check_classes_meet(head));
   return with_new_settings(std::move(head));
 }
 
@@ -366,7 +347,6 @@ Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change, std::uin
       return fail(ErrorCode::invalid, "a dataset has at most {} classes", classes_max);
     head.classes.push_back({change.sensor_class});
     TRY(take_lateness(change.sensor_class, *change.lateness, head));
-    TRY(check_classes_meet(head));
     edits = with_new_settings(std::move(head));
   }
   Group group = TRY(new_group(catalog, change.dataset, change.roster, least_id, 0));
@@ -497,8 +477,14 @@ Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now,
       [&](const AddGroup& add) { return edits_for(catalog, add, least_id(add.least_group_id)); },
       [&](const auto& other) { return edits_for(catalog, other); }};
   Edits edits = TRY(std::visit(decide_it, change));
+  TRY(check_settings_fit(catalog, edits));
   TRY(announce_labels(catalog, edits, now));
   return edits;
+}
+
+Edits with_new_settings(DatasetHead head) {
+  ++head.settings_version;
+  return {PutDataset{std::move(head)}};
 }
 
 // Ids have gaps where the directory has lost groups.
@@ -532,6 +518,7 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
   for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   for (const auto& [after, through] : dataset.lost) settings.lost.push_back({after, through});
+  if (dataset.retention) settings.unchecked_from = unchecked_from(dataset);
   settings.rollup = dataset.rollup;
   settings.rollup_retention = dataset.rollup_retention;
   settings.tier = {dataset.tier, dataset.local_retention};
@@ -558,7 +545,7 @@ bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
     return std::tie(each.idle, each.lateness, each.max_skew, each.retention, each.holds,
                     each.groups, each.labels_version, each.majority_frontier, each.tier,
-                    each.rollup, each.rollup_retention, each.lost);
+                    each.rollup, each.rollup_retention, each.lost, each.unchecked_from);
   };
   return held.version >= wanted.version || content(held) == content(wanted);
 }

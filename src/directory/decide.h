@@ -9,6 +9,9 @@ namespace freezeframe::directory {
 Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now = {},
                      std::uint32_t least_group_id = 0);
 
+// The edit that puts this head, and has its groups told.
+Edits with_new_settings(DatasetHead head);
+
 // The settings that one of the dataset's groups should hold.
 Settings settings_for(const Dataset& dataset, GroupId group);
 // The same but for the life of the tier and the class, so no group may be given these.

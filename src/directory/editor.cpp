@@ -8,6 +8,7 @@
 #include "directory/decide.h"
 #include "directory/labels.h"
 #include "directory/names.h"
+#include "directory/placement.h"
 #include "directory/registration.h"
 #include "directory/timing.h"
 #include "wire/message.h"
@@ -75,6 +76,10 @@ void Editor::submit(Peer from, RequestId id, AskChange asked) {
 void Editor::on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now) {
   if (const auto* status = std::get_if<ReplicaStatus>(&message)) {
     reconciler_.on_status(from, group, *status, now);
+    for (Request& request : requests_) {
+      const auto tied = request.tied.find(group);
+      if (tied != request.tied.end() && is_verified(*status)) tied->second.insert(from);
+    }
   } else if (is_one_of<AskListing>(message)) {
     reconciler_.ask_soon(group);
   } else if (group == directory_group) {
@@ -98,8 +103,7 @@ Uptime Editor::on_turn(Now now) {
   } else if (const auto request = next_request(now);
              request != requests_.end() && writer_.unacked().size() < unacked_batches_max &&
              writer_.unacked_bytes() < unacked_bytes_max) {
-    serve(*request, now);
-    requests_.erase(request);
+    if (serve(*request, now)) requests_.erase(request);
     next = now.steady;
   } else if (writer_.unacked().empty()) {
     next = reconciler_.due();
@@ -111,7 +115,8 @@ Uptime Editor::on_turn(Now now) {
 std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
   return std::ranges::find_if(requests_, [&](Request& request) {
     const Change& change = request.asked.change;
-    if (served_.contains(request.id) || (may_give_ids(change) && !awaits_a_name(catalog_, change)))
+    if (served_.contains(request.id) ||
+        (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group()))
       return true;
     request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
     return now.steady >= request.waits_until;
@@ -159,20 +164,45 @@ void Editor::replay_some() {
   }
 }
 
-void Editor::serve(const Request& request, Now now) {
+bool Editor::serve(Request& request, Now now) {
   const std::uint64_t batch = writer_.sent().count + 1;
   Result<> outcome;
   if (served_.contains(request.id)) {
     RARE_PATH("directory: a change is asked for again");
   } else {
+    const bool has_waited = !request.tied.empty();
     outcome = make_change(request, now);
+    if (!has_waited && !request.tied.empty()) return false;
   }
   if (writer_.sent().count < batch) writer_.send(writer_.sent().seal, {}, now);
   replies_.push_back(
       {batch, request.from, request.id, outcome ? std::nullopt : std::optional(outcome.error())});
+  return true;
 }
 
-Result<> Editor::make_change(const Request& request, Now now) {
+std::optional<GroupId> Editor::Request::silent_group() const {
+  for (const auto& [group, heard] : tied) {
+    if (heard.size() <= roster_size / 2) return group;
+  }
+  return std::nullopt;
+}
+
+Result<> Editor::check_tied_groups(Request& request, const Edits& edits) {
+  for (const GroupId group : groups_tied_by(catalog_, edits)) {
+    if (!request.tied.try_emplace(group).second) continue;
+    reconciler_.ask_soon(group);
+    request.waits_until = never;
+  }
+  const std::optional<GroupId> silent = request.silent_group();
+  if (!silent) return {};
+  return fail(ErrorCode::unavailable,
+              "nothing was changed: the labels of a sensor that changes class, or once did, need "
+              "each of its "
+              "classes, and {} does not answer; see `freezeframe status`",
+              describe_group(*silent));
+}
+
+Result<> Editor::make_change(Request& request, Now now) {
   const auto& [change, author, followed] = request.asked;
   if (followed && catalog_.dropped_groups.contains(followed->anchor))
     return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed->dataset);
@@ -191,6 +221,7 @@ Result<> Editor::make_change(const Request& request, Now now) {
     const Dataset& dataset = *catalog_.find(registration->dataset);
     TRY(check_ids_are_new(dataset, entry.edits, reconciler_.losses().sensors_shown(dataset)));
   }
+  if (!is_one_of<RestoreEntry>(change)) TRY(check_tied_groups(request, entry.edits));
   if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
   if (const auto* note = std::get_if<NoteCredentials>(&change)) {
     std::ranges::copy_if(note->credentials, std::back_inserter(entry.credentials),

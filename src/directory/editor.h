@@ -34,6 +34,10 @@ class Editor {
     RequestId id{};
     AskChange asked;
     Uptime waits_until = never;
+    // The groups that must be at work for it, each with the replicas that have since shown so.
+    std::map<GroupId, std::set<NodeId>> tied;
+
+    std::optional<GroupId> silent_group() const;
   };
 
   struct Reply {
@@ -46,8 +50,9 @@ class Editor {
   std::deque<Request>::iterator next_request(Now now);
   Result<> may_give_ids(const Change& change) const;
   void replay_some();
-  void serve(const Request& request, Now now);
-  Result<> make_change(const Request& request, Now now);
+  bool serve(Request& request, Now now);  // False if it must first wait for groups.
+  Result<> make_change(Request& request, Now now);
+  Result<> check_tied_groups(Request& request, const Edits& edits);
   Result<> write(const Entry& entry, Now now);
   void answer_acked();
 

@@ -54,7 +54,55 @@ void announce_to(GroupId group, DatasetHead& head) {
       head.settings_version;
 }
 
+// Of the classes that the sensor is in, or ever was.
+std::set<GroupId> anchors_of(const Dataset& dataset, const Sensor& sensor) {
+  std::set<GroupId> anchors;
+  for (const GroupId anchor : class_anchors(dataset)) {
+    const std::string name(dataset.class_of(anchor));
+    if (dataset.was_in({&name, 1}, sensor)) anchors.insert(anchor);
+  }
+  return anchors;
+}
+
+// The latest instant that any of the sensor's classes may have answered without telling of the
+// change. Empty until they have all heard of it.
+std::optional<Instant> bound_of_classes(const Dataset& dataset, const LabelChange& change,
+                                        const std::map<GroupId, const Config*>& anchors) {
+  Instant bound = beginning_of_time;
+  for (const GroupId anchor : anchors_of(dataset, *dataset.find(change.sensor))) {
+    const auto shown = anchors.find(anchor);
+    if (shown == anchors.end() || shown->second->settings.labels_version <
+                                      std::min(change.version, dataset.labels_version(anchor)))
+      return std::nullopt;
+    bound = std::max(bound, shown->second->bound);
+  }
+  return bound;
+}
+
 }  // namespace
+
+std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits) {
+  std::set<GroupId> tied;
+  std::optional<std::set<SensorId>> unfixed;
+  for (const Edit& edit : edits) {
+    const auto* put = std::get_if<PutSensor>(&edit);
+    const Dataset* dataset = put != nullptr ? catalog.find(put->dataset) : nullptr;
+    if (dataset == nullptr || dataset->classes.empty()) continue;
+    if (!unfixed) {
+      unfixed.emplace();
+      for (const std::size_t place : dataset->unfixed_changes)
+        unfixed->insert(dataset->label_changes[place].sensor);
+    }
+    if (!put->timing && !unfixed->contains(put->id)) continue;
+    Sensor sensor = *dataset->find(put->id);
+    sensor.former_groups.push_back(std::exchange(sensor.group, put->facts.group));
+    std::set<GroupId> anchors = anchors_of(*dataset, sensor);
+    if (anchors.size() < 2) continue;
+    tied.merge(anchors);
+    tied.insert(sensor.home());
+  }
+  return tied;
+}
 
 std::vector<GroupId> class_anchors(const Dataset& dataset) {
   std::vector<GroupId> anchors;
@@ -140,12 +188,12 @@ std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const Repl
   const Instant bound = replica.config->bound;
   LabelsKnown known{group, replica.config->settings.labels_version, bound,
                     replica.awaits_time ? bound : replica.clock};
-  for (const GroupId anchor : class_anchors(dataset)) {
-    const auto shown = anchors.find(anchor);
-    if (shown == anchors.end()) return std::nullopt;
-    const std::uint64_t heard = shown->second->settings.labels_version;
-    if (heard < dataset.labels_version(anchor)) known.version = std::min(known.version, heard);
-    known.bound = std::max(known.bound, shown->second->bound);
+  for (const std::size_t place : dataset.unfixed_changes) {
+    const LabelChange& change = dataset.label_changes[place];
+    if (!is_known(dataset, change, known)) continue;
+    const std::optional<Instant> of_classes = bound_of_classes(dataset, change, anchors);
+    if (!of_classes) known.version = change.version - 1;
+    known.bound = std::max(known.bound, of_classes.value_or(bound));
   }
   const bool any = std::ranges::any_of(dataset.unfixed_changes, [&](std::size_t place) {
     return is_known(dataset, dataset.label_changes[place], known);

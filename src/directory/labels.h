@@ -25,8 +25,13 @@ std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const Repl
                                const std::map<GroupId, const Config*>& anchors = {});
 
 // A read of one class may not ask a sensor's home group. So if the dataset has classes, their
-// anchors hear of each change too, and `fix_labels` needs the committed config of each.
+// anchors hear of each change too, and `fix_labels` needs the committed config of each class that
+// the sensor was ever in. The readers of any other class do not wait for the change.
 std::vector<GroupId> class_anchors(const Dataset& dataset);
+
+// The groups that must hear of those changes of labels which concern several classes. The readers
+// of each such class would wait for all of these, so the edits are made only while all are at work.
+std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits);
 
 // For applying those edits. The first comes before the sensor changes.
 void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "directory/decide.h"
 #include "directory/names.h"
 
 namespace freezeframe::directory {
@@ -14,8 +15,10 @@ constexpr std::size_t texts_max = 100;
 // The rest of a dataset's 1,000 are left for its operators.
 constexpr std::size_t all_holds_max = 800;
 
-// From a firing until its hold is in force, at best.
-constexpr Duration time_to_hold = std::chrono::seconds(1);
+// Further ones are joined to the last.
+constexpr std::size_t missed_max = 100;
+
+constexpr Duration looks_back_max = std::chrono::days(366);
 
 Duration held_by(const Trigger& trigger, const DatasetHead& dataset) {
   Duration held{};
@@ -43,11 +46,6 @@ Result<> check_trigger(const Trigger& trigger, const DatasetHead& dataset) {
                 "a trigger holds from 0 to 30 minutes before a firing, and the same after it");
   if (trigger.noted_through <= beginning_of_time || trigger.noted_through >= end_of_time)
     return fail(ErrorCode::usage, "a trigger must start between the years 1823 and 2116");
-  if (dataset.retention && trigger.before + time_to_hold > *dataset.retention)
-    return fail(
-        ErrorCode::usage,
-        "the start of its span would expire before it was held: lengthen the retention of '{}'",
-        dataset.name);
   return {};
 }
 
@@ -68,7 +66,48 @@ EventHold* hold_for(const Trigger& trigger, Instant first, Instant last, Dataset
   return hold;
 }
 
+void note_missed(MissedSpan span, Trigger& trigger) {
+  if (span.after >= span.through) return;
+  const auto last = std::ranges::find(trigger.missed.rbegin(), trigger.missed.rend(), span.cause,
+                                      &MissedSpan::cause);
+  if (last == trigger.missed.rend() ||
+      (last->through < span.after && trigger.missed.size() < missed_max))
+    return trigger.missed.push_back(span);
+  last->after = std::min(last->after, span.after);
+  last->through = std::max(last->through, span.through);
+}
+
+Result<Edits> progress_edits(DatasetHead head, std::span<const NoteFirings::Progress> progress) {
+  bool is_news = false;
+  for (const auto& [id, through, looks_back, missed] : progress) {
+    const auto trigger = std::ranges::find(head.triggers, id, &Trigger::id);
+    if (trigger == head.triggers.end() || through <= trigger->noted_through) continue;
+    if (through >= end_of_time) return fail(ErrorCode::invalid, "a trigger's progress has no end");
+    for (const Hold& span : missed)
+      note_missed({std::max(span.from, trigger->noted_through), std::min(span.to, through)},
+                  *trigger);
+    for (const LostSpan& span : head.lost)
+      note_missed({std::max(span.after, trigger->noted_through), std::min(span.through, through),
+                   MissedSpan::Cause::restored},
+                  *trigger);
+    std::ranges::sort(trigger->missed, {}, &MissedSpan::after);
+    trigger->noted_through = through;
+    trigger->looks_back = std::clamp(looks_back, Duration(), looks_back_max);
+    is_news = true;
+  }
+  return is_news ? with_new_settings(std::move(head)) : Edits();
+}
+
 }  // namespace
+
+// The further second is for the last good value of an expression.
+Instant unchecked_from(const DatasetHead& dataset) {
+  Instant from = end_of_time;
+  for (const Trigger& each : dataset.triggers)
+    from = std::min(from, each.noted_through - std::max(each.before, each.looks_back) -
+                              std::chrono::seconds(1));
+  return std::max(from, beginning_of_time);
+}
 
 bool is_full(const Trigger& trigger, const DatasetHead& dataset) {
   return dataset.holds.size() >= all_holds_max ||
@@ -86,8 +125,11 @@ Result<Edits> trigger_edits(const Dataset& dataset, const AddTrigger& change) {
   if (head.triggers.size() >= triggers_max)
     return fail(ErrorCode::invalid, "'{}' has {} triggers, which is the limit", head.name,
                 triggers_max);
-  head.triggers.emplace_back(change.trigger).id = ++head.triggers_made;
-  return Edits{PutDataset{std::move(head)}};
+  Trigger& added = head.triggers.emplace_back(change.trigger);
+  added.id = ++head.triggers_made;
+  added.looks_back = {};
+  added.missed.clear();
+  return with_new_settings(std::move(head));
 }
 
 Result<Edits> trigger_edits(const Dataset& dataset, const DropTrigger& change) {
@@ -96,21 +138,30 @@ Result<Edits> trigger_edits(const Dataset& dataset, const DropTrigger& change) {
       0)
     return fail(ErrorCode::not_found, "'{}' has no trigger '{}'; see `trigger list`", head.name,
                 change.name);
-  return Edits{PutDataset{std::move(head)}};
+  return with_new_settings(std::move(head));
 }
 
 Result<Edits> trigger_edits(const Dataset& dataset, const NoteFirings& change) {
+  if (change.life != dataset.life) return Edits();
+  if (change.trigger == 0) return progress_edits(dataset, change.progress);
   PutDataset put{static_cast<const DatasetHead&>(dataset)};
   const auto trigger = std::ranges::find(put.head.triggers, change.trigger, &Trigger::id);
-  if (change.life != dataset.life || trigger == put.head.triggers.end()) return Edits();
+  if (trigger == put.head.triggers.end()) return Edits();
   const auto& [firings, last] = change.burst;
   if (firings.empty() || firings.front().stamp <= beginning_of_time ||
       firings.front().stamp > last || last >= end_of_time)
     return fail(ErrorCode::invalid, "the firings are out of order");
   const Instant noted = std::exchange(trigger->noted_through, last);
+  if (last <= noted) return Edits();
+  const auto first = std::ranges::upper_bound(firings, noted, {}, &Firing::stamp);
   EventHold* hold =
-      last > noted ? hold_for(*trigger, firings.front().stamp, last, put.head) : nullptr;
+      hold_for(*trigger, first != firings.end() ? std::clamp(first->stamp, noted, last) : noted,
+               last, put.head);
   if (hold == nullptr) return Edits();
+  for (const NoteFirings::Progress& each : change.progress) {
+    for (const Hold& span : each.missed)
+      note_missed({std::max(span.from, hold->from), std::min(span.to, last)}, *trigger);
+  }
   for (Firing firing : firings) {
     if (firing.stamp <= noted || firing.stamp > hold->to || hold->firings == hold_firings_max)
       continue;

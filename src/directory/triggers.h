@@ -11,8 +11,14 @@ constexpr std::size_t trigger_holds_max = 100;
 constexpr Duration trigger_held_max = std::chrono::hours(1);
 constexpr std::uint32_t hold_firings_max = 1000;
 
+// From a firing until its hold is in force, at best.
+constexpr Duration time_to_hold = std::chrono::seconds(1);
+
 // Whether it can begin no further hold.
 bool is_full(const Trigger& trigger, const DatasetHead& dataset);
+
+// The earliest instant that any of its triggers may yet read or hold.
+Instant unchecked_from(const DatasetHead& dataset);
 
 Result<Edits> trigger_edits(const Dataset& dataset, const AddTrigger& change);
 Result<Edits> trigger_edits(const Dataset& dataset, const DropTrigger& change);

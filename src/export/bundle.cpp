@@ -217,12 +217,16 @@ Result<std::uint64_t> verify_against(Reader& reader, Duration wait, const fs::pa
     return differs(older) ? result : older;
   };
   Result<std::uint64_t> today = compare_named_at({});
-  if (!differs(today) || !bundle.head.options.current_names) return today;
+  // By other names, its expressions may meet a sensor that they do not fit.
+  const auto misfits = [&](const auto& result) {
+    return differs(result) || (!result && result.error().code == ErrorCode::usage);
+  };
+  if (!misfits(today) || !bundle.head.options.current_names) return today;
   const CatalogView catalog =
       TRY(reader.catalog_at(bundle.head.to, {.wait = wait, .current_names = true}));
   for (const Instant names_at : ends_of_former_names(*catalog.dataset)) {
     auto then = compare_named_at(names_at);
-    if (!differs(then)) return then;
+    if (!misfits(then)) return then;
   }
   return today;
 }

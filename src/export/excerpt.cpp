@@ -96,39 +96,6 @@ Result<> drop_facts_of_absent_files(Excerpt::Part& part, const ReadOptions& opti
   return {};
 }
 
-// Turns the selection into ids, since the reader would go by today's names.
-Result<CatalogView> catalog_named_at(Reader& reader, Instant to, Instant names_at,
-                                     ReadOptions& options) {
-  const SensorFilter filter = std::exchange(options.filter, {});
-  const auto past =
-      std::make_shared<const Dataset>(TRY(reader.catalog_at(to, options)).dataset->as_of(names_at));
-  options.sensors = past->select(filter);
-  CatalogView catalog = TRY(reader.catalog_at(to, options));
-  catalog.dataset = past;
-  return catalog;
-}
-
-// Moves the side of each derived channel into the text of its unit.
-Result<> drop_derived_sides(Reader& reader, Instant to, ReadOptions options, CatalogView& catalog) {
-  options.derive.clear();
-  options.channels.clear();
-  const auto stored = TRY(reader.catalog_at(to, options)).dataset;
-  const auto dataset = std::make_shared<Dataset>(*catalog.dataset);
-  for (std::size_t id = 0; id < std::min(dataset->sensors.size(), stored->sensors.size()); ++id) {
-    Schema schema = *dataset->sensors[id].schema;
-    for (Channel& channel : schema.channels) {
-      if (!channel.transformer || std::ranges::count(stored->sensors[id].schema->channels,
-                                                     channel.name, &Channel::name) > 0)
-        continue;
-      channel.unit = unit_label(channel);
-      channel.transformer.reset();
-      dataset->sensors.edit(id).schema = std::make_shared<const Schema>(schema);
-    }
-  }
-  catalog.dataset = dataset;
-  return {};
-}
-
 }  // namespace
 
 std::size_t Excerpt::Part::size() const {
@@ -157,11 +124,8 @@ Result<formats::Recording> Excerpt::Part::load() const {
 
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
                              const EachPage& each, const AsBefore& as_before) {
-  const std::optional<Instant> names_at = as_before.names_at;
-  CatalogView catalog = TRY(names_at ? catalog_named_at(reader, to, *names_at, options)
-                                     : reader.catalog_at(to, options));
-  if (as_before.as_of_0_7 && !options.derive.empty())
-    TRY(drop_derived_sides(reader, to, options, catalog));
+  options.names_at = as_before.names_at;
+  const CatalogView catalog = TRY(reader.catalog_at(to, options));
   const Dataset& dataset = *catalog.dataset;
   Excerpt excerpt{from, to, catalog.dataset};
   Parts parts;
@@ -189,8 +153,7 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
     if (sensor != nullptr && !sensor->retired && !sensor->schema->channels.empty())
       TRY(part_for(id, dataset, parts));
   }
-  const GapEffort effort{.rates_of = names_at ? catalog.dataset : nullptr,
-                         .as_of_0_4 = as_before.gaps_as_of_0_4};
+  const GapEffort effort{.as_of_0_4 = as_before.gaps_as_of_0_4};
   excerpt.gaps = TRY(reader.gaps(from, to, options, effort)).gaps;
   for (const Gap& gap : excerpt.gaps)
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);

@@ -5,7 +5,6 @@
 #include "base/fail.h"
 #include "base/host.h"
 #include "frontend/report_stream.h"
-#include "runtime/clock.h"
 
 namespace freezeframe {
 namespace {
@@ -20,8 +19,13 @@ Result<> follow_events(Reader& reader, EventStream& stream, const EventStream::E
     return fail(ErrorCode::usage, "an archive gets no new events to follow");
   const Instant from = stream.position();
   const Instant begun = std::max(from, reader.dataset()->created.value_or(from));
-  Result<> read =
-      stream.read_to(std::clamp(wall_now(), from + stretch_min, begun + stretch_max), each);
+  const Instant least = from + stretch_min;
+  // It goes by the frontier, which may trail the clock by longer than a read waits.
+  const Instant stable = stream.stable().value_or(least);
+  Result<> read = stream.read_to(std::clamp(stable, least, begun + stretch_max), each);
+  // A frontier that has stopped short must not keep back the events before it.
+  if (!read && is_stall(read.error()) && stream.position() < stable && stable < least)
+    read = stream.read_to(stable, each);
   if (read || !is_stall(read.error())) return read;
   std::this_thread::sleep_for(stretch_min);
   return {};

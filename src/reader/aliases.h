@@ -13,7 +13,8 @@ Result<std::vector<Channel>> with_aliases(std::vector<Channel> channels,
 
 // Fails if they are in doubt for one of the sensors, or one of their names is given to no channel.
 Result<> check_aliases(const Dataset& dataset, std::span<const SensorId> sensors,
-                       std::span<const ChannelAlias> aliases);
+                       std::span<const ChannelAlias> aliases,
+                       SensorId unrecorded = SensorId{UINT32_MAX});
 
 // "NAME=GLOB"
 Result<ChannelAlias> parse_alias(const std::string& text);

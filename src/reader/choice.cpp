@@ -174,10 +174,9 @@ void extend(ChannelPlan& plan, ChannelRun run) {
   }
 }
 
-DatasetPtr Chooser::view(const DatasetPtr& latest, Instant at, bool current_names,
+DatasetPtr Chooser::view(const DatasetPtr& latest, Instant at,
                          const std::vector<std::string>& channels) {
-  if (current_names) at = Instant::max();
-  if (channels.empty() && (current_names || latest->has_labels_of(at))) return latest;
+  if (channels.empty() && (at == Instant::max() || latest->has_labels_of(at))) return latest;
   std::unique_lock lock(mutex_);
   const auto find_kept = [&] {
     const auto kept = std::ranges::find_if(views_, [&](const View& each) {
@@ -260,22 +259,23 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wa
   for (const ChannelAlias& alias : wanted.aliases) globs.push_back(alias.glob);
   TRY(check_patterns(globs));
   const DatasetPtr latest = with_aliases(stored, wanted.aliases);
-  const DatasetPtr dataset = view(latest, at, wanted.current_names);
-  const DatasetPtr narrowed = view(latest, at, wanted.current_names, wanted.channels);
+  const DatasetPtr dataset = view(latest, names_of(at, wanted));
+  const DatasetPtr narrowed = view(latest, names_of(at, wanted), wanted.channels);
   std::unique_lock lock(mutex_);
   for (const Chosen& kept : chosen_) {
     if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
   }
   lock.unlock();
   if (!wanted.aliases.empty()) {
-    const Result<> fit =
-        check_aliases(*stored, TRY(sensors_of_classes(*dataset, *latest, wanted)), wanted.aliases);
+    const Result<> fit = check_aliases(*stored, TRY(sensors_of_classes(*dataset, *latest, wanted)),
+                                       wanted.aliases, wanted.unrecorded);
     // A read by ids may be for a few of the sensors of another, which has matched them all.
     if (!fit && !(wanted.ids && fit.error().code == ErrorCode::not_found)) return fail(fit.error());
   }
   const Choice begun{.dataset = dataset,
                      .narrowed = narrowed,
-                     .shown = wanted.counts ? narrowed : in_units(narrowed)};
+                     .shown = wanted.counts ? narrowed : in_units(narrowed),
+                     .unrecorded = wanted.unrecorded};
   auto choice = std::make_shared<const Choice>(TRY(complete(begun, *latest, wanted)));
   lock.lock();
   keep(chosen_, {wanted, choice});

@@ -23,17 +23,36 @@ struct Wanted {
   bool counts = false;
   std::vector<std::string> classes;  // Only the sensors that are in one of these, or ever were.
   std::vector<ChannelAlias> aliases;
+  std::optional<Instant> names_at;
+  std::vector<std::string> referred;  // The sensors that its expressions name.
+  // It has aliases or expressions, which a sensor's channels may not suit. The Matcher then finds
+  // the id from which on no sensor has a record by the instant, since those must spoil no answer.
+  bool binds_channels = false;
+  SensorId unrecorded{UINT32_MAX};
   bool operator==(const Wanted&) const = default;
 };
 
+// The instant whose names a read of `at` goes by, given its Wanted or ReadOptions.
+Instant names_of(Instant at, const auto& asked) {
+  return asked.names_at.value_or(asked.current_names ? Instant::max() : at);
+}
+
 struct Choice {
-  DatasetPtr dataset;             // Its sensors have all their channels.
-  DatasetPtr narrowed;            // Here they have only those that are wanted.
-  std::vector<SensorId> sensors;  // Sorted. Each has a channel that is wanted, if any are named.
-  ChannelPlan plan;               // Those channels, and which of them are angles.
-  DatasetPtr shown;               // As `narrowed`, but with the channels as the caller gets them.
+  DatasetPtr dataset;               // Its sensors have all their channels.
+  DatasetPtr narrowed;              // Here they have only those that are wanted.
+  std::vector<SensorId> sensors;    // Sorted. Each has a channel that is wanted, if any are named.
+  ChannelPlan plan;                 // Those channels, and which of them are angles.
+  DatasetPtr shown;                 // As `narrowed`, but with the channels as the caller gets them.
+  SensorId unrecorded{UINT32_MAX};  // As in a Wanted.
 };
 using ChoicePtr = std::shared_ptr<const Choice>;
+
+// Whether it failed because the records have expired, or a restore has left them out.
+template <class T>
+bool is_gone(const Result<T>& result) {
+  return !result &&
+         (result.error().code == ErrorCode::expired || result.error().code == ErrorCode::lost);
+}
 
 tl::unexpected<Error> not_as_stored(SensorId sensor);
 
@@ -52,9 +71,9 @@ class Chooser {
  public:
   using Narrowed = std::map<std::shared_ptr<const Schema>, std::shared_ptr<const Schema>>;
 
-  // With the names of that instant, or the present ones, and with only the wanted channels. It is
+  // With the names of that instant, and with only the wanted channels. It is
   // the same object for as long as none of that changes.
-  DatasetPtr view(const DatasetPtr& latest, Instant at, bool current_names,
+  DatasetPtr view(const DatasetPtr& latest, Instant at,
                   const std::vector<std::string>& channels = {});
 
   // A sensor for which they are in doubt keeps its own names, and `choose` refuses to select it.

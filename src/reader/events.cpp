@@ -39,11 +39,6 @@ Threshold on_counts(Threshold threshold, Scaling scaling) {
   return threshold;
 }
 
-template <class T>
-bool has_expired(const Result<T>& result) {
-  return !result && result.error().code == ErrorCode::expired;
-}
-
 }  // namespace
 
 double limit_for(ChannelType type, double limit) {
@@ -97,7 +92,8 @@ Result<> ask_whole_for_shared_sensors(RangeQuery& query, const Parts& pictures) 
 }
 
 Result<EventFinder> EventFinder::of(const Choice& choice, std::vector<Condition> conditions,
-                                    const std::vector<std::string>& channels, bool counts) {
+                                    const std::vector<std::string>& channels, bool counts,
+                                    bool some_suffice) {
   if (conditions.size() > conditions_max) {
     return fail(ErrorCode::usage, "a read may have at most {} conditions", conditions_max);
   }
@@ -124,7 +120,7 @@ Result<EventFinder> EventFinder::of(const Choice& choice, std::vector<Condition>
     finder.tracks_.emplace(id, Track{&watch, ThresholdStates(watch.thresholds)});
   }
   for (std::size_t i = 0; i < used.size(); ++i) {
-    if (used[i]) continue;
+    if (used[i] || (some_suffice && !finder.sensors_.empty())) continue;
     return fail(ErrorCode::not_found,
                 "the condition '{}' fits none of those sensors: no channel of numbers matches "
                 "'{}'; `sensors` lists them",
@@ -196,8 +192,34 @@ Result<EventFinder::Track*> EventFinder::track_of(const Records& records, std::s
   return not_as_stored(id);
 }
 
-Result<> EventFinder::start(Instant from, const Past& past) {
-  const std::shared_ptr<const Records> picture = TRY(past.picture(from, sensors_));
+bool EventFinder::inherit(SensorId sensor, const EventFinder& former) {
+  Track& track = tracks_.at(sensor);
+  const auto earlier = former.tracks_.find(sensor);
+  if (earlier == former.tracks_.end() ||
+      earlier->second.watch->thresholds != track.watch->thresholds)
+    return false;
+  track.states.fill_from(earlier->second.states);
+  track.began_earlier = earlier->second.began_earlier;
+  return true;
+}
+
+void EventFinder::count_first_values() {
+  for (auto& [id, track] : tracks_) track.began_earlier = false;
+}
+
+void EventFinder::end_span(bool is_whole) {
+  for (auto& [id, states] : std::exchange(before_span_, {})) {
+    Track& track = tracks_.at(id);
+    track.has_moved = false;
+    if (!is_whole) track.states = std::move(states);
+  }
+}
+
+Result<> EventFinder::start(Instant from, const Past& past, const EventFinder* former) {
+  std::vector<SensorId> fresh = sensors_;
+  if (former != nullptr) std::erase_if(fresh, [&](SensorId id) { return inherit(id, *former); });
+  if (fresh.empty()) return {};
+  const std::shared_ptr<const Records> picture = TRY(past.picture(from, std::move(fresh)));
   std::vector<SensorId> unknown;
   for (std::size_t row = 0; row < picture->size(); ++row) {
     ThresholdStates& states = TRY(track_of(*picture, row))->states;
@@ -207,7 +229,7 @@ Result<> EventFinder::start(Instant from, const Past& past) {
   for (Duration look = timing::first_look_back; !unknown.empty() && from > beginning_of_time;) {
     const Instant earlier = from > beginning_of_time + look ? from - look : beginning_of_time;
     const Result<> looked = look_back(unknown, earlier, from, past);
-    if (!looked) return has_expired(looked) ? look_to_edge(unknown, earlier, from, past) : looked;
+    if (!looked) return is_gone(looked) ? look_to_edge(unknown, earlier, from, past) : looked;
     from = earlier;
     look = std::min(look, end_of_time.time_since_epoch() / look_growth) * look_growth;
   }
@@ -221,12 +243,12 @@ Result<> EventFinder::look_to_edge(std::vector<SensorId>& unknown, Instant gone,
   while (!unknown.empty() && kept - gone > 1ns) {
     const Instant middle = gone + (kept - gone) / 2;
     Result<> looked = look_back(unknown, middle, kept, past);
-    if (!looked && !has_expired(looked)) return looked;
+    if (!looked && !is_gone(looked)) return looked;
     (looked ? kept : gone) = middle;
   }
   if (unknown.empty()) return {};
   const auto picture = past.picture(kept, unknown);
-  if (has_expired(picture)) {  // Retention has just moved on.
+  if (is_gone(picture)) {  // Retention has just moved on.
     for (const SensorId id : unknown) tracks_.at(id).began_earlier = true;
     return {};
   }
@@ -282,6 +304,7 @@ Result<> EventFinder::take(const Records& records, const Each& each) {
 Result<> EventFinder::take_row(const Records& records, std::size_t row) {
   Track& track = *TRY(track_of(records, row));
   const Sensor& sensor = *dataset_->find(records.sensor[row]);
+  if (!std::exchange(track.has_moved, true)) before_span_.emplace_back(sensor.id, track.states);
   const Channel* in_doubt = nullptr;
   track.states.take(records, row, [&](std::size_t index, std::optional<bool> before, double value) {
     const Threshold& threshold = track.watch->thresholds[index];

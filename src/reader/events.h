@@ -45,9 +45,10 @@ class EventFinder {
   };
 
   // Watches the conditions or, with none, the booleans; among `channels`, if any are named. Fails
-  // with `not_found` if a condition fits no channel.
+  // with `not_found` if a condition fits no channel; or with `some_suffice`, if none fits any.
   static Result<EventFinder> of(const Choice& choice, std::vector<Condition> conditions,
-                                const std::vector<std::string>& channels, bool counts = false);
+                                const std::vector<std::string>& channels, bool counts = false,
+                                bool some_suffice = false);
 
   // Call it before `start`. That sensor's first channels are judged so, and the rest are derived.
   void set_derived(SensorId sensor, std::span<const Quality> stored);
@@ -58,13 +59,20 @@ class EventFinder {
   RangeQuery query(Instant from, Instant to) const;
 
   // Learns how things stood at `from`: from its picture or, where that has bad data or no number,
-  // from the records before it, as far as they are kept.
-  Result<> start(Instant from, const Past& past);
+  // from the records before it, as far as they are kept. A `former` finder that stands at `from`
+  // knows that of its own sensors.
+  Result<> start(Instant from, const Past& past, const EventFinder* former = nullptr);
+
+  // Call it after `start`. A value whose predecessor has expired then counts as the very first.
+  void count_first_values();
 
   // Takes the next records of the span, and gives their events some at a time. Fails as `expired`
   // at a good value whose predecessor has expired, since only that could tell whether it is an
   // event.
   Result<> take(const Records& records, const Each& each);
+
+  // Unless the span was read whole, it goes back to where it stood at the end of the last.
+  void end_span(bool is_whole);
 
  private:
   // What is watched in the sensors of one schema.
@@ -77,9 +85,11 @@ class EventFinder {
     const Watch* watch = nullptr;
     ThresholdStates states;
     bool began_earlier = false;  // Than what is kept, so a state that is not known may have been.
+    bool has_moved = false;      // In this span.
   };
 
   Watch watch_for(const Schema& schema, const std::vector<std::string>& channels) const;
+  bool inherit(SensorId sensor, const EventFinder& former);
   Result<Track*> track_of(const Records& records, std::size_t row);
   Result<> look_back(std::vector<SensorId>& unknown, Instant from, Instant to, const Past& past);
   Result<> look_to_edge(std::vector<SensorId>& unknown, Instant gone, Instant kept,
@@ -92,6 +102,7 @@ class EventFinder {
   std::map<const Schema*, Watch> watches_;
   std::vector<SensorId> sensors_;
   std::unordered_map<SensorId, Track> tracks_;
+  std::vector<std::pair<SensorId, ThresholdStates>> before_span_;  // Of those that have moved.
   std::vector<Event> events_;
 };
 

@@ -38,10 +38,12 @@ Result<std::vector<SensorId>> unpictured(std::vector<SensorId> sensors, const Pa
   return sensors;
 }
 
-bool lacks_a_name(const Dataset& dataset, const SensorFilter& filter) {
-  return std::ranges::any_of(filter.globs, [&](const std::string& glob) {
-    return !is_pattern(glob) && dataset.find(glob) == nullptr;
-  });
+bool lacks_a_name(const Dataset& dataset, const Wanted& wanted) {
+  const auto lacks = [&](const std::string& name) { return dataset.find(name) == nullptr; };
+  return std::ranges::any_of(wanted.referred, lacks) ||
+         std::ranges::any_of(wanted.filter.globs, [&](const std::string& glob) {
+           return !is_pattern(glob) && lacks(glob);
+         });
 }
 
 }  // namespace
@@ -62,8 +64,9 @@ struct Matcher::Match {
 
   bool is_new_enough() const {
     return dataset->sensors.size() >= needs.sensors &&
-           dataset->knows_labels(wanted.current_names ? 0 : needs.labels_version,
-                                 asked ? *asked : std::span<const SensorId>()) &&
+           knows_labels_in(terms.classes.names, *dataset,
+                           wanted.current_names ? 0 : needs.labels_version,
+                           asked ? *asked : std::span<const SensorId>()) &&
            dataset->settings_version >= needs.labels_version;
   }
 };
@@ -74,7 +77,7 @@ void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done
       std::make_shared<Match>(std::move(wanted), at, revision, terms, std::move(done));
   update(*match);
   const Result<ChoicePtr>& choice = match->choice;
-  if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted.filter)) return ask_groups(match);
+  if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted)) return ask_groups(match);
   // No group knows of a sensor that has no record yet.
   gatherer_.dispatcher().refresh([this, match] {
     update(*match);
@@ -92,10 +95,15 @@ void Matcher::update(Match& match) {
 // there. So only ids and whole names can do without the other groups.
 void Matcher::ask_groups(const MatchPtr& match) {
   const Wanted& wanted = match->wanted;
-  const DatasetPtr view = chooser_.view(match->dataset, match->at, wanted.current_names);
+  const DatasetPtr view = chooser_.view(match->dataset, names_of(match->at, wanted));
   match->asked = wanted.ids;
   if (!wanted.ids && wanted.also_patterns.empty() && view->has_names(wanted.filter)) {
     match->asked = view->select({wanted.filter.globs});
+  }
+  for (const std::string& name : wanted.referred) {
+    const Sensor* sensor = match->asked ? view->find(name) : nullptr;
+    if (sensor != nullptr && !std::ranges::binary_search(*match->asked, sensor->id))
+      match->asked->insert(std::ranges::upper_bound(*match->asked, sensor->id), sensor->id);
   }
   const PictureQuery query{
       .at = match->at, .sensors = match->asked, .last_only = true, .revision = match->revision};
@@ -120,14 +128,14 @@ void Matcher::catch_up(const MatchPtr& match) {
 void Matcher::finish(const MatchPtr& match) {
   const Wanted& wanted = match->wanted;
   if (wanted.current_names || std::ranges::none_of(wanted.filter.globs, is_pattern))
-    return match->done(match->choice);
-  const DatasetPtr view = chooser_.view(match->dataset, match->at, false);
+    return judge_newcomers(match);
+  const DatasetPtr view = chooser_.view(match->dataset, names_of(match->at, wanted));
   std::vector<SensorId> namesakes;
   for (const std::string& glob : wanted.filter.globs) {
     const Sensor* named = is_pattern(glob) ? view->find(glob) : nullptr;
     if (named != nullptr && match->judged.insert(named->id).second) namesakes.push_back(named->id);
   }
-  if (namesakes.empty()) return match->done(match->choice);
+  if (namesakes.empty()) return judge_newcomers(match);
   std::ranges::sort(namesakes);
   judge_namesakes(match, view, std::move(namesakes));
 }
@@ -138,13 +146,78 @@ void Matcher::judge_namesakes(const MatchPtr& match, const DatasetPtr& view,
   gatherer_.gather(query, match->terms, [=, this](const Result<Parts>& parts) {
     const auto unheard = parts ? unpictured(sensors, *parts) : fail(parts.error());
     if (!unheard) return match->done(fail(unheard.error()));
-    if (unheard->empty()) return match->done(match->choice);
+    if (unheard->empty()) return judge_newcomers(match);
     for (const SensorId id : *unheard) match->wanted.also_patterns.push_back(view->find(id)->name);
     gatherer_.dispatcher().offload([this, match] {
       match->choice = chooser_.choose(match->dataset, match->at, match->wanted);
       ask_groups(match);
     });
   });
+}
+
+void Matcher::judge_newcomers(const MatchPtr& match) {
+  const Result<ChoicePtr>& choice = match->choice;
+  if (!match->wanted.binds_channels || (!choice && choice.error().code != ErrorCode::usage))
+    return match->done(choice);
+  std::vector<SensorId> sensors =
+      choice ? (*choice)->sensors : match->asked.value_or(match->dataset->select({}));
+  std::erase_if(sensors, [&](SensorId id) { return raw(id) >= match->needs.sensors; });
+  if (sensors.empty()) return conclude(match, SensorId{0});
+  std::unique_lock lock(mutex_);
+  const auto known = recorded_by_.find(sensors.back());
+  const bool has_record = known != recorded_by_.end() && known->second <= match->at;
+  lock.unlock();
+  if (has_record) return conclude(match, SensorId{raw(sensors.back()) + 1});
+  const SensorId newest = sensors.back();
+  sensors.pop_back();
+  seek_newest_recorded(match, {newest}, std::move(sensors));
+}
+
+void Matcher::seek_newest_recorded(const MatchPtr& match, std::vector<SensorId> sensors,
+                                   std::vector<SensorId> older) {
+  const PictureQuery query{
+      .at = match->at, .sensors = std::move(sensors), .revision = match->revision};
+  ReadTerms terms = match->terms;
+  terms.classes.with_departed = true;
+  gatherer_.gather(
+      query, terms, [this, match, older = std::move(older)](const Result<Parts>& parts) {
+        const Result<Needs> shown = parts ? needs_in(*parts) : fail(parts.error());
+        // Rollups may have an answer all the same.
+        if (is_gone(shown)) return conclude(match, static_cast<SensorId>(match->needs.sensors));
+        if (!shown) return match->done(fail(shown.error()));
+        if (shown->sensors == 0 && !older.empty()) return seek_newest_recorded(match, older, {});
+        if (shown->sensors > 0 && !match->revision) {
+          const std::lock_guard lock(mutex_);
+          Instant& by =
+              recorded_by_.try_emplace(static_cast<SensorId>(shown->sensors - 1), match->at)
+                  .first->second;
+          by = std::min(by, match->at);
+        }
+        conclude(match, static_cast<SensorId>(shown->sensors));
+      });
+}
+
+void Matcher::conclude(const MatchPtr& match, SensorId unrecorded) {
+  const Result<ChoicePtr>& choice = match->choice;
+  if (choice && ((*choice)->sensors.empty() || (*choice)->sensors.back() < unrecorded))
+    return match->done(choice);
+  match->wanted.unrecorded = unrecorded;
+  gatherer_.dispatcher().offload(
+      [this, match] { match->done(chooser_.choose(match->dataset, match->at, match->wanted)); });
+}
+
+bool knows_labels_in(std::span<const std::string> classes, const Dataset& dataset,
+                     std::uint64_t version, std::span<const SensorId> among) {
+  std::vector<SensorId> changing;
+  for (const std::size_t place : dataset.unfixed_changes) {
+    const SensorId id = dataset.label_changes[place].sensor;
+    if ((among.empty() || std::ranges::binary_search(among, id)) &&
+        dataset.was_in(classes, *dataset.find(id)))
+      changing.push_back(id);
+  }
+  std::ranges::sort(changing);
+  return changing.empty() ? dataset.settings_version >= version
+                          : dataset.knows_labels(version, changing);
 }
 
 tl::unexpected<Error> catalog_too_old() {

@@ -6,6 +6,7 @@
 //
 // It may also have sensors that came after the instant, and nothing says when. So a sensor with no
 // record by then must not change what else is selected, as its name would if that is a pattern.
+// Nor must its channels fail an alias or an expression.
 #pragma once
 
 #include "reader/choice.h"
@@ -37,11 +38,21 @@ class Matcher {
   void finish(const MatchPtr& match);
   void judge_namesakes(const MatchPtr& match, const DatasetPtr& view,
                        std::vector<SensorId> sensors);
+  void judge_newcomers(const MatchPtr& match);
+  void seek_newest_recorded(const MatchPtr& match, std::vector<SensorId> sensors,
+                            std::vector<SensorId> older);
+  void conclude(const MatchPtr& match, SensorId unrecorded);
 
   Gatherer& gatherer_;
   std::function<DatasetPtr()> latest_;
   Chooser chooser_;
+  std::mutex mutex_;
+  std::map<SensorId, Instant> recorded_by_;  // So that a watch need not ask each time.
 };
+
+// As `Dataset::knows_labels`, for a read of these classes. It waits for no other class's sensors.
+bool knows_labels_in(std::span<const std::string> classes, const Dataset& dataset,
+                     std::uint64_t version, std::span<const SensorId> among = {});
 
 // Each waits a fifth of a second for the directory. A large catalogue may need several.
 constexpr unsigned fetches_max = 5;

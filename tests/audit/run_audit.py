@@ -51,7 +51,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--classes", action="store_true",
                         help="give two datasets a second class, and read each class by itself")
     parser.add_argument("--triggers", action="store_true",
-                        help="add two triggers, and check each firing and its held span")
+                        help="add triggers, and check each firing and its held span")
     parser.add_argument("--rollups", action="store_true",
                         help="keep rollups, and ask for summaries again once the records are gone")
     parser.add_argument("--only", nargs="+", default=[], metavar="FAULT",
@@ -104,8 +104,7 @@ def describe_features(record: Record) -> Iterator[str]:
         yield f"classes: {len(record.moves)} moves; reads of one class: {kinds}"
     for trigger in record.triggers:
         for firings, holds in trigger.listings[-1:]:
-            yield (f"trigger '{trigger.name}': {len(firings)} firings in {len(holds)} holds; "
-                   f"nodes skipped {len(trigger.skipped)} spans")
+            yield f"trigger '{trigger.name}': {len(firings)} firings in {len(holds)} holds"
     if rolled_up := [read for read in answered if record.rolls_up(read)]:
         past = sum(not record.keeps(read.start, read.end, read.ended_wall) for read in rolled_up)
         yield f"rollups: {len(rolled_up)} summaries of whole steps, {past} past the retention"

@@ -8,6 +8,7 @@ import pytest
 from harness import ROOT
 
 sys.path.insert(0, str(ROOT / "tests" / "audit"))
+from audit.bays import Faults  # noqa: E402
 from audit.checker import check  # noqa: E402
 from audit.record import (EXPIRED, ROLLUP_STEP, Firing, Hold, Listing, Move, Read,  # noqa: E402
                           Record, Row, Trigger, Window, Write)
@@ -91,7 +92,6 @@ GRANTED: list[Plant] = [
     lambda r: None,
     lambda r: change(r.gone, rows=rows(30)),
     lambda r: change(r.staying, rows=[]),
-    lambda r: miss_a_firing(r, (10, 20), retention=60 * S),
     lambda r: fire_unseen(r, 45),
     lambda r: expire(r.rolled_up, end=3 * ROLLUP_STEP + 1),
     lambda r: expire(r.rolled_up, start=-3 * ROLLUP_STEP),
@@ -121,7 +121,8 @@ PLANTED: list[tuple[str, Plant]] = [
     ("missed", lambda r: (r.firings.pop(), r.spans.pop())),
     ("missed", lambda r: miss_a_firing(r, (20, 30), retention=60 * S)),
     ("missed", lambda r: miss_a_firing(r, (10, 20), retention=None)),
-    ("nothing had expired", lambda r: r.trigger.skipped.append((0, 5))),
+    ("missed", lambda r: miss_a_firing(r, (10, 20), retention=60 * S)),
+    ("skipped", lambda r: r.trigger.skipped.append((0, 5))),
     ("twice", lambda r: r.firings.append(r.firings[-1])),
     ("nothing began there", lambda r: r.firings.append(Firing(30, SENSOR, 401))),
     ("nothing began there", lambda r: r.firings.append(r.firings.pop()._replace(value=401))),
@@ -157,3 +158,12 @@ def test_the_checker_grants(plant: Plant) -> None:
 def test_the_checker_notices(words: str, plant: Plant) -> None:
     plant(record := Example())
     assert any(words in breach.what for breach in check(record)), check(record)
+
+
+@pytest.mark.parametrize("fired, held, words", [
+    ([1], {1}, []), ([1, 2], {1, 2}, []), ([2], {2}, ["missed"]), ([1, 1], {1}, ["made"]),
+    ([1, 3], {1, 3}, ["made"]), ([1, 2], {2}, ["did"])])
+def test_each_fault_of_a_bay_must_fire_once_and_be_held(fired: list[int], held: set[int],
+                                                        words: list[str]) -> None:
+    faults = Faults({1: 10}, {2}, {"a": fired}, {"a": held})
+    assert [breach.what.split()[3] for breach in faults.breaches()] == words

@@ -1,30 +1,10 @@
 """The cluster holds the span around each firing of a trigger, by itself."""
 
 import json
-from typing import Any
 
 from harness import Cluster, eventually
-from usage import (EXPIRED, MS, MakeCluster, Script, digest, nanos, place, record, rows, save,
-                   shifted, write)
-
-
-def add(cluster: Cluster, where: str = "v > 5", before: str = "0s", after: str = "0s",
-        expect: int = 0) -> str:
-    return str(cluster("trigger", "add", "high", "--where", where, "--before", before, "--after",
-                       after, expect=expect).stderr)
-
-
-def listed(cluster: Cluster) -> Any:
-    return cluster.json("trigger", "list", "--json")["triggers"][0]
-
-
-def await_firings(cluster: Cluster, stamps: list[str]) -> None:
-    eventually(lambda: stamps[-1] in [each["stamp"] for each in listed(cluster)["firings"]])
-    assert [each["stamp"] for each in listed(cluster)["firings"]] == stamps
-
-
-def pulse(cluster: Cluster) -> str:
-    return str(write(cluster, record("a", 9), record("a", 0))[0]["stamp"])
+from triggering import add, await_firings, listed, pulse
+from usage import EXPIRED, MS, MakeCluster, Script, digest, nanos, place, rows, save, shifted
 
 
 def test_a_span_outlives_the_retention_with_no_admin_at_hand(make_cluster: MakeCluster) -> None:
@@ -120,7 +100,7 @@ def test_a_node_that_was_down_past_the_retention_watches_again(trio: Cluster) ->
     trio.up()
     stamp = save(trio, "a", 0)
     eventually(lambda: checked_through() > nanos(stamp))
-    eventually(lambda: "trigger_skipped" in trio.log(0))
+    assert not listed(trio)["missed"]
 
 
 def test_one_that_names_a_class_waits_for_no_other(trio: Cluster) -> None:

@@ -44,6 +44,14 @@ std::string unit_of(const Function& function, const std::string& first, const st
   return first == second || second.empty() ? first : first.empty() ? second : "";
 }
 
+const Sensor* last_named(const std::string& name, const Dataset& dataset) {
+  const Sensor* last = nullptr;
+  for (const LabelChange& change : dataset.label_changes) {
+    if (change.before.name == name) last = dataset.find(change.sensor);
+  }
+  return last;
+}
+
 }  // namespace
 
 Result<Type> Compiler::add(const Definition& definition) {
@@ -250,6 +258,8 @@ Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
   if (!references_.by_term.contains(&call)) {
     const Term& name = call.arguments[0];
     const Sensor* other = name.kind == Term::Kind::name ? dataset_.find(name.name) : nullptr;
+    if (other == nullptr && name.kind == Term::Kind::name && references_.by_former_names)
+      other = last_named(name.name, dataset_);
     const auto& allowed = references_.allowed;
     if (other == nullptr || (allowed && !std::ranges::binary_search(*allowed, other->id)))
       return definition_->fail_at(name.place, "there is no such sensor; give its name in quotes",

@@ -17,6 +17,7 @@ struct References {
   };
   std::map<const Term*, Known> by_term;
   std::optional<std::vector<SensorId>> allowed;  // As `ReadOptions::referable`.
+  bool by_former_names = false;  // A name that no sensor has stands for the last that had it.
 };
 
 class Compiler {

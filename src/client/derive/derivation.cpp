@@ -40,6 +40,7 @@ class Planner {
   }
 
   References references;
+  bool fits_a_condition = false;
 
  private:
   Result<Plan> make_plan(const Sensor& sensor) {
@@ -57,6 +58,7 @@ class Planner {
       if (type || !outcomes_[i]) outcomes_[i] = type ? Result<>() : fail(type.error());
       plan.is_wanted = plan.is_wanted || (type && is_for_a_condition);
     }
+    fits_a_condition = fits_a_condition || plan.is_wanted;
     plan.program = compiler.take();
     const std::vector<Quality> qualities = qualities_of(*sensor.schema);
     std::vector<Channel> channels;
@@ -109,27 +111,48 @@ Plan with_words_copied(Plan plan) {
 Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const SensorId> chosen,
                                      const std::vector<Wanted>& definitions,
                                      const std::vector<std::string>& globs,
-                                     const std::optional<std::vector<SensorId>>& referable) {
+                                     const std::optional<std::vector<SensorId>>& referable,
+                                     const Latitude& latitude) {
   if (definitions.size() > definitions_max)
     return fail(ErrorCode::usage, "a read may have {} expressions", definitions_max);
   auto made = std::make_shared<Derivation>();
   auto dataset = std::make_shared<Dataset>(given);
   Planner planner(given, definitions, globs);
   planner.references.allowed = referable;
+  planner.references.by_former_names = latitude.follows;
   std::size_t values_kept = 0;
+  std::size_t left_out = 0;
+  std::optional<Error> first_refusal;
   for (const SensorId id : chosen) {
-    const auto plan = TRY(planner.plan_for(*given.find(id)));
-    values_kept += plan->program.samples_kept + plan->program.steps.size();
-    if (values_kept > values_kept_max)
-      return fail(ErrorCode::usage,
-                  "those expressions need too much memory: give fewer, or fewer sensors");
+    auto planned = planner.plan_for(*given.find(id));
+    const bool has_records = id < latitude.unrecorded;
+    const std::size_t values =
+        planned && has_records ? (*planned)->program.samples_kept + (*planned)->program.steps.size()
+                               : 0;
+    if (values_kept + values > values_kept_max)
+      planned = fail(ErrorCode::usage,
+                     "those expressions need too much memory: give fewer, or fewer sensors");
+    if (!planned) {
+      const auto& [code, why] = planned.error();
+      if (has_records && !latitude.leaves_out_misfits) return fail(planned.error());
+      if (left_out++ > 0) continue;
+      first_refusal = planned.error();
+      made->misfit = Error{code, fmt::format("'{}' is left out: {}", given.find(id)->name, why)};
+      continue;
+    }
+    const std::shared_ptr<const Plan>& plan = *planned;
+    values_kept += values;
     if (!plan->is_wanted) continue;
     dataset->sensors.edit(raw(id)).schema = plan->schema;
     made->sensors.push_back(id);
     made->plans.emplace(id, plan);
-    made->looks_back = std::max(made->looks_back, plan->program.looks_back);
+    if (has_records) made->looks_back = std::max(made->looks_back, plan->program.looks_back);
   }
-  TRY(planner.check_all_used());
+  made->fits_a_condition = planner.fits_a_condition;
+  if (left_out > 1) made->misfit->message.insert(0, fmt::format("with {} more, ", left_out - 1));
+  if (const Result<> used = planner.check_all_used(); !used) made->unused = used.error();
+  if (first_refusal && made->sensors.empty()) made->unused = first_refusal;
+  if (made->unused && !latitude.follows) return fail(*made->unused);
   made->dataset = std::move(dataset);
   made->references = std::move(planner.references.all);
   for (const Reference& each : made->references)

@@ -15,6 +15,15 @@ struct Wanted {
   Type type_max = Type::phasor;
 };
 
+// What need not fail a read.
+struct Latitude {
+  SensorId unrecorded{UINT32_MAX};  // As in a Choice. These are left out if they do not fit.
+  // The sensors change as the read goes on. A definition may fit none of them, and `of` may name a
+  // sensor by a name that it has given up, and that no other has taken.
+  bool follows = false;
+  bool leaves_out_misfits = false;
+};
+
 // It never changes, so threads may share it.
 struct Derivation {
   // For sensors that are alike.
@@ -34,7 +43,7 @@ struct Derivation {
   static Result<std::shared_ptr<const Derivation>> of(
       const Dataset& given, std::span<const SensorId> chosen,
       const std::vector<Wanted>& definitions, const std::vector<std::string>& globs,
-      const std::optional<std::vector<SensorId>>& referable = {});
+      const std::optional<std::vector<SensorId>>& referable = {}, const Latitude& latitude = {});
 
   // One whose records can be judged by their plans' `qualities`, whichever channels they keep.
   std::shared_ptr<const Derivation> with_quality_words() const;
@@ -51,6 +60,10 @@ struct Derivation {
   std::vector<Reference> references;
   boost::unordered_flat_map<SensorId, Layout> referred_layouts;
   Duration looks_back{};
+  bool fits_a_condition = false;
+  // What would have failed it, but for its latitude:
+  std::optional<Error> misfit;
+  std::optional<Error> unused;
 };
 
 using DerivationPtr = std::shared_ptr<const Derivation>;

@@ -6,13 +6,25 @@
 namespace freezeframe::triggers::timing {
 
 constexpr Duration check_every = 100ms;
-constexpr Duration stretch_max = 10s;
+
+// So much is read at once, and twice as much each time that it takes under `check_every`.
+constexpr Duration stretch_min = 10s;
 
 // Each longer hold changes the settings of all the dataset's groups.
 constexpr Duration tell_every = 500ms;
 
+// So does each note of progress, which also stays in the directory's log for good. There are two in
+// a retention, within these bounds. Past an allowance, a node makes only one in `note_earned_in`.
+constexpr Duration note_every_min = 1s;
+constexpr Duration note_every_max = 1h;
+constexpr Duration note_earned_in = 5min;
+constexpr int notes_allowed = 500;
+
 // A restart checks this much again.
 constexpr Duration save_every = 1s;
+
+// A shorter wait is not worth a warning.
+constexpr Duration stall_shown_after = 5s;
 
 // A node's stop may wait this long.
 constexpr Duration patience = 1s;

@@ -1,15 +1,26 @@
 #include "frontend/triggers/watcher.h"
 
 #include "base/fail.h"
+#include "client/event_walk.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
-#include "frontend/triggers/stretch.h"
+#include "frontend/triggers/timing.h"
 #include "runtime/clock.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::triggers {
+
+std::unique_ptr<reads::EventWalk> walk_for(const Trigger& trigger, Reader& reader, Instant from,
+                                           Duration wait) {
+  return std::make_unique<reads::EventWalk>(reader, from, std::vector{trigger.condition},
+                                            ReadOptions{.filter = trigger.filter,
+                                                        .wait = wait,
+                                                        .derive = trigger.derive,
+                                                        .classes = trigger.classes},
+                                            reads::EventWalk::Manner::watching);
+}
 
 Result<> Connection::open() {
   const std::lock_guard lock(mutex_);
@@ -20,16 +31,26 @@ Result<> Connection::open() {
   return {};
 }
 
+// Watchers must not queue up behind a silent directory, since a node's stop waits for each.
+Result<> Connection::note(const DatasetHead& head, const Trigger& trigger,
+                          const NoteFirings::Progress& progress, ProgressNotes::Urgency urgency) {
+  const std::unique_lock lock(noting_, std::try_to_lock);
+  if (!lock) return fail(ErrorCode::overloaded, "the directory has yet to answer");
+  return notes_.take(head, trigger, progress, urgency, steady_now(), [this](auto all) {
+    return admin->change(NoteFirings{.dataset = dataset, .life = life, .progress = std::move(all)});
+  });
+}
+
 Watcher::Watcher(std::shared_ptr<Connection> connection, Trigger trigger,
                  std::filesystem::path file)
     : connection_(std::move(connection)),
       trigger_(std::move(trigger)),
-      options_{.filter = trigger_.filter,
-               .wait = timing::patience,
-               .derive = trigger_.derive,
-               .classes = trigger_.classes},
+      options_{.filter = trigger_.filter, .wait = timing::patience, .classes = trigger_.classes},
       file_(std::move(file)),
+      moved_at_(steady_now()),
       thread_(std::bind_front(&Watcher::run, this)) {}
+
+Watcher::~Watcher() = default;
 
 void Watcher::end() {
   thread_ = {};
@@ -39,52 +60,131 @@ void Watcher::end() {
 
 void Watcher::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    Result<> outcome = check_more();
-    if (outcome) outcome = tell_directory();
-    // `status` shows a stall by itself, and nothing expires while the frontier stands still.
-    const bool is_well = outcome || (is_stall(outcome.error()) && bursts_.empty());
-    set_trouble(is_well ? lapse_ : outcome.error().message);
-    if (!outcome || !is_behind_) std::this_thread::sleep_for(timing::check_every);
+    is_behind_ = false;
+    const Result<> turn = take_turn();
+    set_trouble(trouble_after(turn));
+    if (!turn || !is_behind_) std::this_thread::sleep_for(timing::check_every);
   }
-}
-
-void Watcher::start_at(Instant position) {
-  stream_ = std::make_unique<EventStream>(*connection_->reader, position,
-                                          std::vector{trigger_.condition}, options_);
 }
 
 // It goes by the frontier, and never by this machine's clock.
-Result<> Watcher::check_more() {
+Result<> Watcher::take_turn() {
   TRY(connection_->open());
-  Reader& reader = *connection_->reader;
-  if (!stream_) {
+  TRY(fetch());
+  if (!walk_) {
     const Result<Instant> saved = parse_instant(read_whole_file(file_).value_or(""));
-    start_at(std::max(trigger_.noted_through, saved.value_or(beginning_of_time)));
+    start_at(std::max(logged_->noted_through, saved.value_or(beginning_of_time)));
   }
-  const Instant from = stream_->position();
-  const Instant stable = TRY(reader.stable(options_));
-  const Instant to = end_of_stretch(*reader.fetch_dataset(), from, stable);
-  is_behind_ = from < to && to < stable;
-  Result<> read = stream_->read_to(to, [this](std::span<const Event> events) -> Result<> {
+  // The other nodes have gone on meanwhile.
+  if (logged_->noted_through > walk_->position() + timing::stretch_min)
+    start_at(logged_->noted_through);
+  const Result<Instant> stable = walk_->stable();
+  // A span that was passed is logged before any later firing, which would close the log to it.
+  Result<> checked = !stable       ? fail(stable.error())
+                     : has_passed_ ? Result<>()
+                                   : check_more(*stable);
+  if (!bursts_.empty() && steady_now() >= tell_at_) {
+    TRY(tell_firings(stable.value_or(walk_->position())));
+    TRY(fetch());
+  }
+  if (bursts_.empty()) TRY(tell_progress());
+  return checked;
+}
+
+Result<> Watcher::fetch() {
+  dataset_ = connection_->reader->fetch_dataset();
+  const auto found = std::ranges::find(dataset_->triggers, trigger_.id, &Trigger::id);
+  logged_ = found != dataset_->triggers.end() ? &*found : nullptr;
+  if (logged_ != nullptr) return {};
+  return fail(ErrorCode::unavailable, "the directory has not given a catalogue that has it");
+}
+
+// A read that failed part-way may have given firings which the new one will give again.
+void Watcher::start_at(Instant position) {
+  std::erase_if(bursts_, [&](const auto& burst) { return burst.firings.front().stamp > position; });
+  if (!bursts_.empty() && bursts_.back().last > position) {
+    auto& [firings, last] = bursts_.back();
+    last = std::erase_if(firings, [&](const Firing& each) { return each.stamp > position; }) > 0
+               ? firings.back().stamp
+               : position;
+  }
+  walk_ = walk_for(trigger_, *connection_->reader, position, timing::patience);
+}
+
+Result<> Watcher::check_more(Instant stable) {
+  const Instant from = walk_->position();
+  Instant to =
+      from + std::clamp(stable - from, Duration(), std::max(stretch_, timing::stretch_min));
+  for (const auto& [after, through] : dataset_->lost) {
+    if (from < after) to = std::min(to, after);
+    if (from < after || from > through) continue;
+    start_at(through + 1ns);
+    has_passed_ = true;
+    return {};
+  }
+  const Uptime began = steady_now();
+  const Result<> read = walk_->read_to(to, [this](std::span<const Event> events) -> Result<> {
     for (const Event& event : events) add(event);
     return {};
   });
-  has_read_ = has_read_ || read;
-  if (read) lead_ = 0s;
-  if (!read && read.error().code == ErrorCode::not_found)
-    start_at(to);  // Its sensors may yet come.
-  if (read || read.error().code != ErrorCode::expired) return read;
+  stretch_ = read && steady_now() < began + timing::check_every ? 2 * (to - from) : Duration();
+  if (!read) return meet(read.error(), stable);
+  is_behind_ = to < stable;
+  lead_ = 0s;
+  return {};
+}
 
-  const Duration retention = reader.fetch_dataset()->retention.value_or(stable - from);
-  // The retention moves on too, so each further try leaves it a greater lead.
-  lead_ = std::min(2 * lead_ + timing::check_every, retention);
-  start_at(std::min(stable, std::max(from, stable - retention) + lead_));
-  const std::string span =
-      fmt::format("{} to {}", format_instant(from), format_instant(stream_->position()));
-  log_event(Level::warning, "trigger_skipped", {{"trigger", trigger_.name}, {"span", span}});
-  // While this node was down, the others watched.
-  if (has_read_) lapse_ = span + " expired before this node had checked it";
-  return read;
+// Whatever is tried again stays unchecked, and so does not expire.
+Result<> Watcher::meet(const Error& error, Instant stable) {
+  switch (error.code) {
+    case ErrorCode::expired:
+      if (logged_->noted_through <= walk_->position()) return pass_expired(stable);
+      start_at(logged_->noted_through);
+      return {};
+    // These pass by themselves.
+    case ErrorCode::unstable:
+    case ErrorCode::unavailable:
+    case ErrorCode::overloaded:
+    // These need an operator, who may bring a disk back, renew a credential or drop the trigger.
+    case ErrorCode::lost:
+    case ErrorCode::damaged:
+    case ErrorCode::no_space:
+    case ErrorCode::denied:
+    case ErrorCode::usage:
+    case ErrorCode::not_found:
+    case ErrorCode::invalid:
+    case ErrorCode::mismatch:
+    case ErrorCode::unsafe:
+    case ErrorCode::rejected:
+    case ErrorCode::failed:
+      break;
+  }
+  return fail(error);
+}
+
+// A full disk did not wait. It goes on deleting, so each further try leaves it a greater lead.
+Result<> Watcher::pass_expired(Instant stable) {
+  const Instant from = walk_->position();
+  Instant kept = std::max(stable, from);
+  for (Instant gone = from + lead_; kept - gone > 1ms;) {
+    const Instant middle = gone + (kept - gone) / 2;
+    (TRY(is_kept(middle)) ? kept : gone) = middle;
+  }
+  if (kept == from) return {};
+  lead_ = std::min<Duration>(2 * lead_ + 10ms, kept - from);
+  missed_.push_back({from, kept});
+  has_passed_ = is_behind_ = true;
+  start_at(kept);
+  return {};
+}
+
+Result<bool> Watcher::is_kept(Instant at) {
+  Reader& reader = *connection_->reader;
+  ReadOptions watched = options_;
+  watched.sensors = reader.dataset()->select(options_.filter);
+  const Result<Picture> picture = reader.at(at, watched);
+  if (picture || reads::is_gone(picture)) return picture.has_value();
+  return fail(picture.error());
 }
 
 void Watcher::add(const Event& event) {
@@ -99,21 +199,58 @@ void Watcher::add(const Event& event) {
     firings.push_back({event.sensor->id, event.channel->name, event.stamp, event.value});
 }
 
-// Only after a read that has succeeded, so that the firings of one stamp are never told in parts.
-Result<> Watcher::tell_directory() {
-  if (!bursts_.empty() && steady_now() >= tell_at_) {
-    tell_at_ = steady_now() + timing::tell_every;
-    for (; !bursts_.empty(); bursts_.erase(bursts_.begin())) {
-      TRY(connection_->admin->change(
-          NoteFirings{connection_->dataset, connection_->life, trigger_.id, bursts_.front()}));
-    }
-  }
-  if (bursts_.empty() && steady_now() >= save_at_) {
-    save_at_ = steady_now() + timing::save_every;
-    // Without the file, a restart only checks more again.
-    std::ignore = replace_whole_file(file_, format_instant(stream_->position()));
+// Only what a whole read has covered, so that the firings of one stamp are never told in parts.
+Result<> Watcher::tell_firings(Instant stable) {
+  tell_at_ = steady_now() + timing::tell_every;
+  for (; !bursts_.empty() && bursts_.front().last <= walk_->position();
+       bursts_.erase(bursts_.begin())) {
+    NoteFirings note{connection_->dataset, connection_->life, trigger_.id, bursts_.front()};
+    if (note.burst.last <= logged_->noted_through) continue;
+    // A full disk may have taken the span while the directory was out.
+    const Instant start = note.burst.firings.front().stamp - trigger_.before;
+    if (dataset_->retention && stable - start > *dataset_->retention && !TRY(is_kept(start)))
+      note.progress = {{.missed = {{start, note.burst.last}}}};
+    TRY(connection_->admin->change(note));
+    last_told_ = note.burst.last;
   }
   return {};
+}
+
+Result<> Watcher::tell_progress() {
+  using enum ProgressNotes::Urgency;
+  // A full trigger logs no firing, and no node must find those again once it has room.
+  auto urgency = last_told_ <= logged_->noted_through      ? by_retention
+                 : directory::is_full(*logged_, *dataset_) ? soon
+                                                           : now;
+  if (has_passed_ || walk_->looks_back() > std::max(logged_->looks_back, logged_->before))
+    urgency = now;
+  const Duration looks_back = walk_->watches_any() ? walk_->looks_back() : logged_->looks_back;
+  TRY(connection_->note(*dataset_, *logged_, {trigger_.id, walk_->position(), looks_back, missed_},
+                        urgency));
+  for (const auto& [from, to] : std::exchange(missed_, {})) {
+    if (to <= logged_->noted_through) continue;
+    log_event(Level::warning, "trigger_skipped",
+              {{"trigger", trigger_.name},
+               {"span", fmt::format("{} to {}", format_instant(from), format_instant(to))}});
+  }
+  has_passed_ = false;
+  if (steady_now() >= save_at_) {
+    save_at_ = steady_now() + timing::save_every;
+    // Without the file, a restart only checks more again.
+    std::ignore = replace_whole_file(file_, format_instant(walk_->position()));
+  }
+  return {};
+}
+
+std::string Watcher::trouble_after(const Result<>& turn) {
+  if (turn && std::exchange(moved_to_, walk_->position()) < walk_->position())
+    moved_at_ = steady_now();
+  if (!turn && !is_stall(turn.error())) return turn.error().message;
+  if (steady_now() > moved_at_ + timing::stall_shown_after)
+    return "it is held up, and so is the retention: " +
+           (turn ? "the frontier stands still" : turn.error().message);
+  if (!walk_ || !walk_->misfit()) return {};
+  return walk_->misfit()->message;
 }
 
 void Watcher::set_trouble(const std::string& why) {

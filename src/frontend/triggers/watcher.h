@@ -1,12 +1,22 @@
-// Follows one trigger's condition, on a thread of its own, and tells the directory of its firings.
+// Follows one trigger's condition, on a thread of its own, and tells the directory of its firings
+// and of how far it has got.
 #pragma once
 
 #include <thread>
 
 #include "admin/admin.h"
 #include "freezeframe/reader.h"
+#include "frontend/triggers/progress.h"
+
+namespace freezeframe::reads {
+class EventWalk;
+}  // namespace freezeframe::reads
 
 namespace freezeframe::triggers {
+
+// The events of its condition after that instant.
+std::unique_ptr<reads::EventWalk> walk_for(const Trigger& trigger, Reader& reader, Instant from,
+                                           Duration wait);
 
 // What the watchers of one dataset share. Thread-safe.
 class Connection {
@@ -17,6 +27,9 @@ class Connection {
   // Once it has succeeded, `reader` and `admin` are there for good.
   Result<> open();
 
+  Result<> note(const DatasetHead& head, const Trigger& trigger,
+                const NoteFirings::Progress& progress, ProgressNotes::Urgency urgency);
+
   const std::string dataset;
   const Life life;
   std::unique_ptr<Reader> reader;
@@ -25,26 +38,36 @@ class Connection {
  private:
   std::string cluster_file_;
   std::mutex mutex_;
+  std::mutex noting_;
+  ProgressNotes notes_;
 };
 
 class Watcher {
  public:
   // It notes in that file how far it has got.
   Watcher(std::shared_ptr<Connection> connection, Trigger trigger, std::filesystem::path file);
+  ~Watcher();
 
   void request_stop() { thread_.request_stop(); }
 
   // Its trigger is gone. Waits for the thread, and removes the file.
   void end();
 
-  std::string trouble() const;  // Why it may miss firings. Empty if nothing is wrong.
+  std::string trouble() const;  // Why it is held up, or leaves sensors out. Empty if it is well.
 
  private:
   void run(const std::stop_token& stop);
-  Result<> check_more();
+  Result<> take_turn();
+  Result<> fetch();
   void start_at(Instant position);
+  Result<> check_more(Instant stable);
+  Result<> meet(const Error& error, Instant stable);
+  Result<> pass_expired(Instant stable);
+  Result<bool> is_kept(Instant at);
   void add(const Event& event);
-  Result<> tell_directory();
+  Result<> tell_firings(Instant stable);
+  Result<> tell_progress();
+  std::string trouble_after(const Result<>& turn);
   void set_trouble(const std::string& why);
 
   std::shared_ptr<Connection> connection_;
@@ -52,14 +75,21 @@ class Watcher {
   const ReadOptions options_;
   std::filesystem::path file_;
 
-  std::unique_ptr<EventStream> stream_;
-  bool has_read_ = false;
+  std::shared_ptr<const Dataset> dataset_;
+  const Trigger* logged_ = nullptr;  // In that.
+  std::unique_ptr<reads::EventWalk> walk_;
   bool is_behind_ = false;
+  Duration stretch_{};
   Duration lead_{};
-  std::vector<NoteFirings::Burst> bursts_;  // That the directory has yet to hear of.
+  // That the directory has yet to hear of:
+  std::vector<NoteFirings::Burst> bursts_;
+  std::vector<Hold> missed_;
+  bool has_passed_ = false;
+  Instant last_told_ = beginning_of_time;  // Firing.
   Uptime tell_at_ = long_ago;
   Uptime save_at_ = long_ago;
-  std::string lapse_;  // The last span that expired before it was checked.
+  Instant moved_to_ = beginning_of_time;  // By the last turn that went well, and moved on.
+  Uptime moved_at_;
 
   mutable std::mutex mutex_;
   std::string trouble_;

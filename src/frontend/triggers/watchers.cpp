@@ -1,12 +1,33 @@
 #include "frontend/triggers/watchers.h"
 
+#include <fmt/ranges.h>
+
 #include <csignal>
 
 #include "base/codec.h"
 #include "client/read_options.h"
 #include "directory/triggers.h"
+#include "text/time_text.h"
 
 namespace freezeframe::triggers {
+namespace {
+
+std::vector<std::string> faults_of(const Trigger& trigger, const DatasetHead& dataset) {
+  std::vector<std::string> faults;
+  if (directory::is_full(trigger, dataset))
+    faults.emplace_back(
+        "it holds all that it may, so its firings are no longer kept: drop holds, or the trigger");
+  const auto last = std::ranges::find(trigger.missed.rbegin(), trigger.missed.rend(),
+                                      MissedSpan::Cause::expired, &MissedSpan::cause);
+  if (last != trigger.missed.rend())
+    faults.push_back(
+        fmt::format("{} to {} expired before it was checked or held: see `trigger list`, and "
+                    "replace the trigger to end this warning",
+                    format_instant(last->after), format_instant(last->through)));
+  return faults;
+}
+
+}  // namespace
 
 // The thread starts here, so that it and its own do not inherit the node's core and priority. It
 // leaves all signals to the node.
@@ -31,7 +52,8 @@ Hooks Watchers::hooks() {
   hooks.on_directory_entries = std::bind_front(&Watchers::take_entries, this);
   hooks.alarms = [this] { return alarms(); };
   hooks.metrics = [this](Metrics& page) {
-    page.gauge("triggers_failing", "Triggers that are full, or that this node cannot check",
+    page.gauge("triggers_failing",
+               "Triggers that are full, have missed a span, or that this node cannot wholly check",
                static_cast<double>(alarms().size()));
   };
   return hooks;
@@ -81,7 +103,7 @@ void Watchers::match_watchers() {
   for (auto& [name, dataset] : datasets_) {
     for (const Trigger& trigger : dataset.head.triggers) {
       const std::pair key(dataset.life, trigger.id);
-      State& state = states[key] = {name, trigger.name, directory::is_full(trigger, dataset.head)};
+      State& state = states[key] = {name, trigger.name, faults_of(trigger, dataset.head)};
       if (states_.contains(key)) {
         state.watcher = states_.at(key).watcher;
         continue;
@@ -107,11 +129,12 @@ std::vector<std::string> Watchers::alarms() {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> alarms;
   for (const auto& [key, state] : states_) {
-    const std::string why = state.is_full ? "it holds all that it may, so its firings are no "
-                                            "longer kept: drop holds, or the trigger"
-                                          : state.watcher->trouble();
-    if (!why.empty())
-      alarms.push_back(fmt::format("trigger '{}' of '{}': {}", state.trigger, state.dataset, why));
+    std::vector<std::string> faults = state.faults;
+    if (std::string trouble = state.watcher->trouble(); !trouble.empty())
+      faults.push_back(std::move(trouble));
+    if (!faults.empty())
+      alarms.push_back(fmt::format("trigger '{}' of '{}': {}", state.trigger, state.dataset,
+                                   fmt::join(faults, "; ")));
   }
   return alarms;
 }

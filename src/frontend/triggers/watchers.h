@@ -28,7 +28,7 @@ class Watchers {
   struct State {
     std::string dataset;
     std::string trigger;
-    bool is_full = false;
+    std::vector<std::string> faults;  // That the catalogue shows.
     std::shared_ptr<Watcher> watcher;
   };
 

@@ -64,6 +64,13 @@ Instant Retention::expiry_after(const std::optional<Duration>& span, Instant sta
   return pressed_ || stable - aged >= *span ? aged : stable - *span;
 }
 
+// E2. A disk that is short of room waits for the triggers only through a brief outage.
+Instant Retention::unchecked_from() const {
+  constexpr Duration wait_max = 30s;
+  if (!pressed_ || !rules().span) return rules().unchecked_from;
+  return std::max(rules().unchecked_from, ages_.older_than(*rules().span + wait_max));
+}
+
 Instant Retention::expiry(Instant stable) const {
   return std::min(expiry_after(rules().span, stable), unchecked_from());
 }

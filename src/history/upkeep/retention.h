@@ -67,8 +67,7 @@ class Retention {
     Instant unchecked_from = end_of_time;
   };
 
-  // E2. A disk that is short of room does not wait for the triggers.
-  Instant unchecked_from() const { return pressed_ ? end_of_time : rules().unchecked_from; }
+  Instant unchecked_from() const;
   Instant expiry_after(const std::optional<Duration>& span, Instant stable) const;
   static Rules rules_of(const Settings& settings);
   const Rules& rules() const {

@@ -15,8 +15,8 @@ from .frames import WIDTH, name_of
 from .jobs import Worker, wait_for
 from .pair import DEVICE_PORT
 from .record import Record
-from .site import DISK_BYTES, GATEWAYS, HUB, PATIENCE_S, Site
-from .trial import SPARES, roster_of
+from .site import DISK_BYTES, GATEWAYS, HUB, PATIENCE_S, Site, roster_of
+from .trial import SPARES
 
 RATE = 50
 

@@ -194,7 +194,7 @@ class Trigger:
     before: int
     after: int
     listings: list[Listing] = field(default_factory=list)  # The last is from after the load.
-    skipped: list[tuple[int, int]] = field(default_factory=list)  # Spans that nodes logged so.
+    skipped: list[tuple[int, int]] = field(default_factory=list)  # Spans that it lists as missed.
 
 
 @dataclass

@@ -72,6 +72,10 @@ def private_host() -> str:
     return "127." + ".".join(str(byte % 250 + 1) for byte in os.urandom(3))
 
 
+def roster_of(group: Any) -> list[int]:
+    return sorted(group["members"] + group["learners"])
+
+
 class Client:
     """Runs commands against a cluster."""
 

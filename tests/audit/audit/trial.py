@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from .asking import serving
 from .backups import read_restored
+from .bays import BAYS, bays, replace_watcher
 from .chains import write_chains
 from .classes import change_class, classes
 from .expiry import outlive_records, start_rollups
@@ -26,7 +27,7 @@ from .record import Lags, Record
 from .relays import CALLER, IDLER, RELAYS, VISITOR, Relays
 from .retention_faults import LONG_RETENTION
 from .scene import ClientScene, Scene
-from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one
+from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one, roster_of
 from .statuses import watch_status
 from .tier_faults import give_tiers, has_files, lose_tier
 from .triggers import list_last_firings, triggers
@@ -132,10 +133,6 @@ def visit(client: Client, seed: int, seconds: float, period_s: float,
     return record
 
 
-def roster_of(group: Any) -> list[int]:
-    return sorted(group["members"] + group["learners"])
-
-
 def is_whole(status: Any) -> bool:
     """Every replica has caught up, so that another disk may fail."""
     if not status or not status["groups"] or any(
@@ -158,6 +155,7 @@ class Trial:
         self._upgrading = False
         self._faults_of_features: list[Fault] = []
         self._replica_faults = 0  # Since the cluster was last whole.
+        self._datasets = [*DATASETS]
         self._deck: list[Fault] = []
         self._statuses: dict[str, Any] = {}
 
@@ -208,6 +206,10 @@ class Trial:
             start_rollups(operator, record)
         if features.triggers:
             extras.enter_context(triggers(operator, record, writers))
+            extras.enter_context(bays(operator, record, self._seed))
+            self._datasets.append(BAYS)
+            self._faults_of_features += [replace_watcher]
+            self._wait_until_whole()
         if features.classes:
             extras.enter_context(classes(operator, record, self._seed))
             self._faults_of_features += [change_class] * 2
@@ -316,7 +318,7 @@ class Trial:
     def _wait_until_whole(self) -> None:
         def whole() -> bool:
             self.site.restart_crashed()
-            statuses = {name: self.site.status(name) for name in DATASETS}
+            statuses = {name: self.site.status(name) for name in self._datasets}
             (self.site.folder / "status.txt").write_text(str(statuses))
             if not all(map(is_whole, statuses.values())):
                 return False

@@ -35,10 +35,8 @@ def _is_in_doubt(firing: Firing, history: History) -> bool:
 def missed_firings(trigger: Trigger, record: Record, history: History) -> list[Firing]:
     firings, holds = trigger.listings[-1]
     full_from = holds[-1][1] - trigger.after if len(holds) >= HOLDS_MAX else NEVER
-    skipped = trigger.skipped if record.retention else []
     return [firing for firing in sorted(Counter(_beginnings(trigger, history)) - Counter(firings))
-            if firing.stamp <= full_from and not _is_in_doubt(firing, history)
-            and not any(start < firing.stamp <= end for start, end in skipped)]
+            if firing.stamp <= full_from and not _is_in_doubt(firing, history)]
 
 
 def _spans_around(firings: list[Firing], trigger: Trigger) -> list[tuple[int, int]]:
@@ -51,10 +49,6 @@ def _spans_around(firings: list[Firing], trigger: Trigger) -> list[tuple[int, in
     return spans
 
 
-def _within(inner: list[tuple[int, int]], outer: list[tuple[int, int]]) -> bool:
-    return all(any(first <= start and end <= last for first, last in outer) for start, end in inner)
-
-
 def check_triggers(record: Record, history: History) -> Iterator[Breach]:
     for trigger in (trigger for trigger in record.triggers if trigger.listings):
         name, (firings, holds) = f"the trigger '{trigger.name}'", trigger.listings[-1]
@@ -65,12 +59,8 @@ def check_triggers(record: Record, history: History) -> Iterator[Breach]:
                 yield Breach("D81", f"{name} has {firing} twice, or though nothing began there")
         if gone := {each for listing in trigger.listings for each in listing.firings} - {*firings}:
             yield Breach("D81", f"{name} no longer lists {sorted(gone)[:3]}")
-        if trigger.skipped and not record.retention:
-            yield Breach("D81", f"{name} skipped {trigger.skipped[:3]}, though nothing had expired")
-        least = _spans_around(firings, trigger)
-        # A firing that one node has skipped may still be in the hold that another asks for.
-        most = _spans_around([*firings, *_beginnings(trigger, history)], trigger)
-        if holds != least and not (trigger.skipped and _within(least, holds)
-                                   and _within(holds, most)):
+        if trigger.skipped:
+            yield Breach("D81", f"{name} skipped {trigger.skipped[:3]}")
+        if holds != (least := _spans_around(firings, trigger)):
             yield Breach("D82", f"{name} does not hold just the spans of its firings: "
                                 f"{sorted({*holds} ^ {*least})[:4]}")

@@ -4,7 +4,6 @@ import contextlib
 import json
 import math
 import threading
-import time
 from collections.abc import Iterator
 
 from .history import History
@@ -34,34 +33,10 @@ def _list(client: Client, record: Record) -> bool:
         listing = Listing([Firing(nanos(each["stamp"]), each["sensor"], each["value"])
                            for each in said["firings"]],
                           [(nanos(each["from"]), nanos(each["to"])) for each in said["holds"]])
+        trigger.skipped = [(nanos(each["from"]), nanos(each["to"])) for each in said["missed"]]
         if [listing] != trigger.listings[-1:]:
             trigger.listings.append(listing)
-    _take_holds(client, record)
     return True
-
-
-def _take_holds(client: Client, record: Record) -> None:
-    """Those that were in force in time are then read and judged like an operator's.
-
-    No command says when the groups have a trigger's hold. But they have it once they have a later
-    one, so under a short retention this adds one that keeps nothing.
-    """
-    def in_time(hold: Hold) -> bool:
-        return hold.start >= record.horizon(time.time_ns())
-
-    listed = [Hold(*span) for trigger in record.triggers for span in trigger.listings[-1].holds]
-    new = [hold for hold in listed if hold not in record.holds and in_time(hold)]
-    far = f"@{time.time_ns() + 86400 * 10**9}"
-    if new and (not record.retention or client.operate("hold", "add", far, far, "--why", "audit")):
-        record.holds += filter(in_time, new)
-
-
-def _take_skips(client: Client, record: Record) -> None:
-    events = [json.loads(line) for log in client.folder.glob("node-*.log")
-              for line in log.read_bytes().splitlines() if b'"trigger_skipped"' in line]
-    for trigger in record.triggers:
-        spans = [each["span"].split(" to ") for each in events if each["trigger"] == trigger.name]
-        trigger.skipped = [(nanos(first), nanos(last)) for first, last in spans]
 
 
 @contextlib.contextmanager
@@ -91,9 +66,11 @@ def triggers(client: Client, record: Record, writers: list[Writer]) -> Iterator[
 def list_last_firings(client: Client, record: Record) -> None:
     """Once the load has ended, and all that it stored is known."""
     def has_all() -> bool:
-        _take_skips(client, record)
         return _list(client, record) and not any(
             missed_firings(each, record, history) for each in record.triggers)
 
     history = History(record)
     wait_for(record, "every firing", has_all)
+    # They are judged like an operator's, as if each had been there from the start.
+    record.holds += [Hold(*span) for trigger in record.triggers
+                     for listing in trigger.listings[-1:] for span in listing.holds]

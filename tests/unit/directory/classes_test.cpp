@@ -86,8 +86,9 @@ TEST_F(Classes, RegisteringMovesASensorOnlyIfItNamesAnotherClass) {
   EXPECT_EQ(live().labels_version(sensor.group), live().settings_version);
 }
 
-TEST_F(Classes, ARenameAppliesOnlyPastWhatEveryClassMayHaveAnswered) {
+TEST_F(Classes, ARenameAppliesOnlyPastWhatEachOfItsClassesMayHaveAnswered) {
   ASSERT_TRUE(change(in_class("", make_specs("a", 1, 50))));
+  ASSERT_TRUE(change(MoveSensors{"live", {{SensorId{0}, GroupId{3}}}}));
   const Config unaware{.bound = Instant(5s), .settings = settings_for(live(), GroupId{2})};
   ASSERT_TRUE(change(RenameSensor{"live", SensorId{0}, "b"}));
   const Config home{.bound = Instant(10s), .settings = settings_for(live(), GroupId{0})};
@@ -99,6 +100,20 @@ TEST_F(Classes, ARenameAppliesOnlyPastWhatEveryClassMayHaveAnswered) {
   EXPECT_FALSE(fixed_with(unaware));
   ASSERT_TRUE(apply_entry({.edits{fixed_with(aware).value()}}, catalog));
   EXPECT_EQ(live().label_changes[0].after, Instant(12s));
+}
+
+TEST_F(Classes, ARenameNeedsNoClassThatNeverHadTheSensor) {
+  ASSERT_TRUE(change(in_class("", make_specs("a", 1, 50))));
+  ASSERT_TRUE(change(RenameSensor{"live", SensorId{0}, "b"}));
+  const Config home{.bound = Instant(10s), .settings = settings_for(live(), GroupId{0})};
+  EXPECT_TRUE(fix_labels(live(), GroupId{0}, {.config = home}, {{GroupId{0}, &home}}));
+}
+
+TEST_F(Classes, NoGatewayMakesOneTrailAnotherByTheRetention) {
+  ASSERT_TRUE(
+      change(SetDataset{"live", {.lateness = 1s, .retention = 5s, .sensor_class = "slow"}}));
+  EXPECT_THAT(refusal_of(RaiseLateness{"live", 6s, "far"}).message, HasSubstr("retention"));
+  EXPECT_TRUE(change(RaiseLateness{"live", 5s, "far"}));
 }
 
 TEST_F(Classes, TheDefaultLatenessIsTheMostThatAnyGatewayStillNeeds) {

@@ -1,0 +1,13 @@
+# A restore from a tier stopped the triggers
+
+**Found by** an independent test of triggers.
+
+**How it showed.** No fault fired in the restored cluster. A `trigger add` just after the restore once failed as `lost`.
+
+**Cause.** The watcher began before the cut, and tried the lost span again and again.
+
+**Fix.** It reads up to each lost span and goes on after it, and the directory lists the span as missed. A new trigger starts past all such spans. The search for a channel's last good value treats a lost span like an expired one.
+
+**Tests.** `test_it_goes_on_past_the_span_that_a_restore_has_lost`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# `of()` missed what its sensor recorded in another class
+
+**Found by** an independent test of 0.7.0, whose README listed it.
+
+**How it showed.** In a read of one class, `of()` was NaN or an older value wherever its sensor had been in another class. In a condition it was never refused. And a later move made a past read fail.
+
+**Cause.** The check went by the sensor's present class.
+
+**Fix.** The read's own groups show whether the sensor was theirs throughout. If they cannot, the others are asked, and the read is refused just if one has a record that bears on it. A trigger then reads that class too.
+
+**Tests.** The last two of `test_names_bound_once.py`.
+
+**Cost.** A read of a class with `of()` takes one more round trip, and up to three around a move.

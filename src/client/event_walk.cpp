@@ -1,0 +1,239 @@
+#include "client/event_walk.h"
+
+#include "client/conditions.h"
+#include "client/moved_sensors.h"
+
+namespace freezeframe::reads {
+namespace {
+
+// How far before a span the last good value of an expression is sought.
+constexpr Duration expression_look_back = 1s;
+
+template <class T>
+bool is_not_found(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::not_found;
+}
+
+}  // namespace
+
+Instant end_of_labels(const Dataset& dataset, Instant from, Instant to) {
+  if (dataset.labels_changed <= from) return to;
+  for (const LabelChange& change : dataset.label_changes) {
+    if (change.after > from) to = std::min(to, *change.after);
+  }
+  return to;
+}
+
+EventWalk::EventWalk(Reader& reader, Instant from, std::vector<std::string> conditions,
+                     ReadOptions options, Manner manner)
+    : reader_(reader),
+      reads_(ReaderInside::of(reader)),
+      derived_(ReaderInside::derived_of(reader)),
+      conditions_(std::move(conditions)),
+      options_(std::move(options)),
+      manner_(manner),
+      position_(from) {}
+
+Result<> EventWalk::read_to(Instant to, const Each& each) {
+  TRY(check_span(position_, to));
+  // The groups have then vouched for the catalogue, even if nothing matches.
+  const Result<ChoicePtr> last = reads_.choose_for_conditions(to, options_, conditions_);
+  if (!last && !is_not_found(last)) return fail(last.error());
+  const bool is_whole = manner_ == Manner::one_span || options_.current_names || options_.names_at;
+  for (;;) {
+    const Instant end = is_whole ? to : end_of_labels(*reads_.dataset(), position_, to);
+    TRY(take_choice(end == to ? last : reads_.choose_for_conditions(end, options_, conditions_),
+                    end));
+    TRY(read_part(end, each));
+    position_ = end;
+    if (end == to) return {};
+  }
+}
+
+Result<Instant> EventWalk::stable() const {
+  return reader_.stable({.sensors = options_.sensors,
+                         .filter = {options_.filter.globs},
+                         .wait = options_.wait,
+                         .replica = options_.replica,
+                         .classes = options_.classes});
+}
+
+Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
+  if (choice && choice_ && has_same_sensors(**choice)) return {};
+  const bool is_lenient = manner_ == Manner::watching || has_fitted_;
+  Result<Search> search =
+      choice ? make_search(**choice, is_lenient, (*choice)->unrecorded) : fail(choice.error());
+  // A sensor with no record yet decides what a condition means only if nothing else does.
+  if (choice && is_not_found(search))
+    search = make_search(**choice, is_lenient, SensorId{UINT32_MAX});
+  const bool fits = search.has_value();
+  if (is_not_found(search) && manner_ != Manner::one_span &&
+      (is_lenient || reads_.dataset()->labels_changed >= to)) {
+    const Error why = search.error();
+    if (choice) search = make_search(**choice, true, (*choice)->unrecorded);
+    if (is_not_found(search)) search = Search{.misfit = why};
+  }
+  auto [derivation, finder, misfit] = TRY(std::move(search));
+  if (position_ > beginning_of_time)
+    TRY(finder.start(position_,
+                     {std::bind_front(&EventWalk::look_back, this, derivation),
+                      std::bind_front(&EventWalk::picture, this, derivation)},
+                     &finder_));
+  if (manner_ == Manner::watching) finder.count_first_values();
+  has_fitted_ = has_fitted_ || (fits && manner_ != Manner::one_span);
+  choice_ = fits || is_lenient ? choice.value_or(nullptr) : nullptr;
+  derivation_ = std::move(derivation);
+  finder_ = std::move(finder);
+  misfit_ = std::move(misfit);
+  return {};
+}
+
+// Most changes of the catalogue, such as a new hold, leave the finder as it is.
+bool EventWalk::has_same_sensors(const Choice& other) const {
+  const auto facts = [](const Sensor& sensor) {
+    return std::tie(sensor.name, sensor.timing, sensor.installation, sensor.tags);
+  };
+  const auto is_same = [&](SensorId id) {
+    return facts(*other.dataset->find(id)) == facts(*choice_->dataset->find(id));
+  };
+  // Any other sensor may have got a name that an expression has.
+  const bool names_others =
+      misfit_ || (derivation_ && (derivation_->unused || !derivation_->references.empty()));
+  return &other == choice_.get() ||
+         (!names_others && other.sensors == choice_->sensors &&
+          other.unrecorded == choice_->unrecorded && std::ranges::all_of(other.sensors, is_same));
+}
+
+Result<DerivationPtr> EventWalk::derive(const Choice& choice,
+                                        const std::vector<derive::Wanted>& definitions,
+                                        bool is_lenient) {
+  // The choice's catalogue has the names of the instant.
+  const ReadOptions whole{.current_names = true, .counts = options_.counts};
+  return derive::Derivation::of(*reads_.shown(choice.dataset, {}, whole), choice.sensors,
+                                definitions, options_.channels, options_.referable,
+                                {choice.unrecorded, is_lenient, manner_ == Manner::watching});
+}
+
+Result<EventWalk::Search> EventWalk::make_search(const Choice& choice, bool is_lenient,
+                                                 SensorId named_below) {
+  std::vector<derive::Wanted> definitions = TRY(definitions_in(options_));
+  CatalogView view{choice.shown, choice.sensors};
+  if (!definitions.empty()) {
+    const DerivationPtr named = TRY(derive(choice, definitions, is_lenient));
+    view = {named->dataset, named->sensors};
+  }
+  std::erase_if(view.sensors, [&](SensorId id) { return id >= named_below; });
+  std::vector<Condition> conditions;
+  for (const std::string& text : conditions_) {
+    conditions.push_back(TRY(condition_of(text, view, definitions)));
+    if (manner_ != Manner::watching || conditions.back().is_expression) continue;
+    // One sensor's channel `a_b` must not keep `a*b` from being a product for the others.
+    std::vector<derive::Wanted> more = definitions;
+    const Result<Condition> other = condition_of(text, {view.dataset}, more);
+    if (other && other->is_expression &&
+        more.back().definition.value.kind == derive::Term::Kind::call &&
+        TRY(derive(choice, more, true))->fits_a_condition) {
+      conditions.push_back(*other);
+      definitions = std::move(more);
+    }
+  }
+  if (definitions.empty())
+    return Search{.finder = TRY(EventFinder::of(choice, std::move(conditions), options_.channels,
+                                                options_.counts, is_lenient))};
+  const DerivationPtr made = TRY(derive(choice, definitions, is_lenient))->with_quality_words();
+  Result<EventFinder> finder = EventFinder::of({.dataset = made->dataset, .sensors = made->sensors},
+                                               std::move(conditions), {}, true, is_lenient);
+  if (is_not_found(finder) && is_lenient && (made->misfit || made->unused))
+    return Search{.misfit = made->misfit ? made->misfit : made->unused};
+  Search search{made, TRY(std::move(finder)), made->misfit};
+  for (const SensorId id : search.finder.sensors())
+    search.finder.set_derived(id, made->plans.at(id)->qualities);
+  return search;
+}
+
+Result<> EventWalk::read_part(Instant to, const Each& each) {
+  if (misfit_ && !watches_any()) return {};
+  Result<> done = find_events(to, derivation_, each);
+  // If only what lies before the span is gone, only the values that need that are missing.
+  for (const Duration less : {expression_look_back, Duration()}) {
+    if (manner_ != Manner::watching || !is_gone(done) || given_ > 0 || looks_back() <= less)
+      continue;
+    const auto shorter = std::make_shared<derive::Derivation>(*derivation_);
+    shorter->looks_back = less;
+    done = find_events(to, shorter, each);
+  }
+  return done;
+}
+
+Result<> EventWalk::find_events(Instant to, const DerivationPtr& derivation, const Each& each) {
+  std::size_t to_skip = given_;
+  const auto give = [&](std::span<const Event> events) -> Result<> {
+    const std::size_t skipped = std::min(to_skip, events.size());
+    to_skip -= skipped;
+    if (skipped < events.size()) TRY(each(events.subspan(skipped)));
+    given_ += events.size() - skipped;
+    return {};
+  };
+  Result<> done = changes(finder_.query(position_, to), derivation,
+                          [&](const Records& records) { return finder_.take(records, give); });
+  finder_.end_span(done.has_value());
+  if (done) given_ = to_skip;
+  return done;
+}
+
+// While a sensor that a trigger refers to is in another class, nobody is there to add that class.
+auto EventWalk::with_classes_needed(const auto& read) const {
+  auto result = read(options_);
+  if (result || result.error().code != ErrorCode::usage || manner_ != Manner::watching ||
+      options_.classes.empty())
+    return result;
+  ReadOptions of_all = options_;
+  of_all.classes.clear();
+  return read(of_all);
+}
+
+Result<> EventWalk::changes(RangeQuery query, const DerivationPtr& derivation,
+                            const EventFinder::Take& take) {
+  if (derivation) {
+    return with_classes_needed([&](const ReadOptions& options) {
+      return derived_.read_range(derivation, *query.sensors, query.from, query.to, options, take);
+    });
+  }
+  query.revision = reads_.revision_for(options_);
+  const PictureQuery last{.at = query.to, .sensors = query.sensors, .revision = query.revision};
+  ReadTerms terms = terms_of(options_);
+  terms.classes.with_departed = true;
+  TRY(ask_whole_for_shared_sensors(query, TRY(reads_.gather(last, terms).get())));
+  return reads_.read_range(std::move(query), options_, take);
+}
+
+// An expression may have been missing for ever, and only all the records could show that.
+Result<> EventWalk::look_back(const DerivationPtr& derivation, RangeQuery query,
+                              const EventFinder::Take& take) {
+  if (!derivation) return changes(std::move(query), derivation, take);
+  query.from = std::max(query.from, position_ - expression_look_back);
+  if (query.from >= query.to) return {};
+  Result<> read = changes(std::move(query), derivation, take);
+  return is_gone(read) ? Result<>() : read;
+}
+
+// A sensor that is away in another class may come back, and its last record here then counts.
+Result<std::shared_ptr<const Records>> EventWalk::picture(const DerivationPtr& derivation,
+                                                          Instant at,
+                                                          std::vector<SensorId> sensors) {
+  ReadOptions whole = whole_records_of(std::move(sensors), options_);
+  whole.counts = whole.counts || !derivation;
+  Result<Picture> read =
+      launch<Picture>([&](auto done) { reads_.show_at(at, whole, done, true); }).get();
+  if (read && derivation) {
+    read = with_classes_needed([&](const ReadOptions& options) {
+      return launch<Picture>(
+                 [&](auto done) { derived_.add_to_picture(derivation, *read, options, done); })
+          .get();
+    });
+  }
+  if (manner_ == Manner::watching && is_gone(read)) return std::make_shared<const Records>();
+  return TRY(std::move(read)).records;
+}
+
+}  // namespace freezeframe::reads

@@ -1,0 +1,66 @@
+"""Events do not depend on where a span starts, or on how a stream is cut into spans."""
+
+import json
+import subprocess
+import time
+from typing import Any
+
+import pytest
+
+from harness import Cluster, eventually
+from usage import now, record, rows, save, write
+
+
+def follow(cluster: Cluster, start: str, last: str, *args: str, within: float = 60) -> list[Any]:
+    """Up to the event with that stamp."""
+    path = cluster.dir / "followed"
+    with path.open("w") as file:
+        stream = cluster.spawn("events", start, "--follow", "--json", *args, stdout=file,
+                               stderr=subprocess.DEVNULL)
+    eventually(lambda: last in path.read_text() or stream.poll() is not None, within)
+    stream.kill()
+    return list(map(json.loads, path.read_text().splitlines()))
+
+
+@pytest.mark.parametrize("selection", [("--sensors", "north/*"), ("--sensors", "north/a")])
+def test_each_goes_by_the_names_of_its_instant(trio: Cluster, selection: tuple[str, str]) -> None:
+    start = now()
+    first = save(trio, "north/a", True)
+    trio("sensors", "north/a", "--rename", "yard/a")
+    save(trio, "yard/a", False)
+    trio("sensors", "yard/a", "--rename", "north/a")
+    last = save(trio, "north/a", True)
+    trio("sensors", "north/a", "--rename", "gone")
+    assert [(each["sensor"], each["stamp"]) for each in follow(trio, start, last, *selection)] == [
+        ("north/a", first), ("north/a", last)]
+
+
+def test_a_stream_has_the_events_of_one_read_though_sensors_change(trio: Cluster) -> None:
+    start, where = now(), ("--where", "abs(v) > 5")
+    write(trio, record("a", 9), record("a", None), record("b", 0))
+    time.sleep(1.5)
+    trio("sensors", "b", "--rename", "c")
+    last = write(trio, record("a", 9), record("a", 0))[1]["stamp"]
+    assert follow(trio, start, last, *where) == rows(trio, "events", start, last, *where)
+
+
+def test_a_slow_class_delays_them_only_by_its_lateness(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "3s")
+    rows(trio, "at", now())
+    start = now()
+    stamp = save(trio, "a", True)
+    assert len(follow(trio, start, stamp, within=50)) == 1
+
+
+@pytest.mark.parametrize("where", [(), ("--where", "not v")])
+def test_a_span_may_start_while_the_sensor_is_in_another_class(trio: Cluster,
+                                                               where: tuple[str, ...]) -> None:
+    trio("dataset", "set", "live", "--class", "remote", "--lateness", "50ms")
+    save(trio, "a", not where)
+    trio("sensors", "a", "--move-to-class", "remote")
+    away = now(0.3)
+    rows(trio, "at", away)
+    trio("sensors", "a", "--move-to-class", "default")
+    last = save(trio, "a", bool(where))
+    assert [each["stamp"]
+            for each in rows(trio, "events", away, last, "--class", "default", *where)] == [last]
