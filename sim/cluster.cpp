@@ -29,7 +29,8 @@ Cluster::Cluster(World& world, const Plan& plan)
     }
     if (checkers_.contains(message.group)) checker(message.group).on_sent(from.node(), message);
   });
-  for (std::uint32_t id = 0; id < plan.nodes; ++id) add_node(NodeId{id}, plan.shape);
+  for (std::uint32_t id = 0; id < plan.nodes; ++id) node_ids_.push_back(NodeId{id});
+  for (const NodeId id : node_ids_) add_node(id, plan.shape);
   operator_ =
       &processes_.emplace_back(world_, fabric_, "operator", std::nullopt,
                                [](Process& self) { return std::make_unique<Administrator>(self); });
@@ -68,6 +69,7 @@ void Cluster::add_node(NodeId id, const HistoryShape& shape) {
     if (!opened) return nullptr;
     // It claims room that it may lack, as when another program fills the disk later.
     (*opened)->set_free_bytes(std::uint64_t{1} << 40);
+    (*opened)->set_cluster(node_ids_);
     return std::move(*opened);
   };
   Process& process = processes_.emplace_back(world_, fabric_, show(id), id, program);

@@ -109,6 +109,7 @@ class Cluster {
   std::map<GroupId, GroupChecker> checkers_;
   std::uint64_t spot_check_odds_;
   std::deque<Process> processes_;
+  Nodes node_ids_;
   std::vector<Process*> nodes_;
   std::vector<Process*> clients_;
   Nodes collectors_;

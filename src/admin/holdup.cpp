@@ -75,6 +75,27 @@ bool is_roster_known(const Survey& survey, const Group& group, const GroupStatus
          });
 }
 
+// I6. The replica whose empty disk does not count.
+GroupStatus::const_iterator find_canvasser(const GroupStatus& status) {
+  return std::ranges::find_if(status,
+                              [](const auto& each) { return each.second.uncanvassed.has_value(); });
+}
+
+Holdup held_by_canvass(const Group& group, NodeId canvasser, const Nodes& silent) {
+  const std::string reason =
+      silent.empty() ? "another node has begun a forced recovery of the group. Start every node"
+                     : fmt::format(
+                           "a forced recovery may have moved the group to {}, which do not answer. "
+                           "Bring them back",
+                           describe_nodes(silent));
+  return {.group = group.id,
+          .kind = Kind::replica,
+          .nodes = silent.empty() ? Nodes{canvasser} : silent,
+          .why = fmt::format("{} waits, because node {} has lost its disk, and {}, or if the group "
+                             "has not gone on elsewhere, run `freezeframe recover --trust-disks`",
+                             describe_group(group.id), raw(canvasser), reason)};
+}
+
 Holdup without_majority(const Survey& survey, const Group& group, const GroupStatus& status) {
   const std::string name = describe_group(group.id);
   const Nodes out = replicas_where(group, status, is_out);
@@ -100,6 +121,9 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
     return !is_intact(replica) &&
            (replica == nullptr || replica->role != ReplicaStatus::Role::retired);
   });
+  if (const auto canvasser = find_canvasser(status);
+      canvasser != status.end() && spoiled.size() < majority)
+    return held_by_canvass(group, canvasser->first, *canvasser->second.uncanvassed);
   if (group.state == Group::State::forming || spoiled.size() < majority ||
       !is_roster_known(survey, group, status)) {
     const Nodes late = replicas_where(group, status, is_unverified);
@@ -312,7 +336,8 @@ bool trusting_disks_would_help(const Group& group, const GroupStatus& status) {
   if (waits_on_a_split(group, status)) return true;
   const std::size_t out = replicas_where(group, status, is_out).size();
   const std::size_t intact = replicas_where(group, status, is_intact).size();
-  const bool recovers_by_itself = out == 0 && intact >= majority;
+  const bool recovers_by_itself =
+      out == 0 && intact >= majority && find_canvasser(status) == status.end();
   return lacks_majority(group, status) && !recovers_by_itself &&
          group.roster.size() >= majority + out && intact > 0;
 }

@@ -81,7 +81,7 @@ void Editor::on_group_message(NodeId from, GroupId group, const GroupMessage& me
       if (tied != request.tied.end() && is_verified(*status)) tied->second.insert(from);
     }
   } else if (is_one_of<AskListing>(message)) {
-    reconciler_.ask_soon(group);
+    reconciler_.on_listing_wanted(from, group);
   } else if (group == directory_group) {
     writer_.on_message(from, message, now);
     answer_acked();

@@ -119,6 +119,15 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   due_ = long_ago;
 }
 
+void Reconciler::on_listing_wanted(NodeId from, GroupId group) {
+  const auto found = watches_.find(group);
+  if (found == watches_.end()) return;
+  const Watch& watch = found->second;
+  if (watch.silent_for.contains(from)) return ask_soon(group);
+  if (const Config* config = config_of(watch.status))  // I7
+    network_.send(peer_of(from), {group, AskStatus{.moved_to = config->roster}, watch.life});
+}
+
 void Reconciler::ask_soon(GroupId group) {
   const auto found = watches_.find(group);
   if (found == watches_.end() || found->second.asked_at == long_ago) return;
@@ -421,6 +430,7 @@ void Reconciler::send_placements(const Catalog& catalog, Now now) {
     if (group.state == Group::State::forming || catalog.is_restoring(group)) continue;
     for (const NodeId node : group.roster) placed[node].push_back({id, catalog.life_of(id)});
   }
+  const Nodes drained(catalog.drained.begin(), catalog.drained.end());
   const std::vector<CrowdedGroups> crowded = count_crowded(catalog, nodes_.running(now));
   const Survival survival = survival_of(catalog, [&](const Group& group, NodeId node) {
     return nodes_.find(node, now) != nullptr && is_working(watches_[group.id].status, node);
@@ -428,7 +438,8 @@ void Reconciler::send_placements(const Catalog& catalog, Now now) {
   for (const auto& [node, rack] : catalog.racks) {
     network_.send(peer_of(node), {directory_group, AskStatus{.placed = std::move(placed[node]),
                                                              .crowded = crowded,
-                                                             .survival = survival}});
+                                                             .survival = survival,
+                                                             .drained = drained}});
   }
   place_at_ = now.steady + timing::quiet_interval_max;
 }

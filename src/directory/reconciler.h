@@ -21,6 +21,7 @@ class Reconciler {
 
   void on_status(NodeId from, GroupId group, const ReplicaStatus& status, Now now);
   void ask_soon(GroupId group);
+  void on_listing_wanted(NodeId from, GroupId group);
 
   // `catalog` has just taken `entry`: looks soon at the groups that this concerns.
   void notice(const Entry& entry, const Catalog& catalog);

@@ -62,11 +62,19 @@ void forget_old_streams(Config& config, const Reports& reports) {
   });
 }
 
+bool has_a_vote(const Config& config, NodeId node) {
+  return contains(config.roster, node) || (config.joint && contains(config.next_roster, node));
+}
+
 // R2. A replica that has left is empty, but not as a lost disk is: it knows that the group moved
 // on. One verified reporter proves nothing, as it may have been cut off since it was replaced. A
 // verified majority is at work, on a base that an operator chose to trust.
 bool is_superseded(const Config& base, const Reports& reports) {
-  const auto knows_better = [&](const auto& each) { return each.second.retired_in > base.term; };
+  const auto knows_better = [&](const auto& each) {
+    const auto& [node, report] = each;
+    const bool may_yet_know = report.canvassing && has_a_vote(base, node);  // I6
+    return may_yet_know || std::max(report.retired_in, report.branch_elsewhere) > base.term;
+  };
   Nodes verified;
   for (const auto& [node, report] : reports) {
     if (report.verified) verified.push_back(node);
@@ -87,8 +95,8 @@ Nodes first_members(const Config& config, const Reports& reports) {
   std::ranges::sort(candidates);
   Nodes members;
   for (const auto& [lacking, node] : candidates) {
-    const bool has_a_vote = config.joint || contains(config.roster, node);
-    if (lacking == 0 || (has_a_vote && !config.is_majority(members))) members.push_back(node);
+    if (lacking == 0 || (has_a_vote(config, node) && !config.is_majority(members)))
+      members.push_back(node);
   }
   std::ranges::sort(members);
   return members;
@@ -100,7 +108,11 @@ Reports on_branch_of(const Config& base, Reports reports) {
     const Term accepted = report.accepted ? report.accepted->term : Term{};
     if (base.continues({node, accepted}, report.branch)) continue;
     RARE_PATH("term: a reporter is of another branch");
-    report = {.term = report.term, .retired_in = report.retired_in, .settled = end_of_time};
+    report = {.term = report.term,
+              .retired_in = report.retired_in,
+              .settled = end_of_time,
+              .canvassing = report.canvassing,
+              .branch_elsewhere = report.branch_elsewhere};
   }
   return reports;
 }

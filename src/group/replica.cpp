@@ -12,9 +12,10 @@
 namespace freezeframe::protocol {
 
 Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
-                 RowKey row_key, const std::string& site, Now now)
+                 RowKey row_key, const std::string& site, const Nodes& cluster, Now now)
     : state_{self, group, Incarnation{seed | 1}, network, store, row_key, site},
       proposer_(state_, peers_, silence_, seed),
+      canvass_(state_, peers_, cluster),
       started_at_(now.steady),
       last_turn_(now.steady),
       next_turn_(now.steady) {}
@@ -23,6 +24,7 @@ bool Replica::admits(Peer from, const Message& message, Now now) {
   prefetch_whole(*this);
   if (outlived() || !lives_.admits(from, message, now)) return false;
   if (!stopped_) lives_.learn(from, message);
+  if (is_node(from)) canvass_.overhear(node_of(from), message, now);
   const bool brings_data = std::get_if<Fetched>(std::get_if<GroupMessage>(&message.body)) ||
                            std::get_if<FileChunk>(std::get_if<CopyMessage>(&message.body));
   return !brings_data || peers_.may_copy_from(node_of(from));
@@ -127,10 +129,18 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    clock_.on_client_clock(from, ask.clock.value_or(end_of_time));
                    if (ask.listed && is_node(from))
                      state_.listing.tell(*ask.listed, node_of(from), state_.running);
+                   if (is_node(from)) greet_successors(ask.moved_to);
                  },
                  [](auto& /*other*/) {},
              },
              message);
+}
+
+// I7. Each answers with its config, if that is later (T6).
+void Replica::greet_successors(const Nodes& roster) const {
+  for (const NodeId node : roster) {
+    if (node != state_.self) peers_.greet(node);
+  }
 }
 
 // A sound writer repeats its claims, and by then the directory has told of its new sensors.
@@ -361,6 +371,7 @@ Uptime Replica::on_turn(Now now) {
       fetcher_.on_turn(delivery_.patience(), now),
       raise_clock_stream(state_, peers_, awaited.held, has_heard_writers(now), vouched),
       terms_.on_turn(now),
+      canvass_.on_turn(now),
       peers_.on_turn(silence_.witness_needed_in(), now),
       now.steady + advice_.review_in,
       state_.surveys ? never : survey_at_,
@@ -449,6 +460,7 @@ ReplicaStatus Replica::status(Now now) const {
   const Listed& listed = state_.listing.last();
   status.listed = {listed.sensors, listed.groups, listed.described};
   status.trouble = stopped_ ? stopped_->message : lives_.trouble(now);
+  canvass_.describe(status, now);
   if (!status.config) return status;
   for (Stream& stream : status.config->streams) {
     if (stream.closed) continue;
@@ -471,6 +483,11 @@ ReplicaStatus::Role Replica::role() const {
 }
 
 void Replica::describe_wait(ReplicaStatus& status, Now now) const {
+  for (const NodeId node : state_.latest()->replicas()) {
+    const Uptime heard_at = std::max(peers_.heard_at(node), started_at_);
+    if (node != state_.self && now.steady >= heard_at + timing::unheard_after)
+      status.unheard.push_back(node);
+  }
   if (proposer_.has_quorum(now)) return;
   const Voters present = peers_.present(now);
   for (const NodeId node : state_.latest()->replicas()) {

@@ -5,6 +5,7 @@
 //   Delivery   keeps the row, the view and the frontier PeerTable      knows which peers are up
 //   Publisher  sends the row to writers and peers       Silence    times each writer's grace
 //   Lives      keeps out what belongs to another life   SpanExchange   saves last copies of spans
+//   Canvass    asks the other nodes before an empty disk counts
 #pragma once
 
 #include "group/disk_vouching.h"
@@ -21,9 +22,10 @@ namespace freezeframe::protocol {
 // `on_turn` acts on them. Between the two, services answer reads and say what they still wait for.
 class Replica final : public Standing {
  public:
-  // `seed` must differ at each start: the incarnation comes from it. `site` must outlive it.
+  // `seed` must differ at each start: the incarnation comes from it. `site` and `cluster`, which
+  // has every node, must outlive it.
   Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
-          RowKey row_key, const std::string& site, Now now);
+          RowKey row_key, const std::string& site, const Nodes& cluster, Now now);
 
   // Whether a message of any family may reach this replica, its store or its services.
   bool admits(Peer from, const Message& message, Now now);
@@ -112,6 +114,7 @@ class Replica final : public Standing {
   bool would_count_side_streams(const GroupMessage& message) const;
   void on_peer_message(NodeId from, GroupMessage& message, Now now);
   void on_message_while_stopped(Peer from, const GroupMessage& message);
+  void greet_successors(const Nodes& roster) const;
   void drop_unlisted(std::vector<SensorId>& claims);
   void on_append(Peer from, Append& append, Now now);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
@@ -128,7 +131,8 @@ class Replica final : public Standing {
   GroupClock clock_{state_};
   PeerTable peers_{state_, silence_, clock_};
   Proposer proposer_;
-  Terms terms_{state_, peers_, silence_, proposer_};
+  Canvass canvass_;
+  Terms terms_{state_, peers_, silence_, proposer_, canvass_};
   Lives lives_{state_, terms_};
   DiskVouching vouching_{state_};
   Resumption resumption_{state_.store.blank()};

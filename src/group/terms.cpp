@@ -15,8 +15,9 @@ constexpr std::size_t sums_of_a_split_max = 16384;
 
 }  // namespace
 
-Terms::Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer)
-    : state_(state), peers_(peers), silence_(silence), proposer_(proposer) {
+Terms::Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer,
+             const Canvass& canvass)
+    : state_(state), peers_(peers), silence_(silence), proposer_(proposer), canvass_(canvass) {
   // A vote that cannot be read is an empty disk, which has promised nothing (S2).
   state_.vote = deserialize<Vote>(state_.store.vote()).value_or(Vote{});
   const Life unknown = state_.vote.accepted ? from_before_lives : no_config_yet;
@@ -56,6 +57,7 @@ void Terms::report(Now now) {
   report.retired_in = state_.retired_in;
   report.branch = state_.vote.origin.branch;
   report.settled = state_.store.settled();
+  canvass_.tell(report);
   if (report.accepted) {
     for (Stream& stream : report.accepted->streams) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;

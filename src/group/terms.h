@@ -1,6 +1,7 @@
 // A replica's part in each term: promising (T2), accepting (T5) and committing (T6, T7).
 #pragma once
 
+#include "group/canvass.h"
 #include "group/proposer.h"
 
 namespace freezeframe::protocol {
@@ -8,7 +9,8 @@ namespace freezeframe::protocol {
 class Terms {
  public:
   // Loads the vote from the store.
-  Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer);
+  Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer,
+        const Canvass& canvass);
 
   void on_create(const Config& config);
   void on_wedge(const Wedge& wedge, Now now);
@@ -43,6 +45,7 @@ class Terms {
   PeerTable& peers_;
   const Silence& silence_;
   Proposer& proposer_;
+  const Canvass& canvass_;
   Bytes vote_bytes_;
   bool report_owed_ = false;
   bool abandoned_ = false;

@@ -15,6 +15,9 @@ constexpr Duration heartbeat_slack = 10ms;  // Longer than the time between batc
 // which is cut into pieces sees an outage before it sees a silent gateway.
 constexpr Duration presence = 3 * heartbeat + heartbeat / 2;  // Two may be lost.
 
+// In a status, a link counts as cut after this long.
+constexpr Duration unheard_after = 3 * presence;
+
 // Rows come back inside the next batch, within 9 ms. Past this and the group's patience, ask the
 // peers directly.
 constexpr Duration relay_overdue = 8ms;
@@ -134,6 +137,9 @@ constexpr Duration turn_slack = 300us;
 
 // A writer that has not been heard for this long is sent no more rows.
 constexpr Duration writer_lifetime = 10s;
+
+// I6. An empty disk goes on asking the other nodes for this long after a Wedge.
+constexpr Duration canvass_lasts = 4 * term_timeout_max;
 
 // I4. The least by which a forced term's counter rises, for when the clock is no help.
 constexpr std::uint64_t forced_term_leap = 1'000'000;

@@ -124,7 +124,7 @@ struct HostedGroup::Parts {
       : copies(std::move(marker)),
         history(std::move(opened)),
         replica(host.id, group, host.network, *history, host.random(), host.row_key, host.site,
-                now),
+                host.cluster, now),
         reads({host.id, group, host.network, replica, *history, host.random()}),
         keys({host.id, group, host.network, replica, *history, host.random()}),
         moves({host.id, group, host.network, replica, *history, 0}),
@@ -195,6 +195,9 @@ bool HostedGroup::admits(Peer from, const Message& message, Now now) {
       admitted = false;
     if (admitted && !is_known(life_)) life_ = message.life;
   }
+  // I7. A folder with no life may be a lost dataset's, whose id another group has now.
+  if (const auto* ask = std::get_if<AskStatus>(body); ask != nullptr && !ask->moved_to.empty())
+    admitted = admitted && is_known(life_) && message.life == life_;
   if (admitted) return true;
   const auto* hello = std::get_if<Hello>(body);
   if (phase_ == Phase::deleted && hello != nullptr && hello->verified) forget_drop();
@@ -255,6 +258,10 @@ bool HostedGroup::was_used() const {
 
 bool HostedGroup::lacks(Life life) const {
   return differ(life_, life) || (parts_ && parts_->replica.state().latest() == nullptr);
+}
+
+bool HostedGroup::keeps_a_copy() const {
+  return parts_ && (parts_->replica.state().in_roster() || parts_->replica.state().has_left);
 }
 
 bool HostedGroup::may_rest() const {
@@ -528,6 +535,7 @@ ReplicaStatus HostedGroup::status(Now now) const {
   status.tier = parts_->cuts ? parts_->cuts->trouble() : usage.tier;
   if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {
     status.waiting_for.clear();  // It has not been listening for its peers.
+    status.unheard.clear();
   }
   if (status.trouble.empty()) status.trouble = std::move(usage.trouble);
   return status;

@@ -51,6 +51,9 @@ class HostedGroup final : private Store::Listener {
   // It has no config, or only one of another life.
   bool lacks(Life life) const;
 
+  // It takes itself for a replica, or has left and not yet handed over.
+  bool keeps_a_copy() const;
+
   // It is a finished archive, or has nothing here. Then it needs a turn only when one is due, and
   // after a message or a job.
   bool may_rest() const;

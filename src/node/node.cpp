@@ -41,6 +41,7 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
                                           memory,
                                           {},
                                           std::move(tier)});
+  node->process_ = Nonce{seed};
   const std::vector<std::string> folders = TRY(disk.list(""));
   for (std::string name : folders) {
     if (name.ends_with(dropped_suffix)) name.resize(name.size() - dropped_suffix.size());
@@ -88,13 +89,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
   auto* ask = std::get_if<AskStatus>(&message);
   if (ask != nullptr && ask->stand_aside && is_node(from)) facts_.stands_aside = true;
   if (ask != nullptr && ask->placed) {
-    if (!is_node(from)) return;
-    if (std::exchange(was_emptied_, ask->placed->empty()) && !ask->placed->empty())
-      facts_.stands_aside = false;
-    placed_ = std::move(*ask->placed);
-    crowded_ = std::move(ask->crowded);
-    survival_ = ask->survival;
-    placement_due_ = long_ago;
+    if (is_node(from)) on_placement(from, std::move(*ask));
     return;
   }
   // A node that has lost its disk, or is a newcomer, learns of its groups from their Hellos.
@@ -112,7 +107,9 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
       schedule_.notify(directory_group);
     }
   }
-  const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message);
+  const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message) &&
+                            (ask == nullptr || ask->moved_to.empty());
+  const Nonce canvass = ask != nullptr ? ask->canvass : Nonce{};
   HostedGroup* hosted = find(group);
   if (hosted != nullptr) schedule_.notify(group);
   if (hosted != nullptr && hosted->admits(from, whole, now)) {
@@ -121,14 +118,32 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
     }
     hosted->on_group_message(from, std::move(message), now);
   }
-  if (wants_status) send_status(from, group, now);
+  if (wants_status) send_status(from, group, canvass, now);
 }
 
-void Node::send_status(Peer to, GroupId group, Now now) {
+void Node::on_placement(Peer from, AskStatus&& told) {
+  if (std::exchange(was_emptied_, told.placed->empty()) && !told.placed->empty())
+    facts_.stands_aside = false;
+  placed_ = std::move(*told.placed);
+  crowded_ = std::move(told.crowded);
+  survival_ = told.survival;
+  drained_.keep(std::move(told.drained));
+  placement_due_ = long_ago;
+  // I7. Every peer that such a replica knows may be gone.
+  std::ranges::sort(placed_, {}, &AskStatus::Placed::group);
+  for (const auto& [id, group] : groups_) {
+    if (group->keeps_a_copy() &&
+        !std::ranges::binary_search(placed_, id, {}, &AskStatus::Placed::group))
+      host_.network.send(from, {id, AskListing{}});
+  }
+}
+
+void Node::send_status(Peer to, GroupId group, Nonce canvass, Now now) {
   const HostedGroup* hosted = find(group);
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
   if (!is_node(to)) status.listed.reset();
+  status.canvassed = {canvass, process_, canvass != Nonce{} ? drained_.nodes() : Nodes()};
   if (group == directory_group) {
     status.warnings = warnings_;
     status.node = facts_;

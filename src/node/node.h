@@ -6,6 +6,7 @@
 
 #include "base/host.h"
 #include "node/boot_memory.h"
+#include "node/drained_file.h"
 #include "node/schedule.h"
 #include "query/history.h"
 #include "tier/host.h"
@@ -27,6 +28,7 @@ class Node final : public Machine {
     BootMemory* memory = nullptr;  // Without it, every crash counts as a reboot.
     std::string site;
     tier::Host tier;
+    Nodes cluster;  // Every node.
   };
 
   // Opens the groups on the disk, which blocks. `seed` must differ at each start. Clients can work
@@ -61,6 +63,7 @@ class Node final : public Machine {
 
   void set_host(std::string host) { facts_.host = std::move(host); }
   void set_site(std::string site) { host_.site = std::move(site); }
+  void set_cluster(Nodes nodes) { host_.cluster = std::move(nodes); }
   void set_free_bytes(std::uint64_t bytes) { facts_.free_bytes = bytes; }
 
   // Of the whole cluster, as the directory last told this node.
@@ -73,11 +76,14 @@ class Node final : public Machine {
  private:
   void on_group_message(Peer from, Message&& whole, Now now);
   void add_missing(std::map<GroupId, ReplicaStatus>& statuses, std::size_t count_max) const;
-  void send_status(Peer to, GroupId group, Now now);
+  void send_status(Peer to, GroupId group, Nonce canvass, Now now);
+  void on_placement(Peer from, AskStatus&& told);
   void host(GroupId group, bool dropped, Now now);
   void look_for_congestion(HostedGroup& hosted, Peer from, const Append& append, Now now);
 
   Host host_;
+  Nonce process_{};
+  DrainedFile drained_{host_.disk, host_.workers};
   Schedule::Groups groups_;
   Schedule schedule_{groups_};
   std::vector<AskStatus::Placed> placed_;

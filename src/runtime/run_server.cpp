@@ -58,6 +58,12 @@ std::vector<std::string> folders_set_aside(Disk& disk) {
   return names;
 }
 
+Nodes nodes_in(const ClusterFile& cluster) {
+  Nodes nodes;
+  std::ranges::transform(cluster.nodes, std::back_inserter(nodes), &NodeEntry::id);
+  return nodes;
+}
+
 void keep_looking_at_disk(EventLoop& loop, Node& node, Disk& disk) {
   const auto seen = std::make_shared<std::pair<std::vector<std::string>, std::uint64_t>>();
   loop.workers().run(
@@ -68,6 +74,7 @@ void keep_looking_at_disk(EventLoop& loop, Node& node, Disk& disk) {
       [&loop, &node, &disk, seen] {
         node.set_former_folders(std::move(seen->first));
         node.set_free_bytes(seen->second);
+        node.set_cluster(nodes_in(loop.reread_cluster()));
         loop.at(steady_now() + timing::tend_ballast_every,
                 [&loop, &node, &disk] { keep_looking_at_disk(loop, node, disk); });
       });
@@ -181,6 +188,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
                         {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr,
                         {open_object_store, host}));
   node->set_host(std::move(host));
+  node->set_cluster(nodes_in(cluster));
   node->set_site(std::string(directory::site_of(self->rack)));
 
   // Only now, so that peers are refused at once while the log is being checked.

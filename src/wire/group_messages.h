@@ -232,6 +232,10 @@ struct Report {
   Term retired_in;  // The committed term that once dropped the sender from the roster, if any did.
   std::optional<Term> branch;  // I4. Of its data. An earlier release gives none.
   Instant settled = beginning_of_time;
+  // I6. From a disk that is not intact: too few other nodes have answered it yet; and the latest
+  // branch that those have shown.
+  bool canvassing = false;
+  Term branch_elsewhere;
 };
 
 // I3. The sender refuses this incarnation, whose data is of another life.
@@ -314,14 +318,26 @@ struct AskStatus {
   std::vector<CrowdedGroups> crowded;  // With `placed`, for the node's metrics.
   bool stand_aside = false;  // From the directory's writer: an operator is emptying this node.
   std::optional<Survival> survival;  // As `crowded`.
+  Nodes drained;                     // With `placed`.
+  Nonce canvass{};                   // I6. It only comes back with the answer.
+  // I7. From the directory's writer, which then wants no answer: the group is on these other nodes.
+  Nodes moved_to;
 };
 
-// To the directory's writer, from a replica that has met an id which it was not told of (D1).
+// To the directory's writer, from a replica that has met an id which it was not told of (D1), or
+// that was left out of its node's placement (I7).
 struct AskListing {};
 
 // From a node: the group's dataset was dropped, so delete its files. The answer is a ReplicaStatus.
 struct Drop {
   bool passed_on = false;  // By a peer, and not from the directory.
+};
+
+// I6. What any node adds to a status.
+struct CanvassAnswer {
+  Nonce canvass{};  // As asked.
+  Nonce process{};  // Drawn at each start of the node.
+  Nodes drained;    // As the directory last told it.
 };
 
 struct ReplicaStatus {
@@ -384,6 +400,11 @@ struct ReplicaStatus {
   Nodes know_given_way;              // As with `know_wide_rows`.
   std::optional<double> frontier_speed;  // Lately, in seconds a second.
   std::optional<TierStatus> tier;
+  std::optional<CanvassAnswer> canvassed;  // A release up to 0.7.0 gives none.
+  // I6. Set while a term waits and this disk does not count: the nodes that have not answered it.
+  // None, if it is a later branch that stands in the way.
+  std::optional<Nodes> uncanvassed;
+  Nodes unheard;  // Peers that it has not heard lately.
 };
 
 using GroupMessage =

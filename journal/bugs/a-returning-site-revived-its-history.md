@@ -1,0 +1,25 @@
+# A returning site revived the history that was given up
+
+**Who found it.** An independent test of the documented recovery from the loss of a site.
+
+**How it showed.** Nodes A and B were lost, and the operator recovered their group from C. Later C lost its disk and was replaced. When A and B came back,
+they formed the old roster with the empty C, beside the true one. A stable instant got another digest, and records that were saved there vanished.
+
+**Cause.** To those three it looked exactly like a power cut with one dead disk, which T3 allows. Nobody else was asked, and nobody told them.
+
+**Fix.** The empty disk asks the cluster's other nodes before it counts (I6). It does the asking, and not the proposer, because the returning site's cluster
+file may lack the stand-ins. And the directory now points any replica that it has not placed to the group's roster (I7), which also frees a replaced node whose old peers are all gone.
+
+**Tests.** `model/revival.pml`; the stories `trap-empty-disk-revives-what-was-given-up`, `trap-empty-disk-beside-a-silent-branch` and
+`power-loss-with-a-dead-disk-and-a-dead-spare`; `test_given_up_rosters.py`.
+
+**Cost.** After a power cut, a group with a dead disk is back about a quarter of a second later. If two or more nodes that are not drained stay down, it waits for an operator.
+That cannot be avoided: those two could be the stand-ins. Each node reads its cluster file once a second.
+
+**What failed.**
+- One round of questions was our first rule. The model moved the group between two answers, so that each node was asked just when it knew nothing. Hence two rounds.
+- A majority of the cluster's nodes is not enough: with two equal sites, the returning site and C are one.
+- Waiting for every node would have stopped any cluster that had ever retired two machines, since those stay in the cluster file. Hence the list of drained nodes.
+
+**What is left.** A returning node of 0.7.0 does not wait for the canvass, and is fenced only a moment later. If C comes back with an image of its disk from before
+the recovery, all three disks are intact, and only I7 ends the old roster. Nodes are also wrongly excused if they were undrained and given the group, and no node that heard of that answers.

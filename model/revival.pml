@@ -1,0 +1,95 @@
+/* A roster that a forced recovery gave up, and the empty disk that could revive it (I6).
+ *
+ * The group starts on nodes 0 to 2. While 0 and 1 are down, the operator may recover it from 2, on
+ * stand-ins. That branch then replaces replicas and loses disks, one at a time. Any node may be
+ * slow to answer for any time, so no step says which nodes are down. A term is built in one step.
+ */
+
+#include "notation.pml"
+
+#define EMPTY_DISK_IS_A_WITNESS 1
+#define TWO_MAY_BE_SILENT       2
+#define ONE_ROUND_SUFFICES      3
+
+#define DEAD_DISK_AND_DEAD_SPARE 1
+
+#define FIRST 7
+#define OTHERS 56
+#define TWO_OR_MORE(set) (((set) & ((set) - 1)) != 0)
+
+byte on_first = FIRST;   /* intact disks of the first branch */
+byte roster, on_second;  /* of the second branch: its roster, and the intact disks there */
+byte knows;              /* disks that name the second branch */
+
+/* The canvass of node 2. A node that restarts leaves the first two sets. */
+byte this_round, last_round, confirmed;
+bit  warned;
+bit  used_empty_disk;
+
+hidden byte given_up_stays_so;
+
+#define SILENT (OTHERS & ~confirmed)
+#define EMPTY_DISK_COUNTS \
+  (!IN(2, on_second) && (BUG == EMPTY_DISK_IS_A_WITNESS \
+   || (!warned && !IN(2, knows) \
+       && (BUG == TWO_MAY_BE_SILENT -> SILENT != OTHERS : !TWO_OR_MORE(SILENT)))))
+
+/* The working branch has no other bad disk. */
+#define MAY_LOSE(r) \
+  (roster == 0 -> ((on_first | BIT(r)) & FIRST) == FIRST \
+               : (!IN(r, roster) || (on_second | BIT(r)) == roster))
+
+mtype = { Force, CatchUp, Replace, Wipe, Answer, NextRound, Term };
+
+inline apply() {
+  if
+  :: op == Force ->
+     on_first = on_first & ~BIT(2); roster = BIT(2) | BIT(3) | BIT(4);
+     on_second = BIT(2) | BIT(3); knows = on_second
+  :: op == CatchUp -> on_second = roster; knows = knows | roster
+  :: op == Replace ->
+     roster = (roster & ~BIT(who)) | BIT(which); on_second = roster; knows = knows | roster;
+     on_first = on_first & ~roster
+  :: op == Wipe ->
+     on_first = on_first & ~BIT(who); on_second = on_second & ~BIT(who);
+     knows = knows & ~BIT(who);
+     this_round = this_round & ~BIT(who); last_round = last_round & ~BIT(who);
+     if
+     :: who == 2 -> this_round = 0; last_round = 0; confirmed = 0; warned = 0
+     :: else
+     fi
+  :: op == Answer ->
+     this_round = this_round | BIT(who); warned = warned | IN(who, knows);
+     confirmed = confirmed | (BIT(who) & (BUG == ONE_ROUND_SUFFICES -> OTHERS : last_round))
+  :: op == NextRound -> last_round = this_round; this_round = 0; confirmed = 0
+  :: op == Term ->
+     CHECK(given_up_stays_so, roster == 0);
+     used_empty_disk = (GOAL != 0 && !IN(2, on_first) && SILENT != 0);
+     on_first = FIRST; this_round = 0; last_round = 0; confirmed = 0
+  fi;
+  CHECK(goal_not_reached, !(GOAL == DEAD_DISK_AND_DEAD_SPARE && used_empty_disk))
+}
+
+#define REPLACE_STEP(r, n) \
+  :: IN(r, roster) && !IN(n, roster) && (on_second | BIT(r)) == roster -> \
+     op = Replace; who = r; which = n
+#define NODE_STEPS(r) \
+  :: MAY_LOSE(r) -> op = Wipe; who = r \
+  REPLACE_STEP(r, 2) REPLACE_STEP(r, 3) REPLACE_STEP(r, 4) REPLACE_STEP(r, 5)
+
+active proctype group() {
+end:
+  do
+  :: atomic {
+       if
+       :: roster == 0 && IN(2, on_first) -> op = Force
+       :: roster != 0 -> op = CatchUp
+       :: (on_first | BIT(2)) == FIRST && (IN(2, on_first) || EMPTY_DISK_COUNTS) -> op = Term
+       NODE_STEPS(2) NODE_STEPS(3) NODE_STEPS(4) NODE_STEPS(5)
+       :: !IN(2, on_first | on_second) -> op = Answer; if :: who = 3 :: who = 4 :: who = 5 fi
+       :: op = NextRound
+       fi;
+       d_step { begin_step(); apply(); end_step() }
+     }
+  od
+}

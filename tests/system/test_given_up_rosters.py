@@ -1,0 +1,84 @@
+"""A roster that a forced recovery gave up never answers again, but a power cut is survived."""
+
+import time
+
+import pytest
+from harness import Cluster, eventually
+from nodes import healthy, kill_nodes, settle, start_nodes, status
+from usage import MakeCluster, digest, record, save, verdict
+
+
+def is_set_aside(cluster: Cluster, node: int) -> bool:
+    return len(list(cluster.data_dir(node).glob("*.former-1"))) == 2
+
+
+def give_up_0_and_2(cluster: Cluster) -> str:
+    """Gives the stamp of a record that only the new branch has."""
+    cluster("replace", "--after", "never")
+    save(cluster, "meter", 1)
+    settle(cluster)
+    kill_nodes(cluster, 0, 2)
+    cluster("recover", "--trust-disks", "--yes")
+    stamp = save(cluster, "meter", 2)
+    eventually(lambda: status(cluster)["survives"] != "nothing")
+    return stamp
+
+
+@pytest.mark.parametrize("others_run", [True, False], ids=["beside the group", "alone"])
+def test_an_empty_disk_does_not_revive_it(make_cluster: MakeCluster, others_run: bool) -> None:
+    cluster = make_cluster(groups=1, spares=5)
+    stamp = give_up_0_and_2(cluster)
+    answer = digest(cluster, stamp)
+    cluster.wipe(1)
+    cluster("replace", 1)
+    others = () if others_run else range(3, 8)
+    kill_nodes(cluster, *others)
+
+    start_nodes(cluster, 1, 0, 2)
+    time.sleep(3)
+    assert digest(cluster, stamp, wait="2s") in (answer, "exit 3", "exit 5")
+    start_nodes(cluster, *others)
+    eventually(lambda: is_set_aside(cluster, 0) and is_set_aside(cluster, 2))
+    assert eventually(lambda: digest(cluster, stamp) == answer)
+
+
+def test_the_directory_fences_a_replica_whose_peers_are_gone(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=5)
+    give_up_0_and_2(cluster)
+    cluster.kill(1)
+    start_nodes(cluster, 0)
+    eventually(lambda: is_set_aside(cluster, 0), 30)
+
+
+def cut_power_and_lose_a_disk(cluster: Cluster, *staying_down: int) -> None:
+    for node in cluster.nodes:
+        cluster.reset(node)
+    cluster.wipe(1)
+    start_nodes(cluster, *(set(cluster.nodes) - set(staying_down)))
+
+
+def test_a_power_cut_with_a_dead_disk_needs_no_operator(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=4)
+    stamp = save(cluster, "meter")
+    answer = digest(cluster, stamp)
+    cluster("drain", 5, 6)
+    files = [cluster.data_dir(node) / "nodes" / "drained" for node in cluster.nodes]
+    eventually(lambda: all(file.exists() for file in files))
+
+    cut_power_and_lose_a_disk(cluster, 4, 5, 6)
+    settle(cluster, 0, 1, 2)
+    assert digest(cluster, stamp) == answer
+
+
+def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=2)
+    stamp = save(cluster, "meter")
+    answer = digest(cluster, stamp)
+
+    cut_power_and_lose_a_disk(cluster, 3, 4)
+    eventually(lambda: "may have moved the group to nodes 3 and 4"
+               in cluster("status", expect=None).stdout, 30)
+    assert not healthy(cluster, 0)
+    eventually(lambda: cluster("recover", "--trust-disks", "--yes", expect=None)
+               and verdict(cluster, record("meter"), "--wait", "2s") == "saved")
+    assert digest(cluster, stamp) == answer
