@@ -1,9 +1,24 @@
 #include "reading.h"
 #include "text/digest_printer.h"
+#include "text/time_text.h"
 #include "verify_bundle.h"
 
 namespace freezeframe::verify_command {
 namespace {
+
+// The history can still be checked, though not on every replica.
+Result<> verify_any(Reading& reading, Instant at, const std::string& expected, const Error& why) {
+  const Result<Digest> digest = reading.reader().digest(
+      at, {.wait = reading.options().wait, .classes = reading.options().classes});
+  if (!digest) return fail(why);
+  TRY(compare_digests({ReplicaDigest{*digest}}, expected));
+  if (reading.notation() == Notation::table) {
+    TRY(emit(fmt::format("at {}: the digest is {}{}, but a replica could not be asked\n",
+                         format_instant(at), digest->hash, expected.empty() ? "" : " as given")));
+  }
+  return fail(why.code, "the digest is {}, but not every replica was checked: {}", digest->hash,
+              why.message);
+}
 
 Result<> verify(Reading& reading, const CLI::Option& given) {
   const std::string expected = given.empty() ? "" : TRY(parse_hash(given.results().front()));
@@ -11,6 +26,8 @@ Result<> verify(Reading& reading, const CLI::Option& given) {
   const Digests digests =
       reading.reader().verify(at, reading.options().wait, reading.options().classes);
   Result<> verdict = compare_digests(digests, expected);
+  if (!verdict && verdict.error().code == ErrorCode::unavailable)
+    return verify_any(reading, at, expected, verdict.error());
   if (verdict || verdict.error().code == ErrorCode::mismatch) {
     TRY(emit(print_comparison(at, digests, verdict.has_value(), reading.notation())));
   }

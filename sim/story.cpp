@@ -317,6 +317,12 @@ class Stage {
         return subject && subject->history->horizon() > at;
       };
     }
+    if (what == "failed") {
+      return [this, id = node(line)] {
+        const std::optional<ReplicaStatus> status = cluster_.status(id, the_group);
+        return status && status->role == ReplicaStatus::Role::failed;
+      };
+    }
     if (what == "verified") {
       return [this, id = node(line)] { return cluster_.answering(id, the_group).has_value(); };
     }

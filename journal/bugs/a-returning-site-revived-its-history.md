@@ -18,6 +18,7 @@ That cannot be avoided: those two could be the stand-ins. Each node reads its cl
 
 **What failed.**
 - One round of questions was our first rule. The model moved the group between two answers, so that each node was asked just when it knew nothing. Hence two rounds.
+- The canvass first began only once a term had failed. After a long run of faults the terms are seconds apart, and the simulator found a group still waiting after 10 s.
 - A majority of the cluster's nodes is not enough: with two equal sites, the returning site and C are one.
 - Waiting for every node would have stopped any cluster that had ever retired two machines, since those stay in the cluster file. Hence the list of drained nodes.
 

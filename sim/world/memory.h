@@ -11,8 +11,9 @@ class Memory final : public BootMemory {
   explicit Memory(const Drive& drive) : drive_(drive) {}
 
   Bytes take(GroupId group) override { return std::exchange(notes_[{drive_.boot(), group}], {}); }
-  void put(GroupId group, ByteSpan note) override {
+  bool put(GroupId group, ByteSpan note) override {
     notes_[{drive_.boot(), group}].assign(note.begin(), note.end());
+    return true;
   }
 
  private:

@@ -161,7 +161,8 @@ class Admin {
   Result<> await_settings(const std::string& dataset,
                           const std::optional<std::set<GroupId>>& only = {});
   // Gives the parts of holds that some replica lacks.
-  Result<std::vector<Hold>> await_keeping(const std::string& dataset);
+  Result<std::vector<Hold>> await_keeping(const std::string& dataset,
+                                          const std::optional<Hold>& added = {});
   Result<> check_none_keeps_less(const Dataset& dataset, Duration retention);
   Result<> try_tier(const std::string& dataset);
   Result<> await_ready(GroupId group);

@@ -70,6 +70,17 @@ Nodes first_directory_roster(const ClusterFile& cluster, const GroupStatus& answ
   return roster;
 }
 
+// A folder that cannot be read may be whole.
+Result<> check_folders_open(const GroupStatus& status) {
+  for (const auto& [node, replica] : status) {
+    if (replica.role != ReplicaStatus::Role::failed) continue;
+    return fail(ErrorCode::unavailable,
+                "node {} cannot open its data ({}). Check its folder's owner, permissions and disk",
+                raw(node), replica.trouble);
+  }
+  return {};
+}
+
 Error silence_of(const Nodes& nodes, const GroupStatus& status) {
   std::vector<std::uint32_t> silent;
   for (const NodeId node : nodes) {
@@ -93,13 +104,16 @@ Result<> Admin::bootstrap(std::size_t groups, const DatasetOptions& live) {
     // It is a second guard, and the cluster file may be in a folder that cannot be written.
     std::ignore = replace_whole_file(birth_record_of(cluster()), cluster().id + "\n");
   }
-  if (cached()->find("live") == nullptr) {
+  // One that records into another dataset has dropped this one, and wants to keep its spares.
+  const CatalogPtr known = cached();
+  if (known->find("live") == nullptr &&
+      std::ranges::all_of(known->datasets, [](const auto& each) { return each.second.archive; })) {
     Result<> made =
         change(CreateDataset{"live", false, live, choose_rosters(*cached(), nodes, groups)});
     // Someone else may be doing the same.
     if (!made && cached()->find("live") == nullptr) return made;
   }
-  TRY(await_made("live"));
+  if (cached()->find("live") != nullptr) TRY(await_made("live"));
   await_replicas();
   return {};
 }
@@ -120,6 +134,7 @@ Result<> Admin::make_directory() {
     const auto silent = std::ranges::find_if(
         asked, [&](const auto& each) { return status[each.first].size() < each.second.size(); });
     if (silent == asked.end()) {
+      TRY(check_folders_open(status[directory_group]));
       if (was_created(cluster()) || std::ranges::any_of(status, shows_data)) {
         return fail(directory_lost(cluster()));
       }

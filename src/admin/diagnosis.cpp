@@ -181,6 +181,25 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
   }
 }
 
+// A peer that is down has a warning of its own.
+void warn_of_cut_links(const Survey& survey, Diagnosis& diagnosis) {
+  std::map<NodeId, Nodes> unheard;
+  for (const auto& [id, status] : survey.status) {
+    for (const auto& [node, replica] : status) {
+      for (const NodeId peer : unheard_by(replica)) {
+        const auto other = status.find(peer);
+        if (other != status.end() && is_verified(other->second) && !contains(unheard[node], peer))
+          unheard[node].push_back(peer);
+      }
+    }
+  }
+  for (const auto& [node, peers] : unheard) {
+    diagnosis.warnings.push_back(
+        fmt::format("node {} does not hear {}; check the network between them", raw(node),
+                    describe_nodes(peers)));
+  }
+}
+
 // A node that has lost its disk is a member of its live groups long before it has its archives.
 void warn_of_missing_replicas(const Survey& survey, Diagnosis& diagnosis) {
   std::map<NodeId, std::vector<GroupId>> missing;
@@ -493,6 +512,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   diagnosis.crowded = crowded_groups(survey);
   std::ranges::move(warnings_of(diagnosis.crowded), std::back_inserter(diagnosis.warnings));
   warn_of_groups(survey, diagnosis);
+  warn_of_cut_links(survey, diagnosis);
   warn_of_missing_replicas(survey, diagnosis);
   warn_of_silent_nodes(survey, diagnosis);
   warn_of_drains(survey, diagnosis);

@@ -36,6 +36,12 @@ Result<> mark(Admin& admin, const std::set<NodeId>& nodes, bool drained) {
   return admin.change(std::move(put));
 }
 
+void suppose(const Group::Replacement& move, Group& group, GroupStatus& status) {
+  std::ranges::replace(group.roster, move.leaving, move.joining);
+  status[move.joining] = ReplicaStatus(*best_informed(status));
+  status[move.joining].tier.reset();
+}
+
 }  // namespace
 
 Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes) {
@@ -46,15 +52,20 @@ Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes) {
     if (machine.facts && catalog.racks.contains(node)) facts[node] = *machine.facts;
   }
   for (auto [id, group] : catalog.groups) {
-    group.replacement.reset();
+    const auto begun = std::exchange(group.replacement, std::nullopt);
     if (!directory::is_on_a_drained_node(catalog, group)) continue;
+    GroupStatus status = survey.status.at(id);
+    // Its newcomer had room when it began, and has taken some of that since.
+    if (begun && !catalog.drained.contains(begun->joining) && best_informed(status) != nullptr &&
+        status.contains(begun->joining) && !status.at(begun->joining).full) {
+      TRY(check_can_replace(group, status, begun->leaving));
+      suppose(*begun, group, status);
+    }
     // A group may have several replicas to move, and each needs a node of its own.
-    for (GroupStatus status = survey.status.at(id);
-         directory::is_on_a_drained_node(catalog, group);) {
+    while (directory::is_on_a_drained_node(catalog, group)) {
       const Group::Replacement move = TRY(directory::plan_drain(catalog, group, status, facts));
-      std::ranges::replace(group.roster, move.leaving, move.joining);
-      status[move.joining] = ReplicaStatus(*best_informed(status));
-      status[move.joining].tier.reset();
+      facts.at(move.joining).free_bytes -= directory::size_of_a_copy(status);
+      suppose(move, group, status);
     }
   }
   return {};

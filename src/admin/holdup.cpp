@@ -96,6 +96,29 @@ Holdup held_by_canvass(const Group& group, NodeId canvasser, const Nodes& silent
                              describe_group(group.id), raw(canvasser), reason)};
 }
 
+// Enough are verified, but no two of them hear each other.
+bool is_cut_apart(const Group& group, const GroupStatus& status) {
+  const Nodes verified = replicas_where(group, status, std::not_fn(is_unverified));
+  const auto hears = [&](NodeId one, NodeId other) {
+    return !contains(status.at(one).unheard, other);
+  };
+  return verified.size() >= majority && std::ranges::none_of(verified, [&](NodeId one) {
+           return std::ranges::any_of(verified, [&](NodeId other) {
+             return one != other && hears(one, other) && hears(other, one);
+           });
+         });
+}
+
+Holdup held_by_cut(const Group& group, const GroupStatus& status) {
+  const Nodes verified = replicas_where(group, status, std::not_fn(is_unverified));
+  return {.group = group.id,
+          .kind = Kind::replica,
+          .nodes = verified,
+          .why = fmt::format("{} waits, because {} cannot reach each other. Mend the network "
+                             "between them",
+                             describe_group(group.id), describe_nodes(verified))};
+}
+
 Holdup without_majority(const Survey& survey, const Group& group, const GroupStatus& status) {
   const std::string name = describe_group(group.id);
   const Nodes out = replicas_where(group, status, is_out);
@@ -297,9 +320,11 @@ Duration lag_of(const GroupStatus& status) {
 std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   const ReplicaStatus* best = best_informed(status);
-  if (best != nullptr && best->config->finished()) return std::nullopt;
+  if ((best != nullptr && best->config->finished()) || survey.catalog->is_restoring(group))
+    return std::nullopt;
   if (std::optional<Holdup> holdup = held_by_disks(group, status)) return holdup;
   if (waits_on_a_split(group, status)) return held_by_split(group, status);
+  if (is_cut_apart(group, status)) return held_by_cut(group, status);
   if (best == nullptr || lacks_majority(group, status))
     return without_majority(survey, group, status);
   if (group.id == directory_group) return std::nullopt;
@@ -323,7 +348,8 @@ Result<> check_nothing_is_lost(const Survey& survey) {
 }
 
 bool lacks_majority(const Group& group, const GroupStatus& status) {
-  return group.roster.size() < majority + replicas_where(group, status, is_unverified).size();
+  return group.roster.size() < majority + replicas_where(group, status, is_unverified).size() ||
+         is_cut_apart(group, status);
 }
 
 bool has_open_split(const GroupStatus& status) { return split_stream_in(status) != nullptr; }
@@ -334,6 +360,7 @@ bool waits_on_a_split(const Group& group, const GroupStatus& status) {
 
 bool trusting_disks_would_help(const Group& group, const GroupStatus& status) {
   if (waits_on_a_split(group, status)) return true;
+  if (is_cut_apart(group, status)) return false;
   const std::size_t out = replicas_where(group, status, is_out).size();
   const std::size_t intact = replicas_where(group, status, is_intact).size();
   const bool recovers_by_itself =

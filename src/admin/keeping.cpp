@@ -8,6 +8,7 @@
 #include "base/object_store.h"
 #include "directory/decide.h"
 #include "directory/placement.h"
+#include "log/spans.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -40,6 +41,36 @@ bool is_bound(const GroupStatus& status, bool awaits_all) {
     if (is_bound(replica, best->config->settings.version)) bound.push_back(node);
   }
   return best->config->is_majority(bound) && (!awaits_all || bound.size() == status.size());
+}
+
+// What none of the replicas that have the latest settings keeps of their holds.
+storage::Spans gone_from(const GroupStatus& status) {
+  storage::Spans gone{{beginning_of_time, end_of_time}};
+  for (const auto& [node, replica] : status) {
+    if (is_bound(replica, best_informed(status)->config->settings.version))
+      gone = storage::common(gone, replica.keeping.value_or(Keeping()).lacking);
+  }
+  return gone;
+}
+
+storage::Spans parts_in(const Hold& hold, storage::Spans spans) {
+  std::erase_if(spans, [&](const Hold& span) {
+    return span.to <= hold.from || span.from >= std::max(hold.to, hold.from + 1ns);
+  });
+  return spans;
+}
+
+// E3. A span that only one replica still has is on its way to the others (E4).
+bool is_kept_or_gone(const GroupStatus& status, const Hold& hold) {
+  const Config& config = *best_informed(status)->config;
+  Nodes keepers;
+  for (const auto& [node, replica] : status) {
+    if (is_bound(replica, config.settings.version) &&
+        parts_in(hold, replica.keeping.value_or(Keeping()).lacking).empty()) {
+      keepers.push_back(node);
+    }
+  }
+  return config.is_majority(keepers) || !parts_in(hold, gone_from(status)).empty();
 }
 
 // They need not be verified: full disks may prevent that, and this is the way to free them.
@@ -75,7 +106,8 @@ Result<> Admin::check_none_keeps_less(const Dataset& dataset, Duration retention
       describe_group(unsure.begin()->first), describe_duration(retention));
 }
 
-Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset) {
+Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset,
+                                               const std::optional<Hold>& added) {
   const CatalogPtr catalog = cached();
   const Dataset& wanted = *TRY(catalog->dataset(dataset));
   std::map<GroupId, Nodes> unsure;
@@ -88,14 +120,12 @@ Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset) {
         for (const auto& [id, status] :
              link_->poll(unsure, AskStatus{}, directory::timing::brief_wait)) {
           if (!(keeps_as(status, &wanted, id) || keeps_as(status, latest.find(dataset), id)) ||
-              !is_bound(status, link_->now().steady < stragglers_until)) {
+              !is_bound(status, link_->now().steady < stragglers_until) ||
+              (added && !is_kept_or_gone(status, *added))) {
             continue;
           }
           unsure.erase(id);
-          for (const auto& [node, replica] : status) {
-            if (replica.keeping)
-              std::ranges::copy(replica.keeping->lacking, std::back_inserter(lacking));
-          }
+          std::ranges::copy(gone_from(status), std::back_inserter(lacking));
         }
         return unsure.empty();
       }));
@@ -156,12 +186,12 @@ Result<std::uint32_t> Admin::add_hold(const AddHold& hold) {
   for (const EventHold& each : TRY(catalog->dataset(hold.dataset))->holds) {
     if (each.from == hold.from && each.to == hold.to && each.why == hold.why) id = each.id;
   }
-  const std::vector<Hold> lacking = TRY(await_keeping(hold.dataset));
-  for (const Hold& span : lacking) {
-    if (span.to <= hold.from || span.from >= std::max(hold.to, hold.from + 1ns)) continue;
+  const Hold added{hold.from, hold.to};
+  const storage::Spans gone = parts_in(added, TRY(await_keeping(hold.dataset, added)));
+  if (!gone.empty()) {
     TRY(change(DropHold{hold.dataset, id}));
     return fail(ErrorCode::expired, "no hold was added, because its start is gone: {} has expired",
-                format_instant(std::max(span.from, hold.from)));
+                format_instant(std::max(gone.front().from, hold.from)));
   }
   return id;
 }

@@ -3,6 +3,7 @@
 
 #include "admin/admin.h"
 #include "admin/directory_link.h"
+#include "admin/releases.h"
 #include "admin/survey.h"
 #include "admin/tiers.h"
 #include "admin/timing.h"
@@ -233,7 +234,10 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     return fail(ErrorCode::not_found, "node {} has no replica to replace", raw(leaving));
   }
   for (const auto& [id, status] : link_->poll(affected, AskStatus{}, 2 * timing::answer_wait)) {
-    const Result<> safe = check_can_replace(known->groups.at(id), status, leaving);
+    const Group& group = known->groups.at(id);
+    Result<> safe = check_not_restoring(*known, group);
+    if (safe) safe = check_can_replace(group, status, leaving);
+    if (safe) safe = check_stayers_reach_the_tier(status, leaving, replicas_of(group));
     if (!safe && TRY(catalog())->find(id) != nullptr) return fail(safe.error());
   }
   TRY(learn_nodes());
@@ -257,6 +261,10 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     const Group& group = latest->groups.at(id);
     const NodeId chosen =
         joining ? *joining : TRY(choose_replacement(*latest, group, leaving, candidates));
+    // As the directory's writer, an earlier release would drop the settings that it does not know.
+    if (id == directory_group)
+      TRY(check_upgraded_to({0, 7},
+                            ask_replicas({{id, {chosen}}}, AskStatus{}, timing::answer_wait)));
     const Result<> begun = change(ReplaceReplica{id, leaving, chosen});
     if (!begun && cached()->find(id) != nullptr) return fail(begun.error());
   }

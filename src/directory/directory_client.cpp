@@ -21,6 +21,7 @@ void DirectoryClient::begin(Now now) {
   survey_interval_ = timing::survey_interval_min;
   survey_at_ = now.steady + (writer_ ? timing::survey_interval_max : 0ms);
   sweep_at_ = now.steady + timing::sweep_after;
+  unanswered_since_ = std::min(unanswered_since_, now.steady);
   unreachable_.clear();
   swept_ = false;
 }
@@ -65,6 +66,7 @@ void DirectoryClient::on_message(Peer from, Message&& message, Now now) {
     answer_ = std::move(directory->body);
     if (const auto* done = std::get_if<Changed>(&*answer_)) confirmed_ = done->version;
     writer_ = node_of(from);
+    unanswered_since_ = never;
     cancel();
     if (changed) refresh(now);
   }
@@ -79,8 +81,14 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
     return cancel();
   }
   if (entries.from_writer) {
-    if (writer_ != from) send_at_ = now.steady;
-    writer_ = from;
+    if (writer_ != from && (!writer_ || !entries.passed_on || is_overdue(now))) {
+      send_at_ = now.steady;
+      writer_ = from;
+    }
+    if (writer_ == from) {
+      unanswered_since_ = never;
+      detours_ = entries.passed_on;
+    }
     sweep_at_ = now.steady + timing::sweep_after;
   } else if (writer_ == from) {
     writer_.reset();
@@ -173,9 +181,15 @@ Nodes DirectoryClient::known_replicas() const {
   return {nodes_.begin(), nodes_.begin() + std::ptrdiff_t(std::min(nodes_.size(), roster_size))};
 }
 
+bool DirectoryClient::is_overdue(Now now) const {
+  return unanswered_since_ < now.steady - timing::detour_after;
+}
+
 void DirectoryClient::survey(Now now) {
   survey_at_ = now.steady + survey_interval_;
   survey_interval_ = std::min(2 * survey_interval_, timing::survey_interval_max);
+  detours_ = detours_ || is_overdue(now);
+  unanswered_since_ = std::min(unanswered_since_, now.steady);
   Nodes asked = known_replicas();
   if (writer_ && !contains(asked, *writer_)) asked.push_back(*writer_);
   if (now.steady >= sweep_at_) {
@@ -188,6 +202,7 @@ void DirectoryClient::survey(Now now) {
 }
 
 void DirectoryClient::send(NodeId to, DirectoryMessage::Body body) {
+  if (auto* ask = std::get_if<AskEntries>(&body)) ask->pass_on = detours_;
   // Another life must make no change for this client, but its entries show what has happened.
   const Life life = std::holds_alternative<AskEntries>(body) ? Life{} : catalog_->life;
   network_.send(peer_of(to), {directory_group, DirectoryMessage{id_, std::move(body)}, life});

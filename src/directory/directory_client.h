@@ -66,6 +66,7 @@ class DirectoryClient final : public Machine {
   Result<> take(const SharedBytes& encoded);
   void give_up_on(NodeId replica, Now now);
   Nodes known_replicas() const;
+  bool is_overdue(Now now) const;
   void survey(Now now);
   void send(NodeId to, DirectoryMessage::Body body);
 
@@ -79,6 +80,8 @@ class DirectoryClient final : public Machine {
   std::optional<std::vector<SharedBytes>> entries_;
   std::optional<Error> trouble_;
   std::optional<NodeId> writer_;
+  Uptime unanswered_since_ = never;  // By the writer.
+  bool detours_ = false;  // It is reached by way of another replica, which `writer_` then names.
 
   RequestId id_{};
   std::uint64_t confirmed_ = 0;  // The version with this client's last change.

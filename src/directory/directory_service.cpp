@@ -4,6 +4,8 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/overloaded.h"
+#include "directory/detour.h"
 #include "directory/editor.h"
 #include "directory/report_board.h"
 #include "directory/timing.h"
@@ -16,11 +18,19 @@ class DirectoryService::Impl {
       : node_(node), network_(network), replica_(replica), log_(replica, store), random_(seed) {}
 
   void on_message(Peer from, DirectoryMessage&& message, Now now) {
-    std::visit([&](auto& body) { this->on(from, message.id, body, now); }, message.body);
+    if (is_one_of<Changed, Entries, Reports>(message.body)) {
+      if (is_node(from)) detour_.on_writers_answer(std::move(message));
+    } else if (!is_node(from) && !editor_ && hears_writer(now) && is_for_the_writer(message)) {
+      detour_.pass_to_writer(*writer_, from, std::move(message), now.steady);
+    } else {
+      std::visit([&](auto& body) { this->on(from, message.id, body, now); }, message.body);
+    }
   }
 
   void on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now) {
-    if (editor_) editor_->on_group_message(from, group, message, now);
+    if (is_one_of<ReplicaStatus>(message)) editors_network_.on_heard_directly(from);
+    if (editor_) return editor_->on_group_message(from, group, message, now);
+    detour_.on_node_message(from, group, message, now.steady);
   }
 
   void on_disconnect(Peer peer, Now now) {
@@ -28,6 +38,7 @@ class DirectoryService::Impl {
   }
 
   Uptime on_turn(Now now) {
+    editors_network_.on_turn(now.steady);
     const Uptime next = log_.follow(now);
     const Config* config = replica_.current();
     if (config == nullptr || !contains(config->replicas(), node_)) {
@@ -52,7 +63,7 @@ class DirectoryService::Impl {
       if (const Uptime turn = turn_to_write(*config, now); now.steady < turn) {
         return std::min(next, turn);
       }
-      editor_.emplace(node_, network_, log_, config->replicas(), random_());
+      editor_.emplace(node_, editors_network_, log_, config->replicas(), random_());
       writer_.reset();
       followed_at_ = unstuck_at_ = now.steady;
     }
@@ -68,6 +79,16 @@ class DirectoryService::Impl {
   const std::vector<SharedBytes>& entries() const { return log_.entries(); }
 
  private:
+  static bool is_for_the_writer(const DirectoryMessage& message) {
+    const auto* ask = std::get_if<AskEntries>(&message.body);
+    return ask != nullptr ? ask->pass_on
+                          : is_one_of<AskChange, PutReport, AskReports>(message.body);
+  }
+
+  bool hears_writer(Now now) const {
+    return writer_ && now.steady < writer_heard_at_ + directory::timing::detour_after;
+  }
+
   // Its own replica may be unable to store the log, while its heartbeats keep the others out.
   bool is_stuck(const directory::Editor& editor, Now now) {
     if (!editor.has_slot() || editor.in_charge()) unstuck_at_ = now.steady;
@@ -121,15 +142,37 @@ class DirectoryService::Impl {
     if (is_writer(now)) send(from, id, board_.list(now));
   }
 
-  void on(Peer from, RequestId /*id*/, const StillWriting& /*notice*/, Now now) {
-    if (!is_node(from)) return;
-    writer_ = node_of(from);
+  // Two that cannot hear each other would otherwise take the slot from each other for ever.
+  void on(Peer from, RequestId /*id*/, const StillWriting& notice, Now now) {
+    if (!is_node(from) || (notice.passed_on && hears_writer(now))) return;
     vacant_at_ = now.steady + directory::timing::writer_lost_after;
-    send(from, {}, Following{});
+    if (notice.passed_on) return writer_.reset();
+    writer_ = node_of(from);
+    writer_heard_at_ = now.steady;
+    send(from, {}, Following{.takes_detours = true});
+    if (replica_.current() == nullptr) return;
+    for (const NodeId node : replica_.current()->replicas()) {
+      if (node != node_ && node != writer_)
+        send(peer_of(node), {}, StillWriting{.passed_on = true});
+    }
   }
 
-  void on(Peer from, RequestId /*id*/, const Following& /*notice*/, Now now) {
-    if (is_node(from)) followed_at_ = now.steady;
+  void on(Peer from, RequestId /*id*/, const Following& notice, Now now) {
+    if (!is_node(from)) return;
+    followed_at_ = now.steady;
+    if (notice.takes_detours) editors_network_.on_following(node_of(from), now.steady);
+  }
+
+  void on(Peer from, RequestId /*id*/, const Detoured& detoured, Now now) {
+    if (!is_node(from)) return;
+    if (!detoured.to_writer) return detour_.pass_to_node(node_of(from), detoured, now.steady);
+    Result<Message> message = decode_message(detoured.message.span());
+    if (!message || !editor_) return;
+    if (const auto* body = std::get_if<GroupMessage>(&message->body))
+      editor_->on_group_message(detoured.peer, message->group, *body, now);
+    auto* request = std::get_if<DirectoryMessage>(&message->body);
+    if (request != nullptr && is_for_the_writer(*request))
+      on_message(from, std::move(*request), now);
   }
 
   // These are for clients.
@@ -144,12 +187,15 @@ class DirectoryService::Impl {
   NodeId node_;
   Network& network_;
   Standing& replica_;
+  directory::DetouringNetwork editors_network_{network_};
+  directory::Detour detour_{network_};
   directory::EntryLog log_;
   std::mt19937_64 random_;
   directory::ReportBoard board_;
 
   std::optional<NodeId> writer_;  // The other replica that last claimed to be.
   Uptime vacant_at_ = never;      // When that claim runs out.
+  Uptime writer_heard_at_ = long_ago;
 
   std::optional<directory::Editor> editor_;
   Uptime heartbeat_at_ = long_ago;

@@ -13,27 +13,13 @@ namespace {
 // Each copies a whole history beside the live load, at 130 MB/s. Other replacements count too.
 constexpr std::size_t moves_at_once = 16;
 
-// A newcomer copies nothing that is in the tier. If it cannot reach that, further moves like its
-// own would leave no replica that can read the history.
-Result<> check_stayers_reach_the_tier(const GroupStatus& status, NodeId leaving,
-                                      const Nodes& stayers) {
-  const auto lacks_history = [&](NodeId node) {
-    const std::optional<TierStatus>& tier = status.at(node).tier;
-    return tier && !tier->has_all_files && (tier->failing || tier->settings_version == 0);
-  };
-  if (!status.contains(leaving) || !is_verified(status.at(leaving)) || lacks_history(leaving))
-    return {};
-  for (const NodeId node : stayers) {
-    if (!status.contains(node) || !lacks_history(node)) continue;
-    return fail(ErrorCode::unsafe,
-                "node {} can read history that node {} cannot, since that has not reached the "
-                "tier. Give every node the tier's mount or credential; `status` says what is wrong",
-                raw(leaving), raw(node));
-  }
-  return {};
-}
-
 }  // namespace
+
+std::uint64_t size_of_a_copy(const GroupStatus& status) {
+  std::uint64_t size = 0;
+  for (const auto& [node, replica] : status) size = std::max(size, replica.stored_bytes);
+  return size;
+}
 
 bool is_on_a_drained_node(const Catalog& catalog, const Group& group) {
   return std::ranges::any_of(replicas_of(group),
@@ -51,11 +37,11 @@ Result<Group::Replacement> plan_drain(const Catalog& catalog, const Group& group
   const NodeId leaving = std::ranges::min(leavers, {}, [&](NodeId node) {
     return status.contains(node) && is_verified(status.at(node));
   });
+  TRY(check_not_restoring(catalog, group));
   TRY(check_can_replace(group, status, leaving));
   TRY(check_stayers_reach_the_tier(status, leaving, stayers));
 
-  std::uint64_t size = 0;
-  for (const auto& [node, replica] : status) size = std::max(size, replica.stored_bytes);
+  const std::uint64_t size = size_of_a_copy(status);
   std::set<NodeId> candidates;
   for (const auto& [node, facts] : nodes) {
     if (!catalog.drained.contains(node) && std::ranges::count(group.roster, node) == 0 &&

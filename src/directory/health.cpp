@@ -89,6 +89,44 @@ Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId
   return {};
 }
 
+Result<> check_not_restoring(const Catalog& catalog, const Group& group) {
+  if (!catalog.is_restoring(group)) return {};
+  return fail(ErrorCode::unsafe,
+              "{} cannot be moved while '{}' is being restored. If that restore was interrupted, "
+              "run it again, or drop the dataset",
+              describe_group(group.id), group.dataset);
+}
+
+Nodes unheard_by(const ReplicaStatus& replica) {
+  Nodes nodes;
+  std::ranges::copy_if(replica.unheard, std::back_inserter(nodes), [&](NodeId node) {
+    return replica.config && contains(replica.config->roster, node);
+  });
+  return nodes;
+}
+
+bool is_cut_off(const ReplicaStatus& replica) {
+  return unheard_by(replica).size() + 1 >= directory::roster_size;
+}
+
+Result<> check_stayers_reach_the_tier(const GroupStatus& status, NodeId leaving,
+                                      const Nodes& stayers) {
+  const auto lacks_history = [&](NodeId node) {
+    const std::optional<TierStatus>& tier = status.at(node).tier;
+    return tier && !tier->has_all_files && (tier->failing || tier->settings_version == 0);
+  };
+  if (!status.contains(leaving) || !is_verified(status.at(leaving)) || lacks_history(leaving))
+    return {};
+  for (const NodeId node : stayers) {
+    if (!status.contains(node) || !lacks_history(node)) continue;
+    return fail(ErrorCode::unsafe,
+                "node {} can read history that node {} cannot, since that has not reached the "
+                "tier. Give every node the tier's mount or credential; `status` says what is wrong",
+                raw(leaving), raw(node));
+  }
+  return {};
+}
+
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
                                   const std::set<NodeId>& running) {
   std::set<NodeId> usable = running;

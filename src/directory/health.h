@@ -42,4 +42,16 @@ Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
                                   const std::set<NodeId>& running);
 
+// Those of its roster that it has not heard lately; and whether that is all its peers.
+Nodes unheard_by(const ReplicaStatus& replica);
+bool is_cut_off(const ReplicaStatus& replica);
+
+// Its replicas cannot be moved meanwhile.
+Result<> check_not_restoring(const Catalog& catalog, const Group& group);
+
+// A newcomer copies nothing that is in the tier. If it cannot reach that, further moves like its
+// own would leave no replica that can read the history.
+Result<> check_stayers_reach_the_tier(const GroupStatus& status, NodeId leaving,
+                                      const Nodes& stayers);
+
 }  // namespace freezeframe

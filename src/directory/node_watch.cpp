@@ -21,6 +21,20 @@ void NodeWatch::on_status(NodeId from, const ReplicaStatus& status, Now now) {
   const bool was_running = find(from, now) != nullptr;
   Heard& heard = heard_[from];
   heard = {was_running ? heard.since : now.steady, now.steady, status.node};
+  std::erase_if(copied_,
+                [&](const Copied& each) { return now.steady >= each.at + timing::room_lags; });
+  for (const Copied& each : copied_) {
+    if (each.node == from) deduct(each);
+  }
+}
+
+void NodeWatch::on_copied(NodeId node, std::uint64_t bytes, Now now) {
+  deduct(copied_.emplace_back(Copied{node, bytes, now.steady}));
+}
+
+void NodeWatch::deduct(const Copied& copied) {
+  if (std::optional<NodeFacts>& facts = heard_[copied.node].facts)
+    facts->free_bytes -= std::min(facts->free_bytes, copied.bytes);
 }
 
 const NodeWatch::Heard* NodeWatch::find(NodeId node, Now now) const {

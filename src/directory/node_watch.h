@@ -26,6 +26,9 @@ class NodeWatch {
   // It counts as having only just come.
   void unsettle(NodeId node, Now now) { heard_[node].since = now.steady; }
 
+  // It has just been given so much, which its next figures may not show yet.
+  void on_copied(NodeId node, std::uint64_t bytes, Now now);
+
   // Null unless it is running.
   const Heard* find(NodeId node, Now now) const;
   std::set<NodeId> running(Now now) const;
@@ -34,7 +37,16 @@ class NodeWatch {
   PutNodes news_for(const Catalog& catalog, Now now) const;
 
  private:
+  struct Copied {
+    NodeId node{};
+    std::uint64_t bytes = 0;
+    Uptime at;
+  };
+
+  void deduct(const Copied& copied);
+
   std::map<NodeId, Heard> heard_;
+  std::vector<Copied> copied_;
   Duration gone_after_{};
 };
 

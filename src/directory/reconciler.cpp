@@ -113,7 +113,8 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   // One that joins with a full disk would never catch up, and its group would stay at two.
   const bool joins_in_vain = kept.full && watch.joining == from;
   if (joins_in_vain) failed_to_join_.insert(from);
-  if (kept.role != ReplicaStatus::Role::failed && !joins_in_vain) watch.dead_for[from] = {};
+  if (kept.role != ReplicaStatus::Role::failed && !joins_in_vain && !is_cut_off(kept))
+    watch.dead_for[from] = {};
   watch.news = true;
   awake_.insert(group);
   due_ = long_ago;
@@ -258,7 +259,11 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
   }
   const Config* config = config_of(watch.status);
   if (config == nullptr) return {};
-  if (std::optional<Group> changed = with_roster_of(*config, group)) return {PutGroup{*changed}};
+  if (std::optional<Group> changed = with_roster_of(*config, group)) {
+    if (watch.joining)
+      nodes_.on_copied(*watch.joining, best_informed(watch.status)->stored_bytes, now);
+    return {PutGroup{*changed}};
+  }
   if (const Dataset* dataset = catalog.find(group.dataset)) {
     if (dataset->state == Dataset::State::forming) return review_dataset(catalog, *dataset);
     if (dataset->state == Dataset::State::finishing) {
@@ -351,8 +356,9 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
   const auto last_call = std::exchange(watch.last_call, std::nullopt);
   const auto is_dead = [&](NodeId node) {
     const auto found = watch.dead_for.find(node);
-    return catalog.replace_after && found != watch.dead_for.end() &&
-           found->second > *catalog.replace_after;
+    return (found != watch.dead_for.end() &&
+            found->second > catalog.replace_after.value_or(timing::give_up_after)) ||
+           (node == watch.joining && watch.unreached_for > timing::give_up_after);
   };
   if (group.replacement) {
     // It ends only when the whole new roster is up, so any death there must be dealt with first.
@@ -368,6 +374,7 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
     without.replacement.reset();
     return {PutGroup{std::move(without)}};
   }
+  if (!catalog.replace_after) return {};
   const auto dead = std::ranges::find_if(group.roster, is_dead);
   if (dead == group.roster.end() || !check_can_replace(group, watch.status, *dead)) return {};
   const ReplicaStatus& best = *best_informed(watch.status);
@@ -375,7 +382,10 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
   // here.
   const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
   if (evicts && contains(best.view.members, *dead)) return {};
-  const std::set<NodeId> running = nodes_.running(now);
+  std::set<NodeId> running = nodes_.running(now);
+  // As the directory's writer, a release up to 0.6.0 would drop the settings that it does not know.
+  if (group.id == directory_group)
+    std::erase_if(running, [&](NodeId node) { return !nodes_.find(node, now)->facts; });
   std::set<NodeId> untried = running;
   std::erase_if(untried, [&](NodeId node) { return failed_to_join_.contains(node); });
   Result<NodeId> joining = choose_replacement(catalog, group, *dead, untried);
@@ -523,7 +533,8 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   watch.ask_at = rests_until(catalog, group, watch);
   if (now.steady < watch.ask_at) return;
   const Nodes replicas = replicas_of(group);
-  watch.joining = group.replacement ? std::optional(group.replacement->joining) : std::nullopt;
+  const auto joining = group.replacement ? std::optional(group.replacement->joining) : std::nullopt;
+  if (std::exchange(watch.joining, joining) != joining) watch.unreached_for = {};
   const auto gone = [&](const auto& each) { return !contains(replicas, each.first); };
   std::erase_if(watch.status, gone);
   std::erase_if(watch.silent_for, gone);
@@ -553,6 +564,10 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   }
   if (dataset != nullptr && dataset->groups.front() == group.id) seek_lost_group(catalog, *dataset);
   if (dataset != nullptr) seek_replicas(catalog, group, watch, now);
+  const auto joiner = joining ? watch.status.find(*joining) : watch.status.end();
+  const bool is_unreached = joiner != watch.status.end() && !joiner->second.config;
+  watch.unreached_for =
+      is_unreached ? watch.unreached_for + std::min(round, quiet_interval(catalog)) : 0ns;
   // Its first round began before the call did.
   if (watch.last_call) watch.last_call->second += watch.last_call->second == 0ns ? 1ns : round;
   if (std::exchange(watch.hastened, false)) watch.interval = {};

@@ -48,6 +48,7 @@ class Reconciler {
     // A replica that is about to be replaced, and for how long it has been asked since.
     std::optional<std::pair<NodeId, Duration>> last_call;
     std::optional<NodeId> joining;
+    Duration unreached_for{};  // That one answers, but has not heard of the group from its peers.
     std::optional<Instant> listed_at;  // A bound of its anchors, once they list this group.
     std::optional<Config> elsewhere;   // Of a replica on a node that the catalogue lacks.
     Uptime seek_at = never;            // When to ask every node for such a one.

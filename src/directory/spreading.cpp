@@ -29,6 +29,11 @@ std::vector<NodeId> roster_after(const Group& group,
   return roster;
 }
 
+// The groups of one class keep off each other's nodes. Those of different classes share them.
+std::pair<std::string, std::string> class_of(const Group& group) {
+  return {group.dataset, group.sensor_class};
+}
+
 std::size_t count_in(const std::map<NodeId, std::size_t>& counts, NodeId node) {
   const auto found = counts.find(node);
   return found == counts.end() ? 0 : found->second;
@@ -49,7 +54,10 @@ std::optional<std::uint64_t> size_if_well(const Group& group, const GroupStatus&
   std::uint64_t size = 0;
   for (const NodeId node : group.roster) {
     const auto replica = status.find(node);
-    if (replica == status.end() || !is_verified(replica->second)) return std::nullopt;
+    if (replica == status.end() || !is_verified(replica->second) ||
+        !check_stayers_reach_the_tier(status, node, replicas_of(group))) {
+      return std::nullopt;
+    }
     size = std::max(size, replica->second.stored_bytes);
   }
   return size;
@@ -72,7 +80,7 @@ SpreadPlanner::SpreadPlanner(const Catalog& catalog, const std::set<NodeId>& usa
     for (const NodeId node : roster) {
       ++all_[node];
       if (!live) continue;
-      ++of_dataset_[group.dataset][node];
+      ++of_class_[class_of(group)][node];
       ++live_[node];
       ++live_replicas;
     }
@@ -85,8 +93,8 @@ SpreadPlanner::SpreadPlanner(const Catalog& catalog, const std::set<NodeId>& usa
 }
 
 bool SpreadPlanner::is_doubled_up(const Group& group, NodeId node) const {
-  const auto counts = of_dataset_.find(group.dataset);
-  return !group.removed && counts != of_dataset_.end() && count_in(counts->second, node) > 1 &&
+  const auto counts = of_class_.find(class_of(group));
+  return !group.removed && counts != of_class_.end() && count_in(counts->second, node) > 1 &&
          catalog_.find(group.dataset)->doubled_up.contains(node);
 }
 
@@ -123,11 +131,11 @@ bool SpreadPlanner::is_worth_it(const Group& group, const Group::Replacement& st
 
 std::optional<Group::Replacement> SpreadPlanner::step_for(
     const Group& group, const std::function<bool(NodeId)>& has_room) const {
-  const auto found = of_dataset_.find(group.dataset);
+  const auto found = of_class_.find(class_of(group));
   const auto beside = [&](NodeId node) {
-    return found == of_dataset_.end() || group.removed ? 0 : count_in(found->second, node);
+    return found == of_class_.end() || group.removed ? 0 : count_in(found->second, node);
   };
-  // The furthest node, with the least of this dataset. Then one that its own group will leave, so
+  // The furthest node, with the least of this class. Then one that its own group will leave, so
   // that the two swap. Spares stay spare while another node is as good.
   const auto cost_to_join = [&](NodeId node) {
     return std::tuple(beside(node), beside(node) > 0 && !in_a_crowd_.contains(node),
@@ -159,9 +167,9 @@ std::optional<Group::Replacement> SpreadPlanner::step_for(
 }
 
 bool SpreadPlanner::is_last_resort(const Group& group, const Group::Replacement& step) const {
-  const auto counts = of_dataset_.find(group.dataset);
+  const auto counts = of_class_.find(class_of(group));
   const auto crowd = crowds_.find(group.id);
-  return counts != of_dataset_.end() && counts->second.contains(step.joining) &&
+  return counts != of_class_.end() && counts->second.contains(step.joining) &&
          !in_a_crowd_.contains(step.joining) && crowd != crowds_.end() &&
          crowd->second.domain != Domain::host;
 }

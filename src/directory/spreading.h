@@ -50,8 +50,9 @@ class SpreadPlanner {
   Topology topology_;
   std::set<NodeId> usable_;
   std::optional<Crowding> least_;
-  std::map<std::string, Counts> of_dataset_;  // The replicas of each live dataset.
-  Counts live_;                               // Of all those.
+  // The replicas of each class of a live dataset.
+  std::map<std::pair<std::string, std::string>, Counts> of_class_;
+  Counts live_;  // Of all those.
   Counts all_;
   std::size_t live_max_ = 0;
   std::map<GroupId, Crowd> crowds_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/placement.h"
+#include "directory/timing.h"
 #include "directory/topology.h"
 
 namespace freezeframe::directory {
@@ -37,7 +38,11 @@ std::string_view name_of(Loss loss) {
 
 bool is_working(const GroupStatus& status, NodeId node) {
   const auto found = status.find(node);
-  return found != status.end() && is_verified(found->second) && !found->second.full;
+  if (found == status.end()) return false;
+  const ReplicaStatus& replica = found->second;
+  const bool trails = replica.role == ReplicaStatus::Role::learner &&
+                      replica.frontier < frontier_of(status) - timing::trails_after;
+  return is_verified(replica) && !replica.full && !trails && unheard_by(replica).empty();
 }
 
 Survival survival_of(const Catalog& catalog,

@@ -50,6 +50,9 @@ constexpr Duration busy_interval_min = 2ms;
 // the catalogue's `replace_after` needs that.
 constexpr Duration quiet_interval_max = 2s;
 
+// With automatic replacement off, one that is under way is still given up after this long.
+constexpr Duration give_up_after = 30s;
+
 // A status older than this says nothing of the present.
 constexpr Duration status_life = 5 * repeat_every;
 
@@ -73,6 +76,24 @@ constexpr int last_resort_waits = 3;
 
 // A node that failed to take a replica is left alone for one of them, then for two, and so on.
 constexpr Duration rest_max = 1h;
+
+// --- survival.cpp
+
+// A learner whose frontier is this far behind could not take a member's place at once.
+constexpr Duration trails_after = quiet_interval_max + 2 * status_life;
+
+// --- node_watch.cpp
+
+// A node's figure for its free room may be this old.
+constexpr Duration room_lags = 2s;
+
+// --- detour.cpp
+
+// A peer that has left a request unanswered for this long is also tried by way of another replica.
+constexpr Duration detour_after = 5 * repeat_every / 2;
+
+// That replica passes answers back for this long after a request.
+constexpr Duration detour_lasts = groups_awaited + quiet_interval_max;
 
 // --- report_board.cpp
 

@@ -15,18 +15,15 @@ constexpr std::size_t silent_max = 1;
 
 void Canvass::overhear(NodeId from, const Message& message, Now now) {
   const auto* body = std::get_if<GroupMessage>(&message.body);
-  if (const auto* wedge = std::get_if<Wedge>(body)) on_wedge(*wedge, message.life, now);
+  const auto* hello = std::get_if<Hello>(body);
+  // Beside a verified majority, nobody need be asked.
+  if (hello != nullptr && hello->intact && !hello->verified && !hello->has_left &&
+      hello->accepted != Term{} && !state_.intact()) {
+    needed_until_ = now.steady + timing::presence;
+    life_ = message.life;
+  }
   if (const auto* status = std::get_if<ReplicaStatus>(body); status != nullptr && is_needed(now))
     on_answer(from, *status);
-}
-
-// Most terms have a verified majority, so nobody is asked until one has failed.
-void Canvass::on_wedge(const Wedge& wedge, Life life, Now now) {
-  if (state_.intact() || !has_name(wedge.names, state_.self, state_.incarnation)) return;
-  wedge_ = wedge;
-  life_ = life;
-  if (state_.vote.promised > state_.committed_term() && proposers_term() != Term{})
-    needed_until_ = now.steady + timing::canvass_lasts;
 }
 
 void Canvass::on_answer(NodeId from, const ReplicaStatus& status) {
@@ -40,19 +37,16 @@ void Canvass::on_answer(NodeId from, const ReplicaStatus& status) {
     branch = std::max(branch, status.config->recovery->term);
 }
 
-bool Canvass::is_needed(Now now) const {
-  return now.steady < needed_until_ && state_.vote.promised > state_.committed_term() &&
-         !state_.intact();
-}
+bool Canvass::is_needed(Now now) const { return now.steady < needed_until_ && !state_.intact(); }
 
 Uptime Canvass::on_turn(Now now) {
   if (!is_needed(now)) return never;
   if (now.steady < ask_at_) return ask_at_;
   // They answer with their config, which this replica then passes on to its peers (T6).
   for (const auto& [node, branch] : branches_) {
-    if (branch > proposers_term()) peers_.greet(node);
+    if (branch > least_term_of_peers(now)) peers_.greet(node);
   }
-  if (unconfirmed().size() > silent_max) {
+  if (!is_complete()) {
     RARE_PATH("replica: canvasses the other nodes");
     if (silent_in(this_round_).size() <= silent_max) {
       last_round_ = std::exchange(this_round_, {});
@@ -87,9 +81,10 @@ Nodes Canvass::unconfirmed() const {
     return earlier == last_round_.end() || earlier->second.process != each.second.process;
   });
   Nodes silent = silent_in(twice);
-  // These speak for themselves, in their reports.
+  // These have shown their branches in their Hellos, and speak for themselves in their reports.
   const auto is_peer = [this](NodeId node) {
-    return std::ranges::count(wedge_.names, node, &Name::node) > 0;
+    const Hello* hello = peers_.last_hello(node);
+    return hello != nullptr && hello->intact;
   };
   silent.erase(std::remove_if(silent.begin(), silent.end(), is_peer), silent.end());
   return silent;
@@ -98,25 +93,35 @@ Nodes Canvass::unconfirmed() const {
 Term Canvass::latest_branch() const {
   Term latest = state_.vote.origin.branch;
   for (const auto& [node, branch] : branches_) latest = std::max(latest, branch);
+  for (const NodeId node : cluster_) {
+    if (const Hello* hello = peers_.last_hello(node))
+      latest = std::max(latest, hello->branch.value_or(Term{}));
+  }
   return latest;
 }
 
-Term Canvass::proposers_term() const {
-  const Hello* hello = peers_.last_hello(wedge_.term.proposer);
-  return hello != nullptr ? hello->accepted : Term{};
+Term Canvass::least_term_of_peers(Now now) const {
+  Term least{UINT64_MAX};
+  for (const Voter& voter : peers_.present(now)) {
+    if (voter.intact && voter.node != state_.self)
+      least = std::min(least, peers_.last_hello(voter.node)->accepted);
+  }
+  return least;
 }
+
+bool Canvass::is_complete() const { return unconfirmed().size() <= silent_max; }
 
 void Canvass::tell(Report& report) const {
   if (report.intact) return;
-  report.canvassing = unconfirmed().size() > silent_max;
+  report.canvassing = !is_complete();
   report.branch_elsewhere = latest_branch();
 }
 
 void Canvass::describe(ReplicaStatus& status, Now now) const {
   if (!is_needed(now)) return;
-  if (latest_branch() > proposers_term()) {
+  if (latest_branch() > least_term_of_peers(now)) {
     status.uncanvassed.emplace();
-  } else if (unconfirmed().size() > silent_max) {
+  } else if (!is_complete()) {
     status.uncanvassed = silent_in(this_round_);
     if (status.uncanvassed->size() <= silent_max) status.uncanvassed.reset();
   }

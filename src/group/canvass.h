@@ -16,26 +16,25 @@ class Canvass {
   void overhear(NodeId from, const Message& message, Now now);
   Uptime on_turn(Now now);
 
+  bool is_complete() const;
   void tell(Report& report) const;
   void describe(ReplicaStatus& status, Now now) const;
 
  private:
   using Answers = std::map<NodeId, CanvassAnswer>;
 
-  void on_wedge(const Wedge& wedge, Life life, Now now);
   void on_answer(NodeId from, const ReplicaStatus& status);
   bool is_needed(Now now) const;
   Nodes silent_in(const Answers& answers) const;
   Nodes unconfirmed() const;
   Term latest_branch() const;
-  Term proposers_term() const;
+  Term least_term_of_peers(Now now) const;
 
   const ReplicaState& state_;
   const PeerTable& peers_;
   const Nodes& cluster_;
 
-  Wedge wedge_;  // The last, and the life that it came with.
-  Life life_{};
+  Life life_{};  // Of the peers that wait.
   Uptime needed_until_ = long_ago;
   Uptime ask_at_ = long_ago;
   Nonce round_;

@@ -9,12 +9,16 @@ namespace freezeframe::protocol {
 
 // S5. What a trusted replica keeps outside its disk, for its next incarnation.
 struct CrashNote {
+  static constexpr std::size_t covers_max = 32;
+
   GroupId group{};
   Life life{};
   Name writer;
   Pledges pledges;
   // Peers of its accepted config without which no term could verify another incarnation.
   Names witnesses;
+  // Its writer's forerunners, and the later incarnations that found it and were never trusted.
+  std::vector<Incarnation> covers;
 };
 
 class DiskVouching {
@@ -27,15 +31,19 @@ class DiskVouching {
 
  private:
   struct Kept {
-    Pledges pledges;
-    // The first of the leaver's that this replica heard of afterwards. It may have gone further.
-    std::optional<Incarnation> heir;
-    Incarnation leaver{};
+    Term accepted;  // The latest in any of its pledges. Earlier ones are void.
+    std::optional<Farewell> farewell;
+    // The incarnation that has been given each one's pledges. It may have gone further.
+    std::map<Incarnation, Incarnation> heirs;
   };
 
-  bool is_heir(NodeId node, Incarnation incarnation);
+  // False if they are void.
+  bool take_note_of(NodeId node, const Pledges& pledges);
+  bool is_heir_by_farewell(NodeId node, Incarnation incarnation);
+  bool is_heir_by_note(NodeId node, const Farewell& note, Incarnation incarnation);
 
-  // Whether a term since `farewell` may have verified another incarnation than these two.
+  // Whether a term since `farewell` may have verified another incarnation than it covers, or the
+  // heir.
   bool may_have_been_succeeded(NodeId node, const Farewell& farewell, Incarnation heir);
 
   const ReplicaState& state_;

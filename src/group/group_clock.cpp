@@ -165,6 +165,8 @@ void GroupClock::inherit() {
       ceiling_ = std::max(ceiling_, reading.ceiling);
     }
   }
+  // A peer's has lost the time of its trip.
+  if (ceiling_) ceiling_ = std::max(ceiling_, recalled_);
 }
 
 bool GroupClock::may_yet_inherit() const {
@@ -292,7 +294,12 @@ Duration GroupClock::skew_allowed() const {
 // C3. Clocks that were behind do get set right, so a jump is followed once it has lasted.
 void GroupClock::rise(Now now) {
   const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);
-  const Duration agreed = offsets.size() < 2 ? *ceiling_ : offsets[offsets.size() - 2];
+  Duration agreed = *ceiling_;
+  if (offsets.size() >= 2) {
+    // A far peer's clock seems slow by the time of its trip, which must not keep the ceiling low.
+    const Duration second = offsets[offsets.size() - 2];
+    agreed = std::clamp(offset_of(now.wall, now), second, second + state_.round_trip / 2);
+  }
   if (agreed <= *ceiling_) {
     passed_since_ = never;
     return;

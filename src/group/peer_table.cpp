@@ -90,7 +90,8 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
   hello.answer_wanted = answer_wanted;
   for (const Name& witness : crash_note_.witnesses) {
     if (witness.node == node && !state_.trusted())
-      hello.crashed = {crash_note_.writer.incarnation, witness.incarnation, crash_note_.pledges};
+      hello.crashed = {crash_note_.writer.incarnation, witness.incarnation, crash_note_.pledges,
+                       crash_note_.covers};
   }
   distance_.tell(node, hello);
   silence_.tell(hello);

@@ -67,6 +67,7 @@ class PeerTable {
 
   // S5. Its witnesses are shown it in each Hello, until this replica is trusted.
   void show(CrashNote note) { crash_note_ = std::move(note); }
+  const CrashNote& shown() const { return crash_note_; }
 
   // I4. Not if its history may be of a branch that was abandoned.
   bool may_copy_from(NodeId node) const;

@@ -65,23 +65,31 @@ std::optional<CrashNote> Replica::crash_note() const {
     if (name.node != state_.self && may_propose(*state_.vote.accepted, name.node))
       note.witnesses.push_back(name);
   }
+  note.covers = peers_.shown().covers;
   return note;
 }
 
-void Replica::recall(CrashNote note) {
-  if (note.group == state_.group && note.life == state_.vote.origin.life &&
-      note.writer.node == state_.self) {
-    peers_.show(std::move(note));
+const CrashNote* Replica::recall(CrashNote note) {
+  if (note.group != state_.group || note.life != state_.vote.origin.life ||
+      note.writer.node != state_.self) {
+    return nullptr;
   }
+  if (note.covers.empty()) note.covers.push_back(note.writer.incarnation);
+  if (note.covers.size() >= CrashNote::covers_max) note.covers.erase(note.covers.begin());
+  note.covers.push_back(state_.incarnation);
+  peers_.show(std::move(note));
+  return &peers_.shown();
 }
 
-void Replica::take_leave(Now now, const std::function<void()>& before_sending) {
-  const std::optional<Pledges> left = stopped_ ? std::nullopt : pledges();
+void Replica::take_leave(Now now, const std::function<void(const CrashNote&)>& before_sending) {
+  std::optional<CrashNote> note = crash_note();
   stop({ErrorCode::unavailable, "its node is stopping"});
-  const std::optional<Name> keeper = left ? peers_.keeper_of_farewell(now) : std::nullopt;
+  const std::optional<Name> keeper = note ? peers_.keeper_of_farewell(now) : std::nullopt;
   if (!keeper) return;
-  before_sending();
-  state_.send(peer_of(keeper->node), Farewell{state_.incarnation, keeper->incarnation, *left});
+  std::erase_if(note->witnesses, [&](const Name& each) { return each.node != keeper->node; });
+  before_sending(*note);
+  state_.send(peer_of(keeper->node),
+              Farewell{state_.incarnation, keeper->incarnation, note->pledges});
 }
 
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {

@@ -46,13 +46,14 @@ class Replica final : public Standing {
   void carry_on_from(const Pledges& pledges);
 
   // S4. Its process is about to end. It stops, and leaves its pledges with one peer.
-  // `before_sending` is called if it has found one.
-  void take_leave(Now now, const std::function<void()>& before_sending);
+  // `before_sending` is called if it has found one, with the note that must replace the last.
+  void take_leave(Now now, const std::function<void(const CrashNote&)>& before_sending);
 
   // S5. Empty unless it is trusted and running. It must be kept before each `advance` that follows
   // a sync, since rows and reports show only what an `advance` has seen.
   std::optional<CrashNote> crash_note() const;
-  void recall(CrashNote note);
+  // Gives the note that is to stand until it has its own, or null if that one is not for it.
+  const CrashNote* recall(CrashNote note);
 
   // A batch shows that its writer's link is overloaded. So that writer is not to blame if nothing
   // comes of its other streams, in any group.
@@ -104,6 +105,9 @@ class Replica final : public Standing {
     silence_.on_question(stream, age);
   }
   bool has_heard_writers(Now now) const override;
+  Result<> check_has_expired(const std::vector<Hold>& missing, Uptime now) const override {
+    return protocol::check_has_expired(state_, peers_, missing, {.steady = now});
+  }
   void move_to(const Epoch& wanted) override;
   bool follows_askers() const override { return !stopped_ && delivery_.follows_askers(); }
   void hurry(Instant at) override;

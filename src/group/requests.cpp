@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t opens_max = 4 * open_streams_max;
 constexpr std::size_t amends_max = 32;
 
+constexpr std::size_t former_rollups_max = 16;
+
 // Each config has the owners of its streams, and must fit a message.
 constexpr std::size_t owner_size_max = 2 << 10;
 
@@ -147,11 +149,25 @@ bool amend_roster(Config& config, const Amend& amend, const Circumstances& circu
   return amend.replace && begin_replacement(config, *amend.replace, circumstances);
 }
 
+void note_former_rollup(Config& config, const Settings& next) {
+  const Settings& last = config.settings;
+  std::vector<FormerRollup>& former = config.former_rollups;
+  if (!next.rollup) return former.clear();
+  if (!last.rollup || !last.retention || config.bound <= beginning_of_time + *last.retention)
+    return;
+  const Instant due_through = config.bound - *last.retention;
+  if (!former.empty() && former.back().due_through >= due_through) return;
+  if (!former.empty() && former.back().step == *last.rollup) former.pop_back();
+  if (former.size() == former_rollups_max) former.erase(former.begin());
+  former.push_back({due_through, *last.rollup});
+}
+
 bool amend_dataset(Config& config, const Amend& amend) {
   bool changed = false;
   if (amend.settings && amend.settings->version > config.settings.version &&
       amend.settings->groups.size() >= config.settings.groups.size() &&
       amend.settings->kind == config.settings.kind && has_sane_durations(*amend.settings)) {
+    note_former_rollup(config, *amend.settings);
     config.settings = *amend.settings;
     changed = true;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fail.h"
 #include "group/timing.h"
 #include "log/spans.h"
 
@@ -90,6 +91,30 @@ bool may_lack_a_span(const ReplicaState& state, const PeerTable& peers, NodeId n
     if (settings_of(*word) != settings_of(*subject)) return lacks_a_hold || word->verified;
     return !spans_to_fetch(*word, *subject, is_up, config).empty();
   });
+}
+
+// A majority knows of each confirmed hold, and has all of it (E3).
+Result<> check_has_expired(const ReplicaState& state, const PeerTable& peers, const Spans& missing,
+                           Now now) {
+  const Config& config = *state.latest();
+  const Settings& settings = config.settings;
+  const auto has_all = [&](const Spans& spans) {
+    return std::ranges::all_of(missing, [&](Hold part) { return storage::covers(spans, part); });
+  };
+  const bool is_held = !missing.empty() && has_all(storage::merged(settings.holds));
+  Nodes agreeing{state.self};
+  for (const NodeId node : config.replicas()) {
+    const Hello* hello = peers.last_hello(node);
+    if (!peers.is_up(node, now) || !hello->intact) continue;
+    const Spans lacking = hello->keeping.value_or(Keeping()).lacking;
+    const bool may_have_it = settings_of(*hello) != settings.version ||
+                             (!has_all(lacking) && common(missing, lacking).empty());
+    if (hello->settings_version > settings.version || (is_held && may_have_it))
+      return fail(ErrorCode::unavailable, "it is behind node {}, which may hold that", raw(node));
+    agreeing.push_back(node);
+  }
+  if (config.is_majority(agreeing)) return {};
+  return fail(ErrorCode::unavailable, "it has deleted that, and hears no peer that may hold it");
 }
 
 void SpanExchange::on_leavers_hello(NodeId from, const Hello& hello, Now now) {

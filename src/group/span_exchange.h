@@ -10,6 +10,10 @@ namespace freezeframe::protocol {
 bool may_lack_a_span(const ReplicaState& state, const PeerTable& peers, NodeId node,
                      const Config& config, Now now);
 
+// E6. Fails unless a read that lacks just these spans here may be called expired.
+Result<> check_has_expired(const ReplicaState& state, const PeerTable& peers,
+                           const std::vector<Hold>& missing, Now now);
+
 class SpanExchange {
  public:
   SpanExchange(const ReplicaState& state, const PeerTable& peers) : state_(state), peers_(peers) {}

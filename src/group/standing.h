@@ -41,6 +41,9 @@ class Standing {
   // Whether it has worked for long enough, since any outage, to have heard each writer's request.
   virtual bool has_heard_writers(Now now) const = 0;
 
+  // E6. Fails unless a read that lacks just these spans here may be called expired.
+  virtual Result<> check_has_expired(const std::vector<Hold>& missing, Uptime now) const = 0;
+
   // Its row, if it is verified, active in its current term, and holds everything up to `at`. An
   // answer built now is final as soon as that term is stable at `at` (RowTable::stable).
   virtual std::optional<Row> provisional_row(Instant at) const = 0;

@@ -58,6 +58,7 @@ void Terms::report(Now now) {
   report.branch = state_.vote.origin.branch;
   report.settled = state_.store.settled();
   canvass_.tell(report);
+  report_was_early_ = report.canvassing;
   if (report.accepted) {
     for (Stream& stream : report.accepted->streams) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;
@@ -154,6 +155,9 @@ void Terms::advance(Now now) {
   if (is_known(life) && state_.shown_life != life && state_.store.vote() == vote_bytes_) {
     state_.shown_life = life;
   }
+  if (state_.vote.promised <= std::max(state_.accepted_term(), state_.committed_term()))
+    report_was_early_ = false;
+  report_owed_ = report_owed_ || (report_was_early_ && canvass_.is_complete());
   if (state_.vote_synced && std::exchange(report_owed_, false)) report(now);
   notice_commit(state_.vote.accepted, now);
   notice_commit(state_.offered, now);

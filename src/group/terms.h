@@ -48,6 +48,7 @@ class Terms {
   const Canvass& canvass_;
   Bytes vote_bytes_;
   bool report_owed_ = false;
+  bool report_was_early_ = false;  // I6. It is sent again once the canvass is complete.
   bool abandoned_ = false;
 };
 

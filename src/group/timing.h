@@ -138,9 +138,6 @@ constexpr Duration turn_slack = 300us;
 // A writer that has not been heard for this long is sent no more rows.
 constexpr Duration writer_lifetime = 10s;
 
-// I6. An empty disk goes on asking the other nodes for this long after a Wedge.
-constexpr Duration canvass_lasts = 4 * term_timeout_max;
-
 // I4. The least by which a forced term's counter rises, for when the clock is no help.
 constexpr std::uint64_t forced_term_leap = 1'000'000;
 

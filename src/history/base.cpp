@@ -23,9 +23,7 @@ Instant Base::expired_through() const {
   return goes_on ? std::min(kept.back().from, horizon) : horizon;
 }
 
-bool Base::keeps(Instant from, Instant to) const {
-  return std::ranges::any_of(kept, [&](Hold span) { return span.from <= from && to <= span.to; });
-}
+bool Base::keeps(Instant from, Instant to) const { return covers(kept, {from, to}); }
 
 std::vector<FileRef> LateFiles::refs() const {
   std::vector<FileRef> all;

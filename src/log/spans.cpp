@@ -40,6 +40,11 @@ Spans without(const Spans& spans, const Spans& others) {
   return common(spans, gaps);
 }
 
+bool covers(const Spans& spans, Hold part) {
+  return std::ranges::any_of(
+      spans, [&](Hold span) { return span.from <= part.from && part.to <= span.to; });
+}
+
 Spans either(Spans a, const Spans& b) {
   a.insert(a.end(), b.begin(), b.end());
   return merged(std::move(a));

@@ -13,4 +13,7 @@ Spans common(const Spans& a, const Spans& b);
 Spans without(const Spans& spans, const Spans& others);
 Spans either(Spans a, const Spans& b);
 
+// Unlike those, it also works for a single instant.
+bool covers(const Spans& spans, Hold part);
+
 }  // namespace freezeframe::storage

@@ -14,8 +14,9 @@ class BootMemory {
   // Removes the note, and gives it. It is empty if there was none, or if it could not be removed.
   virtual Bytes take(GroupId group) = 0;
 
-  // A crash leaves the old note, the new one or none. So may a lack of room, but never the old one.
-  virtual void put(GroupId group, ByteSpan note) = 0;
+  // A crash leaves the old note, the new one or none. False if there was no room, which leaves
+  // none.
+  virtual bool put(GroupId group, ByteSpan note) = 0;
 };
 
 }  // namespace freezeframe

@@ -182,7 +182,8 @@ void CauseWatch::on_turn(Now now) {
     scan(stream.id, std::exchange(scanned, delivered) + 1, delivered);
   }
   if (!fresh_.empty() && !reading_tails_) read_tails();
-  if (!due_.empty() && !searching_the_past_) {
+  give_up_a_hung_search(now);
+  if (!due_.empty() && sought_in_the_past_.empty()) {
     RARE_PATH("keys: a cause is sought in the past");
     search(std::exchange(due_, {}), beginning_of_time);
   }
@@ -247,6 +248,10 @@ void CauseWatch::look_back(const std::vector<Key>& keys, const std::vector<Senso
     const bool passed = tail != tails.end() && tail->sensor == key.sensor && tail->last_key >= key;
     entry->second.searched = !passed;
     if (!passed) continue;
+    if (tail->latest && tail->latest->key == key &&
+        tail->latest->stamp.instant <= context_.replica.frontier()) {
+      entry->second.as_latest = tail->latest->stamp;
+    }
     if (tail->last_key->session == key.session && tail->last_key->seq - key.seq <= near_max &&
         tail->latest &&
         tail->latest->stamp.instant > context_.replica.frontier() - timing::recent_cause) {
@@ -267,9 +272,13 @@ void CauseWatch::search(std::vector<Key> keys, Instant since) {
   Instant hinted = end_of_time;
   for (const Key& key : keys) hinted = std::min(hinted, awaited_.at(key).not_before);
   const bool whole = since == beginning_of_time;
-  if (whole) searching_the_past_ = true;
+  if (whole) {
+    sought_in_the_past_ = keys;
+    doubt_search_at_ = never;
+  }
   const auto take = [this, keys, whole, hinted](const Result<FoundKeys>& found) {
-    if (whole) searching_the_past_ = false;
+    if (whole) sought_in_the_past_.clear();
+    if (!found && found.error().code == ErrorCode::unavailable) return on_out_of_reach(keys);
     if (!found) return awaited_.clear();
     announce(list_of(*found));
     for (const Key& key : keys) {
@@ -280,6 +289,32 @@ void CauseWatch::search(std::vector<Key> keys, Instant since) {
     }
   };
   context_.history.find_keys(keys, std::max(since, hinted), take);
+}
+
+// A call to the tier may never return.
+void CauseWatch::give_up_a_hung_search(Now now) {
+  if (sought_in_the_past_.empty()) return;
+  doubt_search_at_ = std::min(doubt_search_at_, now.steady + timing::tier_search_max);
+  if (now.steady < doubt_search_at_) return;
+  doubt_search_at_ = never;
+  const std::optional<TierStatus> tier = context_.history.usage().tier;
+  if (tier && tier->failing) search(std::exchange(sought_in_the_past_, {}), beginning_of_time);
+}
+
+// An effect holds the frontier, so it must not wait for the tier. Of several causes, some may be
+// found without it.
+void CauseWatch::on_out_of_reach(const std::vector<Key>& keys) {
+  if (keys.size() > 1) {
+    for (const Key& key : keys) search({key}, beginning_of_time);
+    return;
+  }
+  const auto entry = awaited_.find(keys.front());
+  if (entry == awaited_.end()) return;
+  if (const std::optional<Stamp> stamp = entry->second.as_latest)
+    return announce({{keys.front(), Verdict::saved, *stamp}});
+  for (const Peer peer : entry->second.peers)
+    context_.network.send(peer, {context_.group, KeyMessage{CauseNews{.out_of_reach = keys}}});
+  awaited_.erase(entry);
 }
 
 void CauseWatch::announce(const std::vector<CauseNews::Delivered>& found) {

@@ -29,6 +29,7 @@ class CauseWatch {
     Uptime calm_from;  // Then, or at the end of an outage since.
     Uptime expires_at;
     bool searched = false;
+    std::optional<Stamp> as_latest;  // If it is its sensor's latest record, and is stable.
   };
 
   bool may_get_a_writer(const Key& key, Awaited& awaited, Now now) const;
@@ -38,6 +39,8 @@ class CauseWatch {
   void read_tails();
   void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
   void search(std::vector<Key> keys, Instant since);
+  void on_out_of_reach(const std::vector<Key>& keys);
+  void give_up_a_hung_search(Now now);
   void announce(const std::vector<CauseNews::Delivered>& found);
 
   ServiceContext context_;
@@ -50,7 +53,8 @@ class CauseWatch {
   // One of each at a time, for all the keys that have gathered. Each may read the whole backlog,
   // and a queue of them would starve the very work that clears it.
   bool reading_tails_ = false;
-  bool searching_the_past_ = false;
+  std::vector<Key> sought_in_the_past_;
+  Uptime doubt_search_at_ = never;
   Uptime sweep_at_ = long_ago;
   Instant frontier_wanted_;
   Instant seal_wanted_;

@@ -145,6 +145,7 @@ struct HostedGroup::Parts {
   CeilingFile ceiling;
   std::optional<DirectoryService> directory;
   FrontierSpeed speed;
+  std::optional<Duration> unsynced_since;  // In the replica's running time.
   std::optional<tier::DirectoryTier> cuts;
 };
 
@@ -357,14 +358,17 @@ Uptime HostedGroup::on_turn(Now now) {
 Uptime HostedGroup::run_parts(Now now) {
   if (std::exchange(synced_, false)) {
     noted_ = false;
+    parts_->unsynced_since.reset();
     wake(now);
   }
-  keep_crash_note();
+  keep_crash_note(now);
   const bool rests = resting(now);
   if (!rests) parts_->replica.advance(now);
-  keep_crash_note();  // It may just have been verified.
+  keep_crash_note(now);  // It may just have been verified.
   // One that has just been finished stays awake a while, to tell the others.
   if (!may_rest()) rest_.wake(now);
+  if (!parts_->unsynced_since && !parts_->history->synced())
+    parts_->unsynced_since = parts_->replica.state().running;
   parts_->moves.on_turn(now);
   parts_->speed.on_turn(parts_->replica.frontier(), now.steady);
   const protocol::GroupClock& clock = parts_->replica.clock();
@@ -384,12 +388,17 @@ Uptime HostedGroup::run_parts(Now now) {
   });
 }
 
-// S5
-void HostedGroup::keep_crash_note() {
-  if (noted_ || host_.memory == nullptr) return;
+// S5. While it waits to try again, there is no note that could be out of date.
+void HostedGroup::keep_crash_note(Now now) {
+  if (noted_ || host_.memory == nullptr || now.steady < note_again_at_) return;
   const std::optional<protocol::CrashNote> note = parts_->replica.crash_note();
-  if (note) host_.memory->put(group_, storage::wrap(serialize(*note)));
-  noted_ = note.has_value();
+  if (!note) return;
+  noted_ = put_crash_note(*note);
+  note_again_at_ = noted_ ? long_ago : now.steady + protocol::timing::heartbeat;
+}
+
+bool HostedGroup::put_crash_note(const protocol::CrashNote& note) const {
+  return host_.memory != nullptr && host_.memory->put(group_, storage::wrap(serialize(note)));
 }
 
 Result<protocol::CrashNote> HostedGroup::take_crash_note() {
@@ -398,9 +407,8 @@ Result<protocol::CrashNote> HostedGroup::take_crash_note() {
   return deserialize<protocol::CrashNote>(TRY(storage::unwrap(note)));
 }
 
-// With both a farewell and a note, two later incarnations could each be trusted.
 void HostedGroup::take_leave(Now now) {
-  if (parts_) parts_->replica.take_leave(now, [this] { std::ignore = take_crash_note(); });
+  if (parts_) parts_->replica.take_leave(now, [this](const auto& note) { put_crash_note(note); });
 }
 
 void HostedGroup::on_failed(const Error& error) {
@@ -499,7 +507,9 @@ void HostedGroup::open(Now now) {
   parts_ =
       std::make_unique<Parts>(host_, workers_, group_, std::move(marker), std::move(*history), now);
   parts_->replica.recall_retirement(*retired_in);
-  if (auto note = take_crash_note()) parts_->replica.recall(std::move(*note));
+  if (auto note = take_crash_note()) {
+    if (const auto* standing = parts_->replica.recall(std::move(*note))) put_crash_note(*standing);
+  }
   if (const auto pledges = std::exchange(pledges_, {})) parts_->replica.carry_on_from(*pledges);
   life_ = parts_->replica.state().vote.origin.life;
   phase_ = Phase::running;
@@ -538,6 +548,13 @@ ReplicaStatus HostedGroup::status(Now now) const {
     status.unheard.clear();
   }
   if (status.trouble.empty()) status.trouble = std::move(usage.trouble);
+  if (phase_ == Phase::running && parts_->unsynced_since &&
+      parts_->replica.state().running > *parts_->unsynced_since + timing::disk_hangs_after) {
+    status.role = ReplicaStatus::Role::failed;
+    status.trouble = "its disk hangs, and finishes no write";
+  }
+  if (status.trouble.empty() && note_again_at_ != long_ago)
+    status.trouble = "/dev/shm has no room for its note, so a crash would count as a power loss";
   return status;
 }
 

@@ -101,7 +101,8 @@ class HostedGroup final : private Store::Listener {
   void set_aside();
   void open(Now now);
   Result<protocol::CrashNote> take_crash_note();
-  void keep_crash_note();
+  bool put_crash_note(const protocol::CrashNote& note) const;
+  void keep_crash_note(Now now);
   void close();
   void probe(Now now);
   Uptime run_parts(Now now);
@@ -112,8 +113,9 @@ class HostedGroup final : private Store::Listener {
   bool dropped_;
   NotifyingWorkers workers_;
   Rest rest_;
-  bool synced_ = false;  // Since the last turn.
-  bool noted_ = false;   // The crash note has all that is synced.
+  bool synced_ = false;              // Since the last turn.
+  bool noted_ = false;               // The crash note has all that is synced.
+  Uptime note_again_at_ = long_ago;  // Set while there is no room for it.
   std::unique_ptr<Parts> parts_;
   Phase phase_ = Phase::closed;
   Error failure_;

@@ -8,6 +8,7 @@
 #include "node/instant_sums.h"
 #include "node/timing.h"
 #include "query/history.h"
+#include "query/query_kinds.h"
 #include "wire/message.h"
 #include "wire/picture_part.h"
 
@@ -340,13 +341,20 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     }
     const auto* picture = std::get_if<PictureQuery>(&read.query);
     const bool may_compress = picture != nullptr && picture->may_compress;
-    auto done = [this, job, bytes, may_compress, labels, omissions, first,
+    const Hold span = storage::span_of(read.query);
+    const bool with_late_view = revision_of(read.query).has_value();
+    auto done = [this, span, with_late_view, job, bytes, may_compress, labels, omissions, first,
                  lost = context_.replica.current()->settings.lost, shareable = std::move(shareable),
                  absences = std::move(absences),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       running_bytes_ -= bytes;
       answer = if_it_fits(std::move(answer));
+      if (!answer && answer.error().code == ErrorCode::expired) {
+        const Result<> sure = context_.replica.check_has_expired(
+            context_.history.missing_of(span, with_late_view), now_);
+        if (!sure) answer = fail(sure.error());
+      }
       if (!answer) return refuse(job.first, answer.error().code, std::move(answer.error().message));
       if (may_compress) compress(std::get<PictureAnswer>(answer->body));
       answer->labels_version = labels;

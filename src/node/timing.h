@@ -49,6 +49,12 @@ constexpr Duration proxy_wanted_for = 100ms;
 
 // --- rest.cpp
 
+// A replica whose disk has finished no write for this long is shown as failed.
+constexpr Duration disk_hangs_after = 5s;
+
+// A search for a cause is given up after this long, if the tier is known to have trouble.
+constexpr Duration tier_search_max = 250ms;
+
 // Long enough to hear both peers and to go through a term. Each step of that is news again.
 constexpr Duration awake_for = protocol::timing::presence + protocol::timing::heartbeat;
 

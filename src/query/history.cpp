@@ -251,6 +251,12 @@ class StoredHistory final : public History {
   bool has_moves_in_base() const override { return !store_.base->moves.empty(); }
   Instant horizon() const override { return store_.base->horizon; }
 
+  Spans missing_of(Hold span, bool with_late_view) const override {
+    const Spans kept = with_late_view ? store_.base->kept_with_late_view() : store_.base->kept;
+    if (span.from < span.to) return without({span}, kept);
+    return covers(kept, span) ? Spans() : Spans{span};
+  }
+
   Usage usage() const override {
     Usage usage{store_.log.stored_bytes() + store_.base->tree_bytes + store_.base->late.bytes() +
                     store_.base->rollups.bytes,

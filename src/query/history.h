@@ -66,6 +66,9 @@ class History : public Store {
   // Every instant from here on can be read. Earlier ones have expired, unless a hold keeps them.
   virtual Instant horizon() const = 0;
 
+  // The parts of a span that are no longer here.
+  virtual std::vector<Hold> missing_of(Hold span, bool with_late_view) const = 0;
+
   struct Usage {
     std::uint64_t stored_bytes = 0;   // Of the log and the blocks.
     std::uint64_t free_bytes = 0;     // As of a second ago.

@@ -85,12 +85,6 @@ Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Qu
 constexpr auto never_again = [](auto&&) { CHECK(false, "a read of the log blamed the tree"); };
 
 // The least instant that a read with late records is about.
-Instant start_of_view(const Query& query) {
-  if (const auto* range = std::get_if<RangeQuery>(&query)) return start_of(*range);
-  if (const auto* summary = std::get_if<SummaryQuery>(&query)) return summary->from;
-  return instant_needed(query);
-}
-
 }  // namespace
 
 template <class T, class Work, class Again>
@@ -309,7 +303,7 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
     return fail(ErrorCode::overloaded, "it is indexing its late log after an upgrade");
   }
   for (const Hold& span : base.late.incomplete) {
-    if (!revision || span.from > instant_needed(query) || span.to < start_of_view(query)) continue;
+    if (!revision || span.from > instant_needed(query) || span.to < span_of(query).from) continue;
     return fail(ErrorCode::expired, "the late records up to @{} are past the retention",
                 span.to.time_since_epoch().count());
   }

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "base/overloaded.h"
+#include "history/reading/page.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -92,6 +93,17 @@ Result<> make_safe(Query& query) {
                                  return {};
                                }},
                     query);
+}
+
+Hold span_of(const Query& query) {
+  Hold span{instant_needed(query), instant_needed(query)};
+  if (const auto* range = std::get_if<RangeQuery>(&query)) span.from = start_of(*range);
+  if (const auto* summary = std::get_if<SummaryQuery>(&query)) span.from = summary->from;
+  if (const auto* late = std::get_if<LateQuery>(&query)) {
+    const bool of_a_picture = late->want == LateQuery::Want::sensors_in_picture;
+    span = {of_a_picture ? late->range.to : late->range.from, late->range.to};
+  }
+  return {std::min(span.from, span.to), span.to};
 }
 
 }  // namespace freezeframe::storage

@@ -15,4 +15,7 @@ bool is_of_an_instant(const Query& query);
 // Queries come from the network, so they may hold any numbers. This clamps them, or refuses.
 Result<> make_safe(Query& query);
 
+// The instants whose history it needs.
+Hold span_of(const Query& query);
+
 }  // namespace freezeframe::storage

@@ -119,7 +119,8 @@ Error GroupRead::failure() const {
   std::string message =
       first_of_two_
           ? fmt::format("it takes two replicas of group {} to read its newest late records", group)
-          : fmt::format("no replica of group {} could answer", group);
+      : terms_.replica ? fmt::format("the replica asked in group {} could not answer", group)
+                       : fmt::format("no replica of group {} could answer", group);
   std::size_t without = 0;
   for (const Leg& leg : legs_) {
     if (leg.state == Leg::State::idle || (first_of_two_ && first_of_two_->from == leg.node))

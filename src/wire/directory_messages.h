@@ -292,6 +292,7 @@ struct Changed {
 // The catalogue is a log of entries, and its version is their count. Any replica serves them.
 struct AskEntries {
   std::optional<std::uint64_t> after;  // If empty, only the version is wanted.
+  bool pass_on = false;  // The writer has not answered, so a replica that hears it is to ask it.
 };
 
 struct Entries {
@@ -303,6 +304,7 @@ struct Entries {
   // again, or whose directory has lost entries, has others than its clients do.
   std::optional<std::uint64_t> first;
   std::optional<std::uint64_t> last_skipped;
+  bool passed_on = false;  // The sender has it from the writer, and takes requests for it.
 };
 
 // The answer is a Changed.
@@ -324,13 +326,25 @@ struct Reports {
 };
 
 // From the writer to the other replicas, so that they do not take its place, and their answer.
-struct StillWriting {};
-struct Following {};
+struct StillWriting {
+  bool passed_on = false;  // By the other replica that is not the writer.
+};
+struct Following {
+  bool takes_detours = false;  // A release up to 0.7.0 does not.
+};
+
+// Between the writer and another replica: a whole message for a peer that the writer cannot reach,
+// or from one.
+struct Detoured {
+  bool to_writer = false;
+  NodeId peer{};  // Unless it is a client.
+  SharedBytes message;
+};
 
 // Only the writer answers a request other than AskEntries.
 struct DirectoryMessage {
   using Body = std::variant<AskChange, Changed, AskEntries, Entries, PutReport, AskReports, Reports,
-                            StillWriting, Following>;
+                            StillWriting, Following, Detoured>;
 
   RequestId id{};  // An answer repeats its request's.
   Body body;

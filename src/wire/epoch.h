@@ -127,6 +127,12 @@ struct Absence {
   Instant to = end_of_time;
 };
 
+// The step of the rollups that had fallen due, up to an instant, when the settings changed.
+struct FormerRollup {
+  Instant due_through;
+  Duration step{};
+};
+
 struct Name {
   NodeId node{};
   Incarnation incarnation{};
@@ -170,6 +176,8 @@ struct Config {
   std::optional<Recovery> recovery;  // The last. Empty if an earlier release built this config.
   // Above every id that was claimed or listed. A catalogue with fewer sensors has lost some.
   std::uint64_t sensors_claimed = 0;
+  // The latest, oldest first. So a replica that was away makes the rollups that its peers made.
+  std::vector<FormerRollup> former_rollups;
 
   bool shares_branch(const Config& other) const {
     return !recovery || !other.recovery || recovery->term == other.recovery->term;

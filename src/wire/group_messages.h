@@ -137,6 +137,7 @@ struct Farewell {
   Incarnation from{};
   Incarnation to{};
   Pledges pledges;
+  std::vector<Incarnation> covers;  // S5. Others that have shown nothing beyond those pledges.
 };
 struct Vouch {
   Incarnation to{};

@@ -133,6 +133,7 @@ struct CauseNews {
   std::vector<Delivered> delivered;
   std::vector<Missing> missing;
   std::vector<Synced> synced;
+  std::vector<Key> out_of_reach;  // Only history that cannot be read now could have these.
 };
 
 // Asks the replicas to report these causes as they sync them, and their writer to send them soon,

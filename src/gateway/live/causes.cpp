@@ -38,6 +38,9 @@ constexpr std::size_t under_way_max = 2048;
 // No frontier waits for an archive's effect, and no grace says when its cause's writer has gone.
 constexpr Duration absent_writer_patience = 4s;
 
+// After one replica has said that it cannot search for a cause, the others get this long.
+constexpr Duration out_of_reach_patience = 1s;
+
 // The greatest effect of a cycle gives way. Only invented causes can make one.
 bool closes_a_cycle(const Key& effect, std::span<const Key> chain) {
   const auto again = std::ranges::find(chain, effect);
@@ -309,6 +312,19 @@ void Causes::on_expired(const Key& key, Inquiry& inquiry, Evidence& evidence) {
   settle_if_ruled_out(key, inquiry);
 }
 
+void Causes::on_out_of_reach(NodeId from, GroupId group, const Key& key) {
+  with_evidence(key, group, [&](Inquiry& inquiry, Evidence& evidence) {
+    if (!contains(evidence.out_of_reach_of, from)) evidence.out_of_reach_of.push_back(from);
+    evidence.out_of_reach_since = std::min(evidence.out_of_reach_since, context_.now.steady);
+    // One that delays nobody else can wait for the tier.
+    if (inquiry.effect.holds_seal &&
+        (evidence.out_of_reach_of.size() >= context_.roster_of(group).size() ||
+         context_.now.steady >= evidence.out_of_reach_since + out_of_reach_patience)) {
+      on_expired(key, inquiry, evidence);
+    }
+  });
+}
+
 void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
   post_.on_writers_answer(group, from);
   on_delivered(from, group, news.acked);
@@ -364,6 +380,7 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   post_.on_answer(group, from);
   on_delivered(from, group, news.delivered);
   for (const CauseNews::Synced& cause : news.synced) on_report({group, from, cause});
+  for (const Key& key : news.out_of_reach) on_out_of_reach(from, group, key);
   for (const CauseNews::Missing& cause : news.missing) {
     with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       on_missing(from, group, cause, inquiry, evidence);

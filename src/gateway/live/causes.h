@@ -107,7 +107,9 @@ class Causes {
     Uptime no_writer_from;  // So the cause is absent for every effect that had come by then.
     Uptime counted_to;
     std::map<NodeId, Witness> witnesses;
-    Term written_in;  // The latest in which its sensor is known to have had a writer.
+    Term written_in;        // The latest in which its sensor is known to have had a writer.
+    Nodes out_of_reach_of;  // Replicas that cannot search for it, as while the tier is down.
+    Uptime out_of_reach_since = never;
     bool had_writer = false;
     bool ruled_out = false;
   };
@@ -164,6 +166,7 @@ class Causes {
   void with_evidence(const Key& key, GroupId group, Use use);
   void on_delivered(NodeId from, GroupId group, std::span<const CauseNews::Delivered> causes);
   void on_report(const Report& report);
+  void on_out_of_reach(NodeId from, GroupId group, const Key& key);
   void on_expired(const Key& key, Inquiry& inquiry, Evidence& evidence);
   static void see_writer_in(const Term& term, Evidence& evidence);
   void on_missing(NodeId from, GroupId group, const CauseNews::Missing& cause,

@@ -33,7 +33,7 @@ void note_bounds(const ChangeInputs& inputs, const std::vector<FileRef>& roots, 
 // The last of the room is for the step that will free the disk.
 Result<> check_room(const ChangeInputs& inputs) {
   const Tree& tree = inputs.sources.tree;
-  if (inputs.step.horizon > tree.base().horizon ||
+  if (inputs.step.horizon > tree.base().horizon || inputs.step.for_rollups ||
       TRY(tree.folder().disk->free_bytes()) >= inputs.shape.reserve_bytes / 4) {
     return {};
   }

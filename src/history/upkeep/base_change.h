@@ -12,6 +12,7 @@ struct BaseStep {
   bool rewrite = false;              // Otherwise the records up to there are dropped.
   Instant horizon;                   // Or the new base, if that is earlier.
   std::optional<RollupStep> rollup;  // Such a step changes nothing else.
+  bool for_rollups = false;          // The retention waits for them, and they for this block.
 };
 
 // Notes the keys of rejections that expire. Past a few runs of them, the least stands for all lower

@@ -42,6 +42,8 @@ void Compactor::configure(const Config& config) {
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
   retention_.note_absences(config.absences);
+  rollup_steps_ = config.former_rollups;
+  if (settings.rollup) rollup_steps_.push_back({end_of_time, *settings.rollup});
   closed_seals_.clear();
   for (const Stream& stream : config.streams) {
     if (stream.closed && settings.kind == DatasetKind::live)
@@ -65,6 +67,13 @@ std::optional<BaseStep> Compactor::plan(Instant limit) const {
   return rollup ? rollup : rewrite;
 }
 
+FormerRollup Compactor::next_rollups() const {
+  const auto next = std::ranges::upper_bound(rollup_steps_, store_.base->rollups.through, {},
+                                             &FormerRollup::due_through);
+  return next != rollup_steps_.end() ? *next
+                                     : FormerRollup{end_of_time, retention_.rollup().value_or(0ns)};
+}
+
 std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   const Base& base = *store_.base;
   const Instant stable = std::max(store_.below_frontier(), base.at());
@@ -72,21 +81,28 @@ std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   const auto step = [&](Duration every, Instant through) {
     return BaseStep{base.at(), false, base.horizon, RollupStep{every, through, horizon}};
   };
-  const std::optional<Duration> every = retention_.rollup();
+  if (retention_.rollup_expiry(stable) == end_of_time && base.rollups.through > beginning_of_time)
+    return BaseStep{base.at(), false, base.horizon,
+                    RollupStep{.horizon = horizon, .ends_them = true}};
+  const FormerRollup next = next_rollups();
+  const std::optional<Duration> every =
+      retention_.rollup() ? std::optional(next.step) : std::nullopt;
   if (horizon >= base.rollups.horizon + (every ? retention_.stride() : 1ns)) return step({}, {});
 
-  const Instant from = std::max(base.rollups.through, base.horizon);
+  if (!every || (expiry_awaits_tier_ && is_tier_down())) return {};
+  const Instant from = base.rollups.through;
+  if (from < base.horizon) return step(*every, base.horizon);
   const Instant expiry = retention_.expiry(stable);
-  if (!every || expiry <= from || expiry < base.horizon + retention_.stride()) return {};
+  if (expiry <= from || expiry < base.horizon + retention_.stride()) return {};
   const Duration span = leaf_span(*every);
-  const Instant goal =
-      std::min(round_up(expiry, span), round_down(std::max(limit, base.at()), span));
-  if (goal <= from || (expiry_awaits_tier_ && is_tier_down())) return {};
+  const Instant goal = std::min(round_up(std::min(expiry, next.due_through), span),
+                                round_down(std::max(limit, base.at()), span));
+  if (goal <= from) return {};
   if (const Instant ready = round_down(base.at(), span); ready > from)
     return step(*every, std::min(goal, ready));
   // They are made only from blocks.
   const std::optional<Instant> block_end = store_.index.cut(base.at(), shape_.block_bytes, true);
-  return BaseStep{std::min(block_end.value_or(goal), goal), true, base.horizon};
+  return BaseStep{std::min(block_end.value_or(goal), goal), true, base.horizon, {}, true};
 }
 
 std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
@@ -169,9 +185,16 @@ std::optional<Instant> Compactor::past_closed_streams() const {
   return above[closed_streams_max * 3 / 4] + 1ns;
 }
 
+// A hold that is dropped goes only once it has its rollups.
+Spans Compactor::spans_to_keep() const {
+  Spans spans = retention_.spans_to_keep(*store_.base);
+  if (retention_.rollup()) spans.push_back({store_.base->rollups.through, end_of_time});
+  return spans;
+}
+
 bool Compactor::keeps_too_much() const {
   const Base& base = *store_.base;
-  return kept_after(base, retention_.spans_to_keep(base), base.horizon) != base.kept;
+  return kept_after(base, spans_to_keep(), base.horizon) != base.kept;
 }
 
 bool Compactor::needs_saving_again() const {
@@ -216,7 +239,7 @@ void Compactor::build(const BaseStep& step) {
                       step.rewrite ? store_.sources_of(store_.index.overlapping(base.at(), step.to))
                                    : store_.sources_at(step.to),
                       {},
-                      retention_.spans_to_keep(base),
+                      spans_to_keep(),
                       lapses(),
                       has_revisions_,
                       store_.frontier != end_of_time};

@@ -59,6 +59,8 @@ class Compactor {
   void note_rewrite(const Base& next, Instant first_stamp);
   std::optional<BaseStep> plan(Instant limit) const;
   std::optional<BaseStep> plan_expiry(Instant limit) const;
+  Spans spans_to_keep() const;
+  FormerRollup next_rollups() const;
   std::optional<BaseStep> plan_rollup(Instant limit) const;
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
   std::size_t log_budget() const;
@@ -79,7 +81,8 @@ class Compactor {
   const std::function<void(const FileRef&)> on_damaged_;
   HistoryShape shape_ = store_.shape;
   Instant fitted_at_ = beginning_of_time;
-  std::vector<Instant> closed_seals_;  // Of the config's closed streams, in order.
+  std::vector<FormerRollup> rollup_steps_;  // The present one is the last.
+  std::vector<Instant> closed_seals_;       // Of the config's closed streams, in order.
   bool configured_ = false;
   bool has_revisions_ = false;
   Instant revision_wanted_ = end_of_time;

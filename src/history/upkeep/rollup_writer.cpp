@@ -137,7 +137,8 @@ class LeafWriter {
          first < last;) {
       const Instant to = round_up(run.stamp(first), every_);
       const std::size_t end = std::max(first + 1, run.count_through(to));
-      RollupRow& row = row_for(rows, {std::max(to - every_, span.from), to}, *run.layout);
+      RollupRow& row =
+          row_for(rows, {std::max(to - every_, span.from), std::min(to, span.to)}, *run.layout);
       const std::size_t bad = for_each_good_stretch(
           run, first, end,
           [&](std::size_t from, std::size_t until) { add_to_cells(row.cells, run, from, until); });
@@ -191,20 +192,24 @@ Result<> write_parent(Tree& tree, std::span<const FileRef> children, std::uint8_
 }
 
 Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, Rollups& rollups) {
-  const Instant start = rollups.through = std::max(rollups.through, tree.base().horizon);
-  CHECK(step.through <= tree.base().at() && tree.base().keeps(start, step.through),
-        "P3: a rollup is of all the records of its span");
+  if (rollups.through == beginning_of_time) rollups.horizon = beginning_of_time;
+  // Before the horizon only holds are left. Each takes a step of its own.
+  const Spans kept = common(tree.base().kept, {{rollups.through, step.through}});
+  rollups.through = kept.empty() ? step.through : kept.front().from;
+  if (kept.empty()) return {};
+  const auto [start, end] = kept.front();
+  CHECK(end <= tree.base().at(), "P3: a rollup is of all the records of its span");
   const Duration span = leaf_span(step.every);
   LeafWriter writer(tree, step.every, picture);
-  for (std::size_t leaves = 0; rollups.through < step.through && leaves < step_leaves_max &&
-                               writer.records() < step_records_max;
+  for (std::size_t leaves = 0;
+       rollups.through < end && leaves < step_leaves_max && writer.records() < step_records_max;
        ++leaves) {
-    const Instant from = std::exchange(rollups.through, step.through);
-    const Instant first = TRY(first_stamp_in(tree, {from, step.through}));
+    const Instant from = std::exchange(rollups.through, end);
+    const Instant first = TRY(first_stamp_in(tree, {from, end}));
     if (first == end_of_time) break;
     RARE_PATH("records are rolled up");
-    rollups.through = round_up(first, span);
-    TRY(writer.write({std::max(from, rollups.through - span), rollups.through}, rollups));
+    rollups.through = std::min(round_up(first, span), end);
+    TRY(writer.write({std::max(from, round_up(first, span) - span), rollups.through}, rollups));
   }
   rollups.covered = either(rollups.covered, {{start, rollups.through}});
   return index_rollups(tree, step.every, rollups);
@@ -259,8 +264,13 @@ Result<> index_rollups(Tree& tree, Duration every, Rollups& rollups) {
 Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const Records& picture,
                                      Rollups& rollups) {
   if (step.every > 0ns) TRY(add_leaves(tree, step, picture, rollups));
-  if (step.horizon <= rollups.horizon) return {};
-  return let_go(tree, step.horizon, rollups);
+  std::vector<FileRef> expired;
+  if (step.horizon > rollups.horizon) expired = let_go(tree, step.horizon, rollups);
+  if (step.ends_them) {
+    rollups.through = beginning_of_time;
+    rollups.covered.clear();
+  }
+  return expired;
 }
 
 }  // namespace freezeframe::storage

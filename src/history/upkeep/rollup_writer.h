@@ -11,6 +11,7 @@ struct RollupStep {
   Duration every{};  // Zero if none are to be made.
   Instant through;   // The end of a leaf, at or beneath the base. It may stop at an earlier one.
   Instant horizon;
+  bool ends_them = false;  // They have been turned off, and any later ones start afresh.
 };
 
 // Sixty steps, or fewer if they would pass a minute. Records outlive their retention by up to this.

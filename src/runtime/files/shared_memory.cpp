@@ -59,20 +59,21 @@ class SharedMemory final : public BootMemory {
     return Bytes(note.begin(), note.end());
   }
 
-  void put(GroupId group, ByteSpan note) override {
+  bool put(GroupId group, ByteSpan note) override {
     const std::size_t size =
         std::max(std::bit_ceil(2 * (sizeof(Header) + note.size())), page_bytes);
     auto found = mappings_.find(group);
-    if (found == mappings_.end() || (found->second && found->second.get_deleter().size < size)) {
+    if (found == mappings_.end() || !found->second || found->second.get_deleter().size < size) {
       forget(group);
       found = mappings_.emplace(group, map_new_file(path_of(group), size)).first;
     }
     const Mapping& mapping = found->second;
-    if (!mapping) return;
+    if (!mapping) return false;
     const Header half = 1 - header_of(mapping).load(std::memory_order_relaxed) % 2;
     const std::size_t offset = half * (mapping.get_deleter().size / 2) + sizeof(Header);
     std::memcpy(static_cast<char*>(mapping.get()) + offset, note.data(), note.size());
     header_of(mapping).store(2 * note.size() + half, std::memory_order_release);
+    return true;
   }
 
  private:

@@ -35,5 +35,29 @@ TEST(Seeking, AGroupOnOtherNodesIsTakenOnlyIfItsLifeIsKnown) {
   EXPECT_FALSE(moves_to_the_spares(Life{}));
 }
 
+// Node 0 is dead, and node 3 is the only spare.
+bool joins_the_directory(std::optional<NodeFacts> facts_of_spare) {
+  CatalogRig rig(1, 1);
+  const Config own =
+      first_config({NodeId{0}, NodeId{1}, NodeId{2}}, {.kind = DatasetKind::archive});
+  Silence network;
+  Reconciler reconciler(network);
+  for (Duration passed = 1s; passed < 50s; passed += 10ms) {
+    const Now now{.wall = Instant(passed), .steady = Uptime(passed)};
+    EXPECT_TRUE(apply_entry({.edits = reconciler.tend(rig.catalog, own, now)}, rig.catalog));
+    for (const NodeId node : {NodeId{1}, NodeId{2}}) {
+      reconciler.on_status(node, directory_group,
+                           {.role = ReplicaStatus::Role::member, .config = own}, now);
+    }
+    reconciler.on_status(NodeId{3}, directory_group, {.node = facts_of_spare}, now);
+  }
+  return rig.catalog.find(directory_group)->replacement.has_value();
+}
+
+TEST(Seeking, ASpareOfAReleaseThatWouldDropSettingsStaysOutOfTheDirectory) {
+  EXPECT_TRUE(joins_the_directory(NodeFacts{}));
+  EXPECT_FALSE(joins_the_directory(std::nullopt));
+}
+
 }  // namespace
 }  // namespace freezeframe::directory

@@ -61,6 +61,9 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
   std::optional<Row> provisional_row(Instant /*at*/) const override { return {}; }
   const Row* row() const override { return nullptr; }
   bool epoch_in_force() const override { return true; }
+  Result<> check_has_expired(const std::vector<Hold>& /*missing*/, Uptime /*now*/) const override {
+    return {};
+  }
   bool has_heard_writers(Now /*now*/) const override { return true; }
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
   void move_to(const Epoch& /*wanted*/) override {}

@@ -42,6 +42,9 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
   }
   const Row* row() const override { return own_row ? &*own_row : nullptr; }
   bool epoch_in_force() const override { return true; }
+  Result<> check_has_expired(const std::vector<Hold>& /*missing*/, Uptime /*now*/) const override {
+    return {};
+  }
   bool has_heard_writers(Now /*now*/) const override { return true; }
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
   void move_to(const Epoch& /*wanted*/) override {}

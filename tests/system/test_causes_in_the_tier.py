@@ -1,0 +1,25 @@
+"""An effect whose cause has been evicted holds no picture back while the tier is down."""
+
+from harness import eventually
+from tiers import Site, await_eviction, fill, site, troubles
+from usage import Script, now, record, write
+
+__all__ = ["site"]
+
+
+def test_an_effect_does_not_wait_for_the_tier(site: Site) -> None:
+    cluster = site.tiered(site.folder())
+    older, latest = (each["token"] for each in write(cluster, record("relay"), record("relay")))
+    fill(cluster)
+    await_eviction(cluster)
+    cluster("dataset", "set", "live", "--lateness", "5s")
+    script = Script(cluster)
+    script.save("breaker", time=now(0.05))
+    recent = write(cluster, record("other"), record("other"))[0]["token"]
+
+    (site.path / "tier").rename(site.path / "away")
+    eventually(lambda: troubles(cluster))
+    for cause in older, latest, recent:
+        script.send(record("breaker", time=now(0.05), causes=[cause]))
+    cluster("at", now(0.1), "--sensors", "breaker", "--wait", "30s")
+    assert [script.answer()["status"] for _ in range(3)] == ["cause_rejected", "saved", "saved"]

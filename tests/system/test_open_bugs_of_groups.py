@@ -1,0 +1,37 @@
+"""Bugs in what the groups keep and hold back, which are still open."""
+
+import time
+
+from harness import Cluster, eventually
+from known_bugs import known_bug
+from nodes import paused
+from usage import EXPIRED, Script, digest, now, record, write
+
+
+@known_bug("an instant goes from unstable straight to expired", fails_at="!= EXPIRED")
+def test_nothing_expires_before_the_whole_dataset_is_stable(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--retention", "6s", "--yes")
+    with paused(cluster, 3, 4):
+        instant = now(1)
+        time.sleep(10)
+        assert digest(cluster, instant, wait="1s") != EXPIRED
+
+
+@known_bug("an effect of a saved cause in a class that is down stops its own class",
+           fails_at='"--class", "default"')
+def test_a_saved_cause_in_a_class_that_is_down_holds_no_other(trio: Cluster) -> None:
+    trio.spares = 3
+    trio.up()
+    trio("dataset", "set", "live", "--class", "remote", "--lateness", "500ms")
+    trio("rebalance", "--class", "remote", "--add-groups", 1)
+    trio("sensors", "far", "--add", "v", "--class", "remote")
+    trio("sensors", "far", "--move-to", 2)
+    write(trio, record("far"))  # Its writer carries the move out.
+    time.sleep(1)
+    [cause] = write(trio, record("far"))
+    script = Script(trio)
+    eventually(lambda: script.write(record("near", time=now(0.08)))["status"] == "saved")
+    with paused(trio, 3, 4, 5):
+        script.send(record("near", time=now(0.08), causes=[cause["token"]]))
+        time.sleep(1)
+        trio("at", now(), "--class", "default", "--wait", "5s")
