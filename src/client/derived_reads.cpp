@@ -251,12 +251,16 @@ void DerivedReads::collect(const DerivationPtr& derivation, const std::vector<Se
                 [=, this, done = std::move(done)](const Result<Derived>& deriver) {
                   if (!deriver) return done(fail(explained(deriver.error(), *derivation)));
                   reads_.show_range(looking_back_from(from, *derivation), to, whole,
-                                    [=](const Result<Records>& records) {
+                                    [=, this](Result<Records> records) {
                                       if (!records)
                                         return done(fail(explained(records.error(), *derivation)));
-                                      Records out;
-                                      const Result<> added = (*deriver)->add(*records, true, out);
-                                      added ? done(std::move(out)) : done(fail(added.error()));
+                                      const std::size_t operations =
+                                          records->size() * derivation->operations;
+                                      jobs.run(operations, [=, whole = std::move(*records)] {
+                                        Records out;
+                                        const Result<> added = (*deriver)->add(whole, true, out);
+                                        added ? done(std::move(out)) : done(fail(added.error()));
+                                      });
                                     });
                 });
 }
@@ -271,7 +275,9 @@ void DerivedReads::collect(Instant from, Instant to, const ReadOptions& options,
 
 void DerivedReads::add_to_picture(const DerivationPtr& derivation, const Picture& whole,
                                   const ReadOptions& options, Reader::Done<Picture> done) {
-  std::make_shared<PictureDeriver>(*this, derivation, whole, options, std::move(done))->start();
+  const auto deriver =
+      std::make_shared<PictureDeriver>(*this, derivation, whole, options, std::move(done));
+  jobs.run(whole.records->size() * derivation->operations, [deriver] { deriver->start(); });
 }
 
 void DerivedReads::read_at(Instant at, const ReadOptions& options, Reader::Done<Picture> done) {

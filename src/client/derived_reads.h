@@ -7,6 +7,7 @@
 
 #include "client/dataset_reads.h"
 #include "client/derive/derivation.h"
+#include "client/long_jobs.h"
 
 namespace freezeframe::reads {
 
@@ -44,6 +45,8 @@ class DerivedReads {
   Result<> summarise(const DerivationPtr& derivation, const SummaryQuery& query,
                      const ReadOptions& options,
                      const std::function<Result<>(const Summary&)>& each);
+
+  LongJobs jobs;
 
  private:
   using Derived = std::shared_ptr<derive::Deriver>;

@@ -85,7 +85,11 @@ Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to
 class Reader::Impl : public DatasetReads {
  public:
   using DatasetReads::DatasetReads;
-  ~Impl() { loops.close(); }  // Reads in flight may use `derived`.
+  // A long job may start a read, and a read in flight may use `derived`.
+  ~Impl() {
+    derived.jobs.close();
+    loops.close();
+  }
 
   DerivedReads derived{*this};
   std::atomic<Uptime> woke_groups_at = long_ago;

@@ -67,3 +67,30 @@ def test_a_summary_on_a_grid_uses_the_rollups(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--rollup", "10ms", "--retention", "1s", "--yes")
     eventually(lambda: digests(trio, span[1]) == [EXPIRED] * 3)
     assert [each["max"] for each in rows(trio, "summary", *span, "--every", "1s")] == [7.5]
+
+
+def test_expressions_with_too_much_work_are_refused(trio: Cluster) -> None:
+    trio("sensors", "unit", "--add", "v", "--rate", 4000)
+    many = [f"--derive=x{n} = " + "+".join(["rms(v,1)"] * 80) for n in range(30)]
+    refusal = trio("at", save(trio, "unit", 1), "--wait", "60s", *many, expect=2)
+    assert "too much work" in refusal.stderr
+
+
+def test_many_means_look_back_no_further_than_one(trio: Cluster) -> None:
+    trio("sensors", "unit", "--add", "v", "--rate", 100)
+    at = nanos(save(trio, "unit", 1))
+    trio("hold", "add", f"@{at - 2 * SECOND}", f"@{at}", "--why", "a trip")
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(trio, f"@{at - 3 * SECOND}") == [EXPIRED] * 3)
+    many = "x = " + "+".join(["rms(v,1)"] * 9)
+    assert len(rows(trio, "range", f"@{at - 1}", f"@{at}", "--derive", many)) == 1
+
+
+def test_of_pairs_the_records_of_a_leap_second(trio: Cluster, tmp_path: Path) -> None:
+    for name in "ab":
+        (tmp_path / f"{name}.csv").write_text("time,v\n" + "".join(
+            f"2016-12-31T23:59:{n / 10:.1f}Z,{n}\n" for n in range(590, 610)
+        ) + "2017-01-01T00:00:00.0Z,610\n")
+    trio("import", *tmp_path.glob("*.csv"), "--dataset", "event")
+    found = rows(trio, "range", *ALL, "--dataset", "event", "--derive", 'd = v - of("b", v)')
+    assert [each["values"]["d"] for each in found] == [0] * 42

@@ -13,6 +13,10 @@ namespace {
 
 using std::numbers::pi;
 
+// For one sensor's value at one instant: a second or two, and 40 times what 300 means of 256
+// samples take.
+constexpr std::size_t operations_max = std::size_t{1} << 30;
+
 bool is_among(std::string_view name, std::initializer_list<std::string_view> names) {
   return std::ranges::count(names, name) > 0;
 }
@@ -83,8 +87,23 @@ Result<Type> Compiler::add_outputs(const Definition& definition) {
   return value.type;
 }
 
+Duration Compiler::reach_of(const Step& step) const {
+  const std::vector<Duration>& reaches = program_.reaches;
+  if (const auto* call = std::get_if<step::Call>(&step))
+    return std::max(reaches[call->first], reaches[call->second]);
+  // The samples' times may be uneven.
+  if (const auto* mean = std::get_if<step::Mean>(&step))
+    return reaches[mean->of] + mean->cycle->period * (std::ssize(mean->cycle->weights) + 1) * 5 / 4;
+  const auto* other = std::get_if<step::Other>(&step);
+  if (other == nullptr) return {};
+  const Reference& reference = references_.all[other->reference];
+  return reference.program.looks_back + reference.stale_after.value_or(Duration()) + Duration(1);
+}
+
 Compiler::Operand Compiler::emit(Step step, Type type, std::string unit,
                                  std::optional<Transformer> secondary) {
+  program_.looks_back =
+      std::max(program_.looks_back, program_.reaches.emplace_back(reach_of(step)));
   program_.steps.push_back(std::move(step));
   return {program_.steps.size() - 1, type, std::move(unit),
           type == Type::truth ? std::nullopt : secondary};
@@ -194,11 +213,13 @@ Result<Compiler::Operand> Compiler::mean(const Term& call, const Operand& of, do
     return refuse(fmt::format("has {:.4g} samples in a cycle, and this needs from {} to {}", size,
                               cycle_size_min, cycle_size_max));
   const auto cycle = std::make_shared<const Cycle>(sensor_.timing.rate, hertz);
-  // Means may be nested, and their samples' times uneven.
-  program_.looks_back += cycle->period * (std::ssize(cycle->weights) + 1) * 5 / 4;
   program_.samples_kept += cycle->weights.size();
-  return emit(step::Mean{of.slot, cycle, is_phasor}, is_phasor ? Type::phasor : Type::number,
-              of.unit, of.secondary);
+  Operand result = emit(step::Mean{of.slot, cycle, is_phasor},
+                        is_phasor ? Type::phasor : Type::number, of.unit, of.secondary);
+  if (program_.samples_kept * (program_.looks_back / std::max(cycle->period, Duration(1))) <=
+      operations_max)
+    return result;
+  return definition_->fail_at(call.place, "the expressions take too much work: give fewer means");
 }
 
 Result<Compiler::Operand> Compiler::compile_cycle_call(const Term& call) {
@@ -277,9 +298,6 @@ Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
       made.stale_after = Duration(std::llround(std::min(0.99e9 / rate, 1e15)));
   }
   const auto& [place, type, unit, secondary] = references_.by_term.at(&call);
-  const Reference& reference = references_.all[place];
-  program_.looks_back +=
-      reference.program.looks_back + reference.stale_after.value_or(Duration()) + Duration(1);
   return emit(step::Other{place}, type, unit, secondary);
 }
 

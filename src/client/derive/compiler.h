@@ -45,6 +45,7 @@ class Compiler {
   using Operands = std::vector<Operand>;
 
   Result<Type> add_outputs(const Definition& definition);
+  Duration reach_of(const Step& step) const;
   Operand emit(Step step, Type type = Type::number, std::string unit = {},
                std::optional<Transformer> secondary = {});
   Operand apply(std::string_view function, const Operand& first, const Operand& second);

@@ -1,12 +1,15 @@
 #include "client/derive/derivation.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "client/derive/compiler.h"
 #include "reader/choice.h"
 
 namespace freezeframe::derive {
 namespace {
+
+using namespace std::chrono_literals;
 
 constexpr std::size_t definitions_max = 100;
 
@@ -146,6 +149,7 @@ Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const Senso
     dataset->sensors.edit(raw(id)).schema = plan->schema;
     made->sensors.push_back(id);
     made->plans.emplace(id, plan);
+    made->operations = std::max(made->operations, values);
     if (has_records) made->looks_back = std::max(made->looks_back, plan->program.looks_back);
   }
   made->fits_a_condition = planner.fits_a_condition;
@@ -155,8 +159,10 @@ Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const Senso
   if (made->unused && !latitude.follows) return fail(*made->unused);
   made->dataset = std::move(dataset);
   made->references = std::move(planner.references.all);
-  for (const Reference& each : made->references)
+  for (const Reference& each : made->references) {
     made->referred_layouts[each.sensor] = given.find(each.sensor)->schema->layout;
+    made->operations += each.program.samples_kept + each.program.steps.size();
+  }
   return made;
 }
 
@@ -211,9 +217,34 @@ Result<> Deriver::add(const Records& page, bool is_last, Records& out) {
 }
 
 Result<> Deriver::add_rows(const Records& page, std::size_t first, std::size_t end, Records& out) {
+  const auto is_of_a_leap = [](std::uint32_t flags) { return (flags & flag::leap_second) != 0; };
+  if (!referred_.empty() &&
+      std::ranges::any_of(std::span(page.flags).subspan(first, end - first), is_of_a_leap))
+    return add_leap_second(page, first, end, out);
   for (std::size_t row = first; row < end && !referred_.empty(); ++row)
     TRY(follow_references(page[row]));
   for (std::size_t row = first; row < end; ++row) TRY(derive(page[row], out));
+  return {};
+}
+
+// All its records have one instant, so they are paired in the order of their own times. Those of
+// the midnight itself come last.
+Result<> Deriver::add_leap_second(const Records& page, std::size_t first, std::size_t end,
+                                  Records& out) {
+  std::map<Duration, std::vector<std::size_t>> by_time;
+  for (std::size_t row = first; row < end; ++row) {
+    const bool is_within = (page.flags[row] & flag::leap_second) != 0;
+    by_time[is_within ? page.time[row].time_since_epoch() % 1s : 1s].push_back(row);
+  }
+  Records derived;
+  for (const auto& [time, rows] : by_time) {
+    for (const std::size_t row : rows) TRY(follow_references(page[row]));
+    for (const std::size_t row : rows) TRY(derive(page[row], derived));
+  }
+  std::vector<std::uint32_t> order(derived.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::uint32_t row) { return position_of(derived, row); });
+  out.append(derived, order);
   return {};
 }
 

@@ -60,6 +60,7 @@ struct Derivation {
   std::vector<Reference> references;
   boost::unordered_flat_map<SensorId, Layout> referred_layouts;
   Duration looks_back{};
+  std::size_t operations = 0;  // About the most that one record takes.
   bool fits_a_condition = false;
   // What would have failed it, but for its latitude:
   std::optional<Error> misfit;
@@ -84,6 +85,7 @@ class Deriver {
   };
 
   Result<> add_rows(const Records& page, std::size_t first, std::size_t end, Records& out);
+  Result<> add_leap_second(const Records& page, std::size_t first, std::size_t end, Records& out);
   Result<> follow_references(const Record& record);
   Result<> derive(Record record, Records& out);
 

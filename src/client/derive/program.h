@@ -46,6 +46,7 @@ using Step = std::variant<Value, step::Load, step::Flag, step::Call, step::Mean,
 
 struct Program {
   std::vector<Step> steps;
+  std::vector<Duration> reaches;  // How far back each step looks, with those that it uses.
   std::vector<step::Slot> outputs;
   std::vector<Channel> channels;  // Of the outputs.
   Duration looks_back{};          // The records of so long before one may bear on its results.

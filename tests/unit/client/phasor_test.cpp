@@ -10,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(Phasor, KeepsItsSizeWhileTheClocksCorrectionChanges) {
-  const Program program{{step::Load(), step::Mean{0, std::make_shared<Cycle>(4000, 50), true}},
-                        {1}};
+  const Program program{
+      {step::Load(), step::Mean{0, std::make_shared<Cycle>(4000, 50), true}}, {}, {1}};
   const Layout layout{field_of(ChannelType::float64)};
   Machine machine(program);
   Bytes values(sizeof(double));
