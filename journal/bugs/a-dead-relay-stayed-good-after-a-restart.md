@@ -18,6 +18,8 @@ Only a stream that this process had heard could expire.
 
 Keeping the last state in the spool would not serve a standby or a new disk. Waiting the standard's full minute would leave a minute of false good.
 
+A relay that a reload leaves out of `streams` also gets `bad_data`, which is right, since its state is no longer known. Only the alarm about it was wrong, and is gone.
+
 ## Cost
 
 One read for each such sensor. A publisher with a lifetime over 5 s gets the tag `allowed_to_live`.

@@ -14,6 +14,10 @@ The window of a microsecond left out both its ends.
 
 It includes them, unless rows are themselves that close.
 
+## What is left
+
+A row still does not give way to a backlog that comes later, exactly 1 µs away. Widening that window would change final revisions, so it needs a new kind of key, and the keys have no spare bit. Moving the row to its nominal time would store a time that the file does not have.
+
 ## Cost
 
 None.

@@ -181,6 +181,7 @@ Result<> DeviceGateway::connect() {
                                            *admin_, *gateway_, delays_, *doubts_);
   unheard_ =
       std::make_unique<UnheardPublishers>(cluster_file_, settings_, former_->gateways(), *feed_);
+  past_changes_ = std::make_unique<PastChanges>(cluster_file_, settings_.dataset, *feed_);
   connected_ = steady_now();
   return {};
 }
@@ -223,6 +224,7 @@ Result<> DeviceGateway::step() {
   if (!admission_) return {};
 
   tell_bus_of_rejections();
+  past_changes_->step();
   if (status.groups_standing_by == 0 || status.groups_writing > 0)
     unheard_->step(*gateway_->catalog());
 
@@ -344,6 +346,7 @@ Result<> DeviceGateway::close_gateway() {
   if (!status.stopped) status.pending = 0;
   earlier_ = added(earlier_, status);
   unheard_.reset();
+  past_changes_.reset();
   admission_.reset();
   explainer_ = nullptr;
   gateway_.reset();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "devices/admission.h"
+#include "devices/bus/past_changes.h"
 #include "devices/bus/unheard_publishers.h"
 #include "devices/device_report.h"
 #include "devices/former_runs.h"
@@ -74,6 +75,7 @@ class DeviceGateway {
   bool storing_fails_ = false;           // Likewise.
   std::unique_ptr<DoubtedValues> doubts_;
   std::unique_ptr<UnheardPublishers> unheard_;
+  std::unique_ptr<PastChanges> past_changes_;
   Hooks hooks_;
   std::mutex metrics_mutex_;
   Metrics metrics_;  // Of the devices.

@@ -26,6 +26,9 @@ constexpr Duration look_after_taps_every = 250ms;
 // A GOOSE publisher repeats its state at least this often.
 constexpr Duration goose_period_max = 1min;
 
+// An observation has the time of its frame's arrival, as the gateway's clock then showed it.
+constexpr Duration own_observation_within = 20ms;
+
 // From the kernel's stamp on a frame until the frame is in a ring.
 constexpr Duration handover_max = 100ms;
 

@@ -245,6 +245,8 @@ class Import {
 
   // A sensor has one rate. It is the slowest of its files', or that file would seem full of gaps.
   void take_rate(const Recording& sorted, double& rate) {
+    // GOOSE reports only its changes, however evenly they come.
+    if (formats::tag_in(sorted.sensor.tags, "protocol") == "goose") return;
     if (options_.rate) {
       rate = *options_.rate;
       return;

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
+from known_bugs import known_bug
 from usage import SECOND, archived, nanos, rows
 
 
@@ -66,3 +67,12 @@ def test_a_second_recorder_fills_only_what_the_first_left(trio: Cluster, rate: i
     for some in [files] if together else [files[:1], files[1:]]:
         trio("import", *some, "--amend", "live", *flags)
     assert shown(trio) == times[:40] + others[40:]
+
+
+@known_bug("a row does not give way to a later record that is just 1 us from it", "== cut(times)")
+def test_a_rounded_row_gives_way_to_its_backlog(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 60)
+    times = reports()
+    trio("import", table(trio, "a", rounded(times, 1000)), "--amend", "live")
+    write_late(trio, cut(times))
+    assert shown(trio) == cut(times)

@@ -6,7 +6,8 @@ import time
 
 import pytest
 from gateways import start, stop
-from harness import Cluster
+from harness import Cluster, eventually
+from known_bugs import known_bug
 from pmu import RATE
 from test_publish import publishing
 from test_publish_meaning import (ABSENT, NOON, Changing, Estimator, idcodes, load, refusal,
@@ -67,3 +68,26 @@ def test_a_pmu_that_has_moved_is_followed_with_no_frame_missed(trio: Cluster) ->
     saved = rows(trio, "range", f"@{client.times[0] * 1000 - 1}", f"@{client.times[-1] * 1000}",
                  "--sensors", "North*")
     assert len(sent) == len(saved)
+
+
+def test_a_host_whose_place_has_expired_is_served_again(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    trio("write", input='{"sensor": "a", "values": {"n": 1}}')
+    with publishing(trio, "--rate", RATE, "--nominal-hz", 50, "--resume") as address:
+
+        def is_served() -> bool:
+            with contextlib.suppress(OSError), contextlib.closing(Estimator(address)) as client:
+                return any(client.parts())
+            return False
+
+        eventually(is_served)
+        left = f"@{time.time_ns() + 10**9}"
+        eventually(lambda: "expired" in trio("at", left, expect=None).stderr)
+        eventually(is_served)
+
+
+@known_bug("a sensor with no frequency has NaN for FREQ under a good STAT", "part.stat")
+def test_a_missing_frequency_is_not_good(trio: Cluster) -> None:
+    load_at(trio, RATE, 1)
+    _, [part] = replayed(trio, "--nominal-hz", 50)
+    assert part.stat == ABSENT or not math.isnan(part.frequency)

@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 from gateways import sensors
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from pmu import RATE, frame
 from scripted_pmu import Scripted, sending_unasked
 from site_gateway import Gateway
@@ -163,3 +164,15 @@ def test_saved_reports_are_neither_replaced_nor_added_to_another_sensor(trio: Cl
     other = saved(trio, "b.bin", Unit(floats=False).capture("23", numbers))
     assert "has saved in 'North'" in trio("import", other, "--amend", "live", expect=None).stderr
     assert everything(trio) == before and list(sensors(trio)) == ["North"]
+
+
+@known_bug("a scale that changes with no sign is not seen until a configuration comes", "== {2300}")
+def test_a_scale_that_changes_with_no_sign_gives_no_wrong_value(trio: Cluster) -> None:
+    with Serving(Unit(third_factor=10)) as device:
+        Gateway(trio, f'devices = ["{device.address}"]')
+        eventually(lambda: everything(trio))
+        with device.between_reports:
+            device.unit, device.report = Unit(), lambda number, _: Unit().data(number, 2300)
+            sent = len(device.sent_on[0])
+        eventually(lambda: len(everything(trio)) > sent)
+    assert {volts for _, volts, _ in meanings(everything(trio))} == {2300}

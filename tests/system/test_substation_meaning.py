@@ -10,9 +10,9 @@ from typing import Any
 import pytest
 from gateways import sensors
 from harness import Cluster, eventually
-from site_gateway import Gateway
+from site_gateway import Gateway, late_log
 from substation import Publisher, breaker, field, goose, sample, sampled, scl, write_capture
-from test_substation import SAMPLES, STATES, STEP, bus, send_for
+from test_substation import SAMPLES, STATES, STEP, bus, reload, send_for
 from test_substation_captures import START, load, stream, time_of, times
 from usage import MS, SECOND, archived, nanos, picture, rows
 
@@ -199,3 +199,39 @@ def test_a_leap_second_is_not_shuffled_into_the_second_before(trio: Cluster) -> 
     assert ["leap_second" in each["flags"] for each in samples] == [0 <= n < 4000
                                                                     for n in range(-6000, 6000)]
     assert [nanos(each["stamp"]) for each in records if each["values"].get("value1")] == [midnight]
+
+
+def test_changes_at_even_steps_give_a_relay_no_rate(trio: Cluster) -> None:
+    load(trio, [(START + n * SECOND, goose(START + n * SECOND, n, breaker(n % 2 == 0)))
+                for n in (1, 2, 3, 4, 30)])
+    assert rows(trio, "gaps", "@1", "now", "--dataset", "bus0") == []
+
+
+def test_a_restart_logs_only_the_changes_that_no_run_heard(isolated: Cluster,
+                                                           bus: Publisher) -> None:
+    def history() -> list[int]:
+        return states(rows(isolated, "range", "@1", "now", "--with-late", "--sensors", "*Trip"))
+
+    gateway = Gateway(isolated, STATES)
+    for state in 1, 2:
+        frame = goose(time.time_ns() - 600 * SECOND, state, breaker(state == 2))
+        bus.send(frame)
+        eventually(lambda: history()[-1:] == [state])
+    gateway.stop()
+    Gateway(isolated, STATES)
+    bus.send(frame)
+    bus.send(goose(time.time_ns() - 600 * SECOND, 9, breaker(True), sender=2))
+    eventually(lambda: 9 in states(late_log(isolated)))
+    assert history() == [1, 2]
+
+
+def test_a_relay_that_a_reload_leaves_out_raises_no_alarm(isolated: Cluster,
+                                                          bus: Publisher) -> None:
+    frame = goose(time.time_ns(), 1, breaker(True), 2000)
+    bus.report = lambda count: [frame] * (count % 400 == 0)
+    gateway = Gateway(isolated, STATES)
+    eventually(lambda: picture(isolated, "now"))
+    reload(gateway, STATES + 'streams = ["other"]')
+    eventually(lambda: "bad_data" in picture(isolated, "now")[0]["flags"])
+    eventually(lambda: "fallen silent" not in isolated("status", expect=None).stdout)
+    assert "fallen silent" not in gateway.log().partition("reloaded")[2]

@@ -124,13 +124,15 @@ void Bus::tick(Instant read_through) {
     const iec61850::Stream& stream = heard->stream;
     if (stream.identity.protocol == Protocol::sv)
       heard->silent = read_through_ - stream.last_arrival > timing::silence_max;
-    report(heard->label, heard->trouble, heard->silent ? fallen_silent : stream.trouble);
+    if (stream.port->options.wants(stream.id))
+      report(heard->label, heard->trouble, heard->silent ? fallen_silent : stream.trouble);
     heard->follow_lifetime();
   }
   // A sensor that is still expected makes every answer wait out the lateness.
   end_streams([this](const HeardStream& heard) {
     return heard.silent &&
-           (heard.stream.identity.simulated || !heard.stream.described || has_successor(heard));
+           (!heard.stream.port->options.wants(heard.stream.id) || heard.stream.identity.simulated ||
+            !heard.stream.described || has_successor(heard));
   });
 }
 

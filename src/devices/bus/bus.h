@@ -49,6 +49,7 @@ class HeardStream final : public Heard, public iec61850::Sink {
   PmuFacts facts_with(const TapSettings& settings) const;
 
   void on_mistimed(std::size_t /*count*/, SensorTime first, SensorTime last) override;
+  std::uint8_t* add_hearsay(SensorTime time, Instant arrival, std::uint32_t flags) override;
   void follow_lifetime();
 
   Tap& tap() const { return taps_[stream.port->number]; }
@@ -57,6 +58,14 @@ class HeardStream final : public Heard, public iec61850::Sink {
   const iec61850::Stream& stream;
   bool silent = false;
   std::string trouble;  // As last logged.
+
+  // Until `PastChanges` has checked it.
+  struct Hearsay {
+    RoutePtr route;
+    Reading reading;
+    Bytes values;
+  };
+  std::optional<Hearsay> hearsay;
 
  private:
   Duration unusual_lifetime() const;

@@ -97,6 +97,11 @@ std::uint8_t* HeardStream::add(SensorTime time, Instant arrival, std::uint32_t f
   return router_.add(*routes_.front(), {time, arrival, flags});
 }
 
+std::uint8_t* HeardStream::add_hearsay(SensorTime time, Instant arrival, std::uint32_t flags) {
+  hearsay = {routes_.front(), {time, arrival, flags}, Bytes(routes_.front()->values_size)};
+  return hearsay->values.data();
+}
+
 void HeardStream::follow_sample(SensorTime time, Instant came, std::uint32_t& flags) {
   least_delay_ = std::min(least_delay_, last_delay);
   usual_delay_ = std::min(usual_delay_, last_delay);

@@ -1,6 +1,5 @@
 #include "devices/bus/unheard_publishers.h"
 
-#include "base/glob.h"
 #include "devices/timing.h"
 #include "formats/recording.h"
 #include "runtime/monitoring/log.h"
@@ -27,12 +26,7 @@ void leave(RoutePtr& route, Router& router) {
 // An operator need not hear of one that is left out on purpose, or that goes on in another sensor.
 bool is_missed(const Sensor& sensor, const Tap& tap, const Bus& bus) {
   const std::string& name = sensor.installation.station;
-  const std::vector<std::string>& globs = tap.settings.options.streams;
-  const auto wants = [&](const std::string& glob) {
-    return glob == name || glob_matches(glob, name);
-  };
-  return tag_in(sensor.tags, "simulated").empty() &&
-         (globs.empty() || std::ranges::any_of(globs, wants)) &&
+  return tag_in(sensor.tags, "simulated").empty() && tap.settings.options.wants(name) &&
          std::ranges::none_of(
              bus.streams(), [&](const HeardStream* heard) { return heard->stream.name() == name; });
 }

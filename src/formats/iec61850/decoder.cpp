@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "base/glob.h"
 #include "formats/characters.h"
 
 namespace freezeframe::formats::iec61850 {
@@ -23,11 +22,7 @@ bool is_wanted(std::string_view id, Port& port) {
   if (port.options.streams.empty()) return true;
   if (port.wanted.size() > 2 * streams_max) port.wanted.clear();
   const auto [known, is_new] = port.wanted.try_emplace(checksum(as_bytes(id)));
-  if (is_new) {
-    known->second = std::ranges::any_of(port.options.streams, [&](const std::string& glob) {
-      return glob == id || glob_matches(glob, std::string(id));
-    });
-  }
+  if (is_new) known->second = port.options.wants(id);
   return known->second;
 }
 

@@ -136,8 +136,10 @@ void GooseStream::take_change(const Goose& goose, std::uint64_t hash, Arrival ar
                     !(is_first || goose.is_repeated);
   if (is_disbelieved_) {
     clock_lead_ = lead;
-  } else {
+  } else if (!is_first) {
     give(goose.changed, arrival.at, flags);
+  } else if (std::uint8_t* to = sink->add_hearsay(goose.changed, arrival.at, flags)) {
+    std::ranges::copy(values_, to);
   }
   observe(arrival);
 }

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "base/glob.h"
 #include "formats/characters.h"
 
 namespace freezeframe::formats::iec61850 {
@@ -12,6 +14,12 @@ std::string format_mac(std::uint64_t address) {
   std::array<std::uint8_t, 6> bytes{};
   boost::endian::store_big_u48(bytes.data(), address);
   return fmt::format("{:02x}", fmt::join(bytes, ":"));
+}
+
+bool PortOptions::wants(std::string_view id) const {
+  return streams.empty() || std::ranges::any_of(streams, [&](const std::string& glob) {
+           return glob == id || glob_matches(glob, std::string(id));
+         });
 }
 
 std::string Stream::name() const {

@@ -31,6 +31,8 @@ struct PortOptions {
   double nominal_hertz = 0;          // Likewise.
   bool is_capture = false;           // So no sample is the worse for waiting.
   bool has_unchecked_clock = false;  // It may be off by any amount.
+
+  bool wants(std::string_view id) const;
 };
 
 struct Port {
@@ -73,6 +75,12 @@ class Sink {
 
   // Gives room for the record's values, to be filled at once; or null.
   virtual std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) = 0;
+
+  // The same, for a change from before the stream's first frame. An earlier listener may know
+  // better.
+  virtual std::uint8_t* add_hearsay(SensorTime time, Instant arrival, std::uint32_t flags) {
+    return add(time, arrival, flags);
+  }
 
   // The last so many records, whose times lie in that span, were timed by a rate that was false.
   virtual void on_mistimed(std::size_t /*count*/, SensorTime /*first*/, SensorTime /*last*/) {}

@@ -1,0 +1,42 @@
+// The first GOOSE state that a run hears says when it began. That is news only if the gateway was
+// not listening then. Otherwise a wrong clock would put the change among the records a second time.
+#pragma once
+
+#include <future>
+
+#include "devices/feed.h"
+#include "freezeframe/reader.h"
+
+namespace freezeframe::devices {
+
+class PastChanges {
+ public:
+  PastChanges(std::string cluster_file, std::string dataset, Feed& feed)
+      : cluster_file_(std::move(cluster_file)), dataset_(std::move(dataset)), feed_(feed) {}
+
+  // Offers those that are news. Call it often. It does not block.
+  void step();
+
+ private:
+  struct Change {
+    std::uint64_t stream = 0;  // Its number.
+    SensorId sensor{};
+    Instant heard;
+    HeardStream::Hearsay hearsay;
+    std::optional<bool> is_news;
+  };
+
+  std::vector<Change> unchecked();
+  std::vector<Change> check(std::vector<Change> changes);
+  Result<bool> is_news(const Change& change);
+  void conclude(const std::vector<Change>& changes);
+
+  const std::string cluster_file_;
+  const std::string dataset_;
+  Feed& feed_;
+  Uptime step_at_ = long_ago;
+  std::unique_ptr<Reader> reader_;  // Only `check` uses it.
+  std::future<std::vector<Change>> checking_;
+};
+
+}  // namespace freezeframe::devices
