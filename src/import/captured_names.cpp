@@ -9,6 +9,7 @@
 #include "formats/c37/capture.h"
 #include "formats/c37/data.h"
 #include "formats/c37/sources.h"
+#include "formats/characters.h"
 
 namespace freezeframe {
 namespace {
@@ -63,9 +64,12 @@ bool has_prefix(const formats::Recording& recording) {
   return recording.station.ends_with("/" + recording.sensor.installation.station);
 }
 
-// Whether a gateway writes it, from a PMU of that name.
+// Whether a gateway writes it, from a source of that name. A CFG-2 cuts a name short.
 bool is_from_station(const Sensor& sensor, const SensorSpec& given) {
-  return sensor.installation.station == given.installation.station &&
+  constexpr std::size_t cut_size = 16;
+  const std::string_view own = sensor.installation.station;
+  const std::string& name = given.installation.station;
+  return (own == name || (is_of_a_pmu(given) && formats::trim(own.substr(0, cut_size)) == name)) &&
          !devices::origin_of(sensor.tags).empty();
 }
 
@@ -204,6 +208,7 @@ void CapturedNames::plan(const Recording& recording) {
     if (tag_in(known.sensor.tags, key).empty() && !tag_in(given.tags, key).empty())
       known.sensor.tags.push_back({std::string(key), std::string(tag_in(given.tags, key))});
   }
+  if (known.capture.factors.empty() && !is_a_gateways(known.sensor)) known.capture.factors = recording.capture.factors;
   planned_[given.name] = std::move(known);
 }
 

@@ -134,6 +134,15 @@ def test_a_capture_without_the_cfg3_joins_no_sensor_that_one_scales(trio: Cluste
     assert len(everything(trio)) == before + 50
 
 
+def test_a_name_that_a_cfg2_cuts_short_hides_no_scales(trio: Cluster) -> None:
+    unit = Unit("Substation North, bay 1", third_factor=10)
+    with Serving(unit) as device:
+        record(trio, device)
+    lacking = saved(trio, "a.bin", unit.capture("2", a_while_ago()))
+    assert "CFG-3" in trio("import", lacking, "--amend", "live", expect=None).stderr
+    assert list(sensors(trio)) == [unit.station]
+
+
 def test_frames_that_agree_on_the_scales_share_a_sensor(trio: Cluster) -> None:
     unit = Unit(floats=False, second_factor=10, third_factor=10)
     trio("import", *(saved(trio, f"{n}.bin", unit.capture(configs, a_while_ago(500 * n)))
