@@ -208,7 +208,8 @@ void CapturedNames::plan(const Recording& recording) {
     if (tag_in(known.sensor.tags, key).empty() && !tag_in(given.tags, key).empty())
       known.sensor.tags.push_back({std::string(key), std::string(tag_in(given.tags, key))});
   }
-  if (known.capture.factors.empty() && !is_a_gateways(known.sensor)) known.capture.factors = recording.capture.factors;
+  if (known.capture.factors.empty() && !is_a_gateways(known.sensor))
+    known.capture.factors = recording.capture.factors;
   planned_[given.name] = std::move(known);
 }
 

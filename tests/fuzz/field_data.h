@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/check.h"
+#include "formats/rates.h"
 #include "formats/recording.h"
 
 namespace freezeframe::formats {
