@@ -81,7 +81,7 @@ Result<Extent> Site::extent_of(const std::string& dataset) {
     const auto open = std::ranges::find(readers_, reader, &OpenReader::reader);
     return open == readers_.end() ? Extent{} : open->extent = extent.value_or(open->extent);
   };
-  const Extent extent = TRY(find_extent(*reader, remember(std::nullopt)));
+  Extent extent = TRY(find_extent(*reader, remember(std::nullopt)));
   remember(extent);
   return extent;
 }
