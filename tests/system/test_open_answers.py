@@ -4,7 +4,8 @@ import json
 
 from harness import Cluster, eventually
 from known_bugs import known_bug
-from usage import MakeCluster, Script, import_text, now, record, status, write
+from nodes import status
+from usage import MakeCluster, Script, import_text, now, record, write
 
 
 @known_bug("a past gap vanishes after later outages", fails_at="== first")
