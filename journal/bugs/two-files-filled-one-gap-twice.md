@@ -12,11 +12,15 @@ Only corrected records covered their whole period.
 
 ## Fix
 
-Every record covers half a period to each side, by the sensor's rate or the file's, whichever is faster.
+Every record covers half a period to each side, by the sensor's rate or the file's, whichever is faster. That holds for a row with the record's values, and for a file that keeps to a rate.
+
+## What failed
+
+The first version held for every row. It dropped a lone row with other values that lay near a record, which `test_reads_against_a_model.py` caught.
 
 ## Cost
 
-A file cannot add rows between the reports of a sensor unless it is faster.
+A file that keeps to a rate cannot add rows between the reports of a sensor unless it is faster.
 
 ## Test
 

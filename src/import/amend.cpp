@@ -103,7 +103,7 @@ struct Cursor {
   RowKeys known;
   RowsByTime by_time{*recording};
   std::size_t row = 0;
-  Duration same_within{};  // As in its `FileClock`.
+  FileClock clock;
 
   bool at_end() const { return row == recording->size(); }
   Instant stamp() const { return recording->stamp_of(row); }
@@ -267,7 +267,11 @@ class Amendment {
     if (own_rate == 0 && !recording.capture.heard &&
         recording.size() >= formats::rows_that_show_a_rate)
       own_rate = usual_rate(recording);
-    return {options_.true_times, period_of(rate), period_of(std::max(rate, own_rate)) / 2};
+    const bool is_series =
+        own_rate > 0 || (rate > 0 && recording.times.front() != recording.times.back() &&
+                         keeps_to(recording, rate));
+    return {options_.true_times, period_of(rate), period_of(std::max(rate, own_rate)) / 2,
+            is_series};
   }
 
   // A gateway has put those reports in another sensor, so the two read the source differently.
@@ -386,7 +390,7 @@ class Amendment {
   Result<> mark_stored(Cursor& cursor) {
     const Recording& recording = *cursor.recording;
     const FileClock clock = clock_of(recording, *cursor.sensor);
-    cursor.same_within = clock.same_within;
+    cursor.clock = clock;
     Result<StoredRows> rows = finder_->find(recording, cursor.by_time, cursor.sensor->id, clock);
     if (!rows) return fail(rows.error().code, "{}: {}", recording.origin, rows.error().message);
     cursor.stored = std::move(rows->left_out);
@@ -413,12 +417,14 @@ class Amendment {
   // Files may overlap. Two runs would leave the second's rows out, and so does one.
   void mark_shared(const Cursor& earlier, Cursor& cursor) {
     const Recording& other = *earlier.recording;
-    if (!cursor.by_time.may_meet(other, cursor.same_within)) return;
-    const Duration within = std::max(cursor.same_within, cursor.by_time.rounding_beside(other));
+    if (!cursor.by_time.may_meet(other, cursor.clock.same_within)) return;
+    const Duration rounding = cursor.by_time.rounding_beside(other);
+    const Duration within = std::max(cursor.clock.same_within, rounding);
     for (std::size_t theirs = 0; theirs < other.size(); ++theirs) {
       if (earlier.stored[theirs]) continue;
-      for (const std::uint32_t own :
-           cursor.by_time.of_report(other.times[theirs], other.flags_of(theirs), within)) {
+      for (const std::uint32_t own : cursor.by_time.of_report(
+               other.times[theirs], other.flags_of(theirs), other.values_of(theirs), within,
+               cursor.clock.is_series ? within : rounding)) {
         if (!cursor.stored[own]) ++report_.already_saved;
         cursor.stored[own] = true;
       }

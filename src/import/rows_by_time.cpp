@@ -51,11 +51,14 @@ std::span<const std::uint32_t> RowsByTime::near(SensorTime time, Duration within
           std::ranges::lower_bound(rows_, time + within, {}, time_of)};
 }
 
-boost::container::small_vector<std::uint32_t, 4> RowsByTime::of_report(SensorTime time,
-                                                                       std::uint32_t flags,
-                                                                       Duration within) const {
+boost::container::small_vector<std::uint32_t, 4> RowsByTime::of_report(
+    SensorTime time, std::uint32_t flags, ByteSpan values, Duration within,
+    Duration others_within) const {
   boost::container::small_vector<std::uint32_t, 4> rows;
   for (const std::uint32_t row : near(time, within)) {
+    if (std::chrono::abs(recording_->times[row] - time) >= others_within &&
+        !std::ranges::equal(recording_->values_of(row), values))
+      continue;
     if (is_leap(*recording_, row) == ((flags & flag::leap_second) != 0)) rows.push_back(row);
   }
   return rows;

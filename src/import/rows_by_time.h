@@ -19,9 +19,10 @@ class RowsByTime {
   std::span<const std::uint32_t> near(SensorTime time, Duration within) const;
 
   // Those that stand for the report with this time and these flags: they are in the same second,
-  // and less than `within` from it.
+  // and less than `within` from it; or than `others_within`, if they have other values.
   boost::container::small_vector<std::uint32_t, 4> of_report(SensorTime time, std::uint32_t flags,
-                                                             Duration within) const;
+                                                             ByteSpan values, Duration within,
+                                                             Duration others_within) const;
 
   // False if that can give none for any of the other's rows.
   bool may_meet(const formats::Recording& other, Duration within) const;

@@ -155,9 +155,15 @@ class StoredRowFinder::Search {
   void match_by_time(const Records& records, std::size_t row) {
     if ((records.flags[row] & (flag::corrected | flag::lifted)) != 0)
       shifts_.add(shift_of(records, row));
+    const Duration within = std::max(clock_.same_within, by_time_.rounding());
+    // A sensor with no rate has a series only from another file.
+    const bool are_series =
+        clock_.is_series &&
+        (clock_.period > 0s ||
+         is_amendment({records.sensor[row], records.session[row], records.seq[row]}));
     for (const std::size_t own :
-         by_time_.of_report(records.time[row], records.flags[row],
-                            std::max(clock_.same_within, by_time_.rounding()))) {
+         by_time_.of_report(records.time[row], records.flags[row], records.values_of(row), within,
+                            are_series ? within : by_time_.rounding())) {
       if (leave_out(own)) compare(own, records.values_of(row));
     }
   }

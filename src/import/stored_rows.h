@@ -25,8 +25,10 @@ struct StoredRows {
 struct FileClock {
   bool is_right = false;
   Duration period{};  // Of the sensor's reports. Zero if it has no rate.
-  // A row that is nearer than this to a record is that report, though another recorder timed it.
+  // A row that is nearer than this to a record is that report, though another recorder timed it,
+  // if it has the record's values or the file has a row for each period.
   Duration same_within{};
+  bool is_series = false;
 };
 
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.
