@@ -18,7 +18,7 @@ Result<bool> mend_object(Round& round, Uploader& uploader, const FileRef& file) 
   const auto found = TRY(objects.find(file, Witness::another_node));
   if (found && TRY(check_object(round, *found, file))) return false;
   // O1. An index may still be waiting for its turn, or for the indexes beneath it.
-  if (!found && file.level > 0 && !uploader.has_stored(file)) return false;
+  if (!found && file.has_children() && !uploader.has_stored(file)) return false;
   TRY(uploader.upload(round, file));
   TRY(uploader.commit(round));
   return true;
@@ -53,22 +53,26 @@ Result<> Auditor::run(Round& round, Uploader& uploader, const std::shared_ptr<Ti
   return {};
 }
 
-// The next block, any index that begins with it, and a file of the late log.
+// The next block and the next rollup, any index that begins with either, and a file of the late log.
 std::vector<FileRef> Auditor::next_files(const Round& round,
                                          const std::shared_ptr<TierFiles>& files) {
   storage::Folder folder = round.in.files;
   folder.tier = std::make_shared<storage::TierAccess>(files, true);
-  const Instant after = std::exchange(checked_through_, beginning_of_time);
   std::vector<FileRef> found;
-  bool has_block = false;
   storage::Tree tree(folder, round.in.base);
-  std::ignore = tree.list([&](const FileRef& file) {
-    if (has_block || file.to <= after) return false;
-    has_block = file.level == 0;
-    checked_through_ = file.to;
-    if (has_block || file.from >= after) found.push_back(file);
-    return true;
-  });
+  const auto add_next_leaf = [&](const std::vector<FileRef>& roots, Instant& through) {
+    const Instant after = std::exchange(through, beginning_of_time);
+    bool has_leaf = false;
+    std::ignore = tree.list(roots, [&](const FileRef& file) {
+      if (has_leaf || file.to <= after) return false;
+      has_leaf = !file.has_children();
+      through = file.to;
+      if (has_leaf || file.from >= after) found.push_back(file);
+      return true;
+    });
+  };
+  add_next_leaf(round.in.base->roots, checked_through_);
+  add_next_leaf(round.in.base->rollups.roots, rollups_checked_through_);
   if (const std::optional<FileRef>& damaged = tree.damaged()) found.push_back(*damaged);
   const std::vector<storage::LateRef>& late = round.in.base->late.files;
   if (!late.empty()) found.push_back(late[turn_ % late.size()].file);

@@ -18,6 +18,7 @@ class Auditor {
 
   Uptime due_ = long_ago;
   Instant checked_through_ = beginning_of_time;
+  Instant rollups_checked_through_ = beginning_of_time;
   std::size_t turn_ = 0;
   std::map<FileName, std::string> findings_;  // Of the suspects.
 };

@@ -13,6 +13,10 @@ struct SnapshotHead {
   storage::Base base;
 };
 
+inline std::optional<Term> branch_of(const Config& config) {
+  return config.recovery ? std::optional(config.recovery->term) : std::nullopt;
+}
+
 // It keeps its part of the log from being recycled. Any thread may read it.
 struct Capture {
   struct Logged {

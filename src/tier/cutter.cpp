@@ -31,6 +31,14 @@ std::uint64_t entries_in(const std::vector<Piece>& catalogue) {
   return catalogue.empty() ? 0 : catalogue.back().order;
 }
 
+// It may have records that the forced recovery lost.
+bool was_given_up(const Cut& last, const Cut& next) {
+  return std::ranges::any_of(last.parts, [&](const Cut::Part& part) {
+    const auto later = std::ranges::find(next.parts, part.group, &Cut::Part::group);
+    return part.branch && later != next.parts.end() && later->branch > part.branch;
+  });
+}
+
 // A rule deletes while it is in force, even if it is taken back before the next cut. The rules are
 // compared too, since a directory that has lost entries counts them anew.
 bool was_shortened_since(const std::optional<Cut>& last, const DatasetEntries& dataset) {
@@ -53,7 +61,7 @@ std::optional<Cut> choose_cut(const Candidates& candidates, bool earliest) {
       const auto covering = std::ranges::find_if(
           snapshots, [&](const Snapshot& each) { return each.base <= at && at <= each.through; });
       if (covering == snapshots.end()) break;
-      cut.parts.push_back({group, covering->head});
+      cut.parts.push_back({group, covering->head, covering->branch});
     }
     if (cut.parts.size() == candidates.size()) return cut;
   }
@@ -77,11 +85,18 @@ void Cutter::keep_for_grace(Cuts& cuts, Cut cut, Now now) const {
   cuts.earlier.push_back({++cuts.numbered, std::move(cut), cuts.count + timing_.grace, now.wall});
 }
 
-Result<> Cutter::run(const DatasetEntries& dataset, Now now) {
+Result<> Cutter::check_branch(const Cuts& cuts) const {
+  if (branch_ >= cuts.branch) return {};
+  return fail(ErrorCode::unsafe, "a forced recovery has given up this directory");
+}
+
+Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term branch) {
+  branch_ = branch;
   if (now.steady < rests_until_) return {};
   if (dataset.head.state == Dataset::State::dropped) return tend_dropped(dataset.head, now);
   if (dataset.head.restoring != 0) return {};
   TRY(read_cuts(dataset.head));
+  TRY(check_branch(cuts_.latest()));
   if (!checked_) TRY(check_conditional_writes(*store_));
   checked_ = true;
   // An earlier cut's trouble must not keep a new one from being made.
@@ -135,6 +150,9 @@ Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
   if (cut) cut->catalogue = catalogue;
   const std::set<Piece> named_before = catalogue_pieces(cuts_.latest());
   TRY(cuts_.change([&](Cuts& next) -> Result<> {
+    TRY(check_branch(next));
+    // The directory that was given up may have dropped the dataset.
+    if (std::exchange(next.branch, branch_) < branch_) next.purge_at.reset();
     if (next.purge_at) return {};
     next.name = dataset.head.name;
     const bool is_later = cut && (!next.latest || next.latest->at < cut->at);
@@ -147,7 +165,7 @@ Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
     std::erase_if(next.earlier,
                   [&](const Cuts::Earlier& each) { return each.until <= next.count; });
     // The first cut is the earliest, and so has the most of what was shortened before it.
-    if (was_shortened_since(next.latest, dataset))
+    if (was_shortened_since(next.latest, dataset) || (next.latest && was_given_up(*next.latest, *cut)))
       keep_for_grace(next, next.latest.value_or(*cut), now);
     next.latest = cut;
     return {};
@@ -169,7 +187,7 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
     TRY(objects.manifests.refresh());
     std::ranges::copy_if(objects.manifest().snapshots, std::back_inserter(candidates[group]),
                          [&](const Snapshot& each) {
-                           return (!last || each.through > last->at) &&
+                           return (!last || each.through > last->at) && !objects.manifest().is_past(each.branch) &&
                                   each.settings_version >= least_version &&
                                   goes_with(each, *whole, group);
                          });
@@ -202,6 +220,7 @@ Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& datase
 
 Result<> Cutter::tend_dropped(const DatasetHead& head, Now now) {
   TRY(cuts_.refresh());
+  TRY(check_branch(cuts_.latest()));
   const Duration count = count_to(now.steady);
   // With no objects at all it was purged already, or is of a restore that never got to its end.
   const bool has_objects = cuts_.exists() || !TRY(store_->list(folder_of(life_), "", 1)).empty();
@@ -218,6 +237,8 @@ Result<> Cutter::tend_dropped(const DatasetHead& head, Now now) {
   }
   if (cuts_.latest().count < cuts_.latest().purge_at.value_or(Duration::max())) {
     TRY(cuts_.change([&](Cuts& next) -> Result<> {
+      TRY(check_branch(next));
+      next.branch = branch_;
       next.count = std::max(next.count, count);
       if (next.latest) keep_for_grace(next, *std::exchange(next.latest, std::nullopt), now);
       if (!next.purge_at) next.purge_at = next.count + timing_.grace;

@@ -19,8 +19,8 @@ class Cutter {
   Cutter(const std::shared_ptr<ObjectStore>& store, Life life, const Timing& timing)
       : store_(store), life_(life), timing_(timing), cuts_(store, cuts_of(life)) {}
 
-  // Blocks.
-  Result<> run(const DatasetEntries& dataset, Now now);
+  // Blocks. `branch` is the directory's.
+  Result<> run(const DatasetEntries& dataset, Now now, Term branch = {});
   std::string flaw() const { return auditor_.flaw_in(cuts_.latest()); }
   // It has begun to delete, and should be run again at once.
   bool is_purging() const { return purging_.has_value(); }
@@ -28,6 +28,7 @@ class Cutter {
  private:
   Duration count_to(Uptime now);
   GroupObjects& objects_of(const DatasetHead& head, GroupId group);
+  Result<> check_branch(const Cuts& cuts) const;
   Result<> read_cuts(const DatasetHead& head);
   Result<> make_cut(const DatasetEntries& dataset, Now now);
   Result<> audit(const DatasetEntries& dataset);
@@ -46,6 +47,7 @@ class Cutter {
   std::map<GroupId, Deleter> deleters_;
   std::optional<std::size_t> purging_;  // The place of a group in the dataset's list.
   CutAuditor auditor_{store_, life_};
+  Term branch_;
   bool checked_ = false;
   Uptime audit_due_ = long_ago;
   std::optional<Uptime> count_began_;                     // By this process's clock.

@@ -15,7 +15,7 @@ class DirectoryTier::Cutters {
   };
 
   // Blocks.
-  Outcome run(const std::vector<SharedBytes>& news, Now now) {
+  Outcome run(const std::vector<SharedBytes>& news, Term branch, Now now) {
     for (const SharedBytes& entry : news) datasets_.take(entry);
     std::erase_if(cutters_, [this](const auto& each) {
       return datasets_.all().at(each.first.first).tiered_by != each.first.second;
@@ -27,7 +27,7 @@ class DirectoryTier::Cutters {
       const std::pair stay(life, dataset.tiered_by);
       if (!cutters_.contains(stay)) cutters_.try_emplace(stay, open_(url), life, timing_);
       Cutter& cutter = cutters_.at(stay);
-      const Result<> done = cutter.run(dataset, now);
+      const Result<> done = cutter.run(dataset, now, branch);
       outcome.has_more |= done && cutter.is_purging();
       const std::string why = done ? cutter.flaw() : done.error().message;
       // The tier of a dropped dataset may well be gone.
@@ -49,7 +49,7 @@ class DirectoryTier::Cutters {
 DirectoryTier::DirectoryTier(const Host& host, Workers& workers)
     : host_(host), jobs_(workers), cutters_(std::make_shared<Cutters>(host)) {}
 
-Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Now now) {
+Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch, Now now) {
   if (!is_writer) trouble_.reset();
   if (busy_ || !is_writer || (!has_tiers_ && entries.size() == entries_taken_)) return never;
   if (now.steady < due_) return due_;
@@ -58,8 +58,8 @@ Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_w
   const auto first = static_cast<std::ptrdiff_t>(std::exchange(entries_taken_, entries.size()));
   jobs_.run(
       Lane::tier_cuts,
-      [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), now] {
-        return cutters->run(news, now);
+      [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), branch, now] {
+        return cutters->run(news, branch, now);
       },
       [this](Cutters::Outcome outcome) {
         busy_ = false;

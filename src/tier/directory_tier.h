@@ -12,7 +12,7 @@ class DirectoryTier {
   DirectoryTier(const Host& host, Workers& workers);
 
   // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
-  Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Now now);
+  Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch, Now now);
 
   // Set while a dataset's cuts cannot be made, or one of them cannot be restored.
   const std::optional<TierStatus>& trouble() const { return trouble_; }

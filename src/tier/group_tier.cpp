@@ -183,6 +183,7 @@ void GroupTier::start_round(Now now) {
                   .host = seat_.host->name,
                   .replicas = config_ ? config_->replicas() : Nodes(),
                   .term = config_ ? config_->term : Term(),
+ .branch = config_ ? branch_of(*config_) : std::nullopt,
                   .files = store_.tree_folder,
                   .base = store_.base,
                   .adoptions = store_.adoptions,

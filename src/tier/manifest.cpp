@@ -79,7 +79,7 @@ void Manifest::put(Claim claim) {
 
 // With no snapshot, nothing would hold what an operator has just shortened (O4).
 void Manifest::narrow(const Nodes& replicas, Term latest) {
-  if (latest < term || !has_claims_of(replicas) || snapshots.empty()) return;
+  if (latest < std::max(term, branch) || !has_claims_of(replicas) || snapshots.empty()) return;
   const auto has_left = [&](const Claim& claim) { return !contains(replicas, claim.node); };
   const bool roster_changed = std::erase_if(claims, has_left) > 0;
   Need needed = pinned();
@@ -96,7 +96,7 @@ bool Manifest::add(const Snapshot& snapshot) {
   const auto is_safe = [&](const Piece& piece) {
     return piece.order >= order_of(closed_before) || listed.contains(piece);
   };
-  if (snapshot.through < closed_before || !std::ranges::all_of(snapshot.log, is_safe) ||
+  if (is_past(snapshot.branch) || snapshot.through < closed_before || !std::ranges::all_of(snapshot.log, is_safe) ||
       !without(snapshot.need.spans, kept.spans).empty() ||
       !without(snapshot.need.rollups, kept.rollups).empty() ||
       snapshot.need.late_after < kept.late_after) {

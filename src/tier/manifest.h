@@ -14,6 +14,7 @@ struct Cut {
   struct Part {
     GroupId group{};
     Piece snapshot;
+    std::optional<Term> branch;  // The snapshot's.
   };
 
   Instant at = beginning_of_time;
@@ -43,6 +44,7 @@ struct Cuts {
   std::optional<Duration> purge_at;  // Set once the dataset is dropped.
   std::vector<Piece> catalogue;      // The newest, even if no cut has it. A salvage needs that.
   Duration lateness{};  // The longest. With no fault, a cut may trail a group by so much.
+  Term branch;  // O7. The directory's.
 };
 
 // O1. Tells one write of a file's object from any other under the same key. It follows the file's
@@ -79,6 +81,7 @@ struct Manifest {
     std::uint64_t labels_version = 0;
     std::uint64_t sensors = 0;
     std::uint64_t log_bytes = 0;
+    std::optional<Term> branch;  // Release 0.7.0 leaves it out.
   };
 
   // O5. A restored dataset reads these files.
@@ -105,6 +108,7 @@ struct Manifest {
   Instant closed_before = beginning_of_time;
   // O5. This group's own pin at its source. Those files may be nowhere else in the tier.
   std::optional<Pin> borrowed;
+  Term branch;  // O7. The latest that a replica has shown.
 
   const Claim* claim_of(NodeId node) const;
   bool has_claims_of(const Nodes& replicas) const;
@@ -112,6 +116,9 @@ struct Manifest {
   bool awaits_reading(FileName file) const;
   std::set<Piece> pieces() const;
   Need pinned() const;
+
+  // Whether a forced recovery has given that branch up.
+  bool is_past(const std::optional<Term>& other) const { return other && *other < branch; }
 
   void put(Claim claim);
   // Lets go of what nobody needs, if all the replicas of this term have said what they do.

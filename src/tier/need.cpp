@@ -4,13 +4,25 @@ namespace freezeframe::tier {
 
 using namespace storage;
 
-Need Need::of(const Base& base) {
-  Need need{base.kept, base.horizon, {}, base.rollups.kept()};
+Need Need::of(const Base& base, Instant named_through) {
+  Need need{base.kept, std::max(base.horizon, named_through), {}, base.rollups.kept()};
   for (const LateRef& late : base.late.files) {
     if (!need.covers_span_of(late.file)) need.late_files.push_back(late.file.name);
   }
   std::ranges::sort(need.late_files);
   return need;
+}
+
+Base Need::part_of(Base base) const {
+  // What is above the base needs no file.
+  base.kept = common(base.kept, either(spans, {{base.at(), end_of_time}}));
+  if (!spans.empty()) base.horizon = std::max(base.horizon, std::min(spans.back().from, base.at()));
+  if (!rollups.empty()) {
+    base.rollups.horizon =
+        std::max(base.rollups.horizon, std::min(rollups.back().from, base.rollups.through));
+  }
+  base.rollups.covered = common(base.rollups.covered, base.rollups.kept());
+  return base;
 }
 
 bool Need::covers(const FileRef& file) const {

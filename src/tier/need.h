@@ -16,8 +16,11 @@ struct Need {
   std::vector<Hold> rollups;  // Their files that meet these.
 
   static Need everything() { return of({}); }
-  // With all that is yet to be written.
-  static Need of(const storage::Base& base);
+  // With all that is yet to be written. Files of the late log up to `named_through` go by name.
+  static Need of(const storage::Base& base, Instant named_through = beginning_of_time);
+
+  // The base, as if all that this leaves out had expired.
+  storage::Base part_of(storage::Base base) const;
 
   const std::vector<Hold>& spans_beside(const FileRef& file) const {
     return file.is_rollup() ? rollups : spans;

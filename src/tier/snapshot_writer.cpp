@@ -55,7 +55,7 @@ Result<> SnapshotWriter::run(Round& round, Uploader& uploader) {
   for (const auto& capture : round.in.captures) {
     const Manifest& manifest = round.objects.manifest();
     const auto has_mark = [&](const Manifest::Snapshot& each) {
-      return each.base <= capture->mark && capture->mark <= each.through;
+      return !manifest.is_past(each.branch) && each.base <= capture->mark && capture->mark <= each.through;
     };
     if (capture->mark > manifest.cut && std::ranges::none_of(manifest.snapshots, has_mark)) {
       if (round.in.now < capture->taken_at + round.wait_for_others()) break;
@@ -142,17 +142,20 @@ Result<bool> SnapshotWriter::write_log(Round& round, const Capture& capture) {
 
 Result<> SnapshotWriter::write(Round& round, Uploader& uploader, const Capture& capture) {
   GroupObjects& objects = round.objects;
-  // A late hold may bring back, from a replica that was away, a span that the tier has let go. That
-  // stays on the nodes alone, and must not stop the snapshots.
-  storage::Base base = *capture.base;
-  base.kept = storage::common(
-      base.kept, storage::either(objects.manifest().kept.spans, {{base.horizon, end_of_time}}));
+  // A span that the tier has let go may come back, from a replica that was away or by a forced
+  // recovery. That stays on the nodes alone, and must not stop the snapshots.
+  const Need& kept = objects.manifest().kept;
+  const storage::Base base = kept.part_of(*capture.base);
+  Need need = Need::of(base, kept.late_after);
+  need.spans = storage::common(need.spans, kept.spans);
+  need.rollups = storage::common(need.rollups, kept.rollups);
   Manifest::Snapshot snapshot{.base = base.at(),
                               .through = capture.through,
-                              .need = Need::of(base),
+                              .need = std::move(need),
                               .settings_version = capture.config.settings.version,
                               .labels_version = capture.config.settings.labels_version,
-                              .sensors = capture.config.sensors_claimed};
+                              .sensors = capture.config.sensors_claimed,
+.branch = branch_of(capture.config)};
   if (!TRY(list_awaited(round, uploader, base, base.all_roots(), snapshot.awaited))) return {};
   for (const FileRef& file : snapshot.awaited) {
     if (capture.late_files.contains(file.name)) TRY(uploader.upload(round, file));

@@ -92,6 +92,10 @@ void Worker::forget_what_is_stored() {
 }
 
 Result<> Worker::claim(Round& round) {
+  if (objects_.manifest().is_past(round.in.branch)) {
+    return fail(ErrorCode::unsafe,
+                "a forced recovery has given up this replica's history, so it stores nothing there");
+  }
   // The tier may have been emptied since the last round, or another mounted in its place.
   if (objects_.manifest().claim_of(round.in.node) == nullptr) forget_what_is_stored();
   if (!checked_) {
@@ -99,9 +103,11 @@ Result<> Worker::claim(Round& round) {
     TRY(folder_.save(note_name, note_));
     checked_ = true;
   }
-  Need need = Need::of(*round.in.base);
-  for (const auto& capture : round.in.captures) need.add(Need::of(*capture->base));
+  const Instant late_after = objects_.manifest().kept.late_after;
+  Need need = Need::of(*round.in.base, late_after);
+  for (const auto& capture : round.in.captures) need.add(Need::of(*capture->base, late_after));
   TRY(objects_.manifests.change([&](Manifest& next) -> Result<> {
+    next.branch = std::max(next.branch, round.in.branch.value_or(Term()));
     next.put({round.in.node, round.in.host, need});
     next.narrow(round.in.replicas, round.in.term);
     return {};

@@ -5,10 +5,11 @@ import time
 
 import pytest
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import kill_nodes, settle
 from object_stores import Folder
 from test_tier_restore import restore
-from tiers import Site, answers, await_cut, fill, listing, site, troubles
+from tiers import Site, answers, await_cut, fill, listing, local_blocks, site, troubles
 from usage import EXPIRED, digest, nanos, now, picture, place, save
 
 __all__ = ["site"]
@@ -118,6 +119,24 @@ def test_a_restored_dataset_that_returns_to_its_tier_needs_its_source_no_more(si
     await_cut(cluster, store, now())
     restore(cluster, store, "--dataset", "live", "--as", "copy")
     assert answers(cluster, written, "--dataset", "copy") == before
+
+
+def test_the_object_of_a_rollup_is_uploaded_again(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    cluster("dataset", "set", "live", "--rollup", "100ms", "--retention", "1s", "--yes")
+    save(cluster, "relay")
+    lost = eventually(lambda: store.files("rollups"))[0]
+    await_cut(cluster, store, now())
+    lost.unlink()
+    eventually(lost.exists)
+
+
+@known_bug("a drain ends while the tier has the only copy", fails_at="assert local_blocks")
+def test_a_drain_waits_for_the_newcomers_local_retention(site: Site) -> None:
+    cluster = site.tiered(store := site.folder(), local="1h", spares=1)
+    await_cut(cluster, store, fill(cluster).end)
+    cluster("drain", 0)
+    assert local_blocks(cluster, 3)
 
 
 def test_a_salvage_has_the_sensors_that_came_after_the_last_cut(site: Site) -> None:

@@ -1,6 +1,7 @@
 // When objects may go: claims, the grace, pins, and a purge that is killed at each of its steps.
 #include <gmock/gmock.h>
 
+#include "support/expected_to_fail.h"
 #include "tier/cutter.h"
 #include "tier/pieces.h"
 #include "tier/restore_points.h"
@@ -179,6 +180,35 @@ TEST_F(DeletionTest, AnIndexDoesNotVouchForFilesInASourceThatWasGivenUp) {
   GroupObjects returned(store, heir.home, {});
   ASSERT_TRUE(returned.manifests.refresh());
   EXPECT_FALSE(returned.has_whole(index, Witness::another_host, all).value());
+}
+
+TEST_F(DeletionTest, ADirectoryThatWasGivenUpNeitherCutsNorPurges) {
+  settle(0, 0s);
+  Cutter recovered(store, home.life, {});
+  ASSERT_TRUE(recovered.run(dataset, {}, Term{1'000'000}));
+  snapshot(0);
+  const std::size_t objects = bucket.objects.size();
+  EXPECT_EQ(run(*cutter, 1s).error().code, ErrorCode::unsafe);
+  head.state = Dataset::State::dropped;
+  for (const int weeks : {0, 1, 2}) EXPECT_FALSE(run(*cutter, weeks * grace));
+  EXPECT_EQ(bucket.objects.size(), objects);
+}
+
+TEST_F(DeletionTest, ACopyOfAClustersDisksDeletesNothingThatTheOriginalKeeps) {
+  const ExpectedToFail known("blocks()");
+  settle(-5, 0s);
+  settle(4, 1s);  // The copy has the same life and the same nodes.
+  EXPECT_EQ(blocks(), 10);
+}
+
+TEST_F(DeletionTest, ASpanThatComesBackToTheNodesIsKeptByTheTierAgain) {
+  const ExpectedToFail known("covers");
+  settle(4, 0s);
+  change([](Manifest& next) {
+    for (const NodeId node : replicas) next.put({node, "host", need_from(0)});
+    next.narrow(replicas, {});
+  });
+  EXPECT_TRUE(manifests.latest().kept.covers({FileName{1}, 0, second(1), second(2)}));
 }
 
 TEST_F(DeletionTest, AGroupKeepsTheSnapshotsThatASlowerClassHasYetToReach) {

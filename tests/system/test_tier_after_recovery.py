@@ -1,0 +1,52 @@
+"""After a forced recovery, the tier follows the history that goes on."""
+
+import shutil
+
+import pytest
+from harness import Cluster, Program, eventually
+from nodes import kill_nodes, settle, start_nodes
+from test_tier_restore import restore
+from tiers import Site, await_cut, listing, site
+from usage import now, picture, save
+
+__all__ = ["site"]
+
+
+def split_off(site: Site, cluster: Cluster) -> Cluster:
+    """Nodes 0 and 1 go on, out of everyone's reach but the tier's. Their places are left empty."""
+    kill_nodes(cluster, 2, 0, 1)
+    away = Cluster(site.path / "away")
+    away.dir.mkdir()
+    away.file.write_text(cluster.file.read_text().replace(":74", ":76"))
+    for node in 0, 1:
+        shutil.move(cluster.data_dir(node), away.data_dir(node))
+    shutil.copytree(cluster.data_dir(2), away.data_dir(2))
+    start_nodes(away, 0, 1, 2)
+    eventually(lambda: save(away, "relay", -1))
+    return away
+
+
+@pytest.mark.parametrize("runs_on", [True, False])
+def test_the_cuts_are_those_of_the_recovered_history(site: Site, runs_on: bool) -> None:
+    cluster = site.cluster(store := site.folder())
+    cluster("dataset", "set", "live", "--tier", store.url, "--retention", "2s", "--yes")
+    await_cut(cluster, store, save(cluster, "relay", 0))
+    away = split_off(site, cluster)
+    try:
+        if not runs_on:
+            for _ in range(3):  # So that the tier lets go of what node 2 still keeps.
+                await_cut(cluster, store, now())
+            kill_nodes(away, 0, 1, 2)
+        start_nodes(cluster, 0, 1, 2)
+        eventually(lambda: cluster("recover", "--trust-disks"))
+        cluster("dataset", "set", "live", "--retention", "forever")
+        settle(cluster)
+        if runs_on:
+            cluster.kill(0)  # The first replica of the other side is now the quickest to upload.
+            eventually(lambda: "given up" in away("status", expect=None).stdout)
+        await_cut(cluster, store, stamp := save(cluster, "relay", 1))
+        restore(new := site.cluster(store), store)
+        assert [each["values"]["v"] for each in picture(new, stamp)] == [1]
+        assert listing(cluster, store)["earlier"]
+    finally:
+        Program.close(away)
