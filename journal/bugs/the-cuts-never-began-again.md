@@ -10,6 +10,6 @@
 
 **Other ways, and wrong turns.** A tier that has lost even its marker still looks like an empty mount point, and is not refilled until a replica restarts.
 
-**Test.** `test_a_dataset_whose_folder_was_deleted_fills_it_again`, `test_a_folder_that_one_node_reaches_late_gets_cuts`, `ChainTest.WhatWasWrittenBeneathAMountDoesNotReplaceWhatIsOnIt` and `DeletionTest.AnIndexDoesNotVouchForFilesInASourceThatWasGivenUp`.
+**Test.** `test_a_dataset_whose_folder_was_deleted_fills_it_again`, `test_a_folder_that_is_mounted_late_gets_cuts`, `ChainTest.WhatWasWrittenBeneathAMountDoesNotReplaceWhatIsOnIt` and `DeletionTest.AnIndexDoesNotVouchForFilesInASourceThatWasGivenUp`.
 
 **Cost.** Two more requests for each change of a manifest.

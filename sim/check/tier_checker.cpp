@@ -51,7 +51,6 @@ void TierChecker::make_cuts(const std::map<GroupId, GroupChecker>& groups) {
   }
   for (std::uint32_t id = 0; id < sensors_listed; ++id) dataset.sensors.push_back({});
   entries.head = entries.when_tiered = static_cast<const DatasetHead&>(dataset);
-  entries.when_tiered.settings_version = 0;
   std::ignore = cutter_.run(entries, {world_.now(), Uptime(world_.now() - start_of_run)});
 
   if (!cuts_.refresh()) return;
@@ -86,7 +85,7 @@ T TierChecker::load(const std::string& key) const {
 }
 
 void TierChecker::check(const tier::Cut& cut) const {
-  for (const auto& [group, piece] : cut.parts) {
+  for (const auto& [group, piece, branch] : cut.parts) {
     const tier::Home home{life, group};
     tier::Chain<tier::Manifest> manifests(store_, home.manifests());
     if (!manifests.refresh()) return;

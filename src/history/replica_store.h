@@ -43,6 +43,10 @@ class ReplicaStore {
   std::uint64_t adoptions = 0;          // Of a peer's base.
   std::shared_ptr<RemoteFiles> remote;  // Null unless there is a tier.
   TieredFiles in_tier;                  // A peer that copies the base can do without these.
+  // O8. The files of these spans were evicted, and the tier has let them go. That is as of the last
+  // adoption; and ever.
+  Spans let_go;
+  Spans ever_let_go;
   Instant settled;
   // As the protocol last gave it. A peer's base raises `settled` but proves nothing about our own
   // batches, which may lie past an end that we have not heard of.

@@ -381,7 +381,7 @@ Uptime HostedGroup::run_parts(Now now) {
       parts_->directory ? parts_->directory->on_turn(clock.middle(now)) : never,
       parts_->cuts && parts_->directory
           ? parts_->cuts->on_turn(parts_->directory->entries(), parts_->directory->is_writer(now),
-                                  now)
+                                  parts_->replica.state().vote.origin.branch, now)
           : never,
       rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),

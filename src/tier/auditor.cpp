@@ -53,7 +53,8 @@ Result<> Auditor::run(Round& round, Uploader& uploader, const std::shared_ptr<Ti
   return {};
 }
 
-// The next block and the next rollup, any index that begins with either, and a file of the late log.
+// The next block and the next rollup, any index that begins with either, and a file of the late
+// log.
 std::vector<FileRef> Auditor::next_files(const Round& round,
                                          const std::shared_ptr<TierFiles>& files) {
   storage::Folder folder = round.in.files;

@@ -165,7 +165,8 @@ Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
     std::erase_if(next.earlier,
                   [&](const Cuts::Earlier& each) { return each.until <= next.count; });
     // The first cut is the earliest, and so has the most of what was shortened before it.
-    if (was_shortened_since(next.latest, dataset) || (next.latest && was_given_up(*next.latest, *cut)))
+    if (was_shortened_since(next.latest, dataset) ||
+        (next.latest && was_given_up(*next.latest, *cut)))
       keep_for_grace(next, next.latest.value_or(*cut), now);
     next.latest = cut;
     return {};
@@ -179,15 +180,17 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
   const Dataset* whole = dataset.catalog.find(dataset.head.name);
   if (whole == nullptr || whole->state != Dataset::State::open) return std::nullopt;
   const std::optional<Cut>& last = cuts_.latest().latest;
-  // One from before the dataset left this tier may need sources that the catalogue no longer names.
-  const std::uint64_t least_version = dataset.when_tiered.settings_version;
   Candidates candidates;
   for (const GroupId group : whole->groups) {
     GroupObjects& objects = objects_of(*whole, group);
     TRY(objects.manifests.refresh());
+    // One from before the dataset left this tier may need sources that it no longer names.
+    const bool gave_up_sources = objects.manifest().borrowed && whole->tier_sources.empty();
+    const std::uint64_t least_version = gave_up_sources ? dataset.when_tiered.settings_version : 0;
     std::ranges::copy_if(objects.manifest().snapshots, std::back_inserter(candidates[group]),
                          [&](const Snapshot& each) {
-                           return (!last || each.through > last->at) && !objects.manifest().is_past(each.branch) &&
+                           return (!last || each.through > last->at) &&
+                                  !objects.manifest().is_past(each.branch) &&
                                   each.settings_version >= least_version &&
                                   goes_with(each, *whole, group);
                          });

@@ -49,7 +49,8 @@ class DirectoryTier::Cutters {
 DirectoryTier::DirectoryTier(const Host& host, Workers& workers)
     : host_(host), jobs_(workers), cutters_(std::make_shared<Cutters>(host)) {}
 
-Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch, Now now) {
+Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch,
+                              Now now) {
   if (!is_writer) trouble_.reset();
   if (busy_ || !is_writer || (!has_tiers_ && entries.size() == entries_taken_)) return never;
   if (now.steady < due_) return due_;
@@ -58,9 +59,8 @@ Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_w
   const auto first = static_cast<std::ptrdiff_t>(std::exchange(entries_taken_, entries.size()));
   jobs_.run(
       Lane::tier_cuts,
-      [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), branch, now] {
-        return cutters->run(news, branch, now);
-      },
+      [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), branch,
+       now] { return cutters->run(news, branch, now); },
       [this](Cutters::Outcome outcome) {
         busy_ = false;
         has_tiers_ = outcome.has_tiers;

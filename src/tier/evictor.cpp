@@ -117,6 +117,7 @@ class Evictor::Walk {
 
     if (is_absent(round_.in.files, file.name) && (is_old || !uses_tier_ || !TRY(recall(file)))) {
       if (is_uploaded(file) || round_.was_evicted(file)) round_.out.evicted.push_back(file);
+      note_what_is_let_go(file);
       return Found{.any_absent = true};
     }
     budget_.spend(bytes_per_look);
@@ -137,6 +138,23 @@ class Evictor::Walk {
     own_.local_[file.name] = found.local_bytes;
     moved_ = moved_ || (!was_known && !may_change);
     return found;
+  }
+
+  // O8. A file that was never old enough to evict has only been lost, and a peer may have it.
+  void note_what_is_let_go(const FileRef& absent) {
+    const Need& kept = round_.objects.manifest().kept;
+    if (!uses_tier_ || absent.is_late() || absent.is_rollup() ||
+        absent.to > std::max(round_.in.evict_through, round_.evictable_through) ||
+        (!absent.has_children() && kept.covers(absent)))
+      return;
+    Spans gone = without(common(round_.in.base->kept, {span_of(absent)}), kept.spans);
+    if (gone.empty()) return;
+    if (absent.has_children()) {
+      const Result<Leftovers> found = find_leftovers(Tree(round_.in.files, round_.in.base));
+      if (!found) return;
+      for (const FileRef& stray : found->strays) gone = without(gone, {span_of(stray)});
+    }
+    round_.out.let_go = either(std::move(gone), round_.out.let_go);
   }
 
   Found unknown() {

@@ -183,7 +183,7 @@ void GroupTier::start_round(Now now) {
                   .host = seat_.host->name,
                   .replicas = config_ ? config_->replicas() : Nodes(),
                   .term = config_ ? config_->term : Term(),
- .branch = config_ ? branch_of(*config_) : std::nullopt,
+                  .branch = config_ ? branch_of(*config_) : std::nullopt,
                   .files = store_.tree_folder,
                   .base = store_.base,
                   .adoptions = store_.adoptions,
@@ -209,6 +209,8 @@ void GroupTier::start_round(Now now) {
 
 void GroupTier::take_findings(const RoundOutcome& outcome, const RoundInputs& inputs) {
   if (outcome.has_more && !outcome.failure) next_round_ = long_ago;
+  if (inputs.adoptions == store_.adoptions) store_.let_go = outcome.let_go;
+  store_.ever_let_go = storage::either(store_.ever_let_go, outcome.let_go);
   // A full disk must be able to free its log, whatever the tier does.
   std::erase_if(captures_, [&](const auto& capture) {
     return capture->mark <= outcome.captured_through ||

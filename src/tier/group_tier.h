@@ -34,7 +34,9 @@ class GroupTier {
  private:
   Uptime tend(Now now, bool copying);
   void attach(Note note);
-  bool is_leaving() const { return note_.url != settings_.url; }
+  bool is_leaving() const {
+    return note_.url != settings_.url || note_.sources != settings_.sources;
+  }
   void suspect(const FileRef& file);
   Instant mark_at_or_before(Instant at) const;
   void capture_if_due(Now now);

@@ -96,7 +96,8 @@ bool Manifest::add(const Snapshot& snapshot) {
   const auto is_safe = [&](const Piece& piece) {
     return piece.order >= order_of(closed_before) || listed.contains(piece);
   };
-  if (is_past(snapshot.branch) || snapshot.through < closed_before || !std::ranges::all_of(snapshot.log, is_safe) ||
+  if (is_past(snapshot.branch) || snapshot.through < closed_before ||
+      !std::ranges::all_of(snapshot.log, is_safe) ||
       !without(snapshot.need.spans, kept.spans).empty() ||
       !without(snapshot.need.rollups, kept.rollups).empty() ||
       snapshot.need.late_after < kept.late_after) {

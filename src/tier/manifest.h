@@ -44,7 +44,7 @@ struct Cuts {
   std::optional<Duration> purge_at;  // Set once the dataset is dropped.
   std::vector<Piece> catalogue;      // The newest, even if no cut has it. A salvage needs that.
   Duration lateness{};  // The longest. With no fault, a cut may trail a group by so much.
-  Term branch;  // O7. The directory's.
+  Term branch;          // O7. The directory's.
 };
 
 // O1. Tells one write of a file's object from any other under the same key. It follows the file's

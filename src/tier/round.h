@@ -36,9 +36,10 @@ struct RoundOutcome {
   // nowhere else, as far as this replica goes.
   std::vector<FileRef> stored;
   std::vector<FileRef> evicted;
-  std::vector<FileRef> damaged;                  // Only a peer can mend these.
-  std::vector<FileRef> damaged_in_tier;          // Likewise, and they have been evicted.
-  std::vector<FileName> cleared;                 // Suspects that are sound.
+  storage::Spans let_go;                 // O8. The tier no longer keeps the evicted files of these.
+  std::vector<FileRef> damaged;          // Only a peer can mend these.
+  std::vector<FileRef> damaged_in_tier;  // Likewise, and they have been evicted.
+  std::vector<FileName> cleared;         // Suspects that are sound.
   Instant captured_through = beginning_of_time;  // Captures up to here have been dealt with.
 };
 

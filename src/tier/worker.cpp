@@ -93,8 +93,9 @@ void Worker::forget_what_is_stored() {
 
 Result<> Worker::claim(Round& round) {
   if (objects_.manifest().is_past(round.in.branch)) {
-    return fail(ErrorCode::unsafe,
-                "a forced recovery has given up this replica's history, so it stores nothing there");
+    return fail(
+        ErrorCode::unsafe,
+        "a forced recovery has given up this replica's history, so it stores nothing there");
   }
   // The tier may have been emptied since the last round, or another mounted in its place.
   if (objects_.manifest().claim_of(round.in.node) == nullptr) forget_what_is_stored();

@@ -7,10 +7,12 @@ from pathlib import Path
 import pytest
 from clocks import HOUR, Clock
 from harness import PATIENCE_S, Cluster, eventually
+from known_bugs import known_bug
 from nodes import start_nodes
-from test_backup_earlier_copies import make_archive, names, vault
+from test_backup_earlier_copies import await_expiry, make_archive, names, vault
 from tiers import Site, await_cut, listing, site
-from usage import MakeCluster, archived, now, picture, record, rows, save, verdict, write
+from usage import (SECOND, MakeCluster, archived, nanos, now, picture, record, rows, save, verdict,
+                   within, write)
 
 __all__ = ["site", "vault"]
 
@@ -93,6 +95,19 @@ def test_changes_that_are_made_during_a_backup_are_not_half_restored(
     quick = [each["sensor"] for each in picture(new, now(2), "--class", "default")]
     assert ("door" in quick) != is_slow
     assert new(*summary).stdout == totals
+
+
+@known_bug("restored rollups expire, though the records are held", fails_at="assert not within")
+def test_restored_rollups_do_not_expire(trio: Cluster, vault: Path) -> None:
+    trio("dataset", "set", "live", "--rollup", "10ms", "--rollup-retention", "8s", "--retention",
+         "1s", "--yes")
+    time.sleep(1)
+    start = nanos(save(trio, "relay")) // SECOND * SECOND
+    await_expiry(trio, f"@{start + SECOND}")
+    trio("backup", "--to", vault)
+    trio("restore", "--from", vault, "--dataset", "live", "--as", "copy")
+    summary = "summary", f"@{start}", f"@{start + SECOND}", "--points", 1, "--dataset", "copy"
+    assert not within(15, lambda: trio(*summary, expect=4))
 
 
 def test_a_restore_takes_no_id_of_a_group_that_the_directory_has_lost(

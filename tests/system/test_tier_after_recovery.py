@@ -1,13 +1,14 @@
 """After a forced recovery, the tier follows the history that goes on."""
 
 import shutil
+import signal
 
 import pytest
 from harness import Cluster, Program, eventually
 from nodes import kill_nodes, settle, start_nodes
 from test_tier_restore import restore
-from tiers import Site, await_cut, listing, site
-from usage import now, picture, save
+from tiers import Site, await_cut, await_eviction, fill, listing, site
+from usage import EXPIRED, digests, now, picture, save
 
 __all__ = ["site"]
 
@@ -50,3 +51,24 @@ def test_the_cuts_are_those_of_the_recovered_history(site: Site, runs_on: bool) 
         assert listing(cluster, store)["earlier"]
     finally:
         Program.close(away)
+
+
+@pytest.mark.parametrize("was_replaced", [True, False])
+def test_a_span_that_comes_back_without_its_objects_has_expired(
+        site: Site, was_replaced: bool) -> None:
+    cluster = site.cluster(store := site.folder(), spares=1)
+    cluster("dataset", "set", "live", "--tier", store.url, "--local-retention", "0s",
+            "--retention", "61s", "--yes")  # With any less, the log is not rewritten.
+    written = fill(cluster)
+    await_eviction(cluster, 0, 1, 2)
+    cluster.kill(2, signal.SIGTERM)
+    shutil.copytree(cluster.data_dir(2), old_disk := site.path / "old-disk")
+    cluster("replace", 2) if was_replaced else start_nodes(cluster, 2)
+    eventually(lambda: not store.files(), 240)
+    cluster("dataset", "set", "live", "--retention", "30d")
+    cluster.wipe(2)
+    old_disk.rename(cluster.data_dir(2))
+    start_nodes(cluster, 2)
+    await_cut(cluster, store, now(5))
+    eventually(lambda: digests(cluster, written.early) == [EXPIRED] * 3)
+    cluster("backup", "--to", site.path / "vault")

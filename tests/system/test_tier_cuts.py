@@ -85,22 +85,23 @@ def test_a_dataset_whose_folder_was_deleted_fills_it_again(site: Site, leaves: b
     assert answers(cluster, written, "--dataset", "copy") == before
 
 
-def test_a_folder_that_one_node_reaches_late_gets_cuts(site: Site) -> None:
+def test_a_folder_that_is_mounted_late_gets_cuts(site: Site) -> None:
     """Each node finds the folder by a link in its own working folder."""
     cluster = site.cluster(store := site.folder())
-    store.path.mkdir()
-    for node in cluster.nodes:
-        cluster.kill(node)
-    for node in cluster.nodes:
-        (home := site.path / f"home-{node}").mkdir()
-        (home / "mount").symlink_to(store.path if node else home)
+    kill_nodes(cluster, *cluster.nodes)
+    homes = [site.path / f"home-{node}" for node in cluster.nodes]
+    for node, home in enumerate(homes):
+        home.mkdir()
+        (home / "mount").symlink_to(home)
         cluster.spawn("node", "--id", node, "--dir", cluster.data_dir(node), cwd=home, stderr=None)
     settle(cluster)
+    cluster("dataset", "create", "west", "--tier", store.url)
     cluster("dataset", "set", "live", "--tier", "file:///proc/self/cwd/mount")
-    eventually(lambda: list(site.path.glob("home-0/*/group-0/snapshots/*")))
-    (site.path / "link").symlink_to(store.path)
-    (site.path / "link").replace(site.path / "home-0/mount")
-    await_cut(cluster, store, save(cluster, "relay"))
+    eventually(lambda: list(site.path.glob("home-*/*/cuts/*")))
+    for home in homes:
+        (site.path / "link").symlink_to(store.path)
+        (site.path / "link").replace(home / "mount")
+    await_cut(cluster, store, save(cluster, "relay"), 2)
 
 
 def test_a_restored_dataset_that_returns_to_its_tier_needs_its_source_no_more(site: Site) -> None:
@@ -135,6 +136,8 @@ def test_the_object_of_a_rollup_is_uploaded_again(site: Site) -> None:
 def test_a_drain_waits_for_the_newcomers_local_retention(site: Site) -> None:
     cluster = site.tiered(store := site.folder(), local="1h", spares=1)
     await_cut(cluster, store, fill(cluster).end)
+    for block in store.files():
+        block.unlink()
     cluster("drain", 0)
     assert local_blocks(cluster, 3)
 

@@ -255,7 +255,7 @@ class Backup {
       for (const auto& [copier, own] : wanted) {
         if (own == &dataset) copiers.push_back(copier);
       }
-      TRY(copy_causes(dataset, copiers));
+      TRY(go_on_without(dataset, copy_causes(dataset, copiers)));
     }
     return agrees.load();
   }

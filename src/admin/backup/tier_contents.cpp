@@ -291,7 +291,7 @@ Result<> TierContents::fill(Contents& contents, const Point& point, bool salvage
 
   std::vector<tier::PinnedSnapshot> snapshots(cut.parts.size());
   TRY(in_parallel(cut.parts.size(), tier_threads_max, [&](std::size_t nth) -> Result<> {
-    const auto& [group, snapshot] = cut.parts[nth];
+    const auto& [group, snapshot, branch] = cut.parts[nth];
     snapshots[nth] =
         TRY(tier::pin_snapshot(store_, {point.life, group}, snapshot, contents.source.pin));
     return {};

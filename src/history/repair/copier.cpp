@@ -47,6 +47,11 @@ Result<> check_room(const Folder& folder, std::uint64_t bytes) {
   return fail({ErrorCode::no_space, {}});
 }
 
+Spans spans_of_blocks(std::vector<FileRef> files) {
+  std::erase_if(files, [](const FileRef& file) { return file.is_late() || file.is_rollup(); });
+  return spans_of(files);
+}
+
 }  // namespace
 
 Copier::Copier(ReplicaStore& store, Retention& retention, Compactor& compactor,
@@ -217,6 +222,9 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   if (copy_->offer_outdated) copy_->pause = less_polite(copy_->pause);
   const TieredFiles tiered = std::exchange(offer->in_tier, {});
   copy_->in_tier = tiered.url == store_.in_tier.url ? tiered.files : std::vector<FileRef>();
+  // O8. Otherwise replicas could pass such a span round for ever.
+  if (const Spans gone = common(store_.ever_let_go, spans_of_blocks(copy_->in_tier)); !gone.empty())
+    offer->kept = either(without(offer->kept, gone), {{offer->horizon, end_of_time}});
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;

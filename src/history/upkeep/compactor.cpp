@@ -57,6 +57,8 @@ std::optional<BaseStep> Compactor::plan(Instant limit) const {
   const Base& base = *store_.base;
   if (has_revisions_ && base.late.through < base.at())
     return BaseStep{base.at(), false, base.horizon};
+  if (const Spans gone = common(store_.let_go, base.kept); !gone.empty() && !is_tier_down())
+    return BaseStep{base.at(), false, std::max(base.horizon, gone.back().to)};
   const std::optional<BaseStep> expiry =
       expiry_awaits_tier_ && is_tier_down() ? std::nullopt : plan_expiry(limit);
   if (expiry) return expiry;
@@ -189,7 +191,7 @@ std::optional<Instant> Compactor::past_closed_streams() const {
 Spans Compactor::spans_to_keep() const {
   Spans spans = retention_.spans_to_keep(*store_.base);
   if (retention_.rollup()) spans.push_back({store_.base->rollups.through, end_of_time});
-  return spans;
+  return store_.let_go.empty() ? spans : without(merged(spans), store_.let_go);
 }
 
 bool Compactor::keeps_too_much() const {
@@ -338,6 +340,7 @@ void Compactor::commit(BaseChange change, bool adopted) {
         if (adopted) {
           store_.sensor_tails = std::make_shared<SensorTails>(base->sensor_tails);
           ++store_.adoptions;
+          store_.let_go.clear();
         }
         swept_ &= !adopted && saved.second;
         trouble_.clear();
