@@ -111,6 +111,7 @@ class Writer:
         if not self._sensors.keys().isdisjoint(names):  # Its sensor may just have been renamed.
             self._native.fetch_catalog()
         self._declare(names, typed, rate, tags, units, scalings)
+        self._native.wait_until_ready()
 
     def append(
         self, sensor: str, values: Mapping[str, Any], *, time: Instant | None = None,

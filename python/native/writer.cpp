@@ -60,19 +60,16 @@ class Writer {
           channel.scaling = {given->second.first, given->second.second};
       }
     }
-    return Buffer::of(without_gil([&]() -> Result<std::vector<SensorId>> {
-      auto ids = TRY(gateway_->declare(specs));
-      TRY(gateway_->wait_until_ready());
-      return ids;
-    }));
+    return Buffer::of(without_gil([&] { return gateway_->declare(specs); }));
   }
 
   void adopt(const py::buffer& sensors) {
     const Items<SensorId> ids(sensors);
-    without_gil([&]() -> Result<> {
-      TRY(gateway_->adopt(ids.span()));
-      return gateway_->wait_until_ready();
-    });
+    without_gil([&] { return gateway_->adopt(ids.span()); });
+  }
+
+  void wait_until_ready() {
+    without_gil([&] { return gateway_->wait_until_ready(); });
   }
 
   Receipt append(std::uint32_t sensor, std::optional<std::int64_t> time, const std::string& values,
@@ -225,6 +222,7 @@ void bind_writer(py::module_& module) {
       .def("fetch_catalog", &Writer::fetch_catalog)
       .def("declare", &Writer::declare)
       .def("adopt", &Writer::adopt)
+      .def("wait_until_ready", &Writer::wait_until_ready)
       .def("append", &Writer::append)
       .def("append_plain", &Writer::append_plain)
       .def("append_many", &Writer::append_many)

@@ -116,10 +116,11 @@ void note_doubling(const Group& group, Catalog& catalog) {
   }
 }
 
-// Without classes the directory's writer may be of 0.6.0, which would leave a new group idle.
+// P10. An idle group seals up to the present, so a new one is idle only in a class that may be too
+// slow to wait for. The directory's writer may be of 0.6.0 otherwise, and would leave it idle.
 void note_role(const Group& group, Dataset& dataset) {
   if (group.sensor_class != default_class) dataset.group_classes[group.id] = group.sensor_class;
-  if (group.removed || (group.state != Group::State::ready && !dataset.classes.empty())) {
+  if (group.removed || (group.state != Group::State::ready && group.sensor_class != default_class)) {
     dataset.idle_groups.insert(group.id);
   } else {
     dataset.idle_groups.erase(group.id);

@@ -356,6 +356,7 @@ bool Core::read_clock(Now now) {
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
   context_.leap_midnight = clock_.leap_midnight();
+  context_.leapt_at = reading.leapt_at.value_or(context_.leapt_at);
   if (reading.moved != Duration::zero()) note_clock_moved(reading.moved);
   if (clock_.confirmed() && !std::exchange(context_.clock_confirmed, true)) {
     context_.keys.on_clock_confirmed(context_.clock, now.steady);
@@ -365,7 +366,6 @@ bool Core::read_clock(Now now) {
 
 void Core::note_clock_moved(Duration by) {
   context_.log({.kind = Event::Kind::own_clock_moved, .by = by});
-  if (by < 0ns && context_.leap_midnight) context_.leapt_at = context_.now.steady;
   context_.drained = std::min(context_.drained, context_.clock);
   for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
   if (by < 0ns && by > -drained_move_max) return;

@@ -157,6 +157,7 @@ class Core final : public Machine, private Intake {
   void plan_move(SensorId sensor);
   void advance_moves();
   bool advance(SensorId sensor, Move& move);
+  bool is_too_new(const Writer& from, const Writer& to) const;
   void finish_writers();
   bool lift_guards();
   void hand_over(GroupWriter& from);

@@ -20,6 +20,30 @@ constexpr int takeovers_waited = 3;
 // For a group that is out of reach. The move is then left to the sensor's next writer.
 constexpr Duration last_moves_wait = 500ms;
 
+// Clock streams seal in steps, so two groups with one lateness may be this far apart.
+constexpr Duration seals_apart_max = 250ms;
+
+// Acks that take longer are those of a backlog, and not of a long link or a slow disk.
+constexpr Duration ack_time_max = 2s;
+
+namespace {
+
+bool is_held_up(const Writer& writer, Duration patience, Uptime now) {
+  return writer.drafts().unacked_for(now >= writer.acked_at() + patience ? patience : std::max(patience, ack_time_max));
+}
+
+}  // namespace
+
+// P10. A group of a slow class joins its dataset with every instant sealed. Until the lateness has
+// passed, a record that its old group would take could be late there.
+bool Core::is_too_new(const Writer& from, const Writer& to) const {
+  const Dataset& dataset = *context_.dataset;
+  return dataset.class_of(from.group()) == dataset.class_of(to.group()) && to.stream().is_open() &&
+         !to.stream().has_company() &&
+         to.drafts().seal() > std::max(from.drafts().seal() + seals_apart_max,
+                                       context_.clock - to.stream().lateness());
+}
+
 void Core::plan_move(SensorId sensor) {
   const Place place = places_[raw(sensor)];
   if (context_.dataset->find(sensor)->group != place.writer->group()) moves_.try_emplace(sensor);
@@ -112,10 +136,11 @@ bool Core::advance(SensorId sensor, Move& move) {
   const SensorState& state = from.writer->sensors()[from.index];
   const GatewayOptions& options = context_.setup.options;
   const Duration patience = takeovers_waited * options.takeover_after;
+  const Uptime now = context_.now.steady;
   if (state.presence == Presence::leaving) {
     // Cut off from the old group, this gateway cannot learn whether the note arrived. The other
     // can.
-    if (context_.policy.shares_slot && from.writer->drafts().unacked_for(patience))
+    if (context_.policy.shares_slot && is_held_up(*from.writer, patience, now))
       move.to.live().sealer().make_way();
     return false;
   }
@@ -138,7 +163,7 @@ bool Core::advance(SensorId sensor, Move& move) {
   const Instant after =
       std::max({from.writer->drafts().seal(), to.drafts().seal(), state.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
-  const bool ended = finish_asked_at_ != never && from.writer->oldest_pending() == never;
+  const bool ended = finish_asked_at_ != never && from.writer->oldest_pending() == never && !is_too_new(*from.writer, to);
   // The seal of a quicker class waits for it no longer than for any other sensor.
   const bool safe =
       ended || after <= from.live().sealer().safe_through(from.index, to.stream().lateness());
@@ -151,15 +176,15 @@ bool Core::advance(SensorId sensor, Move& move) {
                            dataset.labels_version(listed.group))
     return false;
   // The new seal stands still until the note is acked, which then may be never.
-  if (from.writer->drafts().unacked_for(context_.grace() / 2)) return false;
   // With no other to make way for, it also waits for a fresh ack.
-  if (!context_.policy.shares_slot && from.writer->acked_at() <= ready_at) {
+  if (is_held_up(*from.writer, context_.grace() / 2, now) ||
+      (!context_.policy.shares_slot && from.writer->acked_at() <= ready_at)) {
     move.ready_at = ready_at;
     return false;
   }
   if (context_.policy.shares_slot && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
-    if (to.drafts().unacked_for(patience)) return false;
+    if (is_held_up(to, patience, now)) return false;
     move.after = after;
     if (chosen != after) to.expect_after(move.to.index, after);
     return false;

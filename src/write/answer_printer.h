@@ -26,6 +26,10 @@ class AnswerPrinter {
   // How many places are kept. `drain` waits until the answers that can be printed have been.
   std::size_t unprinted() const;
   void drain();
+
+  // Waits until only so many places are kept. False once the first has had no answer for that long.
+  bool drain_to(std::size_t places, Duration silence_max);
+
   void close();
 
   std::uint64_t expected() const;

@@ -24,7 +24,7 @@ constexpr std::size_t read_size = 256 << 10;
 // Room for the largest record: a megabyte of values, in hexadecimal or as 16,384 named numbers.
 constexpr std::size_t line_size_max = 16 << 20;
 
-// Lines with no answer yet. Past it, input waits.
+// Lines with no answer yet. Past it, input waits for as long as answers keep coming.
 constexpr std::size_t unprinted_max = 1 << 17;
 
 // P10. Lines that are timed this near the present would become late while they waited. So once one
@@ -35,6 +35,9 @@ constexpr std::size_t bytes_per_answer = 128;
 
 // Once a line has had no answer for this long, the cluster is given its patience to answer it.
 constexpr int overdue_ms = 200;
+
+// P10. Input waits no longer for a cluster that is silent, since live lines may be behind it.
+constexpr Duration silence_max = 100ms;
 
 // How often a registration is looked at, while no input comes.
 constexpr int registering_ms = 1;
@@ -54,6 +57,7 @@ class LineWriter {
 
  private:
   Result<bool> wait_for_input(int input);
+  Result<> wait_for_room();
   Result<> watch_answers();
   Result<std::size_t> read_some(int input);
   void cut_lines(std::size_t fresh_from);
@@ -71,6 +75,8 @@ class LineWriter {
   std::string dataset_;
   std::size_t live_unprinted_max_;
   bool is_live_ = false;
+  std::size_t wait_at_ = unprinted_max;
+  std::optional<std::uint64_t> stalled_at_;  // So many answers were out when they stopped coming.
   AnswerPrinter& printer_;
   std::string chunk_ = std::string(read_size, '\0');
   std::string buffer_;
@@ -97,14 +103,26 @@ Result<> LineWriter::read_all(int input) {
       cut_lines(before);
     }
     TRY(advance());
-    if (printer_.unprinted() >= (is_live_ ? live_unprinted_max_ : unprinted_max)) {
-      TRY(append_all());
-      TRY(gateway_.flush());
-      printer_.drain();
-    }
+    TRY(wait_for_room());
   }
   TRY(append_all());
   return flushing_.valid() ? flushing_.get() : Result<>{};
+}
+
+Result<> LineWriter::wait_for_room() {
+  const std::size_t unprinted = printer_.unprinted();
+  if (unprinted < unprinted_max) return {};
+  if (unprinted >= live_unprinted_max_ || gateway_.catalog()->find(dataset_)->archive) {
+    TRY(append_all());
+    TRY(gateway_.flush());
+    printer_.drain();
+    wait_at_ = unprinted_max;
+  } else if (!is_live_ && unprinted >= wait_at_ && printer_.expected() - unprinted != stalled_at_) {
+    if (!printer_.drain_to(unprinted - std::min(unprinted, 2 * unprinted_max), silence_max))
+      stalled_at_ = printer_.expected() - printer_.unprinted();
+    wait_at_ = printer_.unprinted() + unprinted_max;
+  }
+  return {};
 }
 
 // False if a registration ends first.

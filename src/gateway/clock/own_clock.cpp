@@ -73,10 +73,14 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
   const bool stepped = std::exchange(differed_, differs) && differs;
   const Instant midnight = std::chrono::round<std::chrono::days>(reading.instant);
   weigh_sensors(wall_offset, now.steady);
-  if (differs && abs(wall_offset - offset_ + 1s) < leap_slack &&
-      abs(reading.instant - midnight) < leap_slack) {
+  // The process may have been paused over midnight.
+  const Duration past_midnight = reading.instant - midnight;
+  const Duration unread_for = now.steady - std::exchange(read_at_, now.steady).value_or(now.steady);
+  if (differs && abs(wall_offset - offset_ + 1s) < leap_slack && past_midnight > -leap_slack &&
+      past_midnight < unread_for + leap_slack) {
     RARE_PATH("gateway: leap second");
     leap_midnight_ = midnight;
+    reading.leapt_at = now.steady - (past_midnight < leap_slack ? 0ns : past_midnight);
     reading.moved = wall_offset - offset_;
     heard_ = {};
     sensors_.reset();

@@ -15,6 +15,7 @@ class OwnClock {
   struct Reading {
     Instant instant;
     Duration moved{};  // By this reading.
+    std::optional<Uptime> leapt_at;  // If that was for a leap second, when it began.
   };
 
   explicit OwnClock(Now now);
@@ -114,6 +115,7 @@ class OwnClock {
   std::optional<Shown> sensors_;  // The most that they have shown lately.
   Uptime first_sensor_at_ = never;
   std::optional<Instant> leap_midnight_;
+  std::optional<Uptime> read_at_;
   Testimony heard_;
   SensorVotes sensor_votes_;
   bool awaits_sensors_ = false;

@@ -61,6 +61,16 @@ TEST_F(LeapingDevice, UnackedFramesStayAheadOfLaterOnesWhenTheStreamIsClosed) {
   expect_all_saved();
 }
 
+TEST_F(LeapingDevice, AGatewayThatIsPausedAsItBeginsStillFollowsIt) {
+  run_until(-20ms);
+  gateway.seat.paused = true;
+  run_until(160ms);
+  gateway.seat.paused = false;
+  run_until(1500ms);
+  rig.run_until([&] { return gateway.answers.size() == sent; });
+  EXPECT_EQ(gateway.count(Verdict::saved), sent);
+}
+
 TEST_F(LeapingDevice, FramesThatCameInTheLeapSecondAreNotFutureOnceItIsOver) {
   run_until(40ms);
   gateway.seat.paused = true;

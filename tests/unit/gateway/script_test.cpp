@@ -297,6 +297,25 @@ TEST(BackfillingScript, SavesARecordThatItsCallerKeptInAnOutage) {
   Rig rig({});
   const SensorId old = rig.add_sensor(0);
   const SensorId live = rig.add_sensor(0);
+  Station& script = rig.add_gateway({old, live}, {});
+  ASSERT_EQ(script.write({live, 1, rig.now()}).verdict, Verdict::saved);
+  rig.pause_group(0, true);
+  std::uint64_t seq = 0;
+  for (int round = 0; round < 30; ++round, rig.run_for(1ms)) {
+    for (int row = 0; row < 5000; ++row) script.send({old, ++seq, rig.now() - 1h});
+  }
+  const Reading kept{live, 2, rig.now()};
+  rig.run_for(20ms);
+  rig.pause_group(0, false);
+  ASSERT_TRUE(rig.run_until([&] { return script.core().status().rejected > 0; }));
+  rig.run_for(5 * Rig::tick);
+  EXPECT_EQ(name_of(script.write(kept).verdict), "saved");
+}
+
+TEST(BackfillingScript, SavesARecordThatItsCallerKeptWhileItWasFull) {
+  Rig rig({});
+  const SensorId old = rig.add_sensor(0);
+  const SensorId live = rig.add_sensor(0);
   Station& script = rig.add_gateway({old, live}, {.buffer_bytes = 4 << 20});
   ASSERT_EQ(script.write({live, 1, rig.now()}).verdict, Verdict::saved);
   rig.pause_group(0, true);

@@ -1,0 +1,32 @@
+"""An outage does not keep a writer's caller from handing over its on-time records (P10)."""
+
+import json
+import subprocess
+import threading
+
+from harness import PATIENCE_S, Cluster
+from nodes import dead, paused
+from python_package import freezeframe as ff
+from usage import now, place, record
+
+
+def test_python_appends_a_sensors_first_record_while_its_group_is_down(cluster: Cluster) -> None:
+    place(cluster, "breaker", 1)
+    writer = ff.connect(cluster.file).writer()
+    with dead(cluster, 4, 5):
+        receipt = writer.append("breaker", {"v": 1})
+    assert receipt.status == "saved"
+
+
+def test_write_reads_on_behind_a_backfill_while_the_nodes_are_silent(trio: Cluster) -> None:
+    lines = [json.dumps(record("old", time=f"@{10**18 + n}")) + "\n" for n in range(150_000)]
+    script = trio.spawn("write", "--wait", "10m", stderr=subprocess.DEVNULL)
+    assert script.stdin and script.stdout
+    print(lines[0], file=script.stdin, flush=True)
+    script.stdout.readline()
+    with paused(trio):
+        live = json.dumps(record("old", time=now())) + "\n"
+        feed = threading.Thread(target=script.stdin.write, args=["".join(lines[1:]) + live])
+        feed.start()
+        feed.join(PATIENCE_S / 4)
+        assert not feed.is_alive()
