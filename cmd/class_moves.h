@@ -1,4 +1,4 @@
-// Changes of class that no running writer will carry out.
+// Sees changes of class through.
 #pragma once
 
 #include "operator.h"
@@ -9,5 +9,10 @@ namespace freezeframe {
 // So this acts as the writer of any of these sensors that needs one. It warns if it cannot.
 void carry_out_moves(const OperatorOptions& options, Admin& admin, const std::string& dataset,
                      const std::vector<SensorId>& ids);
+
+// Fails unless these sensors' records have come to go to their new class, which is up to their
+// running writers.
+Result<> await_class_changes(const OperatorOptions& options, Admin& admin, const std::string& dataset,
+                             std::vector<SensorId> ids);
 
 }  // namespace freezeframe

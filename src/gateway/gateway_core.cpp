@@ -130,10 +130,12 @@ void Core::set_catalog(CatalogPtr catalog) {
   if (catalog == context_.catalog || catalog->version < context_.catalog->version) return;
   const SharedVector<Sensor> before = context_.dataset->sensors;
   context_.set_catalog(std::move(catalog));
-  context_.dataset->sensors.for_each_change(before, [this](const Sensor& sensor) {
+  context_.dataset->sensors.for_each_change(before, [&](const Sensor& sensor) {
     if (raw(sensor.id) >= places_.size()) return;
     const Place& place = places_[raw(sensor.id)];
     if (place.writer == nullptr) return;
+    if (const Result<> kept = old_names_ ? old_names_->check(before[raw(sensor.id)]) : Result<>(); !kept)
+      stop(kept.error());
     place.writer->sensors().retime(place.index, sensor.timing);
     plan_move(sensor.id);
   });
@@ -436,6 +438,10 @@ Uptime Core::on_turn(Now now) {
   // And work done between the two would make arrivals seem earlier than they were.
   Uptime next = poll_sources();
   const bool news = causes_.take_news();
+  if (old_names_) {
+    if (const Result<> sure = old_names_->review(writers_); !sure) stop(sure.error());
+    if (fatal_) old_names_.reset();
+  }
   for (auto& [group, writer] : all_writers_) {
     if (writer->stream().fatal() && !fatal_) fatal_ = writer->stream().fatal();
   }

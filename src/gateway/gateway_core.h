@@ -6,6 +6,7 @@
 #include "gateway/clock/own_clock.h"
 #include "gateway/group_writer.h"
 #include "gateway/live/push_back.h"
+#include "gateway/old_names.h"
 #include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
@@ -23,8 +24,12 @@ class Core final : public Machine, private Intake {
   void on_catalog_fetched(CatalogPtr catalog) {
     set_catalog(std::move(catalog));
     ++context_.catalog_fetches;
+    old_names_.reset();
     take_remains();
   }
+
+  // For a script whose first catalogue did not come from the directory's writer.
+  void doubt_names() { old_names_.emplace(context_); }
 
   // Takes on sensors of the catalogue. Harmless if repeated.
   Result<> adopt(std::span<const SensorId> sensors, Now now);
@@ -65,7 +70,7 @@ class Core final : public Machine, private Intake {
 
   // An earlier run has records in a spool that it still uses. Meanwhile nothing is judged or
   // sealed.
-  void await_spool(bool awaits) { context_.awaits_spool = awaits; }
+  void await_spool(bool awaits) { context_.judges_nothing = awaits; }
 
   // Offers what the spool has been given since its start.
   void take_remains();
@@ -166,6 +171,7 @@ class Core final : public Machine, private Intake {
   OwnClock clock_;
   std::vector<Held> doubted_;  // They seem `future`, but a step of the clock may yet be followed.
   std::optional<Spool> spool_;
+  std::optional<OldNames> old_names_;
   Causes causes_;
   std::map<GroupId, GroupWriter> writers_;
   std::map<GroupId, ArchiveWriter> archive_writers_;

@@ -67,8 +67,7 @@ struct GroupState {
     if (context.policy.has_callers) {
       // P12. Late records fill only half, so that no backlog of them builds up and holds the seal.
       // P10. One that an outage has left does, while the caller hands on what it has kept.
-      const bool keeps_up = backlog.empty() && !drafts.unacked_for(deaf_after);
-      const bool passes_late = !late.empty() && (keeps_up || !had_recent);
+      const bool passes_late = !late.empty() && (backlog.empty() || !had_recent);
       return bytes >= (passes_late ? 2 : 1) * script_bytes_max || drafts.any_shelved();
     }
     return !backlog.empty() && stream.writer() != nullptr &&

@@ -407,6 +407,7 @@ void GroupWriter::on_closed() {
 
 bool GroupWriter::on_acked(const Batch& batch) {
   acked_seal_ = batch.seal;
+  sealer_.on_acked();
   std::erase_if(noted_moves_, [&](const NotedMove& noted) {
     if (noted.batch == batch.number) departures_.push_back(noted.departure);
     return noted.batch == batch.number;

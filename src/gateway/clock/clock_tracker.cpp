@@ -42,6 +42,14 @@ constexpr Duration measurable_min = 1ms;
 
 constexpr std::size_t windows_for_scatter = 8;
 
+constexpr Duration leap_tolerance = 50ms;
+
+bool spans_a_months_end(Instant from, Instant to) {
+  using namespace std::chrono;
+  const year_month_day last{floor<days>(to + 1s)};
+  return sys_days{last.year() / last.month() / 1} >= from - 2s;
+}
+
 }  // namespace
 
 ClockTracker::ClockTracker(const Timing& timing, std::uint32_t stagger)
@@ -416,9 +424,13 @@ void ClockTracker::follow(const ClockLimits& limits) {
 bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
   const Duration change = lowest_ - path_delay();
   const Envelope::Point sample = least_sample();
+  // The last writer may have missed a leap second, through which this clock has counted.
+  const bool leapt =
+      past_->inherited && corrects_ && std::chrono::abs(change + 1s) <= std::min<Duration>(limits.correction_max, 250ms) &&
+      spans_a_months_end(Instant{line_.anchor.time_since_epoch() + line_.offset}, last_arrival_);
   // A correction that a first estimate could make is never refused, whatever went before.
   const Duration granted = std::min(
-      past_->granted + change, sample.value - path_delay(),
+      past_->granted + change + (leapt ? 1s : 0s), sample.value - path_delay(),
       [](Duration one, Duration other) { return std::chrono::abs(one) < std::chrono::abs(other); });
   if (std::chrono::abs(granted) > limits.correction_max) return false;
   line_ = {last_time_, sample.value - path_delay(), corrects_ ? line_.slope : 0};
@@ -450,6 +462,8 @@ void ClockTracker::shift(Duration by) {
       fitted(last_arrival_ - Instant{last_time_.time_since_epoch() + correction_at(last_time_)} -
              path_delay())) {
     line_.offset += by;
+    past_->last_shift = by;
+    past_->shifted_at = last_arrival_;
   }
   past_->envelope.clear();
   past_->last_lowest.reset();
@@ -458,6 +472,14 @@ void ClockTracker::shift(Duration by) {
   last_arrival_ += by;
   window_end_ = beginning_of_time;
   count_ = 0;
+}
+
+void ClockTracker::on_leap_marked(Instant arrival) {
+  const Duration shift = std::exchange(past_->last_shift, 0ns);
+  if (std::chrono::abs(shift + 1s) < leap_tolerance && arrival < past_->shifted_at + silence_max) {
+    line_.offset -= shift;
+    past_->jump = -shift;  // So that the next writer is told.
+  }
 }
 
 void ClockTracker::inherit(const Memory& memory) {

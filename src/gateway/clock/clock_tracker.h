@@ -86,6 +86,9 @@ class ClockTracker {
   // The gateway's own clock was moved by this much.
   void shift(Duration by);
 
+  // The sensor has marked a leap second, so its clock is set back just as the gateway's was.
+  void on_leap_marked(Instant arrival);
+
   // Takes over an earlier writer's correction, unless it has made one itself.
   void inherit(const Memory& memory);
   Memory memory() const;
@@ -150,6 +153,8 @@ class ClockTracker {
     std::optional<Duration> last_lowest;
     bool inherited = false;
     bool just_estimated = false;
+    Duration last_shift{};  // Of the line, when the gateway's clock was moved.
+    Instant shifted_at = beginning_of_time;
     Fall fall;
     Rise rise;
     std::vector<Former> formers;

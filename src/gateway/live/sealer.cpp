@@ -28,6 +28,10 @@ constexpr Duration rest_per_writer = 125us;
 // A seal that may be this far past the frontier keeps up with any writer that is alive.
 constexpr Duration lead_over_rivals = 100ms;
 
+// For a caller that has waited for its verdicts to wake, and hand on what it has kept meanwhile.
+constexpr Duration handed_on_within_min = 50ms;
+constexpr Duration handed_on_within_max = 250ms;
+
 // P10. A rival may be dead, and its sensors then come here with their records. It holds the
 // frontier until then, for as long as its group is out, so a seal far past that would only make
 // them late.
@@ -76,6 +80,7 @@ void Sealer::on_opened() {
   guard_.reset();
   guard_seal();
   pacer_.on_opened();
+  on_acked();
   quiet_until_.reset();
   // The last stream may have ended before its notes.
   for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
@@ -113,8 +118,24 @@ bool Sealer::hands_over() const {
          (context_.input_ended || (context_.spool != nullptr && context_.spool->closing()));
 }
 
+// P10. A script that is backfilling waits for its verdicts, so an outage stops its caller however
+// much room there is. P12: acks that are merely slow let the seal catch up between two such waits.
+void Sealer::watch_backfill() {
+  if (!group_.had_recent || group_.late.empty() || cut_at_ < held_until_) return;
+  const Duration silence = deaf_after + 2 * context_.round_trip.value_or(0ns);
+  if (group_.drafts.unacked_for(silence) && context_.now.steady >= acked_at_ + silence)
+    held_until_ = never;
+}
+
+void Sealer::on_acked() {
+  acked_at_ = context_.now.steady;
+  if (held_until_ == never)
+    held_until_ = acked_at_ + std::clamp(lateness(), handed_on_within_min, handed_on_within_max);
+}
+
 Instant Sealer::furthest_seal() {
-  if (hands_over() || !context_.clock_confirmed || context_.awaits_spool) return seal();
+  if (context_.now.steady < held_until_) return seal();
+  if (hands_over() || !context_.clock_confirmed || context_.judges_nothing) return seal();
   if (may_be_starting(context_, context_.grace()) && any_released(group_.sensors)) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
   const Instant limit = std::min(group_.waiting.seal_limit(), limit_by_rivals(group_));
@@ -154,6 +175,7 @@ Uptime Sealer::cut_if_due(bool prompt) {
     writers_ =
         static_cast<int>(std::ranges::count_if(config.streams, &Stream::writer_holds_frontier));
   }
+  watch_backfill();
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();

@@ -14,6 +14,7 @@ class Sealer {
       : context_(group.context), group_(group), questions_(questions), pacer_(group.context) {}
 
   void on_opened();
+  void on_acked();
   void on_closed() { guard_.reset(); }
 
   // `prompt` if the writer has reasons of its own to want acks soon.
@@ -51,6 +52,7 @@ class Sealer {
   Instant waited_out() const { return group_.backlog.timed_drained() - lateness(); }
   Duration lateness() const;
   bool hands_over() const;
+  void watch_backfill();
   Instant least_reported();
   Instant furthest_seal();
   Pacer::State pace(bool prompt);
@@ -70,6 +72,8 @@ class Sealer {
   std::optional<Instant> guard_;
   Uptime guard_ends_at_;
   Uptime cut_at_ = long_ago;
+  Uptime acked_at_ = long_ago;
+  Uptime held_until_ = long_ago;  // For a script's caller. While its group is silent, `never`.
   std::uint32_t tend_next_ = 0;
   int writers_ = 1;  // That hold the frontier.
   Term counted_in_;

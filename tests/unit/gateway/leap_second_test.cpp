@@ -71,6 +71,29 @@ TEST_F(LeapingDevice, AGatewayThatIsPausedAsItBeginsStillFollowsIt) {
   EXPECT_EQ(gateway.count(Verdict::saved), sent);
 }
 
+TEST_F(LeapingDevice, ATrackedClockThatMarksItKeepsItsCorrection) {
+  next = midnight - 400ms;
+  sensor = rig.add_sensor(0, {.rate = 50, .clock = ClockKind::tracked});
+  ASSERT_TRUE(gateway.core().adopt({&sensor, 1}, gateway.seat.now()));
+  run_until(2500ms);
+  rig.run_until([&] { return gateway.answers.size() == sent; });
+  EXPECT_EQ(gateway.count(Verdict::saved), sent);
+}
+
+TEST(InheritedCorrection, IsMeasuredAfreshAfterALeapSecondButNotAfterAnyOtherSuchStep) {
+  for (const Instant noted : {midnight - 1s, midnight - 1h}) {
+    ClockTracker clock({.rate = 50, .clock = ClockKind::tracked}, 0);
+    clock.inherit({{SensorTime{noted.time_since_epoch()}}});
+    Instant arrival = noted + 2s;
+    Instant base;
+    for (std::uint64_t seq = 1; seq < 50; ++seq) {
+      arrival += 20ms;
+      base = clock.observe(SensorTime{arrival.time_since_epoch() + 1s}, seq, {}, arrival, {100ms, 100ms});
+    }
+    EXPECT_EQ(std::chrono::round<std::chrono::seconds>(base - arrival), noted == midnight - 1s ? 0s : 1s);
+  }
+}
+
 TEST_F(LeapingDevice, FramesThatCameInTheLeapSecondAreNotFutureOnceItIsOver) {
   run_until(40ms);
   gateway.seat.paused = true;
