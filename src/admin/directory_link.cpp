@@ -95,14 +95,17 @@ ClusterStatus DirectoryLink::poll(const std::map<GroupId, Nodes>& replicas,
   return answers;
 }
 
-std::optional<Tails> DirectoryLink::ask_tails(GroupId group, NodeId replica, AskTails request, Duration wait) {
+std::optional<Tails> DirectoryLink::ask_tails(GroupId group, NodeId replica, AskTails request,
+                                              Duration wait) {
   const std::scoped_lock lock(turn_);
   TailsListener listener;
   request.request = listener.request;
   const auto send = [&](Now /*now*/) {
-    loop_->network().send(peer_of(replica), {group, KeyMessage{request}, client_.catalog().life_of(group)});
+    loop_->network().send(peer_of(replica),
+                          {group, KeyMessage{request}, client_.catalog().life_of(group)});
   };
-  run(listener, send, [&] { return listener.answer.has_value(); }, wait);
+  run(
+      listener, send, [&] { return listener.answer.has_value(); }, wait);
   return std::move(listener.answer);
 }
 

@@ -132,6 +132,7 @@ class Gateway::Impl {
 
   Result<> start(const std::string& metrics_address) {
     TRY(thread_.start(metrics_address));
+    if (is_script_ && admin_->stale()) thread_.call([](Core& core, Now) { core.doubt_names(); });
     if (const auto time = time_unless_right(*admin_, [this] { return thread_.wall_clock(); })) {
       thread_.call([&](Core& core, Now now) { core.start_keys_at({*time, now.steady}); });
     }

@@ -120,7 +120,8 @@ void note_doubling(const Group& group, Catalog& catalog) {
 // slow to wait for. The directory's writer may be of 0.6.0 otherwise, and would leave it idle.
 void note_role(const Group& group, Dataset& dataset) {
   if (group.sensor_class != default_class) dataset.group_classes[group.id] = group.sensor_class;
-  if (group.removed || (group.state != Group::State::ready && group.sensor_class != default_class)) {
+  if (group.removed ||
+      (group.state != Group::State::ready && group.sensor_class != default_class)) {
     dataset.idle_groups.insert(group.id);
   } else {
     dataset.idle_groups.erase(group.id);

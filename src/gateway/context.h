@@ -162,7 +162,7 @@ struct Context {
   bool sources_go_first = false;        // In this turn, no backlog is replayed.
   Uptime records_awaited_at = never;  // Until then, no record could let a picture go. Of this turn.
   bool input_ended = false;
-  bool has_successor = false;  // Its sources go on, and another gateway is about to poll them.
+  bool has_successor = false;   // Its sources go on, and another gateway is about to poll them.
   bool judges_nothing = false;  // It awaits an earlier run's spool, or a newer catalogue.
   bool has_memory_to_spare = false;  // Most of its buffer is free.
   bool is_out_of_memory = false;     // It has read on for causes, far past its buffer.

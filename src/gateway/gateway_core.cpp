@@ -134,7 +134,8 @@ void Core::set_catalog(CatalogPtr catalog) {
     if (raw(sensor.id) >= places_.size()) return;
     const Place& place = places_[raw(sensor.id)];
     if (place.writer == nullptr) return;
-    if (const Result<> kept = old_names_ ? old_names_->check(before[raw(sensor.id)]) : Result<>(); !kept)
+    if (const Result<> kept = old_names_ ? old_names_->check(before[raw(sensor.id)]) : Result<>();
+        !kept)
       stop(kept.error());
     place.writer->sensors().retime(place.index, sensor.timing);
     plan_move(sensor.id);

@@ -29,7 +29,8 @@ constexpr Duration ack_time_max = 2s;
 namespace {
 
 bool is_held_up(const Writer& writer, Duration patience, Uptime now) {
-  return writer.drafts().unacked_for(now >= writer.acked_at() + patience ? patience : std::max(patience, ack_time_max));
+  return writer.drafts().unacked_for(
+      now >= writer.acked_at() + patience ? patience : std::max(patience, ack_time_max));
 }
 
 }  // namespace
@@ -163,7 +164,8 @@ bool Core::advance(SensorId sensor, Move& move) {
   const Instant after =
       std::max({from.writer->drafts().seal(), to.drafts().seal(), state.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
-  const bool ended = finish_asked_at_ != never && from.writer->oldest_pending() == never && !is_too_new(*from.writer, to);
+  const bool ended = finish_asked_at_ != never && from.writer->oldest_pending() == never &&
+                     !is_too_new(*from.writer, to);
   // The seal of a quicker class waits for it no longer than for any other sensor.
   const bool safe =
       ended || after <= from.live().sealer().safe_through(from.index, to.stream().lateness());

@@ -7,7 +7,8 @@ Result<> OldNames::review(const std::map<GroupId, GroupWriter>& writers) {
   bool is_behind = false;
   for (const auto& [group, writer] : writers) {
     if (!writer.stream().opened() || confirmed_.contains(group)) continue;
-    if (writer.stream().writer()->config()->settings.labels_version > context_.dataset->settings_version) {
+    if (writer.stream().writer()->config()->settings.labels_version >
+        context_.dataset->settings_version) {
       is_behind = true;
     } else {
       confirmed_.insert(group);

@@ -1,6 +1,6 @@
-// A script finds its sensors by name, and in an old catalogue a name may be another sensor's. So one
-// that starts without the directory's word judges no record of a group until that group, or a newer
-// catalogue, has shown that its names stand.
+// A script finds its sensors by name, and in an old catalogue a name may be another sensor's. So
+// one that starts without the directory's word judges no record of a group until that group, or a
+// newer catalogue, has shown that its names stand.
 #pragma once
 
 #include "gateway/group_writer.h"

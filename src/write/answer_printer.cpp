@@ -102,7 +102,8 @@ bool AnswerPrinter::drain_to(std::size_t places, Duration silence_max) {
   std::unique_lock lock(mutex_);
   while (places_.size() > places) {
     const std::uint64_t first = first_ticket_;
-    if (!changed_.wait_for(lock, silence_max, [&] { return first_ticket_ != first; }) && !can_print())
+    if (!changed_.wait_for(lock, silence_max, [&] { return first_ticket_ != first; }) &&
+        !can_print())
       return false;
   }
   return true;

@@ -426,7 +426,8 @@ bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
   const Envelope::Point sample = least_sample();
   // The last writer may have missed a leap second, through which this clock has counted.
   const bool leapt =
-      past_->inherited && corrects_ && std::chrono::abs(change + 1s) <= std::min<Duration>(limits.correction_max, 250ms) &&
+      past_->inherited && corrects_ &&
+      std::chrono::abs(change + 1s) <= std::min<Duration>(limits.correction_max, 250ms) &&
       spans_a_months_end(Instant{line_.anchor.time_since_epoch() + line_.offset}, last_arrival_);
   // A correction that a first estimate could make is never refused, whatever went before.
   const Duration granted = std::min(

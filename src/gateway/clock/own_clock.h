@@ -14,7 +14,7 @@ class OwnClock {
  public:
   struct Reading {
     Instant instant;
-    Duration moved{};  // By this reading.
+    Duration moved{};                // By this reading.
     std::optional<Uptime> leapt_at;  // If that was for a leap second, when it began.
   };
 

@@ -20,7 +20,8 @@ constexpr Duration repeats_remembered = 60s;
 Instant Door::observe_unusual(std::uint32_t index, Offer& offer) {
   offer.flags &= ~(flag::corrected | flag::lifted | (own_flags & ~came_in_another_boot));
   if (is_untimed(offer.flags)) return context_.clock;
-  if ((offer.flags & flag::leap_second) == 0) return group_.sensors.observe(index, offer, offer.flags);
+  if ((offer.flags & flag::leap_second) == 0)
+    return group_.sensors.observe(index, offer, offer.flags);
   group_.sensors.clock(index).on_leap_marked(context_.clock);
   return end_of_leap_second(instant_of(offer.time));
 }

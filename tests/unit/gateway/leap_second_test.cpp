@@ -74,6 +74,7 @@ TEST_F(LeapingDevice, AGatewayThatIsPausedAsItBeginsStillFollowsIt) {
 TEST_F(LeapingDevice, ATrackedClockThatMarksItKeepsItsCorrection) {
   next = midnight - 400ms;
   sensor = rig.add_sensor(0, {.rate = 50, .clock = ClockKind::tracked});
+  gateway.core().set_catalog(rig.catalog());
   ASSERT_TRUE(gateway.core().adopt({&sensor, 1}, gateway.seat.now()));
   run_until(2500ms);
   rig.run_until([&] { return gateway.answers.size() == sent; });
@@ -88,9 +89,11 @@ TEST(InheritedCorrection, IsMeasuredAfreshAfterALeapSecondButNotAfterAnyOtherSuc
     Instant base;
     for (std::uint64_t seq = 1; seq < 50; ++seq) {
       arrival += 20ms;
-      base = clock.observe(SensorTime{arrival.time_since_epoch() + 1s}, seq, {}, arrival, {100ms, 100ms});
+      base = clock.observe(SensorTime{arrival.time_since_epoch() + 1s}, seq, {}, arrival,
+                           {100ms, 100ms});
     }
-    EXPECT_EQ(std::chrono::round<std::chrono::seconds>(base - arrival), noted == midnight - 1s ? 0s : 1s);
+    EXPECT_EQ(std::chrono::round<std::chrono::seconds>(base - arrival),
+              noted == midnight - 1s ? 0s : 1s);
   }
 }
 
