@@ -192,6 +192,14 @@ void DirectoryClient::survey(Now now) {
   unanswered_since_ = std::min(unanswered_since_, now.steady);
   Nodes asked = known_replicas();
   if (writer_ && !contains(asked, *writer_)) asked.push_back(*writer_);
+  // The file's first nodes may be switched off for good, and then its last are the likeliest to
+  // run. From the third on, each survey asks a few more, so a slow answer costs no sweep.
+  if (catalog_->version == 0 && !writer_ && survey_interval_ > 4 * timing::survey_interval_min) {
+    const auto more = std::min<std::size_t>(survey_interval_ / timing::survey_interval_min,
+                                            nodes_.size() - asked.size());
+    for (std::size_t nth = 0; nth < more; ++nth)
+      asked.push_back(nodes_[nodes_.size() - 1 - guesses_++ % (nodes_.size() - roster_size)]);
+  }
   if (now.steady >= sweep_at_) {
     RARE_PATH("directory client: asks every node");
     asked.assign(nodes_.begin(), nodes_.end());

@@ -96,6 +96,7 @@ class DirectoryClient final : public Machine {
   Duration survey_interval_{};
   std::set<NodeId> unreachable_;
   bool swept_ = false;
+  std::size_t guesses_ = 0;  // Nodes that it has asked while it had no catalogue.
 };
 
 }  // namespace freezeframe::directory

@@ -281,7 +281,7 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
       return {in_state(group, Group::State::joining), PutDataset{std::move(head)}};
     }
     if (group.state == Group::State::joining && has_joined(*dataset, group, watch)) {
-      if (!dataset->idle_groups.contains(group.id)) return {in_state(group, Group::State::ready)};
+      if (dataset->classes.empty()) return {in_state(group, Group::State::ready)};
       DatasetHead head = *dataset;
       ++head.settings_version;
       return {in_state(group, Group::State::ready), PutDataset{std::move(head)}};

@@ -3,11 +3,13 @@
 import json
 import subprocess
 import threading
+import time
 
 from harness import PATIENCE_S, Cluster
+from known_bugs import known_bug
 from nodes import dead, paused
 from python_package import freezeframe as ff
-from usage import now, place, record
+from usage import Script, now, place, record
 
 
 def test_python_appends_a_sensors_first_record_while_its_group_is_down(cluster: Cluster) -> None:
@@ -30,3 +32,15 @@ def test_write_reads_on_behind_a_backfill_while_the_nodes_are_silent(trio: Clust
         feed.start()
         feed.join(PATIENCE_S / 4)
         assert not feed.is_alive()
+
+
+@known_bug("a new sensor's on-time record is late while the directory is down", fails_at="answer()")
+def test_a_new_sensors_record_is_saved_through_an_outage_of_the_directory(cluster: Cluster) -> None:
+    cluster("dataset", "create", "first")
+    cluster("dataset", "create", "west", "--lateness", "500ms")  # On nodes 3 to 5.
+    script = Script(cluster, "--dataset", "west")
+    script.save("known")
+    with paused(cluster, 0, 1):
+        script.send(record("new", time=now()))
+        time.sleep(2)
+    assert script.answer()["status"] == "saved"

@@ -7,10 +7,12 @@ namespace freezeframe::directory {
 namespace {
 
 struct Recorder : Network {
-  void send(Peer /*to*/, const Message& message) override {
+  void send(Peer to, const Message& message) override {
+    asked.insert(node_of(to));
     last = std::get<DirectoryMessage>(message.body);
   }
   DirectoryMessage last;
+  std::set<NodeId> asked;
 };
 
 TEST(Client, AReplacedWriterThatLacksItsChangeDoesNotEndItsRefresh) {
@@ -25,6 +27,17 @@ TEST(Client, AReplacedWriterThatLacksItsChangeDoesNotEndItsRefresh) {
   answer(NodeId{0}, Changed{.version = 1});
   answer(NodeId{1}, Entries{.from_writer = true});
   EXPECT_TRUE(client.answer() && client.busy());
+}
+
+TEST(Client, SoonAsksTheLastNodesIfTheFirstAreSilent) {
+  Recorder network;
+  std::vector<NodeId> nodes(300);
+  for (std::uint32_t id = 0; id < nodes.size(); ++id) nodes[id] = NodeId{id};
+  DirectoryClient client(network, nodes, 1);
+  client.refresh({});
+  for (Uptime now; now < Uptime{20ms};) now = client.on_turn({.steady = now});
+  EXPECT_TRUE(network.asked.contains(nodes.back()));
+  EXPECT_LT(network.asked.size(), 20U);
 }
 
 }  // namespace

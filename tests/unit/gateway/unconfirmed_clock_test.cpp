@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "gateway/spool/entry.h"
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 #include "wire/frame_keys.h"
 
@@ -200,6 +201,13 @@ TEST_F(SpoolOfAnUnconfirmedRun, IsLoggedAsFutureAfterARebootIfItsClockWasPlausib
   rig.run_for(100ms);
   for (std::uint64_t seq = 1; seq <= 30; ++seq)
     EXPECT_EQ(rig.verdict_in_group({sensor, 1, seq}), Verdict::future) << seq;
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, HasNoEarlyFrameSavedAfterARebootIfItsClockWasFast) {
+  spool_with(30s, one_early);
+  reboot(-1h);
+  const ExpectedToFail known("name_of(verdict)");
+  expect_only_those_future(one_early);
 }
 
 TEST_F(SpoolOfAnUnconfirmedRun, GoesAfterARebootByAConfirmedClockOfTheSameBoot) {

@@ -1,0 +1,17 @@
+# Python waited before a sensor's first record
+
+## How it showed
+
+An independent test of the Python package appended a breaker's first record while its group was down. It was `late`, though `write` saved the same record.
+
+## The cause
+
+`append` waited until the sensor's group was ready before it gave the gateway the record. The writer's open stream went on sealing meanwhile.
+
+## The fix
+
+Only `declare` waits. A sensor that another writer has now shows in the record's verdict, and no longer as `Denied` from `append`.
+
+## The test
+
+`test_python_appends_a_sensors_first_record_while_its_group_is_down`.

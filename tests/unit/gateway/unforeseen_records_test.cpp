@@ -1,0 +1,83 @@
+// On-time records of which their group has had little warning, or none.
+#include <gtest/gtest.h>
+
+#include "support/expected_to_fail.h"
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway::unforeseen_records_test {
+namespace {
+
+TEST(FirstRecord, IsSavedIfTwoNodesHaveJustFallenSilent) {
+  for (const Duration outage : {200ms, 2000ms}) {
+    Rig rig({.lateness = 50ms});
+    const SensorId relay = rig.add_sensor(0);
+    rig.run_for(1s);
+    rig.node(1).paused = rig.node(2).paused = true;
+    Station& script = rig.add_gateway({relay}, {}, false);
+    const std::uint64_t ticket = script.send({relay, 1, rig.now()});
+    rig.run_for(outage);
+    rig.pause_group(0, false);
+    EXPECT_EQ(name_of(script.answer(ticket).verdict), "saved") << outage.count();
+  }
+}
+
+class BesideRisingSensors : public testing::Test {
+ protected:
+  void report_for(int milliseconds) {
+    rig.run_rounds(milliseconds, [&](std::uint64_t seq) { gateway.send({pmu, seq, rig.now()}); });
+  }
+
+  Rig rig{{.lateness = 5s}};
+  SensorId pmu = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  SensorId meter = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({pmu});
+};
+
+TEST_F(BesideRisingSensors, ARecordFromBeforeItsScriptStartedHasItsLateness) {
+  report_for(400);
+  const Answer answer = rig.add_gateway({meter}, {}).write({meter, 1, rig.now() - 200ms});
+  const ExpectedToFail known("answer.verdict");
+  EXPECT_EQ(name_of(answer.verdict), "saved");
+}
+
+TEST_F(BesideRisingSensors, SoDoesOneThatFollowsRecordsWithNoTime) {
+  Station& script = rig.add_gateway({meter}, {});
+  script.write({meter, 1});
+  report_for(400);
+  const Answer answer = script.write({meter, 2, rig.now() - 200ms});
+  const ExpectedToFail known("answer.verdict");
+  EXPECT_EQ(name_of(answer.verdict), "saved");
+}
+
+TEST(NearerOneOfAPair, SavesTheTrackedFramesThatWereOnTheirWayToTheOther) {
+  const GatewayOptions paired{.slot = "north", .standby = true};
+  Rig rig({.lateness = 400ms});
+  const SensorId pmu =
+      rig.add_sensor(0, {.rate = 1000, .clock = ClockKind::tracked, .rising = true});
+  Station& far = rig.add_gateway({pmu}, paired);
+  Station& near = rig.add_gateway({pmu}, paired);
+  const auto send_near = [&](std::uint64_t seq) { near.send({pmu, seq + 30, rig.now()}); };
+  rig.run_rounds(2000, [&](std::uint64_t seq) {
+    far.send({pmu, seq, rig.now() - 30ms});
+    send_near(seq);
+  });
+  far.kill();
+  rig.run_rounds(2000, send_near);
+  const ExpectedToFail known("near.count");
+  EXPECT_EQ(near.count(Verdict::late), 0U);
+}
+
+TEST(FastGatewayWithOneFastDevice, SavesNoFrameAtItsFalseTime) {
+  Rig rig({.lateness = 250ms});
+  const SensorId pmu = rig.add_sensor(0);
+  rig.run_for(300ms);
+  rig.gateway_clock_error = 300ms;
+  Station& gateway = rig.add_gateway({pmu}, {.slot = "north"}, false);
+  rig.run_rounds(2000, [&](std::uint64_t seq) { gateway.send({pmu, seq, rig.now() + 300ms}); });
+  rig.run_for(1s);
+  const ExpectedToFail known("gateway.count");
+  EXPECT_EQ(gateway.count(Verdict::saved), 0U);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway::unforeseen_records_test
