@@ -10,8 +10,10 @@ A changed entry gets a new route. Its frames held no seal until the gateway was 
 
 ## The fix
 
-Every route that comes to need a decision holds the seals until one step of admission has dealt with it. With the directory down, the hold ends once the known sensors are taken on. So a new device now holds back the gateway's silent or unordered sensors for one step: some milliseconds, or up to 2 s if the directory fails within it.
+A new route of a PMU that has had a sensor holds the seals until one step of admission has dealt with it. With the directory down, the hold ends once the known sensors are taken on. So such a change holds back the gateway's silent or unordered sensors for one step: some milliseconds, or up to 3 s in an outage of the directory.
+
+The first version let every new route hold the seals. An independent test showed that a new device then stopped every picture for 3 s while the directory was down, for frames that could not be saved anyway.
 
 ## The test
 
-`NewRoute.KeepsItsFramesFromCountingAsOffered`.
+`NewRoute.KeepsItsFramesFromCountingAsOfferedIfItsPmuHadASensor`.

@@ -35,6 +35,10 @@ std::uint32_t session_of(const Offer& offer, bool counted) {
   return 2 * (time / 24h + 1) + (leap ? 1 : 0);
 }
 
+std::string source_of(const PmuFacts& pmu) {
+  return pmu.device + '\n' + pmu.spec.installation.station + '\n' + pmu.spec.installation.device;
+}
+
 }  // namespace
 
 std::uint32_t session_of_frame(const Offer& offer, const Timing& timing) {
@@ -65,7 +69,7 @@ RoutePtr Router::add_route(PmuFacts pmu, RouteLosses& losses, Bytes queue) {
   queued_bytes_ += route->stored = route->queue.size();
   for (std::size_t at = 0; at < route->queue.size(); at += route->stride())
     route->check_time(load<SensorTime>(&route->queue[at]));
-  unseen_.push_back(route);
+  if (admitted_.contains(source_of(route->pmu))) unseen_.push_back(route);
   news_ = true;
   return route;
 }
@@ -92,6 +96,7 @@ void Router::admit(Route& route, SensorId sensor, bool counted) {
   route.sensor = sensor;
   route.counted = counted;
   route.refusal.clear();
+  admitted_.insert(source_of(route.pmu));
   if (!route.queue.empty()) draining_.push_back(&route);
   news_ = news_ || !route.current;
 }

@@ -1,6 +1,8 @@
 // The way from one PMU to its sensor. Records that cannot be offered yet wait on it, in order.
 #pragma once
 
+#include <set>
+
 #include "devices/arrival_clock.h"
 #include "devices/recent_delay.h"
 #include "freezeframe/catalog.h"
@@ -125,7 +127,7 @@ class Router {
   Instant waiting_from() const;
 
   // P10. The same, of the routes that have come to need a decision and have yet to be looked at.
-  // They may belong to sensors that the gateway is writing.
+  // P12. Only those count whose PMU has had a sensor, which they are likely to go on with.
   Instant unseen_from() const { return first_arrival_on(unseen_); }
   std::size_t unseen() const { return unseen_.size(); }
   void on_seen(std::size_t count);  // The first so many.
@@ -143,7 +145,8 @@ class Router {
   std::vector<RoutePtr> routes_;
   std::vector<RoutePtr> expected_;
   std::vector<RoutePtr> unseen_;
-  std::vector<Route*> draining_;  // Those that are admitted, and have a queue.
+  std::set<std::string> admitted_;  // The PMUs that have ever been.
+  std::vector<Route*> draining_;    // Those that are admitted, and have a queue.
   std::size_t queued_bytes_ = 0;
   std::size_t queued_bytes_max_;
   bool news_ = false;

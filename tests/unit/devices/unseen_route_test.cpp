@@ -11,12 +11,16 @@ struct Nobody : Intake {
   bool full() const override { return false; }
 };
 
-TEST(NewRoute, KeepsItsFramesFromCountingAsOffered) {
+TEST(NewRoute, KeepsItsFramesFromCountingAsOfferedIfItsPmuHadASensor) {
   const auto feed = Feed::open({}, {.queued_bytes_max = 1 << 20}).value();
   const Instant came = feed->clock().now() - 1h;
   feed->visit([&](Feed::State& state) {
-    const RoutePtr route = state.router.add_route({{"north", {{"v", Field{}}}}}, state.inherited);
-    state.router.add(*route, {SensorTime{came.time_since_epoch()}, came});
+    const auto route_of = [&](const std::string& device) {
+      return state.router.add_route({{"north", {{"v", Field{}}}}, device}, state.inherited);
+    };
+    state.router.admit(*route_of("known"), SensorId{0}, true);
+    state.router.add(*route_of("known"), {{}, came});
+    state.router.add(*route_of("new"), {{}, came - 1h});
   });
   Nobody nobody;
   const auto offered_through = [&] {
@@ -24,7 +28,7 @@ TEST(NewRoute, KeepsItsFramesFromCountingAsOffered) {
     }
     return feed->poll(feed->now(), nobody).offered_through;
   };
-  EXPECT_LT(offered_through(), came + 1min);
+  EXPECT_LT(std::chrono::abs(offered_through() - came), 1min);
   feed->visit([](Feed::State& state) { state.router.on_seen(state.router.unseen()); });
   EXPECT_GT(offered_through(), came + 30min);
 }

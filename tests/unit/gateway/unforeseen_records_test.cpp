@@ -27,14 +27,14 @@ class BesideRisingSensors : public testing::Test {
     rig.run_rounds(milliseconds, [&](std::uint64_t seq) { gateway.send({pmu, seq, rig.now()}); });
   }
 
-  Rig rig{{.lateness = 5s}};
+  Rig rig{{.lateness = 1s}};
   SensorId pmu = rig.add_sensor(0, {.rate = 1000, .rising = true});
   SensorId meter = rig.add_sensor(0);
   Station& gateway = rig.add_gateway({pmu});
 };
 
 TEST_F(BesideRisingSensors, ARecordFromBeforeItsScriptStartedHasItsLateness) {
-  report_for(400);
+  report_for(2000);
   const Answer answer = rig.add_gateway({meter}, {}).write({meter, 1, rig.now() - 200ms});
   const ExpectedToFail known("answer.verdict");
   EXPECT_EQ(name_of(answer.verdict), "saved");
