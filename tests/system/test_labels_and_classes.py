@@ -1,6 +1,7 @@
 """A change of names or tags holds up no class while another is down."""
 
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from triggering import add, await_firings, pulse
 from usage import group_of, now, picture, record, rows, write
 
@@ -40,3 +41,13 @@ def test_a_change_that_needs_both_is_refused(cluster: Cluster) -> None:
     for change in ("moved", "--tag", "note=outage"), ("far", "--class", "quick"):
         assert "nothing was changed" in cluster("sensors", *change, "--add", "v", expect=5).stderr
     assert quick_names(cluster, "--sensors", "*") == ["a"]
+
+
+@known_bug("a sensor that has changed class is in neither picture until it reports again",
+           fails_at="assert sum(")
+def test_a_silent_sensor_is_in_one_classs_picture_after_its_move(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "remote", "--lateness", "50ms")
+    write(trio, record("breaker", True))
+    trio("sensors", "breaker", "--move-to-class", "remote")
+    at = now(1)
+    assert sum(len(picture(trio, at, "--class", name)) for name in ("default", "remote")) == 1

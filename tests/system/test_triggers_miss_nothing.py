@@ -51,6 +51,8 @@ def test_it_follows_the_sensor_that_it_refers_to_through_a_rename(trio: Cluster)
     write(trio, record("a", 0), record("ref", 1))
     add(trio, "v - of('ref', v) > 5", "0s", "0s", "--sensors", "a")
     trio("sensors", "ref", "--rename", "bus")
+    trio.down()
+    trio.up()
     await_firings(trio, [pulse(trio)])
 
 
@@ -157,3 +159,19 @@ def test_a_new_node_finds_no_firing_again_that_a_full_trigger_had_passed(
     cluster("replace", 0)
     eventually(lambda: list(cluster.data_dir(3).glob("trigger-*-1")))
     await_firings(cluster, [*stamps[:100], script.save("a", 9)])
+
+
+def test_it_goes_on_in_a_restored_backup(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    source = make_cluster(groups=1)
+    save(source, "a", 0)
+    add(source, before="100ms")
+    keep_for(source, "5s")
+    first = pulse(source)
+    outlive(source)
+    source("backup", "--to", tmp_path / "vault")
+    source.down()
+    target = make_cluster(groups=1)
+    target("restore", "--from", tmp_path / "vault")
+    await_firings(target, [first, pulse(target)])
+    assert first in held(target)
+    assert "expired" not in [each["why"] for each in listed(target)["missed"]]

@@ -16,7 +16,8 @@ Result<> ProgressNotes::take(const DatasetHead& dataset, const Trigger& trigger,
                        ? timing::tell_every
                        : std::clamp(dataset.retention.value_or(Duration::max()) / 2,
                                     timing::note_every_min, timing::note_every_max);
-  if (earned_at_ > now + timing::notes_allowed * timing::note_earned_in)
+  const Uptime limit = now + timing::notes_allowed * timing::note_earned_in;
+  if (earned_at_ > limit)
     every = std::max(every, timing::note_earned_in);
   if (urgency == Urgency::now) every = 1ns;
   if (progress.through - std::max(own.sent, trigger.noted_through) < every) return {};
@@ -29,7 +30,7 @@ Result<> ProgressNotes::take(const DatasetHead& dataset, const Trigger& trigger,
   for (const auto& [id, each] : known_) all.push_back(each.latest);
   TRY(send(std::move(all)));
   for (auto& [id, each] : known_) each.sent = each.latest.through;
-  earned_at_ = std::max(earned_at_, now) + timing::note_earned_in;
+  earned_at_ = std::clamp(earned_at_, now, limit) + timing::note_earned_in;
   return {};
 }
 

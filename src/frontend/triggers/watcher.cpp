@@ -48,6 +48,7 @@ Watcher::Watcher(std::shared_ptr<Connection> connection, Trigger trigger,
       options_{.filter = trigger_.filter, .wait = timing::patience, .classes = trigger_.classes},
       file_(std::move(file)),
       moved_at_(steady_now()),
+      level_at_(moved_at_),
       thread_(std::bind_front(&Watcher::run, this)) {}
 
 Watcher::~Watcher() = default;
@@ -188,7 +189,7 @@ Result<bool> Watcher::is_kept(Instant at) {
 }
 
 void Watcher::add(const Event& event) {
-  if (!event.begins) return;
+  if (!event.begins || event.stamp <= logged_->noted_through) return;
   if (bursts_.empty() || event.stamp - bursts_.back().last > trigger_.before + trigger_.after) {
     if (bursts_.size() > 2 * directory::trigger_holds_max) return;  // The trigger is full by then.
     bursts_.emplace_back();
@@ -222,8 +223,8 @@ Result<> Watcher::tell_progress() {
   auto urgency = last_told_ <= logged_->noted_through      ? by_retention
                  : directory::is_full(*logged_, *dataset_) ? soon
                                                            : now;
-  if (has_passed_ || walk_->looks_back() > std::max(logged_->looks_back, logged_->before))
-    urgency = now;
+  if (walk_->looks_back() > std::max(logged_->looks_back, logged_->before)) urgency = std::max(urgency, soon);
+  if (has_passed_) urgency = now;
   const Duration looks_back = walk_->watches_any() ? walk_->looks_back() : logged_->looks_back;
   TRY(connection_->note(*dataset_, *logged_, {trigger_.id, walk_->position(), looks_back, missed_},
                         urgency));
@@ -249,6 +250,9 @@ std::string Watcher::trouble_after(const Result<>& turn) {
   if (steady_now() > moved_at_ + timing::stall_shown_after)
     return "it is held up, and so is the retention: " +
            (turn ? "the frontier stands still" : turn.error().message);
+  if (!is_behind_) level_at_ = steady_now();
+  if (steady_now() > level_at_ + timing::stall_shown_after)
+    return fmt::format("it has checked only up to {}, and the retention waits for it", format_instant(moved_to_));
   if (!walk_ || !walk_->misfit()) return {};
   return walk_->misfit()->message;
 }

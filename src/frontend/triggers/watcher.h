@@ -90,6 +90,7 @@ class Watcher {
   Uptime save_at_ = long_ago;
   Instant moved_to_ = beginning_of_time;  // By the last turn that went well, and moved on.
   Uptime moved_at_;
+  Uptime level_at_;  // When it was last not behind the frontier.
 
   mutable std::mutex mutex_;
   std::string trouble_;
