@@ -134,7 +134,7 @@ Result<> add(const Options& options) {
   const ClusterStatus status = admin->status();
   TRY(check_upgraded_to({0, 7}, status));
   trigger.noted_through = start_of(trigger, dataset, stable, status);
-  TRY(admin->change(AddTrigger{options.dataset, trigger}));
+  TRY(admin->add_trigger({options.dataset, trigger}));
   const Json added = json_of(trigger, Dataset());
   options.common.print(added, table_of(Json::array({added})));
   return {};

@@ -179,6 +179,21 @@ Result<> Admin::set_options(const std::string& name, const DatasetOptions& optio
               told.error().message);
 }
 
+Result<> Admin::add_trigger(const AddTrigger& adding) {
+  TRY(change(adding));
+  const CatalogPtr catalog = cached();
+  const Dataset& dataset = *TRY(catalog->dataset(adding.dataset));
+  std::set<GroupId> watched;
+  for (const GroupId group : dataset.groups) {
+    if (dataset.retention && dataset.is_in(adding.trigger.classes, group)) watched.insert(group);
+  }
+  const Result<> told = await_settings(dataset.name, watched);
+  if (told) return {};
+  return fail(told.error().code,
+              "the trigger is saved, but the retention may not yet wait for it: {}",
+              told.error().message);
+}
+
 Result<std::uint32_t> Admin::add_hold(const AddHold& hold) {
   TRY(change(hold));
   const CatalogPtr catalog = cached();

@@ -44,6 +44,11 @@ def test_every_promise_holds_with_a_tier_that_fails(tmp_path: Path) -> None:
           "kill_cluster", "wipe_disk", "replace_node", "add_hold", "drop_hold", "change_retention")
 
 
+def test_triggers_miss_no_fault_while_sensors_and_nodes_come_and_go(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "3", "--seconds", "30", "--triggers", "--only", "replace_watcher",
+          "kill_node", "kill_cluster")
+
+
 def test_a_group_that_starts_with_two_wrong_clocks_saves_nothing_ahead(tmp_path: Path) -> None:
     audit(tmp_path, "--seed", "1", "--only", TWO_CLOCKS[0])
 

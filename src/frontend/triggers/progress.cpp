@@ -17,8 +17,7 @@ Result<> ProgressNotes::take(const DatasetHead& dataset, const Trigger& trigger,
                        : std::clamp(dataset.retention.value_or(Duration::max()) / 2,
                                     timing::note_every_min, timing::note_every_max);
   const Uptime limit = now + timing::notes_allowed * timing::note_earned_in;
-  if (earned_at_ > limit)
-    every = std::max(every, timing::note_earned_in);
+  if (earned_at_ > limit) every = std::max(every, timing::note_earned_in);
   if (urgency == Urgency::now) every = 1ns;
   if (progress.through - std::max(own.sent, trigger.noted_through) < every) return {};
 

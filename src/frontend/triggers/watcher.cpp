@@ -223,7 +223,8 @@ Result<> Watcher::tell_progress() {
   auto urgency = last_told_ <= logged_->noted_through      ? by_retention
                  : directory::is_full(*logged_, *dataset_) ? soon
                                                            : now;
-  if (walk_->looks_back() > std::max(logged_->looks_back, logged_->before)) urgency = std::max(urgency, soon);
+  if (walk_->looks_back() > std::max(logged_->looks_back, logged_->before))
+    urgency = std::max(urgency, soon);
   if (has_passed_) urgency = now;
   const Duration looks_back = walk_->watches_any() ? walk_->looks_back() : logged_->looks_back;
   TRY(connection_->note(*dataset_, *logged_, {trigger_.id, walk_->position(), looks_back, missed_},
@@ -252,7 +253,8 @@ std::string Watcher::trouble_after(const Result<>& turn) {
            (turn ? "the frontier stands still" : turn.error().message);
   if (!is_behind_) level_at_ = steady_now();
   if (steady_now() > level_at_ + timing::stall_shown_after)
-    return fmt::format("it has checked only up to {}, and the retention waits for it", format_instant(moved_to_));
+    return fmt::format("it has checked only up to {}, and the retention waits for it",
+                       format_instant(moved_to_));
   if (!walk_ || !walk_->misfit()) return {};
   return walk_->misfit()->message;
 }
