@@ -209,13 +209,16 @@ void DerivedReads::learn_states(const DerivationPtr& derivation, Instant from,
   const auto deriver = std::make_shared<derive::Deriver>(derivation, from);
   const Instant start = looking_back_from(from, *derivation);
   if (derivation->states().empty() || start == beginning_of_time) return done(deriver);
-  reads_.show_at(start, whole_records_of(derivation->states(), options),
-                 [deriver, done = std::move(done)](const Result<Picture>& states) {
-                   Records none;
-                   const Result<> added =
-                       states ? deriver->add(*states->records, true, none) : fail(states.error());
-                   added ? done(deriver) : done(fail(added.error()));
-                 });
+  // One that has left the read's classes keeps its value until it reports again.
+  reads_.show_at(
+      start, whole_records_of(derivation->states(), options),
+      [deriver, done = std::move(done)](const Result<Picture>& states) {
+        Records none;
+        const Result<> added =
+            states ? deriver->add(*states->records, true, none) : fail(states.error());
+        added ? done(deriver) : done(fail(added.error()));
+      },
+      true);
 }
 
 Result<> DerivedReads::read_range(const DerivationPtr& derivation,

@@ -59,6 +59,8 @@ def test_a_class_is_not_read_by_half_of_a_references_records(trio: Cluster) -> N
     save(trio, "ref", 1)
     at_home = save(trio, "bus", 100)
     trio("sensors", "ref", "--move-to-class", "remote")
+    sleep_until(now(0.3))
+    assert differences(now(), save(trio, "bus", 100)) == [99]
     save(trio, "ref", 2)
     assert differences(start, at_home) == [99]
     trio("sensors", "ref", "--move-to-class", "default")
@@ -76,5 +78,7 @@ def test_a_trigger_of_one_class_follows_its_reference_to_another(trio: Cluster) 
     write(trio, record("a", 0), record("ref", 50))
     add(trio, "v - of('ref', v) > 5", "0s", "0s", "--sensors", "a", "--class", "default")
     trio("sensors", "ref", "--move-to-class", "remote")
+    sleep_until(now(0.5))
+    silent = write(trio, record("a", 99), record("a", 0))[0]["stamp"]
     save(trio, "ref", 1)
-    await_firings(trio, [pulse(trio)])
+    await_firings(trio, [silent, pulse(trio)])

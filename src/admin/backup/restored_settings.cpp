@@ -8,6 +8,7 @@ namespace {
 // What the bases of a dataset's groups have between them.
 struct Holdings {
   Instant horizon = end_of_time;
+  Instant whole_from = beginning_of_time;  // The latest horizon.
   storage::Spans kept;
   std::uint64_t rollups_kept_under = UINT64_MAX;  // The earliest version of the settings.
 };
@@ -18,6 +19,7 @@ Result<Holdings> holdings_of(const Contents& backup, const std::string& name) {
     if (backup.catalog.find(group.id)->dataset != name) continue;
     const auto base = TRY(backup.folder->load<storage::Base>(group.id, group.base));
     all.horizon = std::min(all.horizon, base.horizon);
+    all.whole_from = std::max(all.whole_from, base.horizon);
     all.kept = storage::either(all.kept, base.kept);
     if (base.ages && !base.rollups.roots.empty())
       all.rollups_kept_under = std::min(all.rollups_kept_under, base.ages->settings_version);
@@ -72,6 +74,9 @@ Result<DatasetHead> settings_that_keep(const Contents& backup, DatasetHead head,
     std::ranges::sort(head.lost, {}, &LostSpan::after);
     restored.lost_through = cut.reach();
   }
+  // 0.7.0 logged a trigger's progress only at its firings, so what had expired since is no miss.
+  for (Trigger& trigger : head.triggers)
+    trigger.noted_through = std::max(trigger.noted_through, std::min(holdings.whole_from, cut.at));
   if (!head.retention) return head;
   // An old backup would otherwise expire as soon as it was restored.
   for (const Hold& span : spans_to_hold(head, cut, holdings)) {

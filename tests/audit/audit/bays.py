@@ -125,9 +125,9 @@ class Bays:
 
 
 def replace_watcher(scene: Scene) -> None:
-    if status := scene.site.status(BAYS):
-        node = scene.draw.choice(roster_of(status["directory"]))
-        scene.site.operate("replace", node, "--no-wait")
+    status = scene.site.status(BAYS)
+    if roster := status and roster_of(status["directory"]):
+        scene.site.operate("replace", scene.draw.choice(roster), "--no-wait")
 
 
 @contextlib.contextmanager

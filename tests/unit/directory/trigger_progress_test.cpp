@@ -6,6 +6,8 @@
 namespace freezeframe::directory {
 namespace {
 
+using namespace std::chrono_literals;
+
 struct TriggerLog : testing::Test, CatalogRig {
   TriggerLog() : CatalogRig(1, 0) {
     EXPECT_TRUE(change(SetDataset{"live", {.retention = 20s}}));
