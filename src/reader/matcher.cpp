@@ -164,10 +164,13 @@ void Matcher::judge_newcomers(const MatchPtr& match) {
   std::erase_if(sensors, [&](SensorId id) { return raw(id) >= match->needs.sensors; });
   if (sensors.empty()) return conclude(match, SensorId{0});
   std::unique_lock lock(mutex_);
-  const auto known = recorded_by_.find(sensors.back());
-  const bool has_record = known != recorded_by_.end() && known->second <= match->at;
+  const auto recorded = std::find_if(sensors.rbegin(), sensors.rend(), [&](SensorId id) {
+    const auto known = recorded_by_.find(id);
+    return known != recorded_by_.end() && known->second <= match->at;
+  });
   lock.unlock();
-  if (has_record) return conclude(match, SensorId{raw(sensors.back()) + 1});
+  if (recorded == sensors.rbegin()) return conclude(match, SensorId{raw(sensors.back()) + 1});
+  if (recorded != sensors.rend()) sensors.erase(sensors.begin(), std::prev(recorded.base()));
   const SensorId newest = sensors.back();
   sensors.pop_back();
   seek_newest_recorded(match, {newest}, std::move(sensors));
