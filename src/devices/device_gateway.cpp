@@ -63,9 +63,9 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   self->cluster_file_ = cluster_file;
   self->settings_ = std::move(settings);
   const GatewaySettings& own = self->settings_;
-  TRY(self->open_admin());
-  self->former_ = std::make_unique<FormerRuns>(own, self->admin_->cluster().id);
+  self->former_ = std::make_unique<FormerRuns>(own, TRY(read_cluster_file(cluster_file)).id);
   self->had_dataset_ = self->former_->had_dataset();
+  TRY(self->open_admin());
   if (const Result<> usable = check_spool(own.spool); !usable)
     log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
   self->feed_ = TRY(Feed::open({}, {timing::measuring_time, queued_bytes_max}));
@@ -84,9 +84,17 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   return self;
 }
 
-// An `Admin` keeps to the first dataset and cluster that it has seen.
+// An `Admin` keeps to the first dataset and cluster that it has seen. There is none while the
+// credential is unfit, as when it has expired: that may be renewed, and meanwhile frames are kept.
 Result<> DeviceGateway::open_admin() {
-  admin_ = TRY(Admin::connect(cluster_file_, Role::writer, settings_.dataset));
+  auto opened = Admin::connect(cluster_file_, Role::writer, settings_.dataset);
+  if (!opened && opened.error().code == ErrorCode::denied && had_dataset_) {
+    log_event(Level::error, "cluster_unreachable", {{"why", opened.error().message}});
+    connect_at_ = steady_now() + timing::look_for_credential_every;
+    admin_.reset();
+    return {};
+  }
+  admin_ = TRY(std::move(opened));
   admin_->set_patience(timing::directory_patience);
   return {};
 }
@@ -190,6 +198,7 @@ Result<> DeviceGateway::connect() {
 // it listens. One that it has never had is more likely a mistake in its file.
 Result<> DeviceGateway::try_to_connect() {
   if (steady_now() < connect_at_) return {};
+  if (!admin_) return open_admin();
   Result<> connected = connect();
   if (connected || gateway_) return connected;
   const ErrorCode code = connected.error().code;
@@ -269,8 +278,9 @@ Result<> DeviceGateway::reload(GatewaySettings changed) {
   const auto check = [&](const CatalogPtr& catalog) {
     return check_reload(settings_, changed, *feed_, *catalog, former_->gateways());
   };
+  if (!admin_) TRY(check(std::make_shared<Catalog>()));
   // Its class may have been made just now.
-  if (!check(admin_->cached())) TRY(check(admin_->catalog().value_or(admin_->cached())));
+  if (admin_ && !check(admin_->cached())) TRY(check(admin_->catalog().value_or(admin_->cached())));
   feed_->listen_to(changed.devices, changed.taps);
   feed_->visit([&](Feed::State&) {
     settings_.devices.swap(changed.devices);

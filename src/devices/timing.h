@@ -60,6 +60,7 @@ constexpr Duration directory_patience = 2s;
 static_assert(directory_patience > 2 * directory::timing::sweep_after, "a new writer is found");
 
 constexpr Duration look_for_dataset_every = 250ms;
+constexpr Duration look_for_credential_every = 1s;
 
 // Frames that wait go to disk when the gateway's own spool would have taken them.
 constexpr Duration store_after = gateway::Spool::patience;

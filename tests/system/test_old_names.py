@@ -1,23 +1,30 @@
 """A script that starts from an old catalogue saves nothing in a sensor that has lost its name."""
 
-from harness import Cluster
-from nodes import kill_nodes, settle, start_nodes
-from usage import record, rows, verdict
+import subprocess
+import time
 
-WEST = ("--dataset", "west")
+from harness import PATIENCE_S, Cluster
+from namespaces import dropping
+from nodes import settle
+from usage import Script, record, rows, save
+
+CUT_OFF = 5002  # The id of a group of processes.
 
 
-def test_a_record_does_not_go_to_the_former_holder_of_its_name(cluster: Cluster) -> None:
-    cluster("dataset", "create", "first")
-    cluster("dataset", "create", "west")  # On nodes 3 to 5.
-    assert verdict(cluster, record("feeder", 1), *WEST) == "saved"
-    settle(cluster)
-    kill_nodes(cluster, 2)
-    cluster("sensors", "feeder", "--rename", "feeder-old", *WEST)
-    cluster("sensors", "feeder", "--add", "v", *WEST)
-    kill_nodes(cluster, 0, 1)
-    start_nodes(cluster, 2)
-    assert verdict(cluster, record("feeder", 2), *WEST) != "saved"
-    start_nodes(cluster, 0, 1)
-    settle(cluster)
-    assert [row["values"]["v"] for row in rows(cluster, "range", "@1", "now", *WEST)] == [1]
+def test_a_record_does_not_go_to_the_former_holder_of_its_name(isolated: Cluster) -> None:
+    isolated("sensors", "feeder", "--add", "v")
+    isolated.kill(2)
+    isolated.spawn("node", "--id", 2, "--dir", isolated.data_dir(2), group=CUT_OFF,
+                   stderr=subprocess.DEVNULL)
+    settle(isolated)
+    save(isolated, "feeder", 1)
+    with dropping(f"meta skgid {CUT_OFF} tcp dport {{ {Cluster.PORT}, {Cluster.PORT + 1} }}",
+                  f"meta skgid != {CUT_OFF} tcp dport {Cluster.PORT + 2}"):
+        isolated("sensors", "feeder", "--rename", "feeder-old")
+        isolated("sensors", "feeder", "--add", "v")
+        script = Script(isolated, group=CUT_OFF)
+        script.send(record("feeder", 2))
+        time.sleep(4)
+    script.process.communicate(timeout=PATIENCE_S)
+    saved = rows(isolated, "range", "@1", "now", "--current-names", "--sensors", "feeder-old")
+    assert [row["values"]["v"] for row in saved] == [1]

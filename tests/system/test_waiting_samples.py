@@ -43,13 +43,14 @@ def marked(cluster: Cluster) -> set[int]:
 
 
 def test_a_reload_reads_the_interface_that_it_leaves(isolated: Cluster, bus: Publisher) -> None:
-    gateway = Gateway(isolated, samples_on("tap", f"rate = {RATE}"))
+    spare = '[[devices]]\nprotocol = "sv"\ninterface = "spare"'
+    gateway = Gateway(isolated, samples_on("tap", f"rate = {RATE}\n{spare}"))
     bus.report = lambda count: [sampled(sample(count))]
     eventually(lambda: "sensor_admitted" in gateway.log())
     bus.report = None
     with gateway.paused():
         filler = sampled(*[sample(0, "other")] * 8)
-        for _ in range(20_000):
+        for _ in range(50_000):
             bus.send(filler)
         send_marked(bus, range(3000, 3100))
         gateway.ask_to_reload(samples_on("spare"))
