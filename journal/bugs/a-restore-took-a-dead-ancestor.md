@@ -8,6 +8,8 @@
 
 **Fix.** Ancestors are ruled out first.
 
-**Test.** `test_a_dataset_that_was_dropped_comes_before_its_dead_ancestor`.
+**A second way.** So that one dataset's damaged cuts would not keep the others from being restored, such a dataset was at first just skipped. A review showed that its ancestor was then restored in its place. A name alone is now refused while any dataset's cuts are damaged or missing.
+
+**Test.** `test_a_dataset_that_was_dropped_comes_before_its_dead_ancestor` and `test_an_ancestor_is_not_taken_for_a_dataset_whose_cuts_are_lost`.
 
 **Cost.** None.

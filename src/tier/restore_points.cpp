@@ -14,6 +14,21 @@ Result<Manifest::Snapshot> find_snapshot(const Manifest& manifest, const Home& h
               home.folder());
 }
 
+// A dataset that has had no cut yet has none to lose.
+Result<> read_cuts(const std::shared_ptr<ObjectStore>& store, Life life, Chain<Cuts>& cuts) {
+  TRY(cuts.refresh());
+  if (cuts.exists()) return {};
+  const std::string folder = folder_of(life);
+  const std::vector<std::string> keys = TRY(store->list(folder, folder + "group", 1));
+  if (keys.empty()) return {};
+  const std::string group = keys.front().substr(0, keys.front().find('/', folder.size()));
+  Chain<Manifest> manifests(store, group + "/manifests/");
+  TRY(manifests.refresh());
+  TRY(cuts.refresh());
+  if (cuts.exists() || manifests.latest().cut == beginning_of_time) return {};
+  return fail(ErrorCode::damaged, "every object in {} is missing", cuts_of(life));
+}
+
 }  // namespace
 
 Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectStore>& store) {
@@ -23,7 +38,7 @@ Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectS
     const std::optional<Life> life = life_in_mark(mark);
     if (!life) continue;
     Chain<Cuts> cuts(store, cuts_of(*life));
-    const Result<> read = cuts.refresh();
+    const Result<> read = read_cuts(store, *life, cuts);
     if (!read && read.error().code != ErrorCode::damaged) return fail(read.error());
     if (!read) found[*life] = fail(read.error());
     if (cuts.latest().latest || !cuts.latest().earlier.empty()) found[*life] = cuts.latest();

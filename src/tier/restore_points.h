@@ -9,7 +9,7 @@ namespace freezeframe::tier {
 
 // Every call blocks.
 
-// Those that have a cut, or whose cuts are all damaged, by life.
+// Those that have a cut, or whose cuts are all damaged or missing, by life.
 Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectStore>& store);
 
 Result<std::vector<SharedBytes>> read_catalogue(ObjectStore& store, Life life, const Cut& cut);

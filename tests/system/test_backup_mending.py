@@ -3,10 +3,13 @@
 import struct
 from pathlib import Path
 
+import numpy as np
+import pytest
 from disks import fill, small_disks
 from harness import Cluster
+from python_package import freezeframe
 from test_backup_earlier_copies import await_expiry, back_up, make_archive, values, vault
-from usage import now, rows, save
+from usage import now, picture, place, record, rows, save, verdict, write
 
 __all__ = ["vault"]
 
@@ -56,6 +59,31 @@ def test_what_is_left_of_a_copy_is_restored_and_the_rest_is_lost(
     assert len(back_up(trio, vault)["earlier"]) == 2
     file.write_bytes(sound)  # As from another copy of the folder.
     trio("backup", "--check", vault)
+
+
+@pytest.mark.parametrize("megabytes", [0, 36])
+def test_what_is_left_has_no_effect_without_its_cause(
+        cluster: Cluster, vault: Path, megabytes: int) -> None:
+    """With so much more in its group, the effect is beneath the base."""
+    place(cluster, "relay", 0)
+    place(cluster, "breaker", 1)
+    save(cluster, "breaker", 0)
+    back_up(cluster, vault)
+    [cause] = write(cluster, record("relay", 1 / 3))
+    save(cluster, "breaker", 7, causes=[cause["token"]])
+    with freezeframe.connect(cluster.file).writer() as writer:
+        writer.declare(["wave"], {"note": "V4096"})
+        cluster("sensors", "wave", "--move-to", 1)
+    with freezeframe.connect(cluster.file).writer() as writer:
+        for _ in range(megabytes):
+            writer.append_many("wave", {"note": np.zeros(256, "V4096")})
+            writer.flush()
+    back_up(cluster, vault)
+    file_with(vault, 1 / 3).unlink()
+    cluster("dataset", "drop", "live", "--yes")
+    restore_last_copy(cluster, vault)
+    assert values(picture(cluster, now(), "--dataset", "past")) == [0]
+    assert verdict(cluster, record("breaker", 8), "--dataset", "past") == "saved"
 
 
 def test_a_copy_outlives_the_loss_of_its_list_of_files(trio: Cluster, vault: Path) -> None:

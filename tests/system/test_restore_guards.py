@@ -9,6 +9,7 @@ from clocks import HOUR, Clock
 from harness import PATIENCE_S, Cluster, eventually
 from known_bugs import known_bug
 from nodes import start_nodes
+from object_stores import Folder
 from test_backup_earlier_copies import await_expiry, make_archive, names, vault
 from tiers import Site, await_cut, listing, site
 from usage import (SECOND, MakeCluster, archived, nanos, now, picture, record, rows, save, verdict,
@@ -130,13 +131,32 @@ def test_a_restore_takes_no_id_of_a_group_that_the_directory_has_lost(
     assert 1 not in cluster.json("dataset", "list", "--json")["datasets"][0]["groups"]
 
 
-def test_a_dataset_that_was_dropped_comes_before_its_dead_ancestor(site: Site) -> None:
-    old = site.tiered(store := site.folder())
+def heir_of_a_lost_cluster(site: Site, store: Folder) -> tuple[Cluster, str]:
+    """With the stamp of a record that only it has saved."""
+    old = site.tiered(store)
     await_cut(old, store, save(old, "relay", 1))
     old.close()
     new = site.cluster(store)
     new("restore", "--from", store.url)
     await_cut(new, store, stamp := save(new, "relay", 2))
+    return new, stamp
+
+
+def test_an_ancestor_is_not_taken_for_a_dataset_whose_cuts_are_lost(site: Site) -> None:
+    heir, _ = heir_of_a_lost_cluster(site, store := site.folder())
+    own, source = heir.json("dataset", "list", "--json")["datasets"][0]["tier_folders"]
+    heir.close()
+    new = site.cluster(store)
+    for version in (store.path / own / "cuts").iterdir():
+        version.write_bytes(bytes(100))
+    new("restore", "--from", store.url, "--dataset", "live", expect=7)
+    shutil.rmtree(store.path / own / "cuts")
+    new("restore", "--from", store.url, expect=7)
+    new("restore", "--from", store.url, "--dataset", f"live@{source.strip('/')}")
+
+
+def test_a_dataset_that_was_dropped_comes_before_its_dead_ancestor(site: Site) -> None:
+    new, stamp = heir_of_a_lost_cluster(site, store := site.folder())
     new("dataset", "drop", "live", "--yes")
     eventually(lambda: listing(new, store)["earlier"])
     new("restore", "--from", store.url, "--dataset", "live")

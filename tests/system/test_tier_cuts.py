@@ -7,7 +7,7 @@ import pytest
 from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import kill_nodes, settle
-from object_stores import Folder
+from object_stores import Folder, Minio
 from test_tier_restore import restore
 from tiers import Site, answers, await_cut, fill, listing, local_blocks, site, troubles
 from usage import EXPIRED, digest, nanos, now, picture, place, save
@@ -48,7 +48,7 @@ def test_the_pieces_of_a_cut_are_uploaded_again(site: Site, harm: str) -> None:
     for folder in "catalogue", "group-0/snapshots":
         piece = max(store.path.glob(f"*/{folder}/{'?' * 33}"),
                     key=lambda path: path.stat().st_size if path.exists() else 0)
-        piece.unlink() if harm == "missing" else piece.write_bytes(b"other bytes")
+        piece.unlink(missing_ok=True) if harm == "missing" else piece.write_bytes(b"other bytes")
     if harm == "missing":
         remove(store, "datasets")
         remove(store, "*/cuts")
@@ -134,12 +134,11 @@ def test_the_object_of_a_rollup_is_uploaded_again(site: Site) -> None:
 
 @known_bug("a drain ends while the tier has the only copy", fails_at="assert local_blocks")
 def test_a_drain_waits_for_the_newcomers_local_retention(site: Site) -> None:
-    cluster = site.tiered(store := site.folder(), local="1h", spares=1)
+    cluster = site.tiered(store := site.own(Minio(site.path / "store")), local="1h", spares=1)
     await_cut(cluster, store, fill(cluster).end)
-    for block in store.files():
-        block.unlink()
-    cluster("drain", 0)
-    assert local_blocks(cluster, 3)
+    with store.down():
+        cluster("drain", 0)
+        assert local_blocks(cluster, 3)
 
 
 def test_a_salvage_has_the_sensors_that_came_after_the_last_cut(site: Site) -> None:

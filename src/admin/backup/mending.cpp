@@ -2,6 +2,8 @@
 
 #include "admin/backup/earlier_copies.h"
 #include "admin/backup/inventory.h"
+#include "history/checkpoint.h"
+#include "history/tree.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -84,19 +86,38 @@ Spans spans_elsewhere(const BackupFolder& folder, const Manifest& manifest, cons
   return spans;
 }
 
+// P5. Pictures after the lost span start from the base, and must have no record of that span: its
+// cause may have been in the missing file.
+Result<> rewind_picture(BackupFolder& folder, GroupCopy& copy, Instant at) {
+  if (copy.base_at <= at) return {};
+  storage::Base base = TRY(folder.load<storage::Base>(copy.id, copy.base));
+  storage::Tree tree(folder.of(copy.id), std::make_shared<const storage::Base>(base));
+  storage::Checkpoint rewound{base.at(), base.checkpoint.digest};
+  TRY(tree.with_block_at(at, [&](storage::Block& block) -> Result<> {
+    rewound.latest = storage::Latest(TRY(block.picture(at, {})));
+    return {};
+  }));
+  base.checkpoint = rewound.entry();
+  base.sensor_tails.cut_back(at, {}, rewound.latest.rows());
+  copy.base = TRY(folder.put(copy.id, serialize(base)));
+  return {};
+}
+
 Result<EarlierCopy> remainder_of(BackupFolder& folder, EarlierCopy copy,
                                  std::vector<Remainder>& parts) {
   const Instant whole_to = std::ranges::min(parts, {}, &Remainder::whole_to).whole_to;
   const bool ends_sooner = whole_to < copy.cut.at;
+  copy.spans = storage::common(copy.spans, {{beginning_of_time, std::min(copy.cut.at, whole_to)}});
+  if (copy.spans.empty()) return fail(ErrorCode::mismatch, "nothing is left of it");
   copy.cut = {.name = copy.cut.name,
-              .at = std::min(copy.cut.at, whole_to),
+              .at = copy.spans.back().to,
               .saved_through = copy.cut.reach(),
               .rest_is_lost = true};
-  copy.spans = storage::common(copy.spans, {{beginning_of_time, copy.cut.at}});
   if (ends_sooner) copy.records.reset();
   copy.parts.clear();
   for (Remainder& part : parts) {
     if (ends_sooner) part.copy.digest.reset();
+    TRY(rewind_picture(folder, part.copy, copy.cut.at));
     copy.parts.push_back(TRY(store_part(folder, part.copy)));
   }
   return copy;
@@ -127,7 +148,10 @@ Result<std::vector<std::string>> mend_earlier_copies(BackupFolder& folder, Manif
         copy->has_remainder)
       continue;
 
-    EarlierCopy remainder = TRY(remainder_of(folder, *copy, parts));
+    Result<EarlierCopy> made = remainder_of(folder, *copy, parts);
+    if (!made && made.error().code == ErrorCode::no_space) return fail(made.error());
+    if (!made) continue;
+    EarlierCopy& remainder = *made;
     const Spans given_up = storage::common(copy->spans, {{whole_to, end_of_time}});
     if (storage::without(given_up, spans_elsewhere(folder, manifest, *copy, flaws)).empty()) {
       *copy = std::move(remainder);

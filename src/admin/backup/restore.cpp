@@ -322,7 +322,9 @@ class Restore {
 
   Result<> make_cuts() {
     for (const auto& [name, dataset] : backup_.catalog.datasets) {
-      Cut& cut = cuts_[name] = {cut_of(name).reach(), dataset.sensors.size()};
+      const DatasetCut& taken = cut_of(name);
+      Cut& cut =
+          cuts_[name] = {taken.rest_is_lost ? taken.at : taken.reach(), dataset.sensors.size()};
       for (const Sensor& sensor : dataset.sensors) {
         if (!dataset.archive && !sensor.former_groups.empty()) cut.moved[sensor.id];
       }
@@ -544,7 +546,6 @@ Result<Outcome> restore_tier(const std::string& cluster_file, const std::string&
     std::ranges::move(one->warnings, std::back_inserter(outcome.warnings));
     writable_at = std::max(writable_at, restore.lost_span_ends());
   }
-  if (choice.datasets.empty()) outcome.failure = tier.unreadable();
   std::this_thread::sleep_for(writable_at - steady_now());
   return outcome;
 }

@@ -134,7 +134,7 @@ Result<TierContents> TierContents::open(const std::string& url) {
                 contents.url_);
   for (auto& [life, cuts] : *listed) {
     if (!cuts) {
-      contents.unreadable_ = cuts.error();
+      contents.unreadable_ = {ErrorCode::mismatch, cuts.error().message};
       continue;
     }
     Found& found = contents.datasets_[life] = {std::move(*cuts)};
@@ -175,7 +175,7 @@ std::vector<Life> TierContents::meant_by(const std::string& name) const {
 
 std::string TierContents::label_of(Life life) const {
   const std::string& name = datasets_.at(life).cuts.name;
-  return meant_by(name) == std::vector{life} ? name : with_life(name, life);
+  return !unreadable_ && meant_by(name) == std::vector{life} ? name : with_life(name, life);
 }
 
 // Gives the cut's instant. A running dataset lets each cut go soon after it has made the next, and
@@ -231,6 +231,11 @@ Result<TierContents::Point> TierContents::point_for(const std::string& name,
                                                     std::optional<std::uint32_t> copy) const {
   const std::vector<Life> lives = meant_by(name);
   const std::string remedy = fmt::format("see `freezeframe backup --list {}`", url_);
+  if (unreadable_ && (lives.size() != 1 || label_of(lives.front()) != name)) {
+    return fail(ErrorCode::mismatch,
+                "{}, and that may be the dataset '{}'. Choose any other by --dataset NAME@ID; {}",
+                unreadable_->message, name, remedy);
+  }
   if (lives.empty())
     return fail(ErrorCode::not_found, "the tier has no dataset '{}'; {}", name, remedy);
   if (lives.size() > 1) {

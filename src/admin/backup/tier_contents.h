@@ -20,8 +20,6 @@ class TierContents {
 
   // It reads all that a restore would, and leaves out each cut that has lost a piece.
   Result<Outcome> list() const;
-  // Set if the tier has a dataset whose cuts are all damaged.
-  const std::optional<Error>& unreadable() const { return unreadable_; }
   Result<std::vector<Point>> choose(const Choice& choice) const;
   // Pins the files, and leaves them where they are.
   Result<Contents> take(const Point& point, bool salvage);
@@ -45,7 +43,7 @@ class TierContents {
   std::string url_;
   std::shared_ptr<ObjectStore> store_;
   std::map<Life, Found> datasets_;
-  std::optional<Error> unreadable_;
+  std::optional<Error> unreadable_;  // Some dataset's cuts are lost, and its name with them.
 };
 
 }  // namespace freezeframe::backup
