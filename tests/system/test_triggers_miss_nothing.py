@@ -56,6 +56,18 @@ def test_it_follows_the_sensor_that_it_refers_to_through_a_rename(trio: Cluster)
     await_firings(trio, [pulse(trio)])
 
 
+def test_each_record_is_judged_by_the_name_of_its_instant(trio: Cluster) -> None:
+    save(trio, "in", 0)
+    add(trio, "v > 5", "0s", "0s", "--sensors", "i*")
+    stamps = [pulse(trio, "in")]
+    for _ in range(5):
+        trio("sensors", "in", "--rename", "out")
+        pulse(trio, "out")
+        trio("sensors", "out", "--rename", "in")
+        stamps.append(pulse(trio, "in"))
+    await_firings(trio, stamps)
+
+
 def test_a_value_after_nothing_but_nan_fires_and_hides_no_other(trio: Cluster) -> None:
     keep_for(trio, "2s")
     trio("sensors", "relay", "--add", "v")
@@ -123,6 +135,7 @@ def test_a_full_disk_waits_briefly_and_the_missed_span_shows(make_cramped: MakeC
     assert any(each["from"] < stamp <= each["to"] for each in listed(cluster)["missed"])
     assert "may have missed" in cluster("trigger", "list").stdout
     await_warning(cluster, "expired before it was checked")
+    eventually(lambda: any("trigger_skipped" in cluster.log(node) for node in range(3)))
     cluster("trigger", "drop", "high")
     assert "missed" in cluster("audit").stdout
 

@@ -230,7 +230,8 @@ Result<> Watcher::tell_progress() {
   TRY(connection_->note(*dataset_, *logged_, {trigger_.id, walk_->position(), looks_back, missed_},
                         urgency));
   for (const auto& [from, to] : std::exchange(missed_, {})) {
-    if (to <= logged_->noted_through) continue;
+    const bool is_listed = !logged_->missed.empty() && logged_->missed.back().through > from;
+    if (to <= logged_->noted_through && !is_listed) continue;  // Another node had checked it.
     log_event(Level::warning, "trigger_skipped",
               {{"trigger", trigger_.name},
                {"span", fmt::format("{} to {}", format_instant(from), format_instant(to))}});

@@ -36,6 +36,8 @@ def _list(client: Client, record: Record) -> bool:
         trigger.skipped = [(nanos(each["from"]), nanos(each["to"])) for each in said["missed"]]
         if [listing] != trigger.listings[-1:]:
             trigger.listings.append(listing)
+        # They are read and judged like an operator's, as if each had been there from the start.
+        record.holds += [Hold(*span) for span in listing.holds if Hold(*span) not in record.holds]
     return True
 
 
@@ -71,6 +73,3 @@ def list_last_firings(client: Client, record: Record) -> None:
 
     history = History(record)
     wait_for(record, "every firing", has_all)
-    # They are judged like an operator's, as if each had been there from the start.
-    record.holds += [Hold(*span) for trigger in record.triggers
-                     for listing in trigger.listings[-1:] for span in listing.holds]
