@@ -12,9 +12,11 @@ Five spellings were known, and a unit outside brackets only as the last word. Th
 
 ## Fix
 
-More spellings, anywhere in a heading that names an angle. Any other unit of such a column gets the note.
+More spellings, at the end of a heading that names an angle. Any other unit of such a column gets the note.
 
 ## What failed, or was set aside
+
+The first version took any word for the unit, and so made angles of "θ oil °C" and "angle rate deg/s". An independent test of the fix found that.
 
 "Grad" is degrees in German and gons in English, so it gets the note.
 

@@ -424,7 +424,7 @@ class Amendment {
       if (earlier.stored[theirs]) continue;
       for (const std::uint32_t own : cursor.by_time.of_report(
                other.times[theirs], other.flags_of(theirs), other.values_of(theirs), within,
-               cursor.clock.is_series ? within : rounding)) {
+               rounding, cursor.clock.is_series)) {
         if (!cursor.stored[own]) ++report_.already_saved;
         cursor.stored[own] = true;
       }

@@ -52,12 +52,18 @@ std::span<const std::uint32_t> RowsByTime::near(SensorTime time, Duration within
 }
 
 boost::container::small_vector<std::uint32_t, 4> RowsByTime::of_report(
-    SensorTime time, std::uint32_t flags, ByteSpan values, Duration within,
-    Duration others_within) const {
+    SensorTime time, std::uint32_t flags, ByteSpan values, Duration within, Duration rounding,
+    bool is_series) const {
   boost::container::small_vector<std::uint32_t, 4> rows;
+  const auto is_alone = [&](SensorTime own, Duration radius) {
+    const auto around = near(own, radius);
+    return recording_->times[around.front()] == recording_->times[around.back()];
+  };
   for (const std::uint32_t row : near(time, within)) {
-    if (std::chrono::abs(recording_->times[row] - time) >= others_within &&
-        !std::ranges::equal(recording_->values_of(row), values))
+    const Duration apart = std::chrono::abs(recording_->times[row] - time);
+    if (apart >= rounding &&
+        !((is_series || std::ranges::equal(recording_->values_of(row), values)) &&
+          is_alone(recording_->times[row], 2 * apart)))
       continue;
     if (is_leap(*recording_, row) == ((flags & flag::leap_second) != 0)) rows.push_back(row);
   }

@@ -19,10 +19,12 @@ class RowsByTime {
   std::span<const std::uint32_t> near(SensorTime time, Duration within) const;
 
   // Those that stand for the report with this time and these flags: they are in the same second,
-  // and less than `within` from it; or than `others_within`, if they have other values.
+  // and less than `rounding` from it. Or they are less than `within` and half their own steps from
+  // it, and have its values or are of a series.
   boost::container::small_vector<std::uint32_t, 4> of_report(SensorTime time, std::uint32_t flags,
                                                              ByteSpan values, Duration within,
-                                                             Duration others_within) const;
+                                                             Duration rounding,
+                                                             bool is_series) const;
 
   // False if that can give none for any of the other's rows.
   bool may_meet(const formats::Recording& other, Duration within) const;

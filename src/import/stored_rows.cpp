@@ -163,7 +163,7 @@ class StoredRowFinder::Search {
          is_amendment({records.sensor[row], records.session[row], records.seq[row]}));
     for (const std::size_t own :
          by_time_.of_report(records.time[row], records.flags[row], records.values_of(row), within,
-                            are_series ? within : by_time_.rounding())) {
+                            by_time_.rounding(), are_series)) {
       if (leave_out(own)) compare(own, records.values_of(row));
     }
   }

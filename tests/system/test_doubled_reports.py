@@ -69,10 +69,22 @@ def test_a_second_recorder_fills_only_what_the_first_left(trio: Cluster, rate: i
     assert shown(trio) == times[:40] + others[40:]
 
 
-@known_bug("a row does not give way to a later record that is just 1 us from it", "== cut(times)")
-def test_a_rounded_row_gives_way_to_its_backlog(trio: Cluster) -> None:
+@pytest.mark.parametrize("rate", [0, 1])
+def test_a_burst_between_two_records_is_added(trio: Cluster, rate: int) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", rate)
+    first = reports()[0]
+    slow = [first + n * SECOND for n in range(30)]
+    both = sorted(slow + [slow[15] + n * 10**6 for n in range(200, 400)])
+    trio("import", table(trio, "a", slow), "--amend", "live")
+    trio("import", table(trio, "b", both), "--amend", "live")
+    assert shown(trio) == both
+
+
+@known_bug("a row gives way only to a later record that is under 1 us from it", "== cut(times)")
+@pytest.mark.parametrize("unit", [1000, 10**6])
+def test_a_rounded_row_gives_way_to_its_backlog(trio: Cluster, unit: int) -> None:
     trio("sensors", "meter", "--add", "v", "--rate", 60)
     times = reports()
-    trio("import", table(trio, "a", rounded(times, 1000)), "--amend", "live")
+    trio("import", table(trio, "a", rounded(times, unit)), "--amend", "live")
     write_late(trio, cut(times))
     assert shown(trio) == cut(times)

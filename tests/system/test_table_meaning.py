@@ -18,6 +18,15 @@ def test_an_angle_is_known_however_its_heading_spells_degrees(trio: Cluster) -> 
     assert means[:-1] == pytest.approx([-179] * len(headings))
 
 
+def test_other_quantities_are_not_taken_for_angles(trio: Cluster) -> None:
+    headings = ["θ oil °C", "angle rate deg/s", "rotor_angle_rad_per_s", "angle_mRad",
+                "AngleMilliRad", "angle in deg/s"]
+    (path := trio.dir / "a.csv").write_text(f"time,{','.join(headings)}\n" + "".join(
+        f"{START + n * SECOND}{f',{value}' * 6}\n" for n, value in enumerate([178, -176])))
+    trio("import", path, "--dataset", "a")
+    assert {each["mean"] for each in rows(trio, "summary", "@1", "now", "--dataset", "a")} == {1}
+
+
 @pytest.mark.parametrize("rates, lost", [([50, 10], 1), ([10, 50, 25], 1), ([400], 1), ([600], 1),
                                          ([800], 3), ([960], 3)])
 def test_gaps_are_just_where_rows_are_missing(trio: Cluster, rates: list[int], lost: int) -> None:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <set>
 
 #include "freezeframe/catalog.h"
 
@@ -13,12 +14,14 @@ bool is_unit_of_angles(const std::string& unit) {
          AngleUnit::none;
 }
 
-// In lower case. "VaAngleDeg" has three.
+// In lower case. "VaAngleDeg" has three, and "mRad" has one.
 std::vector<std::string> words_of_heading(std::string name) {
   for (const char* sign : {"°", "º", "˚"}) boost::replace_all(name, sign, " deg ");
-  for (const char* sign : {"∠", "φ", "θ"}) boost::replace_all(name, sign, " angle ");
-  for (std::size_t at = name.size(); at-- > 1;) {
-    if (boost::is_upper()(name[at]) && boost::is_lower()(name[at - 1])) name.insert(at, " ");
+  for (const char* sign : {"∠", "φ", "θ"}) boost::replace_all(name, sign, " phi ");
+  for (std::size_t at = name.size(); at-- > 2;) {
+    if (boost::is_upper()(name[at]) && boost::is_lower()(name[at - 1]) &&
+        boost::is_alpha()(name[at - 2]))
+      name.insert(at, " ");
   }
   std::vector<std::string> words;
   boost::split(words, boost::to_lower_copy(name), !boost::is_alpha());
@@ -39,13 +42,16 @@ std::optional<std::string> unit_of_angle(const Heading& heading) {
     return word == "phase" || word == "phi" || word == "theta" || word == "arg" || word == "ph" ||
            word.ends_with("ang");
   };
-  const auto unit = std::ranges::find_if(words, is_unit_of_angles);
-  const bool ends_in_unit = !words.empty() && is_unit_of_angles(words.back());
+  // Words beside it may make it another unit, as in "deg/s", "°C" or "milli rad".
+  const auto end = std::ranges::find(std::ranges::find(words, "in"), words.end(), "of");
+  static const std::set<std::string> prefixes{"per", "milli", "micro", "centi", "deci"};
+  const bool ends_in_unit =
+      end - words.begin() >= 2 && is_unit_of_angles(end[-1]) && !prefixes.contains(end[-2]);
   if (std::ranges::none_of(words, is_angle) &&
       !(ends_in_unit && std::ranges::any_of(words, may_be_angle) &&
         !boost::icontains(heading.name, "temp")))
     return std::nullopt;
-  return heading.unit.empty() && unit != words.end() ? *unit : heading.unit;
+  return heading.unit.empty() && ends_in_unit ? end[-1] : heading.unit;
 }
 
 bool is_an_unknown_angle(const Heading& heading) {
