@@ -14,6 +14,8 @@ A subscription's picture is taken a millisecond late, for devices that round the
 
 Sensors that are too fast to round so, or have no rate, are read again at the frame's own time.
 
+The first version still measured such a record's age from the later picture, so a fast sensor that was published at its own rate was absent. An independent test of the fix found that.
+
 ## Cost
 
 One more read for each frame that has such a sensor.

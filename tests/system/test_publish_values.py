@@ -15,10 +15,11 @@ from test_publish_meaning import (ABSENT, NOON, Changing, Estimator, idcodes, lo
 from usage import rows
 
 
-def load_at(cluster: Cluster, rate: int, count: int) -> None:
+def load_at(cluster: Cluster, rate: int, count: int, late: int = 0) -> None:
     """Each row's value is its number."""
+    first = NOON * 10**9 + late
     (path := cluster.dir / "bay.csv").write_text(
-        "time,n\n" + "".join(f"{NOON * 10**9 + n * 10**9 // rate},{n}\n" for n in range(count)))
+        "time,n\n" + "".join(f"{first + n * 10**9 // rate},{n}\n" for n in range(count)))
     cluster("import", path, "--dataset", "bay")
 
 
@@ -28,6 +29,13 @@ def test_a_frame_has_the_last_sample_by_its_time(trio: Cluster, rate: int) -> No
     _, parts = replayed(trio, "--nominal-hz", 50)
     assert [(part.stat, *part.analogs) for part in parts] == [(0, n * rate // RATE)
                                                               for n in range(2 * RATE + 1)]
+
+
+def test_a_fast_sensor_that_is_off_the_frames_times_is_not_absent(trio: Cluster) -> None:
+    load_at(trio, 500, 20, late=200_000)
+    with publishing(trio, "--rate", 500, "--dataset", "bay", "--nominal-hz", 50) as address:
+        sent = [(part.stat, *part.analogs) for part, in Estimator(address).parts()]
+    assert sent[1:] == [(0, n) for n in range(19)]
 
 
 def test_no_nominal_frequency_is_made_up(trio: Cluster) -> None:

@@ -108,6 +108,13 @@ def test_a_sample_gets_the_second_that_it_states(trio: Cluster, error: int) -> N
     assert times(records) == list(map(time_of, numbers)) and "refrTm" in notes
 
 
+def test_a_clock_that_is_said_to_be_right_overrules_the_stated_second(trio: Cluster) -> None:
+    numbers = range(3990, 4010)
+    records, _ = load(trio, [(time_of(n), stating(n, time_of(n) + SECOND)) for n in numbers],
+                      "--clock-error=0s")
+    assert times(records) == list(map(time_of, numbers))
+
+
 def test_a_time_that_is_never_renewed_states_no_second(trio: Cluster) -> None:
     records, _ = load(trio, [(time_of(n), stating(n, START - SECOND)) for n in range(3990, 4010)])
     assert times(records) == list(map(time_of, range(3990, 4010)))

@@ -179,13 +179,17 @@ Result<> PictureFrames::follow_sources(Bytes& to, const Records& picture, Instan
 }
 
 // A frame gives all its values one time, so an older one is no reading, unless its sensor reports
-// less often. Only what is reported when it changes, such as a switch, is never out of date.
-Duration PictureFrames::age_max(const PmuMapping& mapping, const Sensor& sensor) const {
+// less often or has its next just after the frame. Only what is reported when it changes, such as a
+// switch, is never out of date.
+Duration PictureFrames::age_max(const PmuMapping& mapping, const Sensor& sensor,
+                                bool is_followed) const {
   const Duration since_last_frame = config_.period() - 1ns;
   if (sensor.timing.rate > 0) {
     const std::chrono::duration<double> periods(std::min(1.5 / sensor.timing.rate, 1e6));
     const Duration own = std::chrono::round<Duration>(periods) + timing::same_report;
-    return sensor.timing.rate < config_.rate() * 0.99 ? own : std::min(since_last_frame, own);
+    return is_followed || sensor.timing.rate < config_.rate() * 0.99
+               ? own
+               : std::min(since_last_frame, own);
   }
   return mapping.measures_the_wave() || sensor.retired ? since_last_frame : Duration::max();
 }
@@ -254,12 +258,12 @@ Result<> PictureFrames::append_report(Bytes& to, const TimedPicture& report, con
     const std::size_t latest = station.latest_in(*report.picture.records);
     PmuMapping& mapping = station.sources[latest].mapping;
     const PmuMapping& announced = station.sources[station.current].mapping;
-    const Records& records = std::ranges::binary_search(exact.sensors, mapping.sensor())
-                                 ? *exact.records
-                                 : *report.picture.records;
+    const bool is_exact = std::ranges::binary_search(exact.sensors, mapping.sensor());
+    const Instant at = is_exact ? report.time : report.picture.at;
+    const Records& records = is_exact ? *exact.records : *report.picture.records;
     const std::optional<std::size_t> row = row_of(records, mapping.sensor());
-    const bool present = row && report.picture.at - records.stamp[*row] <=
-                                    age_max(mapping, *labels.find(mapping.sensor()));
+    const bool present = row && at - records.stamp[*row] <=
+                                    age_max(mapping, *labels.find(mapping.sensor()), is_exact);
     std::uint8_t* values = part + sizeof(std::uint16_t);
     std::uint16_t stat =
         !present ? announced.put_filler(values)

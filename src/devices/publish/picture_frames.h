@@ -72,7 +72,7 @@ class PictureFrames {
   Result<> follow_sources(Bytes& to, const Records& picture, Instant now);
   c37::Frame header(c37::FrameKind kind, Instant time) const;
   c37::StreamConfig config2() const;
-  Duration age_max(const PmuMapping& mapping, const Sensor& sensor) const;
+  Duration age_max(const PmuMapping& mapping, const Sensor& sensor, bool is_followed) const;
 
   std::vector<Station> stations_;
   c37::StreamConfig config_;  // With one PMU for each station.

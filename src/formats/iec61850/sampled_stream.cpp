@@ -79,7 +79,7 @@ void SampledStream::follow_clock(const Sample& sample, Arrival arrival) {
     return;
   stated_lead_ = refreshed_ - arrival.time();
   lead_ = believes_stated_lead() ? stated_lead_ : std::nullopt;
-  if (lead_ || !trouble.empty()) return;
+  if (lead_ || !trouble.empty() || std::chrono::abs(*stated_lead_) < 500ms) return;
   trouble = fmt::format(
       "its refrTm is {} from its arrival, which gives each sample's second instead",
       describe_duration(std::chrono::round<std::chrono::seconds>(std::chrono::abs(*stated_lead_))));
@@ -87,7 +87,8 @@ void SampledStream::follow_clock(const Sample& sample, Arrival arrival) {
 
 bool SampledStream::believes_stated_lead() const {
   return stated_lead_ &&
-         (port->options.has_unchecked_clock || std::chrono::abs(*stated_lead_) <= stated_lead_max);
+         (port->options.is_capture ? port->options.has_unchecked_clock
+                                   : std::chrono::abs(*stated_lead_) <= stated_lead_max);
 }
 
 void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
