@@ -15,3 +15,7 @@ A reload checked only the file's syntax. Whether a sensor could be had was found
 ## The test
 
 `tests/system/test_reloads.py`, and `test_a_reload_to_a_misspelt_interface_is_refused`.
+
+## What was tried, and what is left
+
+The first version missed a device whose address changed too, which an independent test showed. Such a device is now followed by `formerly`, or if it is the only one replaced. A device that has never been heard cannot be tried out.

@@ -36,6 +36,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   PmuFacts facts_with(DeviceSettings other, std::size_t place) {
     std::swap(settings, other);
     PmuFacts facts = describe(place);
+    facts.device = settings.label();
     std::swap(settings, other);
     return facts;
   }

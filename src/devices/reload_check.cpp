@@ -65,7 +65,7 @@ bool describe_alike(const DeviceSettings& one, const DeviceSettings& other) {
   const auto of = [](const DeviceSettings& each) {
     return std::tie(each.name, each.tags, each.clock, each.path_delay, each.sensor_class);
   };
-  return of(one) == of(other);
+  return of(one) == of(other) && one.label() == other.label();
 }
 
 template <class Facts>
@@ -76,11 +76,28 @@ void add_outlook(std::vector<Outlook>& all, const RoutePtr& route, const Facts& 
         {route, admitted ? std::optional(route->sensor) : std::nullopt, route->regular, facts()});
 }
 
+// Each device's next entry, by its present label. One has moved if another names it in `formerly`,
+// or if it alone is replaced by one other.
+std::map<std::string, const DeviceSettings*> next_entries(const GatewaySettings& running,
+                                                          const GatewaySettings& changed) {
+  std::set<std::string> gone;
+  for (const DeviceSettings& each : running.devices) gone.insert(each.label());
+  std::map<std::string, const DeviceSettings*> next;
+  std::vector<const DeviceSettings*> added;
+  for (const DeviceSettings& each : changed.devices) {
+    gone.erase(each.label()) > 0 ? void(next[each.label()] = &each) : added.push_back(&each);
+  }
+  if (gone.size() == 1 && added.size() == 1) next[*gone.begin()] = added.front();
+  for (const DeviceSettings* each : added) {
+    if (gone.contains(each->formerly)) next[each->formerly] = each;
+  }
+  return next;
+}
+
 // A device at a time, since a visit holds up the gateway.
 std::vector<Outlook> look_ahead(const GatewaySettings& running, const GatewaySettings& changed,
                                 Feed& feed) {
-  std::map<std::string, const DeviceSettings*> listed;
-  for (const DeviceSettings& each : changed.devices) listed[each.label()] = &each;
+  const auto listed = next_entries(running, changed);
   std::vector<Outlook> all;
   const std::size_t count = feed.visit([](Feed::State& state) { return state.devices.size(); });
   for (std::size_t index = 0; index < count; ++index) {

@@ -56,9 +56,8 @@ bool continues(const SensorSpec& spec, const Sensor& sensor) {
 }
 
 // Whether that is the sensor's name or its prefix, as depends on the number of a device's PMUs.
-bool is_named_after(const Sensor& sensor, const std::string& name) {
-  return sensor.name == name || sensor.name.starts_with(name + "/") ||
-         sensor.name.starts_with(name + "~");
+bool is_named_after(std::string_view sensor, const std::string& name) {
+  return sensor == name || sensor.starts_with(name + "/") || sensor.starts_with(name + "~");
 }
 
 }  // namespace
@@ -92,6 +91,18 @@ SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& sett
     if (sensor.retired || origin_of(sensor.tags).empty()) continue;
     by_station_.insert({{sensor.installation.station, sensor.installation.device}, &sensor});
   }
+  for (std::size_t place = 0; place < dataset.label_changes.size(); ++place) {
+    const LabelChange& change = dataset.label_changes[place];
+    if (change.before.name != dataset.find(change.sensor)->name)
+      former_names_.emplace(change.sensor, change.before.name);
+  }
+}
+
+bool SensorChooser::was_named_after(const Sensor& sensor, const std::string& name) const {
+  const auto [first, end] = former_names_.equal_range(sensor.id);
+  return is_named_after(sensor.name, name) || std::any_of(first, end, [&](const auto& each) {
+           return is_named_after(each.second, name);
+         });
 }
 
 bool SensorChooser::is_own(const Sensor& sensor) const {
@@ -300,15 +311,15 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     if (has_same_id(pmu.spec, sensor->tags) && (device.empty() || device == pmu.device))
       last_retired = sensor->retired;
   }
-  // A name in the settings is the operator's latest word. Otherwise a sensor keeps its PMU under
-  // whatever name it has been given since.
+  // A sensor keeps its PMU under whatever name it has been given since, unless the settings give a
+  // name that it has never had.
   const std::vector<std::string> names = names_for(pmu);
   const Installation& site = pmu.spec.installation;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
     const Sensor& sensor = *each->second;
     const bool is_its_own = is_own(sensor) && device_of(sensor) == pmu.device;
-    const auto is_its_name = [&](const std::string& name) { return is_named_after(sensor, name); };
+    const auto is_its_name = [&](const std::string& name) { return was_named_after(sensor, name); };
     if (names.empty() ||
         ((is_its_own || is_of_bus(pmu.device)) && std::ranges::any_of(names, is_its_name)) ||
         match_of(sensor) == Match::operators_word)

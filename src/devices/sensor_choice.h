@@ -84,6 +84,7 @@ class SensorChooser {
 
   Match match(const PmuFacts& pmu, const Sensor& sensor) const;
   std::vector<std::string> names_for(const PmuFacts& pmu) const;
+  bool was_named_after(const Sensor& sensor, const std::string& name) const;
   Choice find(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   Choice find_by_either_frame(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
@@ -101,6 +102,7 @@ class SensorChooser {
   // Those that a device was heard for, by station and id.
   std::multimap<std::pair<std::string_view, std::string_view>, const Sensor*> by_station_;
   std::map<std::string, SensorSpec> planned_;  // Those that are not in the catalogue.
+  std::multimap<SensorId, std::string_view> former_names_;
   std::map<std::string, Holder> holders_;
 };
 

@@ -30,3 +30,24 @@ def test_a_class_that_was_just_made_is_accepted(patient: Cluster, make_device: M
     gateway = Gateway(patient, entry(device))
     patient("dataset", "set", "live", "--class", "slow", "--lateness", "6s")
     assert gateway.reload(entry(device, 'class = "slow"')) == "reloaded"
+
+
+def test_a_device_that_moves_may_not_take_its_neighbours_name(trio: Cluster,
+                                                              make_device: MakeDevice) -> None:
+    twin = entry(make_device(), 'name = "twin"')
+    gateway = Gateway(trio, entry(make_device()) + twin)
+    eventually(lambda: gateway.log().count("sensor_admitted") == 2)
+    moved = make_device()
+    assert gateway.reload(entry(moved, 'name = "twin"') + twin) == "reload_refused"
+    assert gateway.reload(entry(moved) + twin) == "reloaded"
+
+
+def test_a_named_device_keeps_its_renamed_sensor(trio: Cluster, make_device: MakeDevice) -> None:
+    text = entry(make_device(), 'name = "bay"')
+    former = Gateway(trio, text)
+    eventually(lambda: "bay" in sensors(trio))
+    trio("sensors", "bay", "--rename", "feeder")
+    former.stop()
+    later = Gateway(trio, text)
+    eventually(lambda: "sensor_admitted" in later.log())
+    assert list(sensors(trio)) == ["feeder"]

@@ -67,6 +67,31 @@ TEST(NearerOneOfAPair, SavesTheTrackedFramesThatWereOnTheirWayToTheOther) {
   EXPECT_EQ(near.count(Verdict::late), 0U);
 }
 
+TEST(PairThatIsRestartedInAnOutage, SavesWhatEachHeardWhileTheOtherWasDown) {
+  Rig rig({});
+  const SensorId pmu = rig.add_sensor(0);
+  std::array<MemoryDisk, 2> spools;
+  std::array<Station*, 2> pair{};
+  const auto start = [&](std::size_t which, bool wait) {
+    rig.spool = &spools.at(which);
+    pair.at(which) = &rig.add_gateway({pmu}, {.slot = "north", .standby = true}, wait);
+  };
+  for (const std::size_t which : {0, 1}) start(which, true);
+  rig.run_for(200ms);
+  rig.pause_group(0, true);
+  for (const std::size_t which : {0, 1}) {
+    pair.at(which)->stop();
+    rig.run_rounds(100, [&](std::uint64_t seq) {
+      pair.at(1 - which)->send({pmu, seq, rig.now()});
+    });
+    start(which, false);
+  }
+  rig.pause_group(0, false);
+  rig.run_for(3s);
+  const ExpectedToFail known("rig.stored()");
+  EXPECT_EQ(rig.stored().size(), 200U);
+}
+
 TEST(FastGatewayWithOneFastDevice, SavesNoFrameAtItsFalseTime) {
   Rig rig({.lateness = 250ms});
   const SensorId pmu = rig.add_sensor(0);
