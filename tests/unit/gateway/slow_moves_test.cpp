@@ -36,8 +36,11 @@ TEST(EndingScript, LeavesItsSensorWhileTheNewGroupIsSealedWithinTheLateness) {
     EXPECT_TRUE(rig.run_until([&] { return script.core().finished(); }));
     return script;
   };
-  rig.run_for(3s);
-  run_script(quick, 1, 0s);
+  Station& former = rig.add_gateway({quick});
+  rig.run_rounds(4000, [&](std::uint64_t seq) { former.send({quick, seq, rig.now()}); });
+  former.core().finish();
+  rig.run_for(20ms);
+  ASSERT_GT(rig.frontier(1), rig.now() - 100ms);
   rig.move_sensor(meter, 1);
   run_script(meter, 1, 2s);
   run_script(meter, 2, 2s);

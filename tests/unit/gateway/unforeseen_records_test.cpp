@@ -8,16 +8,16 @@ namespace freezeframe::gateway::unforeseen_records_test {
 namespace {
 
 TEST(FirstRecord, IsSavedIfTwoNodesHaveJustFallenSilent) {
-  for (const Duration outage : {200ms, 2000ms}) {
-    Rig rig({.lateness = 50ms});
+  for (std::uint32_t round = 0; round < 30; ++round) {
+    Rig rig({});
     const SensorId relay = rig.add_sensor(0);
-    rig.run_for(1s);
-    rig.node(1).paused = rig.node(2).paused = true;
+    rig.run_for(1s + round / 3 * 10ms);
+    for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).paused = node != round % 3;
     Station& script = rig.add_gateway({relay}, {}, false);
     const std::uint64_t ticket = script.send({relay, 1, rig.now()});
-    rig.run_for(outage);
+    rig.run_for(200ms);
     rig.pause_group(0, false);
-    EXPECT_EQ(name_of(script.answer(ticket).verdict), "saved") << outage.count();
+    EXPECT_EQ(name_of(script.answer(ticket).verdict), "saved") << round;
   }
 }
 
