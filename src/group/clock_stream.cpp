@@ -46,23 +46,4 @@ Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Ins
   return now.steady + std::clamp<Duration>(seal_of(due) - limit, soonest, timing::idle_clock_step);
 }
 
-// A writer may send a poll in place of every other Open.
-constexpr Duration asks_again_within = 3 * freezeframe::timing::ask_every;
-
-// By then any outage is known, and a request that cannot be granted must not stop the frontier.
-constexpr Duration asking_awaited_max = 1s;
-
-void AskingWriter::on_open(const ReplicaState& state, const Open& open, Uptime now) {
-  if (open.side || !state.current || state.current->find(open.nonce) != nullptr) return;
-  if (std::exchange(term_, state.current->term) != state.current->term ||
-      now > asked_at_ + asking_awaited_max)
-    first_asked_at_ = now;
-  asked_at_ = now;
-}
-
-bool AskingWriter::waits(const ReplicaState& state, Uptime now) const {
-  return state.current && state.current->term == term_ &&
-         now < std::min(asked_at_ + asks_again_within, first_asked_at_ + asking_awaited_max);
-}
-
 }  // namespace freezeframe::protocol

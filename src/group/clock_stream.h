@@ -12,18 +12,4 @@ namespace freezeframe::protocol {
 Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Instant wanted,
                           bool has_heard_writers, Now now);
 
-// P10. Whatever one replica holds of the clock stream may become a new writer's floor. So it is not
-// raised while a writer asks for a stream, in case the term is held up by an outage that this
-// replica has yet to notice.
-class AskingWriter {
- public:
-  void on_open(const ReplicaState& state, const Open& open, Uptime now);
-  bool waits(const ReplicaState& state, Uptime now) const;
-
- private:
-  Term term_;
-  Uptime first_asked_at_ = long_ago;
-  Uptime asked_at_ = long_ago;
-};
-
 }  // namespace freezeframe::protocol

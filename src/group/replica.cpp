@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/fail.h"
 #include "base/overloaded.h"
+#include "group/clock_stream.h"
 #include "stream/opening.h"
 
 namespace freezeframe::protocol {
@@ -105,7 +106,6 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  [&](Open& open) {
                    publisher_.on_open(from, open, now);
                    drop_unlisted(open.claims);
-                   asking_.on_open(state_, open, now.steady);
                    proposer_.on_request(std::move(open), now);
                  },
                  [&](Poll& poll) {
@@ -377,8 +377,7 @@ Uptime Replica::on_turn(Now now) {
       publisher_.on_turn(advice_.ask, awaited, now),
       intake_.on_turn(vouched),
       fetcher_.on_turn(delivery_.patience(), now),
-      raise_clock_stream(state_, peers_, awaited.held,
-                         has_heard_writers(now) && !asking_.waits(state_, now.steady), vouched),
+      raise_clock_stream(state_, peers_, awaited.held, has_heard_writers(now), vouched),
       terms_.on_turn(now),
       canvass_.on_turn(now),
       peers_.on_turn(silence_.witness_needed_in(), now),

@@ -8,7 +8,6 @@
 //   Canvass    asks the other nodes before an empty disk counts
 #pragma once
 
-#include "group/clock_stream.h"
 #include "group/disk_vouching.h"
 #include "group/fetcher.h"
 #include "group/lives.h"
@@ -155,7 +154,6 @@ class Replica final : public Standing {
   Uptime urged_until_ = long_ago;
   Uptime out_since_ = long_ago;  // Or never, while it works.
   Uptime outage_ended_at_ = long_ago;
-  AskingWriter asking_;
   Term graces_of_;
   Duration least_grace_ = Duration::max();  // Of the writers that hold the frontier.
   Uptime survey_at_ = long_ago;
