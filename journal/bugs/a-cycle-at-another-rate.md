@@ -6,7 +6,7 @@
 
 **Cause.** Each step could be a quarter of a period off, and nothing checked their sum.
 
-**Fix.** A window whose length is over 0.5% off is NaN.
+**Fix.** A window whose length is over 0.5% off is NaN. The first version made a quarter of the values NaN for times that jitter by 100 µs, as an independent test showed, so the spread of the steps is allowed for.
 
 **Tests.** `test_a_cycle_of_samples_at_another_rate_is_nan`.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_scaled_angle_has_a_circular_mean`.
 
-**Cost.** Such a summary reads the records. Rollups have no direction for counts, so there its mean is NaN.
+**Cost.** Such a summary reads the records. Rollups have no direction for counts, so there it is refused, like any angle in integers. The first version gave NaN, which an independent test showed to be an answer that changes with age.

@@ -141,7 +141,11 @@ Result<std::uint64_t> compare(Reader& reader, Duration wait, const fs::path& fol
   if (!head.signer.empty()) key = TRY(read_public_key(folder / signer_file));
   TRY(write_rest(written, head, key.get(), output));
   if (const std::string faults = differences(output.sums(), bundle.sums); !faults.empty())
-    return fail(ErrorCode::mismatch, "it is not what the store has: {}", faults);
+    return fail(ErrorCode::mismatch, "it is not what the store has: {}{}", faults,
+                head.as_of_0_7 && !head.options.derive.empty()
+                    ? ". Release 0.7.0 made it, and derived some values wrongly; its own `verify` "
+                      "can tell if that is all"
+                    : "");
   return unconfirmed;
 }
 

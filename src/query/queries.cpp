@@ -69,7 +69,8 @@ Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Qu
   QueryAnswer whole{.body = TRY(std::visit(answer_it, query)),
                     .revision = revision_of(query),
                     .follows_plan = true,
-                    .knows_given_way = true};
+                    .knows_given_way = true,
+                    .judges_channels = true};
   if (const auto* range = std::get_if<RangeQuery>(&query);
       range == nullptr || !picks_as_it_reads(sources, *range))
     TRY(keep_picked_channels(whole.body, channels_of(query)));

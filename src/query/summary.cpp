@@ -124,7 +124,8 @@ class Summarizer {
     if (grid == nullptr || grid->add(query_.window_of(row.to) - first_window_, row)) return {};
     return fail(ErrorCode::expired,
                 "only rollups are kept there, and they have no mean for an angle of sensor {} that "
-                "is an integer or passes a full turn. Select its other channels",
+                "is an integer or passes a full turn. Select its other channels, or give --counts "
+                "for a scaled one",
                 raw(sensor));
   }
 

@@ -158,9 +158,8 @@ bool SummaryGrid::add_rollup_cell(std::size_t place, const RollupCell& own) {
   Aggregate& cell = cells_[place];
   std::optional<Direction> direction = cell.direction;
   if (pick.angle != AngleUnit::none && !direction) direction.emplace();
-  if (pick.scaled_angle && own.totals.count > 0) {
-    lacks_direction_.push_back(place);
-  } else if (direction && own.totals.count > 0) {
+  if (pick.scaled_angle && own.totals.count > 0) return false;
+  if (direction && own.totals.count > 0) {
     const std::optional<Direction>& more = own.direction_in(pick.angle);
     if (!more) return false;
     direction->merge(*more);
@@ -188,7 +187,6 @@ bool SummaryGrid::add(std::uint32_t window, const RollupRow& rollup) {
 }
 
 SensorSummary SummaryGrid::finish(SensorId sensor, std::uint32_t first_window) {
-  for (const std::size_t place : lacks_direction_) cells_[place].direction.reset();
   SensorSummary summary{sensor};
   for (const PickedChannel& pick : picks_) summary.layout.push_back(layout_[pick.channel]);
   for (std::uint32_t window = 0; window < used_.size(); ++window) {

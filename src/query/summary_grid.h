@@ -48,8 +48,6 @@ class SummaryGrid {
   std::vector<Aggregate> cells_;
   std::vector<IntegerBounds> integers_;
   std::vector<std::uint64_t> spared_;
-  std::vector<std::size_t>
-      lacks_direction_;  // Cells of scaled angles, for which a rollup has none.
 };
 
 }  // namespace freezeframe::storage

@@ -28,10 +28,27 @@ bool needs_plan(const Query& query) {
          (picture != nullptr && !picture->omissions.empty());
 }
 
+bool needs_judging(const Query& query, const QueryAnswer& answer) {
+  const auto* summary = std::get_if<SummaryAnswer>(&answer.body);
+  if (summary == nullptr) {
+    return std::ranges::any_of(channels_of(query), [](const ChannelRun& run) {
+      return std::ranges::any_of(run.thresholds,
+                                 [](const auto& each) { return each.quality.has_value(); });
+    });
+  }
+  return std::ranges::any_of(summary->sensors, [&](const SensorSummary& each) {
+    const bool has_bad = std::ranges::count(each.bad, 0) < std::ssize(each.bad);
+    return std::ranges::any_of(
+        run_for(channels_of(query), each.sensor).picks,
+        [&](const PickedChannel& pick) { return pick.scaled_angle || (pick.quality && has_bad); });
+  });
+}
+
 // A replica ignores the fields that it does not know.
 bool is_understood(const Query& query, const QueryAnswer& answer) {
   return (answer.follows_plan || !needs_plan(query)) && (answer.revision || !revision_of(query)) &&
-         (answer.knows_given_way || !tells_of_rivals(query));
+         (answer.knows_given_way || !tells_of_rivals(query)) &&
+         (answer.judges_channels || !needs_judging(query, answer));
 }
 
 }  // namespace

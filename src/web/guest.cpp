@@ -1,9 +1,9 @@
 #include "web/guest.h"
 
 #include "base/glob.h"
+#include "client/dataset_reads.h"
+#include "client/moved_sensors.h"
 #include "reader/choice.h"
-#include "runtime/clock.h"
-#include "web/timing.h"
 
 namespace freezeframe::web {
 namespace {
@@ -81,10 +81,14 @@ void Guest::may_be_shown(std::shared_ptr<Reader> reader, const std::vector<Senso
 
 Result<> Guest::check_still_covers() {
   if (!reader_) return {};
-  if (const Uptime began = steady_now(); !is_streaming || began >= confirm_at_) {
-    TRY(reader_->catalog_now({.sensors = shown_, .counts = true, .classes = classes}));
-    confirm_at_ = began + timing::confirm_names_every + 10 * (steady_now() - began);
+  reads::DatasetReads& reads = ReaderInside::of(*reader_);
+  // Without the directory, the groups of its sensors show whether the catalogue lacks a change.
+  if (!is_streaming && !reads.refresh()) {
+    const ReadOptions own{.filter = {globs_}, .current_names = true, .classes = classes};
+    TRY(reads.choose(reader_->dataset()->archive ? beginning_of_time : TRY(reader_->stable(own)),
+                     own));
   }
+  TRY(reads.dataset_with(shown_));
   const auto dataset = reader_->dataset();
   const auto is_covered = [&](SensorId id) {
     return dataset->find(id) != nullptr && covers(*dataset->find(id));

@@ -2,7 +2,6 @@
 // globs. Its reads are made by ids, which are chosen from a catalogue that has no other sensor.
 #pragma once
 
-#include "base/host.h"
 #include "freezeframe/reader.h"
 
 namespace freezeframe::web {
@@ -34,7 +33,7 @@ class Guest {
   Result<> check_still_covers();
 
   // A stream sends many parts a second, and its reads bring news of renames by themselves. So for
-  // one, the catalogue is confirmed only now and then.
+  // one, the directory is asked only after such news.
   bool is_streaming = false;
   std::vector<std::string> classes;  // That it reads. The groups of others may be down.
 
@@ -51,7 +50,6 @@ class Guest {
   std::shared_ptr<Reader> reader_;
   std::vector<SensorId> shown_;
   std::shared_ptr<const Dataset> checked_;
-  Uptime confirm_at_ = long_ago;
 };
 
 }  // namespace freezeframe::web

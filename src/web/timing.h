@@ -10,11 +10,6 @@ namespace freezeframe::web::timing {
 // A waiting request holds one of the places for reads.
 constexpr Duration request_wait_max = 60s;
 
-// --- guest.cpp
-
-// A stream asks the directory at most this often whether its sensors are still the guest's.
-constexpr Duration confirm_names_every = 250ms;
-
 // --- health.cpp
 
 // A frontier this far behind the dataset's lateness is no hiccup, whatever holds it.

@@ -70,12 +70,19 @@ class Words {
   // Without SCL, a GOOSE's word follows its value, unless the data set starts with a word. Values
   // that lie further from a word may or may not belong to it.
   Quality by_position(std::uint32_t place) const {
+    if (name_at(place).path == "stNum") return OwnQuality();
     const bool words_lead = by_place_.contains(0);
-    if (const auto found = by_place_.find(words_lead ? place - 1 : place + 1);
-        found != by_place_.end())
-      return OwnQuality{found->second};
-    const bool is_past_all = !words_lead && place > by_place_.rbegin()->first;
-    return is_past_all || name_at(place).path == "stNum" ? Quality(OwnQuality()) : std::nullopt;
+    const auto found = by_place_.find(words_lead ? place - 1 : place + 1);
+    if (found == by_place_.end() || (!words_lead && may_lead_after_a_time())) return std::nullopt;
+    return OwnQuality{found->second};
+  }
+
+  // A time is stored as any integer is.
+  bool may_lead_after_a_time() const {
+    const Layout& layout = schema_.layout;
+    const std::size_t past_all = by_place_.rbegin()->first + 1;
+    return layout[by_place_.begin()->first - 1].type == ChannelType::int64 &&
+           past_all < layout.size() && layout[past_all].type != ChannelType::int64;
   }
 
   const Schema& schema_;

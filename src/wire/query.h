@@ -250,6 +250,7 @@ struct QueryAnswer {
   std::uint64_t batches_held = 0;  // For the late log of an open archive, which has no revisions.
   bool knows_given_way = false;    // A replica that does not leaves it out.
   std::vector<std::uint32_t> rivalled;  // Places in the query's `doubted`. Rising.
+  bool judges_channels = false;         // By a plan's qualities and scaled angles.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

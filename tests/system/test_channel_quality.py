@@ -109,3 +109,11 @@ def test_an_export_that_starts_in_bad_data_has_the_earlier_states(trio: Cluster,
         ["", "0", "1", "1"], ["5", "1", "0", "0"]]
     trio("export", *span, "--bundle", tmp_path / "bundle")
     trio("verify", "--bundle", tmp_path / "bundle")
+
+
+def test_words_whose_side_is_in_doubt_cover_the_whole_record(trio: Cluster, tmp_path: Path) -> None:
+    states = [[field(0x91, bytes(8)), *[word, field(0x83, bytes([n]))] * 2]
+              for n, word in enumerate((GOOD, INVALID))]
+    trio("import", "--dataset", "event", write_capture(tmp_path / "bus.pcap", [
+        (START + n * SECOND + 1000, goose(START + n * SECOND, n + 1, states[n])) for n in (0, 1)]))
+    assert not rows(trio, "events", *SPAN)

@@ -8,7 +8,7 @@ import pytest
 from harness import Cluster, eventually
 from python_package import freezeframe
 from test_channel_quality import rows
-from usage import EXPIRED, SECOND, digests, nanos, save
+from usage import EXPIRED, SECOND, digests, import_text, nanos, save
 
 ALL = "@1", "now", "--wait", "60s"
 
@@ -94,3 +94,10 @@ def test_of_pairs_the_records_of_a_leap_second(trio: Cluster, tmp_path: Path) ->
     trio("import", *tmp_path.glob("*.csv"), "--dataset", "event")
     found = rows(trio, "range", *ALL, "--dataset", "event", "--derive", 'd = v - of("b", v)')
     assert [each["values"]["d"] for each in found] == [0] * 42
+
+
+def test_times_that_jitter_still_give_a_mean(trio: Cluster) -> None:
+    text = "".join(f"{1700 * 10**12 + 1000 * n + n * n * 37 % 200},5\n" for n in range(200))
+    import_text(trio, "unit.csv", "time,v\n" + text, "--dataset", "event", "--rate", 1000)
+    cells = rows(trio, "summary", *ALL, "--dataset", "event", "--derive", "r = rms(v, 50)")
+    assert cells[1]["count"] == 181

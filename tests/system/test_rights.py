@@ -181,3 +181,12 @@ def test_long_names_are_refused_or_sent_in_pieces(site: TlsSite) -> None:
     with site.open("nora", f"/v1/range?{urlencode({**span, 'derive': names[:8]}, True)}") as answer:
         assert answer.status == 200 and answer.read(1 << 20)
     assert peak_mb() - before < 80
+
+
+def test_a_guests_stream_goes_on_while_the_directory_is_down(make_cluster: MakeCluster) -> None:
+    site = site_of(make_cluster, 2)
+    cluster = site.cluster
+    with site.open("nora", "/v1/watch?rate=10") as stream:
+        assert stream.readline()
+        with cluster.paused(0), cluster.paused(1), cluster.paused(2):
+            assert all(b"tie/a" in stream.readline() for _ in range(40))

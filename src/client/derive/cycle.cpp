@@ -3,6 +3,7 @@
 #include <array>
 #include <numbers>
 #include <numeric>
+#include <span>
 #include <utility>
 
 #include "base/check.h"
@@ -35,6 +36,20 @@ void correct_ends(std::vector<double>& weights, double size) {
   const double determinant = first[0] * second[1] - first[1] * second[0];
   weights[0] = weights[last] = (first[1] * second[2] - first[2] * second[1]) / determinant;
   weights[1] = weights[last - 1] = (first[2] * second[0] - first[0] * second[2]) / determinant;
+}
+
+// Steps that differ show how far the times jitter, which the ends may do as well.
+bool keep_the_rate(std::span<const SensorTime> times, const Cycle& cycle) {
+  const Duration excess = std::chrono::abs(times.back() - times.front() - cycle.length) -
+                          cycle.length / length_error_share - 1us;
+  if (excess <= 0ns) return true;
+  Duration shortest = Duration::max();
+  Duration longest{};
+  for (std::size_t i = 1; i < times.size(); ++i) {
+    shortest = std::min(shortest, times[i] - times[i - 1]);
+    longest = std::max(longest, times[i] - times[i - 1]);
+  }
+  return excess <= longest - shortest;
 }
 
 }  // namespace
@@ -74,8 +89,7 @@ Value CycleMean::add(const Cycle& cycle, SensorTime time, Value sample) {
   samples_.push_back(sample);
   times_.push_back(time);
   if (std::ssize(samples_) < size) return missing;
-  const Duration error = time - *(times_.end() - size) - cycle.length;
-  if (std::chrono::abs(error) > cycle.length / length_error_share + 1us) return missing;
+  if (!keep_the_rate(std::span(times_).last(size), cycle)) return missing;
   return std::transform_reduce(cycle.weights.begin(), cycle.weights.end(), samples_.end() - size,
                                Value());
 }
