@@ -3,6 +3,7 @@
 
 #include "log/jobs.h"
 #include "tier/host.h"
+#include "wire/epoch.h"
 #include "wire/tier_facts.h"
 
 namespace freezeframe::tier {
