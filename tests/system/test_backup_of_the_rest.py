@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE_S, Cluster, eventually, pause_process
-from nodes import dead, settle
+from nodes import dead, kill_nodes, settle
 from slow_links import from_afar
 from test_backup_earlier_copies import back_up, counts, names, vault
 from usage import MakeCluster, now, record, rows, save, write
@@ -56,6 +56,22 @@ def test_a_dataset_that_cannot_be_copied_stays_as_the_last_backup_had_it(
     assert len(rows(new, "range", "@1", now(), "--dataset", "west")) == 1
     settle(cluster)
     assert counts(back_up(cluster, vault)) == {"live": 2, "west": 1}
+
+
+def test_a_dropped_namesake_is_not_taken_for_a_dataset_that_was_never_copied(
+        cluster: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
+    cluster("replace", "--after", "never")
+    save(cluster, "relay")
+    back_up(cluster, vault)
+    cluster("dataset", "create", "west")
+    cluster("dataset", "drop", "live", "--yes")
+    cluster("dataset", "create", "live")
+    cluster("rebalance", "--add-groups", 1)
+    kill_nodes(cluster, 3, 4, 5)
+    cluster("backup", "--to", vault, expect=5)
+    new = make_cluster(groups=1)
+    assert "--copy" in new("restore", "--from", vault, "--dataset", "live", expect=1).stderr
+    new("restore", "--from", vault, "--dataset", "live", "--copy", 1)
 
 
 def test_a_backup_follows_a_group_to_other_nodes(make_cluster: MakeCluster, vault: Path) -> None:

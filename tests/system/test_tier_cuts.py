@@ -141,6 +141,15 @@ def test_a_drain_waits_for_the_newcomers_local_retention(site: Site) -> None:
         assert local_blocks(cluster, 3)
 
 
+@known_bug("a cut is listed though it lacks an evicted block", fails_at="expect=7")
+def test_a_cut_that_has_lost_a_block_is_not_listed(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, fill(cluster).end)
+    kill_nodes(cluster, *cluster.nodes)
+    store.files()[0].unlink()
+    cluster("backup", "--list", store.url, expect=7)
+
+
 def test_a_salvage_has_the_sensors_that_came_after_the_last_cut(site: Site) -> None:
     old = site.tiered(store := site.folder(), groups=2)
     place(old, "far", 1)

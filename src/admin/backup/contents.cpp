@@ -42,6 +42,12 @@ Result<std::map<std::string, EarlierCopy>> chosen_copies(const Manifest& manifes
   for (const std::string& name : choice.datasets) {
     if (chosen.contains(name) || std::ranges::count(manifest.datasets, name, &DatasetCut::name) > 0)
       continue;
+    if (std::ranges::count(manifest.left_behind, name, &LeftBehind::name) > 0) {
+      return fail(ErrorCode::not_found,
+                  "the latest backup could not copy '{}'. Any earlier copy of that name is of "
+                  "another dataset, and needs --copy",
+                  name);
+    }
     for (const EarlierCopy& copy : manifest.earlier) {
       if (copy.cut.name == name) chosen[name] = copy;
     }
