@@ -2,9 +2,12 @@
 
 import pytest
 from harness import Cluster
+from known_bugs import known_bug
 from usage import MS, SECOND, nanos, rows
 
 START = 1_700_000_000 * SECOND
+TWO_ROUNDED_RATES = known_bug("two fast rates with times in milliseconds give false gaps",
+                              "assert [(nanos")
 
 
 def test_an_angle_is_known_however_its_heading_spells_degrees(trio: Cluster) -> None:
@@ -28,7 +31,8 @@ def test_other_quantities_are_not_taken_for_angles(trio: Cluster) -> None:
 
 
 @pytest.mark.parametrize("rates, lost", [([50, 10], 1), ([10, 50, 25], 1), ([400], 1), ([600], 1),
-                                         ([800], 3), ([960], 3)])
+                                         ([800], 3), ([960], 3),
+                                         pytest.param([400, 600], 1, marks=TWO_ROUNDED_RATES)])
 def test_gaps_are_just_where_rows_are_missing(trio: Cluster, rates: list[int], lost: int) -> None:
     times, gaps, start = [], [], START
     for rate in rates:
