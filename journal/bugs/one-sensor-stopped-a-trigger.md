@@ -10,7 +10,7 @@
 
 **On the way.** The faults of a sensor that is left out are not held.
 
-**Tests.** Two more ways for one sensor to silence a trigger turned up. A channel `v_to_v` turned the product `v*v` into a glob for everyone, so a trigger now watches both meanings. And renaming the sensor of an `of()` made the condition fit nobody, so a name that no sensor has now stands for the last that had it.
+**Tests.** Two more ways for one sensor to silence a trigger turned up. A channel `v_to_v` turned the product `v*v` into a glob for everyone, so a trigger now watches both meanings. And renaming the sensor of an `of()` made the condition fit nobody from the next restart on, so a name that no sensor has now stands for the last that had it.
 Leaving misfits out of ordinary reads too was rejected: a table would silently lack a sensor.
 
 **Cost.** The first three of `test_triggers_miss_nothing.py`.

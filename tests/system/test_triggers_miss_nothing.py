@@ -51,9 +51,10 @@ def test_it_follows_the_sensor_that_it_refers_to_through_a_rename(trio: Cluster)
     write(trio, record("a", 0), record("ref", 1))
     add(trio, "v - of('ref', v) > 5", "0s", "0s", "--sensors", "a")
     trio("sensors", "ref", "--rename", "bus")
+    await_firings(trio, [first := pulse(trio)])
     trio.down()
     trio.up()
-    await_firings(trio, [pulse(trio)])
+    await_firings(trio, [first, pulse(trio)])
 
 
 def test_each_record_is_judged_by_the_name_of_its_instant(trio: Cluster) -> None:
