@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from clocks import HOUR, Clock
+from clocks import HOUR, Clock, own_clock
 from harness import PATIENCE_S, Cluster, eventually
 from known_bugs import known_bug
 from nodes import start_nodes
@@ -69,6 +69,19 @@ def test_the_lost_span_does_not_go_by_the_clock_of_the_command(site: Site) -> No
     refused = new("restore", "--from", store.url, "--dataset", "live", "--as", "copy",
                   env=Clock(site.path, HOUR).env, expect=8)
     assert "clock" in refused.stderr and names(new) == ["live"]
+
+
+def test_a_step_of_the_nodes_clocks_does_not_make_the_future_lost(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    clocks = [own_clock(cluster, node) for node in (0, 1)]
+    await_cut(cluster, store, save(cluster, "relay"))
+    for clock in clocks:
+        clock.set(HOUR)
+    time.sleep(3)
+    done = cluster("restore", "--from", store.url, "--dataset", "live", "--as", "copy", expect=None)
+    assert done.returncode == 0 or "stepped ahead" in done.stderr
+    for dataset in cluster.json("dataset", "list", "--json")["datasets"]:
+        assert all(nanos(span["through"]) < nanos(now(60)) for span in dataset["lost"])
 
 
 def test_changes_that_are_made_during_a_backup_are_not_half_restored(

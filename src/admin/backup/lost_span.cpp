@@ -6,25 +6,41 @@
 #include "text/time_text.h"
 
 namespace freezeframe::backup {
+namespace {
 
-Result<Instant> latest_present(const ClusterStatus& status, Instant own, Instant uploaded_through) {
-  constexpr Duration lead_max = std::chrono::seconds(10);
-  std::map<NodeId, Instant> by_node;
-  for (const auto& [group, replicas] : status) {
-    for (const auto& [node, replica] : replicas) {
-      // A node whose wall clock has stepped keeps its former time, and either may be the right one.
-      if (replica.config)
-        by_node[node] =
-            std::max({by_node[node], replica.clock, replica.clock + replica.clock_jump});
-    }
-  }
+Instant middle_of(const std::map<NodeId, Instant>& by_node) {
   std::vector<Instant> clocks;
   clocks.reserve(by_node.size());
   for (const auto& [node, clock] : by_node) clocks.push_back(clock);
-  if (clocks.size() < 2)
-    return fail(ErrorCode::unavailable, "too few nodes tell the time; see `freezeframe status`");
   std::ranges::sort(clocks);
-  const Instant theirs = clocks[clocks.size() / 2];
+  return clocks[clocks.size() / 2];
+}
+
+}  // namespace
+
+Result<Instant> latest_present(const ClusterStatus& status, Instant own, Instant uploaded_through) {
+  constexpr Duration lead_max = std::chrono::seconds(10);
+  // A live replica whose clock has stepped keeps its former time, and either may be the right one.
+  std::map<NodeId, Instant> kept;
+  std::map<NodeId, Instant> later;
+  for (const auto& [group, replicas] : status) {
+    for (const auto& [node, replica] : replicas) {
+      if (!replica.config) continue;
+      if (replica.config->settings.kind == DatasetKind::live)
+        kept[node] = std::max(kept[node], replica.clock);
+      later[node] = std::max({later[node], replica.clock, replica.clock + replica.clock_jump});
+    }
+  }
+  if (later.size() < 2)
+    return fail(ErrorCode::unavailable, "too few nodes tell the time; see `freezeframe status`");
+  const Instant theirs = middle_of(later);
+  if (!kept.empty() && theirs > middle_of(kept) + lead_max) {
+    return fail(
+        ErrorCode::unsafe,
+        "most nodes' clocks have stepped ahead, to {}. A restore must know the time, so set "
+        "them right, or restart the nodes if they are; see `freezeframe status`",
+        format_instant(theirs));
+  }
   if (own > theirs + lead_max) {
     return fail(ErrorCode::unsafe,
                 "this machine's clock says {}, and the nodes' say {}. A restore must know how far "

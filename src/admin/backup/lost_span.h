@@ -8,7 +8,7 @@ namespace freezeframe::backup {
 
 // An instant that the present is not past, unless this machine's clock and most of the nodes' are
 // all slow. Fails with `unsafe` if they are shown to be, by what the old cluster had uploaded; or
-// if `own` is so far ahead that the nodes would reject every record for a long time.
+// if that instant is so far past the time which the nodes keep that they would long reject records.
 Result<Instant> latest_present(const ClusterStatus& status, Instant own, Instant uploaded_through);
 
 }  // namespace freezeframe::backup
