@@ -89,7 +89,7 @@ std::string table_of(const Json& triggers) {
 // the trigger would hold before it.
 Instant start_of(const Trigger& trigger, const Dataset& dataset, Instant stable,
                  ClusterStatus status) {
-  for (const LostSpan& lost : dataset.lost) stable = std::max(stable, lost.through + 1ns);
+  for (const LostSpan& lost : dataset.lost) stable = std::max(stable, lost.through);
   if (!dataset.retention) return stable;
   const Duration spare =
       std::max(*dataset.retention - trigger.before - directory::time_to_hold, Duration());

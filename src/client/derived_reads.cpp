@@ -157,6 +157,12 @@ ReadOptions whole_records_of(std::vector<SensorId> sensors, ReadOptions options)
   return options;
 }
 
+Instant pictured_start(Instant from, const Dataset& dataset, const ReadOptions& options) {
+  const auto lost = std::ranges::find(dataset.lost, from, &LostSpan::through);
+  if (options.is_with_late() || lost == dataset.lost.end() || lost->after >= from) return from;
+  return pictured_start(lost->after, dataset, options);
+}
+
 Instant looking_back_from(Instant stamp, const derive::Derivation& derivation) {
   return std::max(stamp - derivation.looks_back, beginning_of_time);
 }
@@ -211,7 +217,8 @@ void DerivedReads::learn_states(const DerivationPtr& derivation, Instant from,
   if (derivation->states().empty() || start == beginning_of_time) return done(deriver);
   // One that has left the read's classes keeps its value until it reports again.
   reads_.show_at(
-      start, whole_records_of(derivation->states(), options),
+      pictured_start(start, *reads_.dataset(), options),
+      whole_records_of(derivation->states(), options),
       [deriver, done = std::move(done)](const Result<Picture>& states) {
         Records none;
         const Result<> added =

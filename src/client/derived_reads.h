@@ -22,6 +22,10 @@ ReadOptions whole_records_of(std::vector<SensorId> sensors, ReadOptions options)
 // The start of the span whose records may bear on one at `stamp`.
 Instant looking_back_from(Instant stamp, const derive::Derivation& derivation);
 
+// The instant whose picture says how things stand at the start of a span. A restore's lost span has
+// no record, so one that starts at its end goes by the picture before it.
+Instant pictured_start(Instant from, const Dataset& dataset, const ReadOptions& options);
+
 // Thread-safe.
 class DerivedReads {
  public:

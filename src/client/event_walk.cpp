@@ -221,6 +221,7 @@ Result<> EventWalk::look_back(const DerivationPtr& derivation, RangeQuery query,
 Result<std::shared_ptr<const Records>> EventWalk::picture(const DerivationPtr& derivation,
                                                           Instant at,
                                                           std::vector<SensorId> sensors) {
+  at = pictured_start(at, *reads_.dataset(), options_);
   ReadOptions whole = whole_records_of(std::move(sensors), options_);
   whole.counts = whole.counts || !derivation;
   Result<Picture> read =

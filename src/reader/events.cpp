@@ -302,7 +302,10 @@ Result<> EventFinder::take(const Records& records, const Each& each) {
 }
 
 Result<> EventFinder::take_row(const Records& records, std::size_t row) {
-  Track& track = *TRY(track_of(records, row));
+  Result<Track*> found = track_of(records, row);
+  // An expression's records include those of the sensors that it only refers to.
+  if (!found && !tracks_.contains(records.sensor[row])) return {};
+  Track& track = *TRY(std::move(found));
   const Sensor& sensor = *dataset_->find(records.sensor[row]);
   if (!std::exchange(track.has_moved, true)) before_span_.emplace_back(sensor.id, track.states);
   const Channel* in_doubt = nullptr;

@@ -57,6 +57,14 @@ def test_it_follows_the_sensor_that_it_refers_to_through_a_rename(trio: Cluster)
     await_firings(trio, [first, pulse(trio)])
 
 
+def test_the_sensor_that_it_refers_to_need_not_fit(trio: Cluster) -> None:
+    closing = {"sensor": "breaker", "values": {"closed": 1}}
+    write(trio, record("a", 0), closing)
+    add(trio, "v * of('breaker', closed) > 5")
+    write(trio, closing)
+    await_firings(trio, [pulse(trio)])
+
+
 def test_each_record_is_judged_by_the_name_of_its_instant(trio: Cluster) -> None:
     save(trio, "in", 0)
     add(trio, "v > 5", "0s", "0s", "--sensors", "i*")
@@ -146,7 +154,7 @@ def test_it_goes_on_past_the_span_that_a_restore_has_lost(make_cluster: MakeClus
                                                           where: str) -> None:
     source, url = make_cluster(groups=1), f"file://{tmp_path}/tier"
     (tmp_path / "tier").mkdir()
-    source("dataset", "set", "live", "--tier", url)
+    source("dataset", "set", "live", "--tier", url, "--max-skew", "5s")
     write(source, record("a", 0), record("ref", 1))
     add(source, where)
     first = pulse(source)
@@ -156,8 +164,11 @@ def test_it_goes_on_past_the_span_that_a_restore_has_lost(make_cluster: MakeClus
     source.down()
     target = make_cluster(groups=1)
     target("restore", "--from", url)
-    await_firings(target, [first, pulse(target)])
-    assert [each["why"] for each in listed(target)["missed"]] == ["lost in a restore"]
+    second = pulse(target)  # Within the skew, it has the very first stamp after the lost span.
+    await_firings(target, [first, second])
+    [lost] = listed(target)["missed"]
+    assert lost["why"] == "lost in a restore"
+    assert rows(target, "events", lost["to"], second, "--where", "v > 5")[0]["stamp"] == second
 
 
 def test_a_new_node_finds_no_firing_again_that_a_full_trigger_had_passed(

@@ -118,8 +118,8 @@ Result<> Watcher::check_more(Instant stable) {
       from + std::clamp(stable - from, Duration(), std::max(stretch_, timing::stretch_min));
   for (const auto& [after, through] : dataset_->lost) {
     if (from < after) to = std::min(to, after);
-    if (from < after || from > through) continue;
-    start_at(through + 1ns);
+    if (from < after || from >= through) continue;
+    start_at(through);
     has_passed_ = true;
     return {};
   }
