@@ -113,9 +113,11 @@ class Trial:
         (self.cut if source == self.store.url else self.back_up)(name)
         heir = f"drill-{len(self.datasets)}"
         command = "restore", "--from", source, "--dataset", name, "--as", heir
-        if not self.interrupt(*command):  # An entry of it may still be on its way.
-            eventually(lambda: (again := self.cluster(*command, expect=None)).returncode == 0
-                       or "has sensors here" in again.stderr)
+        if not self.interrupt(*command):
+            again = self.cluster(*command, expect=None)
+            if "someone else" in again.stderr:  # An entry of the first was still on its way.
+                again = self.cluster(*command, expect=None)
+            assert again.returncode == 0 or "has sensors here" in again.stderr
         time.sleep(1)  # It may not have waited out the span that it has lost.
         self.datasets[heir] = Dataset(list(self.datasets[name].probes),
                                       self.datasets[name].ever_expired)

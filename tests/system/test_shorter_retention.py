@@ -1,6 +1,6 @@
 """A shorter retention asks first, wherever the records lie that it would delete."""
 
-from harness import Cluster, eventually
+from harness import Cluster
 from test_backup_earlier_copies import await_expiry
 from usage import nanos, now, rows, save
 
@@ -12,7 +12,7 @@ def test_it_asks_about_a_former_hold_beyond_an_expired_span(trio: Cluster) -> No
     await_expiry(trio, now(8))
     trio("dataset", "set", "live", "--retention", "forever")
     trio("hold", "drop", 1)
-    eventually(lambda: trio("dataset", "set", "live", "--retention", "1h"))
+    trio("dataset", "set", "live", "--retention", "1h")
     just_past_it = (nanos(now()) - nanos(span[1])) // 10**6 - 2000
     trio("dataset", "set", "live", "--retention", f"{just_past_it}ms", expect=8)
     assert len(rows(trio, "range", *span)) == 1

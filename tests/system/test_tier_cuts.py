@@ -48,7 +48,7 @@ def test_the_pieces_of_a_cut_are_uploaded_again(site: Site, harm: str) -> None:
     for folder in "catalogue", "group-0/snapshots":
         piece = max(store.path.glob(f"*/{folder}/{'?' * 33}"),
                     key=lambda path: path.stat().st_size if path.exists() else 0)
-        piece.unlink(missing_ok=True) if harm == "missing" else piece.write_bytes(b"other bytes")
+        piece.unlink() if harm == "missing" else piece.write_bytes(b"other bytes")
     if harm == "missing":
         remove(store, "datasets")
         remove(store, "*/cuts")
@@ -85,20 +85,24 @@ def test_a_dataset_whose_folder_was_deleted_fills_it_again(site: Site, leaves: b
     assert answers(cluster, written, "--dataset", "copy") == before
 
 
-def test_a_folder_that_is_mounted_late_gets_cuts(site: Site) -> None:
+@pytest.mark.parametrize("late", [1, 3])
+def test_a_folder_that_is_mounted_late_gets_cuts(site: Site, late: int) -> None:
     """Each node finds the folder by a link in its own working folder."""
     cluster = site.cluster(store := site.folder())
+    store.path.mkdir()
     kill_nodes(cluster, *cluster.nodes)
     homes = [site.path / f"home-{node}" for node in cluster.nodes]
     for node, home in enumerate(homes):
         home.mkdir()
-        (home / "mount").symlink_to(home)
+        (home / "mount").symlink_to(home if node < late else store.path)
         cluster.spawn("node", "--id", node, "--dir", cluster.data_dir(node), cwd=home, stderr=None)
     settle(cluster)
     cluster("dataset", "create", "west", "--tier", store.url)
-    cluster("dataset", "set", "live", "--tier", "file:///proc/self/cwd/mount")
-    eventually(lambda: list(site.path.glob("home-*/*/cuts/*")))
-    for home in homes:
+    [folder] = cluster.json("dataset", "set", "live", "--tier", "file:///proc/self/cwd/mount",
+                            "--json")["tier_folders"]
+    eventually(lambda: any(list((home / "mount").glob(f"{folder}cuts/*")) for home in homes))
+    eventually(lambda: list(homes[0].glob(f"{folder}group-0/snapshots/*")))
+    for home in homes[:late]:
         (site.path / "link").symlink_to(store.path)
         (site.path / "link").replace(home / "mount")
     await_cut(cluster, store, save(cluster, "relay"), 2)
