@@ -16,7 +16,7 @@ Every record covers half a period to each side, by the sensor's rate or the file
 
 ## What failed
 
-The first version held for every row. It dropped a lone row with other values that lay near a record, which `test_reads_against_a_model.py` caught. The second went by the file's slowest rate, and so dropped a recorder's burst between two slow rows. An independent test of the fix found that. Each row now goes by its own step.
+The first version held for every row. It dropped a lone row with other values that lay near a record, which `test_reads_against_a_model.py` caught. The second went by the file's slowest rate, and so dropped a recorder's burst between two slow rows. An independent test of the fix found that. The third went by each row's step to either side, and so doubled rows whose steps were uneven, as a further test found. Now only the row nearest to a record can be its report.
 
 ## Cost
 

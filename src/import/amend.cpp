@@ -31,6 +31,9 @@ constexpr std::size_t kept_input_bytes_max = std::size_t{4} << 30;
 // Sensors take turns of this many rows.
 constexpr std::size_t rows_per_turn = 16;
 
+// Fewer rows may come at about a sensor's period by chance.
+constexpr std::size_t series_min = 4;
+
 // Of a record in a batch, besides its values.
 constexpr std::size_t row_overhead = 16;
 
@@ -267,9 +270,9 @@ class Amendment {
     if (own_rate == 0 && !recording.capture.heard &&
         recording.size() >= formats::rows_that_show_a_rate)
       own_rate = usual_rate(recording);
-    const bool is_series =
-        own_rate > 0 || (rate > 0 && recording.times.front() != recording.times.back() &&
-                         keeps_to(recording, rate));
+    const bool is_series = own_rate > 0 || (rate > 0 && recording.size() >= series_min &&
+                                            recording.times.front() != recording.times.back() &&
+                                            keeps_to(recording, rate));
     return {options_.true_times, period_of(rate), period_of(std::max(rate, own_rate)) / 2,
             is_series};
   }

@@ -61,10 +61,12 @@ boost::container::small_vector<std::uint32_t, 4> RowsByTime::of_report(
   };
   for (const std::uint32_t row : near(time, within)) {
     const Duration apart = std::chrono::abs(recording_->times[row] - time);
-    if (apart >= rounding &&
-        !((is_series || std::ranges::equal(recording_->values_of(row), values)) &&
-          is_alone(recording_->times[row], 2 * apart)))
-      continue;
+    const auto is_its_row = [&] {
+      return near(time, apart).empty() &&
+             (std::ranges::equal(recording_->values_of(row), values) ||
+              (is_series && is_alone(recording_->times[row], std::min(2 * apart, within))));
+    };
+    if (apart >= rounding && !is_its_row()) continue;
     if (is_leap(*recording_, row) == ((flags & flag::leap_second) != 0)) rows.push_back(row);
   }
   return rows;

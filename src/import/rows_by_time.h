@@ -19,8 +19,8 @@ class RowsByTime {
   std::span<const std::uint32_t> near(SensorTime time, Duration within) const;
 
   // Those that stand for the report with this time and these flags: they are in the same second,
-  // and less than `rounding` from it. Or they are less than `within` and half their own steps from
-  // it, and have its values or are of a series.
+  // and less than `rounding` from it. Or they are the nearest, less than `within` from it, and
+  // have its values or are of a series and in no burst.
   boost::container::small_vector<std::uint32_t, 4> of_report(SensorTime time, std::uint32_t flags,
                                                              ByteSpan values, Duration within,
                                                              Duration rounding,

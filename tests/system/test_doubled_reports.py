@@ -69,6 +69,15 @@ def test_a_second_recorder_fills_only_what_the_first_left(trio: Cluster, rate: i
     assert shown(trio) == times[:40] + others[40:]
 
 
+def test_rows_at_uneven_steps_double_no_report(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 60)
+    times = reports()
+    write_late(trio, times)
+    trio("import", table(trio, "a", [each + n % 3 * 3_500_000 for n, each in enumerate(times)]),
+         "--amend", "live")
+    assert shown(trio) == times
+
+
 @pytest.mark.parametrize("rate", [0, 1])
 def test_a_burst_between_two_records_is_added(trio: Cluster, rate: int) -> None:
     trio("sensors", "meter", "--add", "v", "--rate", rate)

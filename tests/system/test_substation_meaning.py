@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 from gateways import sensors
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from site_gateway import Gateway, late_log
 from substation import Publisher, breaker, field, goose, sample, sampled, scl, write_capture
 from test_substation import SAMPLES, STATES, STEP, bus, reload, send_for
@@ -79,6 +80,15 @@ def test_a_false_rate_times_no_sample_of_a_capture(trio: Cluster, numbers: range
     records, _ = load(trio, packets, "--scl", station(trio, (0, 1)))
     assert times(records) == [time_of(n, 4800) for n in numbers]
     assert {each["sensor"] for each in records} == {"MU"}
+
+
+@pytest.mark.parametrize("seconds", [2, pytest.param(4, marks=known_bug(
+    "a false rate stands if a long capture lacks every wrap", "assert times(records)"))])
+def test_a_false_rate_is_belied_though_each_wrap_is_lost(trio: Cluster, seconds: int) -> None:
+    numbers = [4800 * second + n for second in range(seconds) for n in range(600, 2400, 10)]
+    packets = [(time_of(n, 4800) + MS, sampled(sample(n % 4800, values=[n, 1]))) for n in numbers]
+    records, _ = load(trio, packets, "--scl", station(trio, (0, 1)))
+    assert times(records) == [time_of(n, 4800) for n in numbers]
 
 
 def test_a_unit_that_restarts_at_another_rate_is_timed_by_that(trio: Cluster) -> None:

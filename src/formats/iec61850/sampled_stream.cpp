@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cmath>
 
@@ -225,7 +226,11 @@ void SampledStream::tick(Arrival now) {
 bool SampledStream::guess_rate() {
   if ((described && !doubts_rate_) || held_.empty()) return false;
   const Counted first{held_.front().count, held_.front().arrival.at};
-  const Counted last{held_.back().count, held_.back().arrival.at};
+  // A wrap whose samples are lost shows no rate, and no pace can be taken across it.
+  const auto wrap = std::ranges::adjacent_find(
+      held_, [](const Held& one, const Held& next) { return next.count < one.count / 2; });
+  const Held& end = wrap != held_.end() && rate_ != 0 ? *wrap : held_.back();
+  const Counted last{end.count, end.arrival.at};
   const bool is_open = rate_ == 0 || belies(rate_, first, last);
   const bool is_guess = is_open && (!port->options.is_capture || port->options.rate <= last.count);
   if (is_open) {
