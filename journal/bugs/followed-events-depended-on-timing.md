@@ -9,6 +9,7 @@
 **Fix.** `EventStream` ends a part at each change of labels, and follows the frontier. It keeps each sensor's state from part to part and through failures, where it used to learn it again from one second of records. The start takes departed sensors too.
 
 **On the way.** One read of a span still goes by the names at its end. Giving it the names of each instant would make it equal a stream for any selection, but would change final answers, and `--sensors NEW` would silently lose the events from before a rename.
+The frontier that the fix followed at first left out the sensors in `of()`. An independent test showed that a slow one still cost a minute.
 
 **Tests.** `test_followed_events.py`.
 

@@ -51,11 +51,20 @@ Result<> EventWalk::read_to(Instant to, const Each& each) {
 }
 
 Result<Instant> EventWalk::stable() const {
-  return reader_.stable({.sensors = options_.sensors,
-                         .filter = {options_.filter.globs},
-                         .wait = options_.wait,
-                         .replica = options_.replica,
-                         .classes = options_.classes});
+  ReadOptions needed{.sensors = options_.sensors,
+                     .filter = {options_.filter.globs},
+                     .wait = options_.wait,
+                     .replica = options_.replica,
+                     .classes = options_.classes};
+  Wanted wanted = wanted_by(options_);
+  add_expressions(conditions_, wanted);
+  const DatasetPtr dataset = reads_.dataset();
+  for (const std::string& name : wanted.referred) {
+    if (!needed.filter.globs.empty()) needed.filter.globs.push_back(name);
+    const Sensor* referred = dataset->find(name);
+    if (needed.sensors && referred != nullptr) needed.sensors->push_back(referred->id);
+  }
+  return reader_.stable(needed);
 }
 
 Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {

@@ -52,6 +52,16 @@ def test_a_slow_class_delays_them_only_by_its_lateness(trio: Cluster) -> None:
     assert len(follow(trio, start, stamp, within=50)) == 1
 
 
+def test_so_does_a_slow_sensor_that_the_condition_refers_to(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "3s")
+    write(trio, record("limit", 5), args=["--class", "slow"])
+    rows(trio, "at", now())
+    start = now()
+    stamp = save(trio, "a", 9)
+    asked = "--sensors", "a", "--where", "v > of('limit', v)"
+    assert len(follow(trio, start, stamp, *asked, within=50)) == 1
+
+
 @pytest.mark.parametrize("where", [(), ("--where", "not v")])
 def test_a_span_may_start_while_the_sensor_is_in_another_class(trio: Cluster,
                                                                where: tuple[str, ...]) -> None:
