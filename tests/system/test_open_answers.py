@@ -5,7 +5,8 @@ import json
 from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import status
-from usage import MakeCluster, Script, import_text, now, record, write
+from usage import (EXPIRED, MakeCluster, Script, digests, import_text, nanos, now, record, save,
+                   write)
 
 
 @known_bug("a past gap vanishes after later outages", fails_at="== first")
@@ -62,3 +63,15 @@ def test_status_tells_of_an_expiry_on_any_machine(make_cluster: MakeCluster) -> 
     (cluster.dir / "certs/issued.txt").unlink()
     Script(cluster, env=cluster.env | {"FREEZEFRAME_CERT": str(own)}).save("relay")
     assert "'north' expires" in cluster("status").stdout
+
+
+@known_bug("extent leaves out a hold that was dropped but is still kept", fails_at='["first"]')
+def test_an_extent_has_the_records_of_a_former_hold(trio: Cluster) -> None:
+    first = save(trio, "relay", 1)
+    trio("hold", "add", f"@{nanos(first) - 1}", first, "--why", "a trip")
+    gone = save(trio, "relay", 2)
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(trio, gone) == [EXPIRED] * 3)
+    trio("dataset", "set", "live", "--retention", "forever")
+    trio("hold", "drop", 1)
+    assert trio.json("extent", "--json", "--wait", "60s")["first"] == first
