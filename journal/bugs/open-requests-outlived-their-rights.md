@@ -10,4 +10,4 @@
 
 **Tests.** `test_rights.py`.
 
-**Cost.** A guest's answer asks the directory once for each piece. A stream goes by the news that its reads bring: the first version asked the directory too, and an independent test showed that its outage then ended healthy streams. The lines of a body that had come whole before the revocation are still saved.
+**Cost.** A guest's answer asks the directory once for each piece, or its groups once that has been silent: waiting for it each time made downloads thirty times slower. A stream goes by the news that its reads bring: the first version asked the directory too, and an independent test showed that its outage then ended healthy streams. The lines of a body that had come whole before the revocation are still saved.

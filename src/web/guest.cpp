@@ -83,7 +83,8 @@ Result<> Guest::check_still_covers() {
   if (!reader_) return {};
   reads::DatasetReads& reads = ReaderInside::of(*reader_);
   // Without the directory, the groups of its sensors show whether the catalogue lacks a change.
-  if (!is_streaming && !reads.refresh()) {
+  if (!is_streaming) directory_is_silent_ = directory_is_silent_ || !reads.refresh();
+  if (directory_is_silent_) {
     const ReadOptions own{.filter = {globs_}, .current_names = true, .classes = classes};
     TRY(reads.choose(reader_->dataset()->archive ? beginning_of_time : TRY(reader_->stable(own)),
                      own));

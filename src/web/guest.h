@@ -50,6 +50,7 @@ class Guest {
   std::shared_ptr<Reader> reader_;
   std::vector<SensorId> shown_;
   std::shared_ptr<const Dataset> checked_;
+  bool directory_is_silent_ = false;  // It is waited for only once.
 };
 
 }  // namespace freezeframe::web
