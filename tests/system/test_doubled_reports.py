@@ -97,3 +97,13 @@ def test_a_rounded_row_gives_way_to_its_backlog(trio: Cluster, unit: int) -> Non
     trio("import", table(trio, "a", rounded(times, unit)), "--amend", "live")
     write_late(trio, cut(times))
     assert shown(trio) == cut(times)
+
+
+@known_bug("a row that is over half a period from its record is added", "== times")
+def test_times_that_are_cut_by_most_of_a_period_double_no_report(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 720)
+    first = reports()[0]
+    times = [first + n * SECOND // 720 for n in range(60)]
+    write_late(trio, times)
+    trio("import", table(trio, "a", [each // 10**6 * 10**6 for each in times]), "--amend", "live")
+    assert shown(trio) == times
