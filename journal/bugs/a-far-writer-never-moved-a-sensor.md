@@ -15,3 +15,7 @@ A group counts as held up only if it has also given no ack in that time, or owes
 ## The test
 
 `FarWriter.CarriesOutAMoveWhileItKeepsWriting` and `tests/system/test_move_outcomes.py`.
+
+## What the wait brought to light
+
+The command once exited 5 beside a healthy script. A script that fell idle just as it began a move closed its old stream, but kept its claim in the new group for good. It now stays awake while it has that claim. `IdleScript.FinishesAMoveThatItHasBegun` tries each phase.

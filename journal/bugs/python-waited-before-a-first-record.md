@@ -10,7 +10,7 @@ An independent test of the Python package appended a breaker's first record whil
 
 ## The fix
 
-Only `declare` waits. A sensor that another writer has now shows in the record's verdict, and no longer as `Denied` from `append`.
+A record with a time does not wait, so for it another writer shows in the verdict, and no longer as `Denied`. The first version let no record wait, and failed an existing test of `Denied` that had not been run.
 
 ## The test
 

@@ -111,7 +111,6 @@ class Writer:
         if not self._sensors.keys().isdisjoint(names):  # Its sensor may just have been renamed.
             self._native.fetch_catalog()
         self._declare(names, typed, rate, tags, units, scalings)
-        self._native.wait_until_ready()
 
     def append(
         self, sensor: str, values: Mapping[str, Any], *, time: Instant | None = None,
@@ -120,7 +119,7 @@ class Writer:
         """A new sensor is registered from its first record. With no `time`, it is never late."""
         self._follow_catalog()
         if sensor not in self._current:
-            self._take_on([sensor], values)
+            self._take_on([sensor], values, time is None)
         sensor_id, dtype = self._sensors[sensor]
         tokens = None if causes is _NO_CAUSES else _tokens_of(causes)
         nanos = None if time is None else to_nanos(time, self._zone)
@@ -143,7 +142,8 @@ class Writer:
         names = [sensors] if isinstance(sensors, str) else sensors
         if len(names) == 0:
             return
-        ids, dtype = self._resolve(names if isinstance(names, list) else list(names), values)
+        ids, dtype = self._resolve(names if isinstance(names, list) else list(names), values,
+                                   time is None)
         if isinstance(sensors, str):
             columns: list[Any] = [time, *values.values()]
             ids = np.full(np.prod(np.broadcast_shapes(*map(np.shape, columns)), dtype=int), ids[0])
@@ -187,10 +187,12 @@ class Writer:
     def _declare(
         self, names: list[str], channels: list[Channel], rate: float = 0,
         tags: Mapping[str, str] | None = None, units: Mapping[str, str] | None = None,
-        scales: dict[str, tuple[float, float]] | None = None
+        scales: dict[str, tuple[float, float]] | None = None, waits: bool = True
     ) -> None:
         declared = self._native.declare(names, channels, dict(tags or {}), rate, dict(units or {}),
                                         scales or {})
+        if waits:
+            self._native.wait_until_ready()
         ids = as_array(declared, np.uint32)
         dtype = dtype_of(channels)
         self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))
@@ -200,10 +202,11 @@ class Writer:
         if version != self._version:
             self._version, self._current, self._last_rows = version, set(), None
 
-    def _take_on(self, names: Iterable[str], values: Mapping[str, Any]) -> None:
+    def _take_on(self, names: Iterable[str], values: Mapping[str, Any], waits: bool) -> None:
         """Adopts the sensors that are registered, and registers the rest to fit `values`.
 
         A name goes on meaning a sensor that was renamed, until another sensor has it.
+        Only a record with no time `waits` to hear of another writer: any other could become late.
         """
         dataset, current = self._native.dataset(), self._current
         entries = {name: dataset.find(name) for name in names if name not in current}
@@ -215,19 +218,22 @@ class Writer:
             found = {name: dataset.find(name) for name in found}
         if known := {name: entry for name, entry in found.items() if entry is not None}:
             self._native.adopt(np.array([entry[0] for entry in known.values()], np.uint32))
+            if waits:
+                self._native.wait_until_ready()
             self._sensors.update((name, (e[0], dtype_of(e[1]))) for name, e in known.items())
         if new := [name for name, entry in found.items() if entry is None]:
-            self._declare(new, [_implied_channel(name, value) for name, value in values.items()])
+            self._declare(new, [_implied_channel(name, value) for name, value in values.items()],
+                          waits=waits)
         current.update(entries)
 
     def _resolve(
-        self, names: list[str], values: Mapping[str, Any]
+        self, names: list[str], values: Mapping[str, Any], waits: bool
     ) -> tuple[Array, np.dtype[np.void]]:
         # A loop gives the same names each time, and comparing them is quicker than finding them.
         self._follow_catalog()
         last = self._last_rows
         if last is None or last[0] != names:
-            self._take_on(names, values)
+            self._take_on(names, values, waits)
             dtypes = {self._sensors[name][1] for name in set(names)}
             if len(dtypes) > 1:
                 raise Invalid("the sensors of one call must all have the same channels")

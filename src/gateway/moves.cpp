@@ -99,6 +99,8 @@ void Core::advance_moves() {
     if (listed != writers_.end()) {
       GroupWriter& to = listed->second;
       to.sealer().pin(from.live().keep_for_move(from.index, to.drafts().seal()));
+      // A script that fell idle now would keep its claim there, and neither move nor let go.
+      if (to.stream().is_open() && to.stream().writer()->holds(sensor)) from.writer->wake();
     }
     // A standby's stream there would keep the other from making the move.
     if (listed != writers_.end() && !from.writer->stream().standing_by())

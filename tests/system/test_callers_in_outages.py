@@ -13,10 +13,11 @@ from usage import Script, now, place, record
 
 
 def test_python_appends_a_sensors_first_record_while_its_group_is_down(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--lateness", "1m")
     place(cluster, "breaker", 1)
     writer = ff.connect(cluster.file).writer()
     with dead(cluster, 4, 5):
-        receipt = writer.append("breaker", {"v": 1})
+        receipt = writer.append("breaker", {"v": 1}, time=now())
     assert receipt.status == "saved"
 
 

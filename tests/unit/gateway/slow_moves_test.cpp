@@ -24,6 +24,21 @@ TEST(FarWriter, CarriesOutAMoveWhileItKeepsWriting) {
   }
 }
 
+TEST(IdleScript, FinishesAMoveThatItHasBegun) {
+  for (Duration quiet = 970ms; quiet < 1010ms; quiet += 2ms) {
+    Rig rig({.groups = 2});
+    const SensorId sensor = rig.add_sensor(0);
+    Station& script = rig.add_gateway({sensor}, {});
+    script.write({sensor, 1});
+    script.seat.hop = 5ms;
+    rig.run_for(quiet);
+    rig.move_sensor(sensor, 1);
+    rig.run_for(2500ms);
+    Station& next = rig.add_gateway({sensor}, {}, false);
+    EXPECT_EQ(name_of(next.write({sensor, 2}).verdict), "saved") << quiet.count();
+  }
+}
+
 TEST(EndingScript, LeavesItsSensorWhileTheNewGroupIsSealedWithinTheLateness) {
   Rig rig({.groups = 2, .lateness = 3s});
   const SensorId meter = rig.add_sensor(0);
