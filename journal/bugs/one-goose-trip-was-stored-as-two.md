@@ -12,7 +12,7 @@ Each change was stored at the relay's time and again at its arrival, and the two
 
 ## Fix
 
-A change keeps its own time only if it is heard within 50 ms, or can have gone unheard since then. Otherwise it gets only the observation. A capture's first state rests on the relay's word, so an import drops that row where an earlier capture or the gateway was listening. A restarted gateway does the same: `PastChanges` reads the sensor's last record before it logs such a change. The first version of the fix lacked that, and the late view still had the trip twice.
+A change keeps its own time only if it is heard within 50 ms, or can have gone unheard since then. Otherwise it gets only the observation. A capture's first state rests on the relay's word, so an import drops that row where an earlier capture or the gateway was listening. A restarted gateway does the same: `PastChanges` reads the sensor's last record before it logs such a change. The first version of the fix lacked that, and the late view still had the trip twice. The second lost a change that was still unchecked at a stop, as an independent test found. A stop now logs it. A kill in that moment still loses its time, though not its state.
 
 ## What failed, or was set aside
 

@@ -242,6 +242,22 @@ def test_a_restart_logs_only_the_changes_that_no_run_heard(isolated: Cluster,
     assert history() == [1, 2]
 
 
+@pytest.mark.parametrize("end", ["stop", pytest.param("kill", marks=known_bug(
+    "a kill within the lateness loses the time of a past change", "eventually(is_logged"))])
+def test_a_short_run_keeps_the_time_of_a_past_change(isolated: Cluster, bus: Publisher,
+                                                     end: str) -> None:
+    def is_logged() -> bool:
+        return changed in times(late_log(isolated))
+
+    gateway = Gateway(isolated, STATES)
+    changed = (time.time_ns() // SECOND - 600) * SECOND
+    bus.send(goose(changed, 2, breaker(True)))
+    eventually(lambda: "sensor_admitted" in gateway.log())
+    getattr(gateway, end)()
+    Gateway(isolated, STATES)
+    eventually(is_logged, 60 if end == "stop" else 5)
+
+
 def test_a_relay_that_a_reload_leaves_out_raises_no_alarm(isolated: Cluster,
                                                           bus: Publisher) -> None:
     frame = goose(time.time_ns(), 1, breaker(True), 2000)
