@@ -85,8 +85,9 @@ Result<> Guest::check_still_covers() {
   // Without the directory, the groups of its sensors show whether the catalogue lacks a change.
   if (!is_streaming) directory_is_silent_ = directory_is_silent_ || !reads.refresh();
   if (directory_is_silent_) {
+    const ReadOptions by_ids{.sensors = shown_, .classes = classes};
     const ReadOptions own{.filter = {globs_}, .current_names = true, .classes = classes};
-    TRY(reads.choose(reader_->dataset()->archive ? beginning_of_time : TRY(reader_->stable(own)),
+    TRY(reads.choose(reader_->dataset()->archive ? beginning_of_time : TRY(reader_->stable(by_ids)),
                      own));
   }
   TRY(reads.dataset_with(shown_));
