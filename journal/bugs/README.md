@@ -4,6 +4,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 
 - [`--amend` added rows that were there](amend-added-rows-that-were-there.md)
 - [`--amend` missed a lifted record](amend-missed-a-lifted-record.md)
+- [`--derive` rounded a summary's integers](derive-rounded-integers.md)
+- [`/v1/late` ignored its revision](the-late-page-ignored-its-revision.md)
 - [132 kV was stored as 66 V](a-cfg3-was-never-asked-for.md)
 - [A backlog kept the sources unread, and a kill lost seconds](a-backlog-kept-the-sources-unread.md)
 - [A backlog lost its longer grace](a-backlog-lost-its-longer-grace.md)
@@ -24,13 +26,16 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A capture amended a twin](a-capture-amended-a-twin.md)
 - [A capture missed a change before its first frame](a-capture-missed-a-change.md)
 - [A capture missed a renamed sensor](a-capture-missed-a-renamed-sensor.md)
+- [A capture without its CFG-3 joined a scaled sensor](a-capture-without-its-cfg3-joined-a-scaled-sensor.md)
 - [A cause expired as it was saved, and each such cause stalled everything](a-cause-expired-in-a-backlog.md)
 - [A cause was queued behind its own effect](a-cause-behind-its-effect.md)
 - [A cause was saved after its effect had been rejected](a-cause-saved-after-its-effect-was-rejected.md)
+- [A change during a backup was half restored](a-change-during-a-backup-was-half-restored.md)
 - [A change of class left records behind](a-change-of-class-left-records-behind.md)
 - [A change of scale went unseen](a-change-of-scale-went-unseen.md)
 - [A changed file was stored twice](a-changed-file-was-stored-twice.md)
 - [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
+- [A clean stop closed streams that a kill would have left open](a-clean-stop-closed-streams-too-soon.md)
 - [A collector's credential could delete a group](a-collectors-word.md)
 - [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
 - [A copy of a backup shared its lock](a-copy-of-a-backup-shared-its-lock.md)
@@ -38,22 +43,30 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A corrected clock beside another fault](a-corrected-clock-beside-another-fault.md)
 - [A crowd of pictures took 4 GB](a-crowd-of-pictures-took-4-gb.md)
 - [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
+- [A cycle of samples at another rate](a-cycle-at-another-rate.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
+- [A damaged manifest lost a pin](a-damaged-manifest-lost-a-pin.md)
+- [A dead relay stayed good after a restart](a-dead-relay-stayed-good-after-a-restart.md)
 - [A dead script was taken for a live rival](a-dead-script-seemed-to-write.md)
 - [A dead script's successor sealed past its own records](a-dead-scripts-successor-sealed-past-its-records.md)
 - [A deaf gateway stopped sooner with a spool than without](a-deaf-gateway-with-a-spool-stopped.md)
+- [A derived secondary value was exported as primary](a-derived-secondary-was-primary.md)
 - [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
 - [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
 - [A directory that had lost changes undid a hold, or never found a group again](a-lost-change-was-overwritten.md)
+- [A disproved rate kept wrong times](a-disproved-rate-kept-wrong-times.md)
 - [A drain left no replica that could read the tier](a-drain-left-no-replica-that-could-read-the-tier.md)
 - [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
 - [A false gap after a move](a-false-gap-after-a-move.md)
 - [A false time near the limit still took the true frame's key](a-near-false-time-took-a-true-key.md)
 - [A far directory was never reached, and a silent one never asked again](a-far-directory-was-never-reached.md)
+- [A far writer never moved a sensor, and the command said nothing](a-far-writer-never-moved-a-sensor.md)
 - [A file and a backlog filled the same gap](a-file-and-a-backlog-filled-one-gap.md)
 - [A file was added past a silent old node](a-file-was-added-past-a-silent-old-node.md)
 - [A file's row beside a moved or far-corrected sensor's record](a-row-beside-a-moved-or-corrected-record.md)
 - [A file's row stayed beside a moved or corrected sensor's record](a-row-stayed-beside-a-corrected-record.md)
+- [A first record was cut with no notice in HTTP and Python](a-cut-first-record-had-no-notice.md)
+- [A forked child hung on a notice](a-child-hung-on-a-notice.md)
 - [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
 - [A frame from the future was saved after it had waited](a-future-frame-that-waited.md)
 - [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)
@@ -77,13 +90,18 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A gateway told its own verdict on a key that another slot had logged](a-second-slots-entry-was-not-known.md)
 - [A gateway waited for a starved thread's lock](a-gateway-waited-for-a-starved-threads-lock.md)
 - [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
+- [A GOOSE state was shown before it came](a-goose-state-was-shown-before-it-came.md)
 - [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
 - [A group that restarted over slow links kept a slow time](slow-links-set-a-slow-ceiling.md)
 - [A guess about a file was for ever, or unseen](guesses-about-files.md)
+- [A guest was told too much, and too little](a-guest-was-told-too-much.md)
 - [A held span gained a false gap](a-held-span-gained-a-false-gap.md)
+- [A held span was expired, and a hold was refused that could be kept](a-held-span-was-expired.md)
 - [A hold kept a full disk full](a-hold-kept-a-full-disk-full.md)
 - [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
 - [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
+- [A kill hid frames that had found no room](a-kill-hid-frames-that-found-no-room.md)
+- [A kill or a stop lost samples that awaited their rate](a-kill-lost-samples-that-awaited-their-rate.md)
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
 - [A killed script's successor waited in a sensor's former group](a-successor-waited-in-a-sensors-former-group.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
@@ -95,6 +113,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A learner copied bases for ever](a-learner-copied-bases-for-ever.md)
 - [A leaver erased the last copy of a span](a-leaver-erased-the-last-copy.md)
 - [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
+- [A long alias took gigabytes](a-long-alias-took-gigabytes.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
@@ -105,6 +124,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A move's note remembered records that a restore left out](a-moves-note-outlived-a-restore.md)
 - [A moved sensor's on-time records were late while a former group was out](a-followed-sensors-records-were-late.md)
 - [A name merged the sensors of a table](a-name-merged-a-tables-sensors.md)
+- [A name with stray spaces made another sensor](a-name-with-stray-spaces.md)
+- [A new group was sealed up to the present](a-new-group-was-sealed-up-to-the-present.md)
 - [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
 - [A newcomer chased its peer's base](a-newcomer-chased-its-peers-base.md)
 - [A newcomer kept a stale replica waiting (open)](a-newcomer-kept-a-stale-replica-waiting.md)
@@ -118,21 +139,32 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
 - [A past window gave no notice of a new late record](console-late-notice.md)
+- [A phasor followed the clock's correction](a-phasor-followed-the-correction.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
+- [A pin had two owners](a-pin-had-two-owners.md)
 - [A port without the guard](a-port-without-the-guard.md)
 - [A printed span lost its first record](a-printed-span-lost-its-first-record.md)
+- [A prune needed room](a-prune-needed-room.md)
 - [A published bit was another word's](a-bit-in-another-word.md)
 - [A published frame meant something else to its client](what-a-published-frame-means.md)
 - [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
+- [A quality that came before its value](a-quality-before-its-value.md)
+- [A quick restart left the spool unsent](a-quick-restart-left-the-spool-unsent.md)
 - [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
+- [A read bound its names more than once](names-were-bound-again.md)
 - [A record in doubt was passed](a-record-in-doubt-was-passed.md)
 - [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
+- [A record of the sensor in `of()` stopped a trigger](a-reference-stopped-a-trigger.md)
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
+- [A refused twin went on in the other's sensor](a-refused-twin-went-on-in-the-others-sensor.md)
 - [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
 - [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
+- [A reload beside a paused node made frames late](a-reload-beside-a-paused-node-made-frames-late.md)
 - [A reload dropped a device's unread frames](a-reload-dropped-unread-frames.md)
+- [A reload threw away unread samples](a-reload-threw-away-unread-samples.md)
+- [A reload with a mistake was accepted](a-reload-with-a-mistake-was-accepted.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
 - [A repair gave up what no peer had (open for some files)](a-repair-gave-up-what-no-peer-had.md)
 - [A repair slowed itself down](a-repair-slowed-itself-down.md)
@@ -142,24 +174,36 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
 - [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
+- [A restart forgot what was evicted](a-restart-forgot-what-was-evicted.md)
 - [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
 - [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
+- [A restore dropped datasets that were not its own](a-restore-dropped-what-was-not-its-own.md)
+- [A restore from a tier stopped the triggers](a-restore-stopped-the-triggers.md)
+- [A restore from a tier went by its own clock](a-restore-went-by-its-own-clock.md)
 - [A restore met the directory's own change](a-restore-met-the-directorys-own-change.md)
+- [A restore took a dead ancestor](a-restore-took-a-dead-ancestor.md)
+- [A restore took the id of a group that the directory had lost](a-restore-took-a-lost-groups-id.md)
 - [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
 - [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
 - [A restored cluster's lost directory was made again](lost-directory-made-again.md)
 - [A restored rename had another instant](a-restored-rename-had-another-instant.md)
+- [A retention that was put back between two cuts left no earlier copy](a-mistake-between-two-cuts.md)
 - [A retry overtook its first attempt](a-retry-overtook-its-first-attempt.md)
+- [A returning site revived the history that was given up](a-returning-site-revived-its-history.md)
 - [A reused name was two sensors' at one instant](a-reused-name-was-two-sensors.md)
 - [A revision came from replicas that had forgotten its late records](a-revision-from-a-replica-that-had-forgotten.md)
 - [A revision differed once restored](revision-differs-once-restored.md)
 - [A revocation revoked nothing](a-revocation-that-revoked-nothing.md)
 - [A revoked node went on getting live data](a-revoked-peer-that-listens.md)
+- [A rolling restart across sites lowered the ceiling](a-rolling-restart-lowered-the-ceiling.md)
 - [A round trip lost spaces, and a channel of NaN](a-round-trip-lost-spaces-and-nan.md)
 - [A running script wrote a name's former sensor](a-script-kept-a-name.md)
+- [A salvage stopped at a new sensor](a-salvage-stopped-at-a-new-sensor.md)
+- [A scaled angle had a plain mean](a-scaled-angle-had-a-plain-mean.md)
 - [A script gave up a cause that it held itself](a-script-gave-up-a-cause-that-it-held.md)
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
+- [A script saved a record in a sensor that had lost its name](a-script-wrote-by-an-old-name.md)
 - [A script sealed past the records that its caller had kept (open)](a-script-sealed-what-its-caller-kept.md)
 - [A script that is full of late records holds every picture (open)](a-full-script-held-every-picture.md)
 - [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
@@ -177,13 +221,19 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A sensor forgot its count after another kind of key](order-across-sessions.md)
 - [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
 - [A short absence copied all the history](a-short-absence-copied-all-history.md)
+- [A shorter retention deleted a former hold without asking](a-former-hold-was-deleted-unasked.md)
 - [A shorter retention deleted history without asking](a-shorter-retention-did-not-ask.md)
 - [A shorter retention overlooked the late log](a-shorter-retention-overlooked-the-late-log.md)
+- [A site that was given up went on making the cuts](a-given-up-site-made-the-cuts.md)
 - [A slow cause just before a gateway is cut off](a-slow-cause-before-a-cut.md)
+- [A slow class stalled the cuts again and again](a-slow-class-stalled-the-cuts.md)
+- [A slow clock won a takeover](a-slow-clock-won-a-takeover.md)
 - [A slow machine cut a backup early](a-slow-machine-cut-a-backup-early.md)
 - [A slow restart made a whole backlog late](a-slow-restart-made-a-backlog-late.md)
 - [A sorted log was stored an hour or a day off](a-sorted-log-was-an-hour-or-a-day-off.md)
 - [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
+- [A span came back without its objects](a-span-came-back-without-its-objects.md)
+- [A spare of 0.6.0 deleted every rollup](an-old-spare-deleted-every-rollup.md)
 - [A spool file vanished unreported](a-spool-file-vanished-unreported.md)
 - [A spool's file and its marker vanished together](a-marker-and-a-file-vanished-together.md)
 - [A spool's leftovers made new frames late](leftovers-made-new-frames-late.md)
@@ -203,6 +253,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A step of the machine's clock made every record late](a-step-of-the-machines-clock-made-every-record-late.md)
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
 - [A stranded spool could not be read](a-stranded-spool-could-not-be-read.md)
+- [A stream's new name was ignored](a-streams-new-name-was-ignored.md)
+- [A substation's leap second was lost](a-substations-leap-second-was-lost.md)
+- [A tag stopped a healthy class while another was down](a-tag-stopped-a-healthy-class.md)
 - [A tier that was only a backup was never checked](a-tier-that-was-only-a-backup-was-never-checked.md)
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
 - [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
@@ -222,42 +275,58 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A writer that was deaf to a tracked clock was never relieved](a-deaf-writer-of-tracked-clocks-stayed.md)
 - [A writer was replaced by itself](a-writer-replaced-by-itself.md)
 - [A writer whose clock was ahead saved what its standby had logged](a-writer-ahead-saved-what-its-standby-logged.md)
+- [A writer's first record in its group's outage was late](a-first-record-in-an-outage-was-late.md)
 - [A writer's first records of a sensor were late after an outage](a-first-record-in-an-outage.md)
 - [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
 - [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
 - [Alerts and diagnoses named the wrong cause](alerts-named-the-wrong-cause.md)
 - [An acked record missing from `late`](an-acked-record-missing-from-late.md)
+- [An amendment doubled frames after a change of rate](an-amendment-doubled-frames-after-a-change-of-rate.md)
 - [An amendment from a slow clock changed an old bundle](a-slow-clock-changed-an-old-bundle.md)
 - [An amendment missed records that were corrected far](an-amendment-missed-corrected-records.md)
+- [An amendment replaced a saved value](an-amendment-replaced-a-saved-value.md)
 - [An amendment took what had expired for absent](an-amendment-took-expired-for-absent.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
+- [An earlier copy was never mended](an-earlier-copy-was-never-mended.md)
+- [An effect waited for the tier, and every picture with it](an-effect-waited-for-the-tier.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
 - [An empty mount point became the tier](an-empty-mount-point-became-the-tier.md)
 - [An expired cause and a cut-off replica](an-expired-cause-and-a-cut-off-replica.md)
+- [An expired credential kept a gateway from listening](an-expired-credential-kept-a-gateway-from-listening.md)
 - [An expired key was logged as `late`, since its count seemed to have begun later](a-counts-first-record-was-skipped.md)
 - [An expired key was saved again](an-expired-key-saved-again.md)
+- [An export showed a trip before it came](an-export-showed-a-trip-early.md)
 - [An idle client lost a cluster that had moved](an-idle-client-lost-a-cluster-that-moved.md)
 - [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
 - [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)
 - [An idle side stream kept a full disk full](an-idle-side-stream-kept-a-full-disk-full.md)
+- [An import gave a relay a rate](an-import-gave-a-relay-a-rate.md)
 - [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
 - [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
 - [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
 - [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
+- [An object that the server would not give stopped all eviction](an-object-that-the-server-withheld.md)
 - [An old catalogue called a group lost](an-old-catalogue-called-a-group-lost.md)
 - [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
+- [An outage stopped a backfill's caller, and the seal went on](an-outage-stopped-a-backfills-caller.md)
 - [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
+- [An unfit file stopped a running process](an-unfit-file-stopped-a-process.md)
 - [An untimed record can be `unknown` among over 48 overlapping sessions](overlapping-sessions.md)
 - [An untimed record under a hold was `unknown`, and lost](an-untimed-record-under-a-hold.md)
+- [An unused factor zeroed every value](an-unused-factor-zeroed-every-value.md)
+- [Another unit's scales came from the SCL file](another-units-scales-came-from-the-scl-file.md)
 - [Another writer sealed past a first record in an outage](another-writer-sealed-past-a-first-record.md)
 - [`append_many` changed values and times](append-many-changed-values.md)
 - [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
+- [Captures swapped two merging units](captures-swapped-two-merging-units.md)
 - [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
 - [Closed streams piled up in the config](closed-streams-pile-up.md)
+- [Commands that misread the cluster](commands-that-misread-the-cluster.md)
 - [Copies shared a machine, or stayed in one rack](copies-shared-a-machine.md)
 - [Declaring a PMU's sensor again split it, or doubled its frames](declaring-a-pmu-again-split-its-sensor.md)
+- [Degrees in another spelling got a plain mean](degrees-in-another-spelling-got-a-plain-mean.md)
 - [Devices mixed on a shared port](devices-mixed-on-a-shared-port.md)
 - [Doubt about a scale never reached a reader](doubt-never-reached-a-reader.md)
 - [Each of a pair heard one frame of a repeated time](each-of-a-pair-heard-one-frame-of-a-time.md)
@@ -265,9 +334,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
 - [Events at the edge of retention](events-at-the-edge-of-retention.md)
 - [Events of a moved sensor](events-of-a-moved-sensor.md)
+- [Every client waited for nodes that were switched off](clients-waited-for-nodes-that-were-switched-off.md)
+- [Every later cut named a piece that was lost](a-cut-named-a-lost-piece.md)
 - [Expired rejections of one session decided for another](a-rejection-shut-out-lower-sessions.md)
 - [Expiry overtook `extent` and the console](expiry-overtook-extent-and-the-console.md)
 - [`flush` returned before a verdict](flush-before-a-verdict.md)
+- [Followed events depended on how the stream was cut](followed-events-depended-on-timing.md)
 - [Following for days did not show the present](console-long-follow.md)
 - [Four small faults of access and bad input](small-open-doors.md)
 - [Frames in flight at a leap second were `future`](frames-in-flight-at-a-leap-second.md)
@@ -279,51 +351,92 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Large late records became unreadable](large-late-records.md)
 - [Large records fill a disk](large-records-fill-a-disk.md)
 - [Late records of a reused name](late-records-of-a-reused-name.md)
+- [Losses that earlier runs left unexplained](losses-that-were-never-explained.md)
 - [Many slow sensors swelled the index](slow-sensors-swell-the-index.md)
 - [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
 - [Missing replicas looked healthy](missing-replicas-looked-healthy.md)
+- [Moves that could not end, or should not have begun](moves-that-could-not-end.md)
 - [Neither of a pair gave a verdict on a record that was logged](a-pair-gave-no-verdict-on-a-logged-record.md)
 - [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
 - [No backup beside a stalled group (open if it has no majority)](no-backup-beside-a-stalled-group.md)
 - [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
+- [`of()` looked ahead in a leap second](of-looked-ahead-in-a-leap-second.md)
+- [`of()` missed what its sensor recorded in another class](of-missed-another-class.md)
+- [Old firings filled a trigger again](old-firings-filled-a-trigger-again.md)
+- [One bad quality hid a whole record](one-bad-quality-hid-a-record.md)
+- [One dataset stopped the backup of all](one-dataset-stopped-every-backup.md)
 - [One early device kept a fast gateway's clock](one-early-device-outvoted-the-nodes.md)
+- [One extra HTTP answer shifted all the rest](an-extra-http-answer.md)
 - [One frame under two keys](one-frame-under-two-keys.md)
 - [One full node took the directory down](a-full-node-in-the-directory.md)
 - [One full replica made term after term fail](a-full-replica-failed-every-term.md)
 - [One full replica never applied a retention](full-replica-never-rejoined.md)
+- [One GOOSE trip was stored as two](one-goose-trip-was-stored-as-two.md)
+- [One guessed rate invented and hid gaps](one-guessed-rate-invented-and-hid-gaps.md)
 - [One node on a folder of another life took over its group](folder-of-another-life.md)
 - [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
+- [One picture stopped every read of `serve`](one-picture-stopped-every-read.md)
+- [One PMU's change dropped a whole concentrator](one-pmus-change-dropped-a-whole-concentrator.md)
 - [One replica's queued Wedges stalled its group for seconds](queued-wedges-raised-the-timeout.md)
+- [One sensor stopped a trigger for all](one-sensor-stopped-a-trigger.md)
+- [One sensor's return from NaN made a trigger skip a span](a-nan-made-a-trigger-skip.md)
 - [One slow clock blamed a sound writer](one-slow-clock-blamed-a-writer.md)
+- [One takeover hid a program's spool for ever](a-takeover-hid-a-programs-spool.md)
 - [One URL and `serve`](one-url-and-serve.md)
 - [One wrong clock postponed a rename](wrong-clock-postponed-a-rename.md)
+- [Open requests outlived their rights](open-requests-outlived-their-rights.md)
+- [`publish` blanked a slower sensor](publish-blanked-a-slower-sensor.md)
+- [`publish` could not resume from an expired place](publish-could-not-resume-from-an-expired-place.md)
+- [`publish` filled in what it did not know](publish-filled-in-what-it-did-not-know.md)
+- [`publish` lost a PMU that had moved](publish-lost-a-pmu-that-had-moved.md)
 - [`publish` read counts as floats](publish-read-counts-as-floats.md)
+- [`publish` sent a later sample](publish-sent-a-later-sample.md)
 - [Python and new sensors](python-and-new-sensors.md)
 - [Python could not append many records of one wide sensor](a-wide-sensor-in-python.md)
 - [Python hung after a fork](python-after-a-fork.md)
+- [Python rounded integers beside a null](python-rounded-beside-a-null.md)
+- [Python saved text with a NUL](python-saved-a-nul.md)
+- [Python waited before a sensor's first record](python-waited-before-a-first-record.md)
 - [Reads behind a full link](reads-behind-a-full-link.md)
+- [Records expired before their trigger had checked them](unchecked-records-expired.md)
+- [Records expired without their rollups](records-expired-without-their-rollups.md)
 - [Repeated glitches dragged a tracked clock's correction along](repeated-glitches-dragged-the-correction.md)
 - [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
 - [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
 - [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
+- [Revocations that were made together were lost](revocations-together-were-lost.md)
+- [Rounded times doubled rows](rounded-times-doubled-rows.md)
 - [Rows with true times were matched to a wrong clock](true-times-were-matched-to-a-wrong-clock.md)
 - [Runs with a very old clock made the same keys](keys-of-an-old-clock.md)
+- [Samples got the wrong second](samples-got-the-wrong-second.md)
 - [`serve` took writes from anyone](serve-took-writes-from-anyone.md)
 - [Short scripts ignored a move](short-scripts-ignored-a-move.md)
 - [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
 - [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
+- [SQL called a new dataset lost](sql-called-a-new-dataset-lost.md)
+- [SQL's rows went by its columns](sqls-rows-went-by-its-columns.md)
 - [`stable` did not wait for a new group](stable-did-not-wait.md)
+- [`status` counted replicas that could not serve](a-cut-off-replica-was-counted.md)
+- [`status` missed a client's expiry](status-missed-an-expiry.md)
 - [`status` went by an old roster](status-went-by-an-old-roster.md)
+- [`summary --every` ignored the rollups](a-grid-ignored-the-rollups.md)
 - [Tables were misread, with exit 0](tables-were-misread.md)
 - [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
+- [The commands of 0.6.0 left parts out](an-older-command-left-parts-out.md)
+- [The console drew stale phasors, and left five things unsaid](console-stale-phasors.md)
 - [The console rounded large numbers](console-digits.md)
 - [The console showed values under the wrong instant](console-instant-box.md)
 - [The console took an unchecked answer for a whole one](console-unchecked-for-late.md)
+- [The cuts never began again](the-cuts-never-began-again.md)
+- [The directory under a partial cut](the-directory-under-a-partial-cut.md)
 - [The lost span went by a wrong clock](the-lost-span-by-a-wrong-clock.md)
+- [The objects of rollups were never sampled](rollups-were-never-sampled.md)
 - [The picture's download lacked rows of the screen](console-picture-download.md)
 - [The pictures that queued during a grace came last](queued-pictures-came-last.md)
+- [The proof of a sound disk was destroyed too soon](proof-of-a-sound-disk-was-destroyed.md)
 - [The records that a pushed-back caller had kept were late](a-pushed-back-callers-records-were-late.md)
 - [The span of a kill began too late](the-lost-span-began-too-late.md)
+- [The span of `extent` was expired](the-span-of-extent-was-expired.md)
 - [The time that a group had kept was not used](the-time-that-a-group-kept-was-not-used.md)
 - [The two of a pair told their callers different things about one key](two-entries-for-one-key.md)
 - [The wait for a CFG-3 made a new device's frames late](the-wait-for-a-cfg3-made-frames-late.md)
@@ -334,7 +447,10 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Three more checks had been loosened](three-more-checks-had-been-loosened.md)
 - [Three of the simulator's checks had been loosened](three-checks-had-been-loosened.md)
 - [Three small misreports](three-small-misreports.md)
+- [Three ways to get a leap second wrong](three-ways-to-miss-a-leap-second.md)
 - [Times of day had the wrong day](times-of-day-had-the-wrong-day.md)
+- [Two columns had one heading](two-columns-had-one-heading.md)
+- [Two files filled one gap twice](two-files-filled-one-gap-twice.md)
 - [Two full disks kept out the retention that would free them](full-disks-wedged-the-terms.md)
 - [Two imports stored rows twice](two-imports-stored-rows-twice.md)
 - [Two replacements lost a confirmed hold](two-replacements-lost-a-hold.md)
