@@ -35,6 +35,8 @@ class EventLoop::State final : public Network {
         endpoint(cluster, options.node, std::move(tls), *poller, errands,
                  [this](Peer from, Message&& message) {
                    if (ring) ring->add(EventRing::Step::received, now().wall, from, message);
+                   // P10. A replica that was paused within this turn must learn of that first.
+                   if (steady_now() > now_.steady + timing::pause_suspected) now_ = now();
                    machine_->on_message(from, std::move(message), now_);
                  }),
         transport(endpoint,
