@@ -51,10 +51,12 @@ def test_it_follows_the_sensor_that_it_refers_to_through_a_rename(trio: Cluster)
     write(trio, record("a", 0), record("ref", 1))
     add(trio, "v - of('ref', v) > 5", "0s", "0s", "--sensors", "a")
     trio("sensors", "ref", "--rename", "bus")
-    await_firings(trio, [first := pulse(trio)])
-    trio.down()
-    trio.up()
-    await_firings(trio, [first, pulse(trio)])
+    stamps = []
+    for _ in range(2):  # The second time, its logged progress is past the rename.
+        trio.down()
+        trio.up()
+        stamps.append(pulse(trio))
+        await_firings(trio, stamps)
 
 
 def test_the_sensor_that_it_refers_to_need_not_fit(trio: Cluster) -> None:
