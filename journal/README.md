@@ -99,6 +99,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
 | [Deriving channels](deriving-channels.md) | How do reads compute RMS values and phasors? | With one small language that all of them share. |
 | [Watching triggers](watching-triggers.md) | Who checks a trigger's rule? | The cluster itself, with no admin's credential. |
+| [Holding the retention for triggers](holding-the-retention-for-triggers.md) | What keeps a span until its trigger has checked it? | Its progress, in the directory and in each group's settings. |
 | [Tables that scale](tables-that-scale.md) | Why did a small range take gigabytes in pandas? | Each channel's name was a column. Long tables and aliases are linear. |
 | [SQL in DuckDB](sql-in-duckdb.md) | How does SQL reach the store? | By an extension on DuckDB's stable interface. |
 | [Credentials for some sensors](credentials-for-some-sensors.md) | Where is a guest kept to its sensors? | In `serve`. Nodes refuse its credential. |
