@@ -1,10 +1,6 @@
 #include "class_moves.h"
 
-#include <thread>
-
-#include "admin/directory_link.h"
 #include "freezeframe/gateway.h"
-#include "runtime/clock.h"
 #include "stream/opening.h"
 
 namespace freezeframe {
@@ -45,66 +41,7 @@ Result<> adopt_briefly(const std::string& cluster, const std::string& dataset,
   return writer->finish();
 }
 
-// A writer fetches the catalogue each second, and may first have a backlog to log.
-constexpr Duration class_change_wait = 10s;
-constexpr Duration look_at_moves_every = 100ms;
-
-// Of each sensor's latest move, as far as the groups that answer show. `ids` are sorted.
-std::map<SensorId, SensorNote::Move> read_notes(Admin& admin, DirectoryLink& link,
-                                                const Catalog& catalog, const Dataset& dataset,
-                                                const std::vector<SensorId>& ids) {
-  std::map<GroupId, Nodes> groups;
-  for (const SensorId id : ids) {
-    for (const GroupId group : dataset.find(id)->former_groups)
-      groups[group] = replicas_of(*catalog.find(group));
-  }
-  std::map<SensorId, SensorNote::Move> notes;
-  for (const auto& [group, status] : admin.ask_replicas(groups, AskStatus{}, timing::answer_wait)) {
-    for (const auto& [node, replica] : status) {
-      if (!replica.config) continue;
-      const AskTails ask{.term = replica.config->term, .sensors = ids};
-      const Tails tails = link.ask_tails(group, node, ask, timing::answer_wait).value_or(Tails());
-      for (const SensorTail& tail : tails.tails) {
-        if (tail.move &&
-            (!notes.contains(tail.sensor) || notes[tail.sensor].after < tail.move->after))
-          notes[tail.sensor] = *tail.move;
-      }
-    }
-  }
-  return notes;
-}
-
 }  // namespace
-
-Result<> await_class_changes(const OperatorOptions& options, Admin& admin,
-                             const std::string& dataset, std::vector<SensorId> ids) {
-  const CatalogPtr catalog = admin.cached();
-  const Dataset& known = *TRY(catalog->dataset(dataset));
-  DirectoryLink link(admin.cluster(),
-                     TRY(EventLoop::create(admin.cluster(), {.role = Role::writer})));
-  std::ranges::sort(ids);
-  for (const Uptime deadline = steady_now() + class_change_wait;;) {
-    const bool is_last = steady_now() >= deadline;
-    const auto notes = read_notes(admin, link, *catalog, known, ids);
-    std::erase_if(ids, [&](SensorId id) {
-      const Sensor& sensor = *known.find(id);
-      const GroupId group = notes.contains(id) ? notes.at(id).group : sensor.home();
-      return sensor.retired || known.archive ||
-             known.class_of(group) == known.class_of(sensor.group);
-    });
-    if (ids.empty()) return {};
-    if (is_last) break;
-    std::this_thread::sleep_for(look_at_moves_every);
-    carry_out_moves(options, admin, dataset, ids);  // A writer may have ended.
-  }
-  return fail(
-      ErrorCode::unavailable,
-      "the change of class is in the catalogue, but the writers of {} of the sensors, such as "
-      "'{}', have not carried it out, so their records still go to the old class. `status` "
-      "shows whether a writer or a group is held up. A writer of release 0.6.0 never moves a "
-      "sensor to a quicker class: upgrade it, or stop it and repeat this command",
-      ids.size(), known.find(ids.front())->name);
-}
 
 void carry_out_moves(const OperatorOptions& options, Admin& admin, const std::string& dataset,
                      const std::vector<SensorId>& ids) {

@@ -10,9 +10,4 @@ namespace freezeframe {
 void carry_out_moves(const OperatorOptions& options, Admin& admin, const std::string& dataset,
                      const std::vector<SensorId>& ids);
 
-// Fails unless these sensors' records have come to go to their new class, which is up to their
-// running writers.
-Result<> await_class_changes(const OperatorOptions& options, Admin& admin,
-                             const std::string& dataset, std::vector<SensorId> ids);
-
 }  // namespace freezeframe

@@ -111,7 +111,6 @@ Result<> run(const Options& options) {
   }
   if (adding || options.move_to || options.move_to_class)
     carry_out_moves(options.common, *admin, options.dataset, ids);
-  if (options.move_to_class) TRY(await_class_changes(options.common, *admin, options.dataset, ids));
   const CatalogPtr catalog = admin->cached();
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
   if (options.rename && dataset.archive && dataset.state != Dataset::State::open) {

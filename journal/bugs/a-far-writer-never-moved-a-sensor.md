@@ -10,12 +10,14 @@ A writer noted no move while any batch had been unacked for half its grace, whic
 
 ## The fix
 
-A group counts as held up only if it has also given no ack in that time, or owes one for 2 s. The command now reads the notes of the moves from the groups, and exits 5 with the reason if they are not there within 10 s. So it takes up to a second longer. A running script of 0.6.0 cannot be mended, and still does not make that move.
+A group counts as held up only if it has also given no ack in that time, or owes one for 2 s. A running script of 0.6.0 cannot be mended, and still does not make that move.
 
 ## The test
 
 `FarWriter.CarriesOutAMoveWhileItKeepsWriting` and `tests/system/test_move_outcomes.py`.
 
-## What the wait brought to light
+## A wait that was taken out again
 
-The command once exited 5 beside a healthy script. A script that fell idle just as it began a move closed its old stream, but kept its claim in the new group for good. It now stays awake while it has that claim. `IdleScript.FinishesAMoveThatItHasBegun` tries each phase.
+The command was made to read the moves' notes from the groups, and to exit 5 if they were not there within 10 s. An independent test moved 20,000 sensors there and back: the command failed, and so did the next `write`. Without the wait both succeeded. Its reads of every tail and its repeated claims probably kept the moves from finishing. So the command again succeeds without knowing, and its test is expected to fail.
+
+While it waited, it once exited 5 beside a healthy script. A script that fell idle just as it began a move closed its old stream, but kept its claim in the new group for good. It now stays awake while it has that claim. `IdleScript.FinishesAMoveThatItHasBegun` tries each phase.

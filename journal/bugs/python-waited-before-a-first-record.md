@@ -14,4 +14,4 @@ A record with a time does not wait, so for it another writer shows in the verdic
 
 ## The test
 
-`test_python_appends_a_sensors_first_record_while_its_group_is_down`.
+`test_python_appends_a_sensors_first_record_while_its_group_is_down`. It checks that `append` returns during the outage. Its lateness is too long for the record to be late.

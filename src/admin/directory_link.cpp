@@ -19,18 +19,6 @@ std::vector<NodeId> ids_in(const ClusterFile& cluster) {
   return ids;
 }
 
-struct TailsListener final : Machine {
-  void on_message(Peer /*from*/, Message&& message, Now /*now*/) override {
-    auto* tails = std::get_if<Tails>(std::get_if<KeyMessage>(&message.body));
-    if (tails != nullptr && tails->request == request) answer = std::move(*tails);
-  }
-  void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
-  Uptime on_turn(Now /*now*/) override { return never; }
-
-  std::uint64_t request = random_seed();
-  std::optional<Tails> answer;
-};
-
 }  // namespace
 
 DirectoryLink::DirectoryLink(ClusterFile cluster, std::unique_ptr<EventLoop> loop)
@@ -93,20 +81,6 @@ ClusterStatus DirectoryLink::poll(const std::map<GroupId, Nodes>& replicas,
     discount_strangers(status, client_.catalog().life_of(group));
   }
   return answers;
-}
-
-std::optional<Tails> DirectoryLink::ask_tails(GroupId group, NodeId replica, AskTails request,
-                                              Duration wait) {
-  const std::scoped_lock lock(turn_);
-  TailsListener listener;
-  request.request = listener.request;
-  const auto send = [&](Now /*now*/) {
-    loop_->network().send(peer_of(replica),
-                          {group, KeyMessage{request}, client_.catalog().life_of(group)});
-  };
-  run(
-      listener, send, [&] { return listener.answer.has_value(); }, wait);
-  return std::move(listener.answer);
 }
 
 std::optional<int> DirectoryLink::process_of(NodeId node) {

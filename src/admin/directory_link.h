@@ -28,7 +28,6 @@ class DirectoryLink final : private Machine {
                                 const std::function<void()>& on_slow);
   ClusterStatus poll(const std::map<GroupId, Nodes>& replicas, const GroupMessage& request,
                      Duration wait);
-  std::optional<Tails> ask_tails(GroupId group, NodeId replica, AskTails request, Duration wait);
   std::optional<int> process_of(NodeId node);
 
   // By what has been fetched, published or not.
