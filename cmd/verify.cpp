@@ -1,6 +1,5 @@
 #include "reading.h"
 #include "text/digest_printer.h"
-#include "text/time_text.h"
 #include "verify_bundle.h"
 
 namespace freezeframe::verify_command {
@@ -12,12 +11,8 @@ Result<> verify_any(Reading& reading, Instant at, const std::string& expected, c
       at, {.wait = reading.options().wait, .classes = reading.options().classes});
   if (!digest) return fail(why);
   TRY(compare_digests({ReplicaDigest{*digest}}, expected));
-  if (reading.notation() == Notation::table) {
-    TRY(emit(fmt::format("at {}: the digest is {}{}, but a replica could not be asked\n",
-                         format_instant(at), digest->hash, expected.empty() ? "" : " as given")));
-  }
-  return fail(why.code, "the digest is {}, but not every replica was checked: {}", digest->hash,
-              why.message);
+  return fail(why.code, "the digest is {}{}, but not every replica was checked: {}", digest->hash,
+              expected.empty() ? "" : " as given", why.message);
 }
 
 Result<> verify(Reading& reading, const CLI::Option& given) {

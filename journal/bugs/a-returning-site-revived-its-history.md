@@ -21,6 +21,7 @@ That cannot be avoided: those two could be the stand-ins. Each node reads its cl
 - The canvass first began only once a term had failed. After a long run of faults the terms are seconds apart, and the simulator found a group still waiting after 10 s.
 - A majority of the cluster's nodes is not enough: with two equal sites, the returning site and C are one.
 - Waiting for every node would have stopped any cluster that had ever retired two machines, since those stay in the cluster file. Hence the list of drained nodes.
+  At first an empty disk answered with an empty list, so a dead disk in each of two groups made both wait for those. An independent test of the fix found that.
 
 **What is left.** A returning node of 0.7.0 does not wait for the canvass, and is fenced only a moment later. If C comes back with an image of its disk from before
 the recovery, all three disks are intact, and only I7 ends the old roster. Nodes are also wrongly excused if they were undrained and given the group, and no node that heard of that answers.

@@ -6,7 +6,7 @@
 
 **Cause.** `verify` stopped at the first replica that failed. A folder that would not open counted as used, and as having no directory. `live` was made whenever it was missing.
 
-**Fix.** `verify` then takes the digest from any replicas, gives its verdict, and still exits 5. A folder that will not open is named, with its error. `live` is made only if there is no live dataset.
+**Fix.** `verify` then takes the digest from any replicas, gives its verdict in the error, and still exits 5. We first printed that verdict as output, which broke the promise that a refused read prints none. A folder that will not open is named, with its error. `live` is made only if there is no live dataset.
 
 **Tests.** `test_operator_advice.py`.
 

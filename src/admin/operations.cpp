@@ -10,6 +10,7 @@
 #include "base/fail.h"
 #include "directory/placement.h"
 #include "directory/timing.h"
+#include "history/shape.h"
 
 namespace freezeframe {
 namespace {
@@ -30,6 +31,17 @@ std::uint32_t free_group_id(Admin& admin) {
   for (const auto& [node, status] : answers[directory_group])
     id = std::max(id, status.free_group_id);
   return id;
+}
+
+// Those that answer, and whose disks take records.
+std::set<NodeId> fit_to_join(Admin& admin, const std::set<NodeId>& nodes) {
+  ClusterStatus answers = admin.ask_replicas({{directory_group, Nodes(nodes.begin(), nodes.end())}},
+                                             AskStatus{}, timing::answer_wait);
+  std::set<NodeId> fit;
+  for (const auto& [node, status] : answers[directory_group]) {
+    if (!status.node || status.node->free_bytes >= HistoryShape().reserve_bytes) fit.insert(node);
+  }
+  return fit;
 }
 
 // The node that was last to take its place, if it has none of its data and is getting none. The
@@ -73,7 +85,7 @@ Result<> Admin::learn_nodes() {
   return news.nodes.empty() ? Result<>() : change(std::move(news));
 }
 
-// A group's first term needs its whole roster, so only nodes that answer are chosen.
+// A group's first term needs its whole roster, so only nodes that answer and have room are chosen.
 Result<std::vector<Nodes>> Admin::pick_rosters(std::size_t count,
                                                const std::set<NodeId>& preferred) {
   std::set<NodeId> candidates = directory::nodes_of(*cached());
@@ -81,13 +93,14 @@ Result<std::vector<Nodes>> Admin::pick_rosters(std::size_t count,
     std::vector<Nodes> rosters = choose_rosters(*cached(), candidates, count, preferred);
     std::set<NodeId> chosen;
     for (const Nodes& roster : rosters) chosen.insert(roster.begin(), roster.end());
-    const std::set<NodeId> answered = running(chosen, timing::answer_wait);
+    const std::set<NodeId> answered = fit_to_join(*this, chosen);
     if (answered == chosen) return rosters;
     std::erase_if(candidates,
                   [&](NodeId node) { return chosen.contains(node) && !answered.contains(node); });
   }
-  return fail(link_->explain(
-      {ErrorCode::unavailable, "a new group needs three running nodes, and there are fewer"}));
+  return fail(
+      link_->explain({ErrorCode::unavailable,
+                      "a new group needs three running nodes with room, and there are fewer"}));
 }
 
 Result<> Admin::create_dataset(const std::string& name, bool archive, const DatasetOptions& options,
@@ -134,7 +147,7 @@ bool Admin::show_clock_to(const Catalog& catalog, const std::vector<GroupId>& gr
 
 Result<GroupId> Admin::add_group(const std::string& dataset, const std::string& sensor_class) {
   TRY(learn_nodes());
-  const std::set<NodeId> spares = running(spares_of(*cached()), timing::answer_wait);
+  const std::set<NodeId> spares = fit_to_join(*this, spares_of(*cached()));
   const AddGroup request{.dataset = dataset, .sensor_class = sensor_class};
   if (spares.size() < roster_size && sensor_class != default_class)
     return form_group(request, directory::nodes_in_use(*cached()));

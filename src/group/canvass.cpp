@@ -52,8 +52,8 @@ Uptime Canvass::on_turn(Now now) {
       last_round_ = std::exchange(this_round_, {});
       round_ = Nonce{raw(round_) + 1};
     }
-    for (const NodeId node : silent_in(this_round_))
-      state_.send(peer_of(node), AskStatus{.canvass = round_});
+    // Those that have answered may have heard since which nodes are drained.
+    state_.send_to_others(cluster_, AskStatus{.canvass = round_});
   }
   return ask_at_ = now.steady + timing::heartbeat;
 }
@@ -61,9 +61,13 @@ Uptime Canvass::on_turn(Now now) {
 // A drained node is given no replica.
 Nodes Canvass::silent_in(const Answers& answers) const {
   const auto is_drained = [&](NodeId node) {
-    return !answers.empty() && std::ranges::all_of(answers, [node](const auto& each) {
-      return contains(each.second.drained, node);
-    });
+    bool is_listed = false;
+    for (const auto& [from, answer] : answers) {
+      if (!answer.drained) continue;
+      if (!contains(*answer.drained, node)) return false;
+      is_listed = true;
+    }
+    return is_listed;
   };
   Nodes silent;
   std::ranges::copy_if(cluster_, std::back_inserter(silent), [&](NodeId node) {

@@ -9,16 +9,16 @@ namespace freezeframe {
 
 class DrainedFile {
  public:
-  // Reads the file, which blocks. With none, or a damaged one, no node counts as drained.
+  // Reads the file, which blocks. There is none until some node has been drained.
   DrainedFile(Disk& disk, Workers& workers);
 
-  const Nodes& nodes() const { return nodes_; }
+  const std::optional<Nodes>& nodes() const { return nodes_; }
   void keep(Nodes nodes);
 
  private:
   storage::Folder folder_;
   Workers& workers_;
-  Nodes nodes_;
+  std::optional<Nodes> nodes_;
   std::shared_ptr<bool> is_stale_ = std::make_shared<bool>();  // The last write has failed.
 };
 

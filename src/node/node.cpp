@@ -143,7 +143,7 @@ void Node::send_status(Peer to, GroupId group, Nonce canvass, Now now) {
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
   if (!is_node(to)) status.listed.reset();
-  status.canvassed = {canvass, process_, canvass != Nonce{} ? drained_.nodes() : Nodes()};
+  status.canvassed = {canvass, process_, canvass != Nonce{} ? drained_.nodes() : std::nullopt};
   if (group == directory_group) {
     status.warnings = warnings_;
     status.node = facts_;

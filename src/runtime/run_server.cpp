@@ -189,6 +189,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
                         {open_object_store, host}));
   node->set_host(std::move(host));
   node->set_cluster(nodes_in(cluster));
+  node->set_free_bytes(disk->free_bytes().value_or(0));
   node->set_site(std::string(directory::site_of(self->rack)));
 
   // Only now, so that peers are refused at once while the log is being checked.

@@ -336,9 +336,9 @@ struct Drop {
 
 // I6. What any node adds to a status.
 struct CanvassAnswer {
-  Nonce canvass{};  // As asked.
-  Nonce process{};  // Drawn at each start of the node.
-  Nodes drained;    // As the directory last told it.
+  Nonce canvass{};               // As asked.
+  Nonce process{};               // Drawn at each start of the node.
+  std::optional<Nodes> drained;  // As the directory last told it. An empty disk cannot say.
 };
 
 struct ReplicaStatus {

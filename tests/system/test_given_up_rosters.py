@@ -51,22 +51,24 @@ def test_the_directory_fences_a_replica_whose_peers_are_gone(make_cluster: MakeC
 
 
 def cut_power_and_lose_a_disk(cluster: Cluster, *staying_down: int) -> None:
+    """One of each group."""
     for node in cluster.nodes:
         cluster.reset(node)
-    cluster.wipe(1)
+    for group in range(cluster.groups):
+        cluster.wipe(3 * group + 1)
     start_nodes(cluster, *(set(cluster.nodes) - set(staying_down)))
 
 
 def test_a_power_cut_with_a_dead_disk_needs_no_operator(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(groups=1, spares=4)
+    cluster = make_cluster(groups=2, spares=4)
     stamp = save(cluster, "meter")
     answer = digest(cluster, stamp)
-    cluster("drain", 5, 6)
+    cluster("drain", 8, 9)
     files = [cluster.data_dir(node) / "nodes" / "drained" for node in cluster.nodes]
     eventually(lambda: all(file.exists() for file in files))
 
-    cut_power_and_lose_a_disk(cluster, 4, 5, 6)
-    settle(cluster, 0, 1, 2)
+    cut_power_and_lose_a_disk(cluster, 7, 8, 9)
+    settle(cluster, *range(6))
     assert digest(cluster, stamp) == answer
 
 

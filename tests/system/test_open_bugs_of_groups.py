@@ -1,10 +1,12 @@
 """Bugs in what the groups keep and hold back, which are still open."""
 
+import contextlib
 import time
 
 from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import paused
+from python_package import freezeframe
 from usage import EXPIRED, Script, digest, now, record, write
 
 
@@ -17,9 +19,7 @@ def test_nothing_expires_before_the_whole_dataset_is_stable(cluster: Cluster) ->
         assert digest(cluster, instant, wait="1s") != EXPIRED
 
 
-@known_bug("an effect of a saved cause in a class that is down stops its own class",
-           fails_at='"--class", "default"')
-def test_a_saved_cause_in_a_class_that_is_down_holds_no_other(trio: Cluster) -> None:
+def put_far_in_a_class_of_nodes_3_to_5(trio: Cluster) -> None:
     trio.spares = 3
     trio.up()
     trio("dataset", "set", "live", "--class", "remote", "--lateness", "500ms")
@@ -28,6 +28,12 @@ def test_a_saved_cause_in_a_class_that_is_down_holds_no_other(trio: Cluster) -> 
     trio("sensors", "far", "--move-to", 2)
     write(trio, record("far"))  # Its writer carries the move out.
     time.sleep(1)
+
+
+@known_bug("an effect of a saved cause in a class that is down stops its own class",
+           fails_at='"--class", "default"')
+def test_a_saved_cause_in_a_class_that_is_down_holds_no_other(trio: Cluster) -> None:
+    put_far_in_a_class_of_nodes_3_to_5(trio)
     [cause] = write(trio, record("far"))
     script = Script(trio)
     eventually(lambda: script.write(record("near", time=now(0.08)))["status"] == "saved")
@@ -35,3 +41,29 @@ def test_a_saved_cause_in_a_class_that_is_down_holds_no_other(trio: Cluster) -> 
         script.send(record("near", time=now(0.08), causes=[cause["token"]]))
         time.sleep(1)
         trio("at", now(), "--class", "default", "--wait", "5s")
+
+
+@known_bug("a sensor's new writer stops its class while the sensor's former class is down",
+           fails_at='"--class", "default"')
+def test_a_sensors_former_class_holds_no_other(trio: Cluster) -> None:
+    put_far_in_a_class_of_nodes_3_to_5(trio)
+    trio("sensors", "far", "--move-to-class", "default")
+    time.sleep(1)
+    write(trio, record("far"))
+    with paused(trio, 3, 4, 5):
+        Script(trio).send(record("far"))
+        time.sleep(3)
+        trio("at", now(), "--class", "default", "--wait", "5s")
+
+
+@known_bug("an effect is saved though its cause was a conflict", fails_at="effect.status")
+def test_an_effect_of_a_conflict_is_rejected(trio: Cluster) -> None:
+    store = freezeframe.connect(trio.file)
+    with contextlib.suppress(freezeframe.Rejected), store.writer() as writer:
+        writer.declare(["relay", "breaker"], {"v": "int64"})
+        writer.append("relay", {"v": 0}, seq=1)
+        writer.flush()
+        trip = writer.append("relay", {"v": 1}, seq=1)
+        effect = writer.append("breaker", {"v": 1}, causes=[trip])
+    assert trip.status == "conflict"
+    assert effect.status == "cause_rejected"

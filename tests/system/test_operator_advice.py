@@ -9,7 +9,7 @@ def test_verify_gives_its_verdict_beside_a_dead_replica(trio: Cluster) -> None:
     answer = digest(trio, stamp)
     trio.kill(0)
     done = trio("verify", stamp, answer, "--wait", "3s", expect=5)
-    assert f"{answer} as given" in done.stdout and "no replica" not in done.stderr
+    assert f"{answer} as given" in done.stderr and "no replica" not in done.stderr
 
 
 def test_data_that_cannot_be_opened_is_not_called_lost(trio: Cluster) -> None:

@@ -52,3 +52,10 @@ def test_replace_leaves_a_replica_that_can_read_the_tier(site: Site) -> None:
     eventually(lambda: cluster("replace", 0))
     assert "has not reached the tier" in cluster("replace", 1, expect=8).stderr
     assert answers(cluster, written) == before
+
+
+def test_a_new_group_takes_no_spare_whose_disk_is_full(make_cramped: MakeCluster) -> None:
+    cluster = make_cramped({3: 40, 4: 40}, spares=5)
+    cluster("rebalance", "--add-groups", 1)
+    group = status(cluster)["groups"][1]
+    assert sorted(group["members"] + group["learners"]) == [5, 6, 7]

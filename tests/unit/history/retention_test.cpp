@@ -176,6 +176,22 @@ TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
   expect_freed();
 }
 
+TEST_F(NoRoomForABlock, TheLastOfTheRoomIsUsedForRollups) {
+  rig.shape.log_bytes = 400 * ballast;
+  rig.shape.reserve_bytes = 256 * ballast;
+  rig.restart();
+  rig.configure(keeping(std::nullopt));
+  live(rig, 60s, 100);
+  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + 60 * ballast);
+  Config config = keeping(100ms, {}, 2);
+  config.settings.rollup = 200ms;
+  rig.configure(config);
+  rig->press(&config.settings);
+  rig.run(10s);
+  EXPECT_FALSE(rig.failure);
+  EXPECT_GT(rig->horizon(), start + 30s);
+}
+
 TEST_F(NoRoomForABlock, ExpiredLogBehindAHeldPartIsFreed) {
   const ExpectedToFail open("free_bytes()");
   rig.shape.block_bytes = 4 * ballast;
