@@ -14,14 +14,15 @@ file may lack the stand-ins. And the directory now points any replica that it ha
 `power-loss-with-a-dead-disk-and-a-dead-spare`; `test_given_up_rosters.py`.
 
 **Cost.** After a power cut, a group with a dead disk is back about a quarter of a second later. If two or more nodes that are not drained stay down, it waits for an operator.
-That cannot be avoided: those two could be the stand-ins. Each node reads its cluster file once a second.
+That cannot be avoided: those two could be the stand-ins. It holds even if one replica has stayed up, since that one may only have been cut off at the recovery. Each node reads its cluster file once a second.
 
 **What failed.**
 - One round of questions was our first rule. The model moved the group between two answers, so that each node was asked just when it knew nothing. Hence two rounds.
 - The canvass first began only once a term had failed. After a long run of faults the terms are seconds apart, and the simulator found a group still waiting after 10 s.
+- A site that returns on 0.7.0 ignores the new fields of a report. We thought that I7 would fence it at once, and an independent test lost records that way. Such a report now also claims that its sender has retired, which 0.7.0 heeds.
 - A majority of the cluster's nodes is not enough: with two equal sites, the returning site and C are one.
 - Waiting for every node would have stopped any cluster that had ever retired two machines, since those stay in the cluster file. Hence the list of drained nodes.
   At first an empty disk answered with an empty list, so a dead disk in each of two groups made both wait for those. An independent test of the fix found that.
 
-**What is left.** A returning node of 0.7.0 does not wait for the canvass, and is fenced only a moment later. If C comes back with an image of its disk from before
+**What is left.** If C comes back with an image of its disk from before
 the recovery, all three disks are intact, and only I7 ends the old roster. Nodes are also wrongly excused if they were undrained and given the group, and no node that heard of that answers.

@@ -73,7 +73,9 @@ bool is_superseded(const Config& base, const Reports& reports) {
   const auto knows_better = [&](const auto& each) {
     const auto& [node, report] = each;
     const bool may_yet_know = report.canvassing && has_a_vote(base, node);  // I6
-    return may_yet_know || std::max(report.retired_in, report.branch_elsewhere) > base.term;
+    const bool has_retired = report.retired_in > base.term &&
+                             (report.retired_in != report.term || has_a_vote(base, node));
+    return may_yet_know || has_retired || report.branch_elsewhere > base.term;
   };
   Nodes verified;
   for (const auto& [node, report] : reports) {

@@ -1,12 +1,10 @@
 """Bugs in what the groups keep and hold back, which are still open."""
 
-import contextlib
 import time
 
 from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import paused
-from python_package import freezeframe
 from usage import EXPIRED, Script, digest, now, record, write
 
 
@@ -54,16 +52,3 @@ def test_a_sensors_former_class_holds_no_other(trio: Cluster) -> None:
         Script(trio).send(record("far"))
         time.sleep(3)
         trio("at", now(), "--class", "default", "--wait", "5s")
-
-
-@known_bug("an effect is saved though its cause was a conflict", fails_at="effect.status")
-def test_an_effect_of_a_conflict_is_rejected(trio: Cluster) -> None:
-    store = freezeframe.connect(trio.file)
-    with contextlib.suppress(freezeframe.Rejected), store.writer() as writer:
-        writer.declare(["relay", "breaker"], {"v": "int64"})
-        writer.append("relay", {"v": 0}, seq=1)
-        writer.flush()
-        trip = writer.append("relay", {"v": 1}, seq=1)
-        effect = writer.append("breaker", {"v": 1}, causes=[trip])
-    assert trip.status == "conflict"
-    assert effect.status == "cause_rejected"

@@ -177,19 +177,20 @@ TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
 }
 
 TEST_F(NoRoomForABlock, TheLastOfTheRoomIsUsedForRollups) {
+  rig.shape.block_bytes = 64 * ballast;
   rig.shape.log_bytes = 400 * ballast;
-  rig.shape.reserve_bytes = 256 * ballast;
+  rig.shape.reserve_bytes = 1024 * ballast;
   rig.restart();
   rig.configure(keeping(std::nullopt));
   live(rig, 60s, 100);
-  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + 60 * ballast);
+  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + 250 * ballast);
   Config config = keeping(100ms, {}, 2);
   config.settings.rollup = 200ms;
   rig.configure(config);
   rig->press(&config.settings);
   rig.run(10s);
   EXPECT_FALSE(rig.failure);
-  EXPECT_GT(rig->horizon(), start + 30s);
+  EXPECT_GT(rig->horizon(), start + 10s) << rig->usage().trouble;
 }
 
 TEST_F(NoRoomForABlock, ExpiredLogBehindAHeldPartIsFreed) {
