@@ -7,6 +7,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [`--derive` rounded a summary's integers](derive-rounded-integers.md)
 - [`/v1/late` ignored its revision](the-late-page-ignored-its-revision.md)
 - [132 kV was stored as 66 V](a-cfg3-was-never-asked-for.md)
+- [A backlog behind causes never drains (not fixed)](a-backlog-behind-causes-never-drains.md)
 - [A backlog kept the sources unread, and a kill lost seconds](a-backlog-kept-the-sources-unread.md)
 - [A backlog lost its longer grace](a-backlog-lost-its-longer-grace.md)
 - [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
@@ -173,6 +174,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
+- [A replica that was paused within a turn read its messages by a stale clock](a-paused-replica-read-by-a-stale-clock.md)
 - [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
 - [A restart forgot what was evicted](a-restart-forgot-what-was-evicted.md)
 - [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
