@@ -1,10 +1,11 @@
 """Bugs in what the groups keep and hold back, which are still open."""
 
 import time
+from collections.abc import Callable
 
-from harness import Cluster, eventually
+from harness import PATIENCE_S, Cluster, eventually
 from known_bugs import known_bug
-from nodes import paused
+from nodes import paused, status
 from usage import EXPIRED, Script, digest, now, record, write
 
 
@@ -52,3 +53,12 @@ def test_a_sensors_former_class_holds_no_other(trio: Cluster) -> None:
         Script(trio).send(record("far"))
         time.sleep(3)
         trio("at", now(), "--class", "default", "--wait", "5s")
+
+
+@known_bug("of two replacements at once, one may be dropped", fails_at="accepted &")
+def test_each_replacement_that_is_accepted_is_carried_out(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(groups=2, spares=3)
+    commands = {node: cluster.spawn("replace", node, "--no-wait") for node in (3, 4)}
+    accepted = {node for node, command in commands.items() if command.wait(PATIENCE_S) == 0}
+    eventually(lambda: not accepted & set(status(cluster)["groups"][1]["members"]), 20)
