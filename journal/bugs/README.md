@@ -51,6 +51,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A dead script was taken for a live rival](a-dead-script-seemed-to-write.md)
 - [A dead script's successor sealed past its own records](a-dead-scripts-successor-sealed-past-its-records.md)
 - [A deaf gateway stopped sooner with a spool than without](a-deaf-gateway-with-a-spool-stopped.md)
+- [A denial came for the next sensor](a-denial-came-for-the-next-sensor.md)
 - [A derived secondary value was exported as primary](a-derived-secondary-was-primary.md)
 - [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
 - [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
@@ -309,6 +310,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
 - [An object that the server would not give stopped all eviction](an-object-that-the-server-withheld.md)
 - [An old catalogue called a group lost](an-old-catalogue-called-a-group-lost.md)
+- [An old list of drained nodes makes the directory wait](an-old-list-of-drained-nodes.md)
 - [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)

@@ -4,6 +4,7 @@ import time
 
 import pytest
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import healthy, kill_nodes, settle, start_nodes, status
 from usage import MakeCluster, digest, record, save, verdict
 
@@ -84,3 +85,22 @@ def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeClu
     eventually(lambda: cluster("recover", "--trust-disks", "--yes", expect=None)
                and verdict(cluster, record("meter"), "--wait", "2s") == "saved")
     assert digest(cluster, stamp) == answer
+
+
+@known_bug("an old list of drained nodes makes the directory wait for them", fails_at="== answer")
+def test_a_spare_that_missed_a_drain_needs_no_operator(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=4)
+    stamp = save(cluster, "meter")
+    answer = digest(cluster, stamp)
+    files = [cluster.data_dir(node) / "nodes" / "drained" for node in range(4)]
+    cluster("drain", 4)
+    eventually(lambda: all(file.exists() for file in files))
+    cluster.kill(3)
+    cluster("drain", 5, 6)
+    eventually(lambda: all(file.read_bytes() != files[3].read_bytes() for file in files[:3]))
+
+    for node in 0, 1, 2, 4, 5, 6:
+        cluster.reset(node)
+    cluster.wipe(1)
+    start_nodes(cluster, 0, 1, 2, 3)
+    assert digest(cluster, "now") == answer

@@ -1,12 +1,21 @@
 """A Python writer takes on a further sensor, whatever happened to it before."""
 
 import threading
+from typing import Any
 
 import pytest
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import paused
 from python_package import freezeframe as ff
-from usage import Script
+from usage import Script, now
+
+
+def outcome(writer: Any, sensor: str, time: str | None = None) -> str:
+    try:
+        return str(writer.append(sensor, {"v": 1}, time=time).status)
+    except ff.Denied as error:
+        return str(error)
 
 
 def test_a_sensor_is_taken_on_through_an_outage_that_outlasts_idling(trio: Cluster) -> None:
@@ -23,7 +32,11 @@ def test_a_sensor_is_taken_on_through_an_outage_that_outlasts_idling(trio: Clust
     assert statuses == ["saved"]
 
 
-def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(trio: Cluster) -> None:
+@pytest.mark.parametrize("timed", [
+    False,
+    pytest.param(True, marks=known_bug("the next sensor gets the denial", fails_at='"mine"'))])
+def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(
+        trio: Cluster, timed: bool) -> None:
     script = Script(trio)
     script.save("theirs")
     done = threading.Event()
@@ -36,9 +49,12 @@ def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(trio: C
     rival.start()
     writer = ff.connect(trio.file).writer()
     try:
-        with pytest.raises(ff.Denied):
-            writer.append("theirs", {"v": 1})
-        assert writer.append("mine", {"v": 1}).status == "saved"
+        if timed:
+            assert outcome(writer, "theirs", now()) != "saved"
+        else:
+            with pytest.raises(ff.Denied):
+                writer.append("theirs", {"v": 1})
+        assert outcome(writer, "mine") == "saved"
     finally:
         done.set()
         rival.join()
