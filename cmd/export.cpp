@@ -58,6 +58,8 @@ void print_lacks(const Excerpt& excerpt) {
   const auto empty = count([](const Excerpt::Part& part) { return part.size() == 0; });
   const auto gapped =
       count([](const Excerpt::Part& part) { return part.size() > 0 && !part.gaps.empty(); });
+  if (excerpt.gaps_in_doubt)
+    fmt::print(stderr, "the gaps of sensors with no rate are no longer known for this span\n");
   if (empty + gapped == 0) return;
   fmt::print(stderr, "of {} sensors, {} had no record in this span, and {} had gaps\n",
              excerpt.parts.size(), empty, gapped);

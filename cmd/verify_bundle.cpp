@@ -13,7 +13,7 @@
 namespace freezeframe {
 namespace {
 
-// A group remembers only its latest silences.
+// Up to release 0.7.0, a group remembered only its latest silences, and did not say so.
 class Silences {
  public:
   Silences(std::string cluster_file, std::size_t sensors)

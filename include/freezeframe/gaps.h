@@ -26,11 +26,14 @@ struct GapEffort {
   // records, as releases up to 0.4.0 did. Off, since it is only for checking what those listed
   // (journal/bugs/a-gap-held-saved-records.md).
   bool as_of_0_4 = false;
+  bool accepts_doubt = false;  // Otherwise gaps that would be `in_doubt` fail as `expired`.
 };
 
 struct Gaps {
   std::vector<Gap> gaps;                   // In order of time.
   std::shared_ptr<const Dataset> dataset;  // It names their sensors as of the span's end.
+  // A silence of a gateway is no longer known, so those of sensors with no rate may be wrong.
+  bool in_doubt = false;
 };
 
 }  // namespace freezeframe

@@ -5,6 +5,8 @@
 #include "client/dataset_reads.h"
 #include "client/first_record.h"
 #include "client/moved_sensors.h"
+#include "client/read_options.h"
+#include "log/spans.h"
 
 namespace freezeframe {
 namespace {
@@ -43,6 +45,24 @@ Result<Found> last_record(Reader& reader, Instant stable, const ReadOptions& opt
   return picture.records->empty() ? Found() : Found(std::ranges::max(picture.records->stamp));
 }
 
+// Its holds, and whatever else its groups keep among expired time: a hold that was dropped stays
+// for as long as a retention that has since grown.
+Result<std::vector<EventHold>> spans_kept_apart(Reader& reader, const ReadOptions& options,
+                                                Instant stable) {
+  RangeQuery query = TRY(ReaderInside::of(reader).cover(stable, options)).range(stable, stable);
+  query.lists_expired = true;
+  storage::Spans expired;
+  for (const reads::Part& part :
+       TRY(ReaderInside::of(reader).gather(query, reads::terms_of(options)).get())) {
+    if (const auto* page = std::get_if<RangeAnswer>(&part.answer.content.body))
+      expired = storage::either(std::move(expired), page->expired);
+  }
+  std::vector<EventHold> spans = reader.fetch_dataset()->holds;
+  for (std::size_t next = 1; next < expired.size(); ++next)
+    spans.push_back({.from = expired[next - 1].to, .to = expired[next].from});
+  return spans;
+}
+
 using Spans = reads::FirstRecordSearch::Spans;
 
 Spans without_lost(const Spans& spans, const Dataset& dataset) {
@@ -62,8 +82,8 @@ Result<Spans> readable_spans(Reader& reader, const ReadOptions& options, const E
                              reads::FirstRecordSearch& search) {
   Spans whole{{*extent.from(), *extent.last}};
   const auto dataset = reader.dataset();
-  const bool may_have_holes =
-      !dataset->holds.empty() && !first_in(reader, options, *extent.from(), *extent.last);
+  const bool may_have_holes = !first_in(reader, options, *extent.from(), *extent.last) &&
+                              !TRY(spans_kept_apart(reader, options, extent.stable)).empty();
   if (!may_have_holes && without_lost(whole, *dataset) == whole) return whole;
   Spans spans;
   for (auto [from, to] :
@@ -90,7 +110,7 @@ Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait,
   if (!extent.last) return extent;
   reads::FirstRecordSearch search(
       std::bind_front(first_in, std::ref(reader), options),
-      [&] { return reader.fetch_dataset()->holds; }, extent.stable);
+      [&] { return spans_kept_apart(reader, options, extent.stable); }, extent.stable);
   extent.first = TRY(search.run(earlier.first));
   if (extent.first) extent.spans = TRY(readable_spans(reader, options, extent, search));
   return extent;

@@ -26,7 +26,7 @@ Result<Found> FirstRecordSearch::run(Found known) {
 }
 
 Result<FirstRecordSearch::Spans> FirstRecordSearch::kept_spans() {
-  const std::vector<EventHold> holds = holds_();
+  const std::vector<EventHold> holds = TRY(holds_());
   Spans all{{TRY(find_horizon(holds, Probes::read_nothing)), stable_}};
   for (const EventHold& hold : holds) all.emplace_back(hold.from, hold.to);
   std::ranges::sort(all);
@@ -40,7 +40,7 @@ Result<FirstRecordSearch::Spans> FirstRecordSearch::kept_spans() {
 
 // What can be read is the holds, and everything from some horizon on.
 Result<Found> FirstRecordSearch::first_kept(Probes probes) {
-  std::vector<EventHold> holds = holds_();
+  std::vector<EventHold> holds = TRY(holds_());
   std::ranges::sort(holds, {}, &EventHold::from);
   const Instant horizon = TRY(find_horizon(holds, probes));
   for (const EventHold& hold : holds) {

@@ -11,7 +11,7 @@ class FirstRecordSearch {
  public:
   using Found = std::optional<Instant>;
   using FirstIn = std::function<Result<Found>(Instant from, Instant to)>;
-  using Holds = std::function<std::vector<EventHold>()>;
+  using Holds = std::function<Result<std::vector<EventHold>>()>;  // All that is kept apart.
 
   FirstRecordSearch(FirstIn first_in, Holds holds, Instant stable)
       : first_in_(std::move(first_in)), holds_(std::move(holds)), stable_(stable) {}

@@ -256,6 +256,16 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
   std::vector<Silence> silences = finder.silences(from, to);
   if (!effort.as_of_0_4)
     TRY(start_after_records(*impl_, *found.dataset, from, to, plain, deadline, silences));
+  found.in_doubt =
+      finder.may_lack_silences() || std::ranges::any_of(silences, [&](const Silence& each) {
+        return each.in_doubt && each.from < to;
+      });
+  if (found.in_doubt && !effort.accepts_doubt) {
+    return fail(
+        ErrorCode::expired,
+        "it is no longer known when sensors with no rate had a gateway in this span; select "
+        "only sensors with a rate, or another span");
+  }
   found.gaps = finder.finish(end, silences);
   if (effort.counts_late && !found.gaps.empty()) {
     plain.sensors->clear();

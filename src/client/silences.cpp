@@ -25,6 +25,7 @@ Result<Instant> settle(DatasetReads& reads, const Dataset& dataset, Instant from
     for (const Silence& silence : silences) needed = std::max(needed, silence.settled_at());
     if (needed == reached) return reached;
     GapFinder later(dataset, sensors_of(silences), needed - 1ns, needed);
+    later.look_back_to(from);
     const Result<> found = reads.find_stretches(later, options, deadline);
     // The span is under a hold. What followed it is gone, so it was settled long ago.
     if (!found && found.error().code == ErrorCode::expired) return needed;
@@ -48,6 +49,7 @@ Result<> start_without_picture(DatasetReads& reads, Instant to, ReadOptions opti
                                std::span<Silence> silences) {
   for (Silence& silence : silences) {
     if (silence.latest <= silence.to) silence.from = std::max(silence.from, silence.latest);
+    silence.in_doubt = silence.to != end_of_time;
   }
   options.sensors = sensors_of(silences);
   auto picture = launch<Picture>([&](auto done) { reads.read_at(to, options, true, done); });

@@ -83,7 +83,8 @@ class GapClaims {
 
   Result<std::uint64_t> finish() const {
     for (const auto& [place, gap] : stored_) {
-      if (!was_known(gap, *excerpt_.dataset->find(gap.sensor))) continue;
+      const Sensor& sensor = *excerpt_.dataset->find(gap.sensor);
+      if (!was_known(gap, sensor) || (excerpt_.gaps_in_doubt && !has_rate(sensor))) continue;
       return fail(ErrorCode::mismatch, "its {} lacks what the store has: {}", gaps_file,
                   print_gaps(excerpt_, {&gap, 1}).substr(0, 200));
     }
@@ -119,6 +120,7 @@ class GapClaims {
       if (stamp > silent_from && stamp < gap.to && (recording.flags[row] & flag::late) == 0)
         return false;
     }
+    if (excerpt_.gaps_in_doubt) return true;
     return may_have_forgotten_(*part.sensor, gap.from - unsealed);
   }
 

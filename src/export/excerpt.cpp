@@ -153,8 +153,10 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
     if (sensor != nullptr && !sensor->retired && !sensor->schema->channels.empty())
       TRY(part_for(id, dataset, parts));
   }
-  const GapEffort effort{.as_of_0_4 = as_before.gaps_as_of_0_4};
-  excerpt.gaps = TRY(reader.gaps(from, to, options, effort)).gaps;
+  const GapEffort effort{.as_of_0_4 = as_before.gaps_as_of_0_4, .accepts_doubt = true};
+  Gaps found = TRY(reader.gaps(from, to, options, effort));
+  excerpt.gaps = std::move(found.gaps);
+  excerpt.gaps_in_doubt = found.in_doubt;
   for (const Gap& gap : excerpt.gaps)
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);
   for (auto& [id, part] : parts) {

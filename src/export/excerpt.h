@@ -32,6 +32,7 @@ struct Excerpt {
   std::vector<Part> parts;                 // By id.
   std::vector<Gap> gaps;                   // Those of the final view, in order of time.
   std::uint64_t records = 0;
+  bool gaps_in_doubt = false;  // As in `Gaps`.
 };
 
 using EachPage = std::function<Result<>(const CatalogView& catalog, const Records& page)>;

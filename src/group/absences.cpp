@@ -1,26 +1,119 @@
 #include "group/absences.h"
 
 #include <algorithm>
+#include <functional>
+#include <tuple>
+#include <utility>
+
+#include "log/spans.h"
 
 namespace freezeframe::protocol {
 namespace {
 
-// Every term writes the config to disk, so the list stays under 16 KB, but for its last entry.
+// Every term writes the config to disk, so both lists are bounded. The former absences also have
+// room for a few lists of all their sensors.
 constexpr std::size_t bytes_max = 16 << 10;
+constexpr std::size_t former_bytes_max = 128 << 10;
+constexpr std::size_t whole_lists_max = 4;
 
 std::size_t bytes_of(std::size_t sensors) { return sizeof(Absence) + sensors * sizeof(SensorId); }
 
-void forget_oldest(std::vector<Absence>& absences) {
-  std::size_t bytes = 0;
-  for (std::size_t i = absences.size(); i-- > 0;) {
-    bytes += bytes_of(absences[i].sensors.size());
-    if (bytes <= bytes_max || i + 1 == absences.size()) continue;
-    absences.erase(absences.begin(), absences.begin() + static_cast<std::ptrdiff_t>(i) + 1);
-    return;
+// As encoded, with no span.
+std::size_t bytes_of(const FormerAbsences& former) {
+  return 3 * sizeof(std::uint32_t) + former.sensors.size() * sizeof(SensorId);
+}
+
+bool meets(const storage::Spans& holds, const Hold& span) {
+  const auto hold = std::ranges::lower_bound(holds, span.from, {}, &Hold::to);
+  return hold != holds.end() && hold->from <= span.to;
+}
+
+// They are joined wherever no hold lies between.
+void note_unknown(Config& config, const storage::Spans& holds, std::vector<Hold> forgotten) {
+  std::vector<Hold>& unknown = config.absences_unknown;
+  forgotten.insert(forgotten.end(), unknown.begin(), unknown.end());
+  unknown.clear();
+  for (const Hold& span : storage::merged(std::move(forgotten))) {
+    if (unknown.empty() || meets(holds, {unknown.back().to, span.from})) unknown.push_back(span);
+    unknown.back().to = span.to;
   }
 }
 
+// The oldest go first, and those under a hold last.
+void forget_if_full(Config& config) {
+  std::size_t bytes = 0;
+  std::size_t room = former_bytes_max;
+  for (const FormerAbsences& former : config.former_absences) {
+    bytes += bytes_of(former) + former.spans.size() * sizeof(Hold);
+    room = std::max(room, former_bytes_max + whole_lists_max * bytes_of(former));
+  }
+  if (bytes <= room) return;
+  const storage::Spans holds = storage::merged(config.settings.holds);
+  std::vector<std::tuple<bool, Instant, Instant, std::size_t>> by_worth;
+  for (std::size_t place = 0; place < config.former_absences.size(); ++place) {
+    for (const Hold& span : std::exchange(config.former_absences[place].spans, {}))
+      by_worth.emplace_back(meets(holds, span), span.to, span.from, place);
+  }
+  std::ranges::sort(by_worth, std::greater());
+  room -= former_bytes_max / 8;
+  std::vector<Hold> forgotten;
+  for (const auto& [held, to, from, place] : by_worth) {
+    FormerAbsences& former = config.former_absences[place];
+    const std::size_t needed = sizeof(Hold) + (former.spans.empty() ? bytes_of(former) : 0);
+    const bool fits = forgotten.empty() && needed <= room;
+    (fits ? former.spans : forgotten).push_back({from, to});
+    if (fits) room -= needed;
+  }
+  std::erase_if(config.former_absences,
+                [](const FormerAbsences& former) { return former.spans.empty(); });
+  note_unknown(config, holds, std::move(forgotten));
+}
+
+void add_former(Config& config, const Absence& absence) {
+  std::vector<FormerAbsences>& all = config.former_absences;
+  auto same = std::ranges::find(all, absence.sensors, &FormerAbsences::sensors);
+  if (same == all.end()) same = all.insert(same, {absence.sensors, {}});
+  same->spans.push_back({absence.from, absence.to});
+}
+
 }  // namespace
+
+// One that has not ended stays, and no sensor has two of those.
+void pack_absences(Config& config) {
+  std::size_t bytes = 0;
+  for (const Absence& absence : config.absences) bytes += bytes_of(absence.sensors.size());
+  if (bytes <= bytes_max) return;
+  std::vector<Absence> all = std::exchange(config.absences, {});
+  for (Absence& absence : all) {
+    if (bytes > bytes_max && absence.to != end_of_time && &absence != &all.back()) {
+      bytes -= bytes_of(absence.sensors.size());
+      add_former(config, absence);
+    } else {
+      config.absences.push_back(std::move(absence));
+    }
+  }
+  forget_if_full(config);
+}
+
+// A reader of an earlier release does not say how far back it looks, so all the latest are given.
+std::vector<Stretch> absences_for(const Config& config, const RangeQuery& query) {
+  std::vector<Stretch> found;
+  const auto add = [&](const std::vector<SensorId>& sensors, const Hold& span) {
+    for (const SensorId sensor : sensors) {
+      if (std::ranges::binary_search(*query.sensors, sensor) &&
+          step_max_for(query.steps, sensor) == any_step)
+        found.push_back({sensor, span.from, span.to});
+    }
+  };
+  for (const FormerAbsences& former : config.former_absences) {
+    for (const Hold& span : former.spans) {
+      if (span.to > std::min(query.from, query.absences_from) && span.from < query.to)
+        add(former.sensors, span);
+    }
+  }
+  for (const Absence& absence : config.absences) add(absence.sensors, {absence.from, absence.to});
+  return found;
+}
 
 // Room is made only for another, which may itself have been dropped as empty since.
 bool may_have_forgotten_absence(const Config& config, std::size_t sensors) {
@@ -32,7 +125,7 @@ bool may_have_forgotten_absence(const Config& config, std::size_t sensors) {
 void begin_absence(Config& config, const Stream& stream) {
   if (stream.claims.empty()) return;
   config.absences.push_back({stream.claims, stream.cut.seal});
-  forget_oldest(config.absences);
+  pack_absences(config);
 }
 
 void end_absences(Config& config, const Stream& stream) {
@@ -49,7 +142,7 @@ void end_absences(Config& config, const Stream& stream) {
     if (!rest.sensors.empty()) absences.push_back(std::move(rest));
   }
   config.absences = std::move(absences);
-  forget_oldest(config.absences);
+  pack_absences(config);
 }
 
 }  // namespace freezeframe::protocol

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/epoch.h"
+#include "wire/query.h"
 
 namespace freezeframe::protocol {
 
@@ -11,7 +12,23 @@ void begin_absence(Config& config, const Stream& stream);
 // Once the stream has claimed more sensors.
 void end_absences(Config& config, const Stream& stream);
 
-// Whether one may have been forgotten, in a group of at most so many sensors.
+// For a config whose `absences` were filled in by other means.
+void pack_absences(Config& config);
+
+// Calls `each` with the sensors and the span of every one that is remembered.
+template <class Each>
+void for_each_absence(const Config& config, Each each) {
+  for (const FormerAbsences& former : config.former_absences) {
+    for (const Hold& span : former.spans) each(former.sensors, span);
+  }
+  for (const Absence& absence : config.absences)
+    each(absence.sensors, Hold{absence.from, absence.to});
+}
+
+// Those that the query, which has a selection and steps, needs.
+std::vector<Stretch> absences_for(const Config& config, const RangeQuery& query);
+
+// Whether an earlier release may have forgotten one, in a group of at most so many sensors.
 bool may_have_forgotten_absence(const Config& config, std::size_t sensors);
 
 }  // namespace freezeframe::protocol

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/fail.h"
+#include "group/absences.h"
 #include "node/instant_sums.h"
 #include "node/timing.h"
 #include "query/history.h"
@@ -43,6 +44,12 @@ Result<QueryAnswer> if_it_fits(Result<QueryAnswer> answer) {
       ErrorCode::usage,
       "one group's part of the answer has {} MiB: ask for fewer sensors, channels or points",
       size >> 20);
+}
+
+bool has_sensor_with_no_rate(const RangeQuery& query) {
+  return std::ranges::any_of(*query.sensors, [&](SensorId sensor) {
+    return step_max_for(query.steps, sensor) == any_step;
+  });
 }
 
 // Those with no rate, whose absence began before the span's end and has not ended.
@@ -332,20 +339,23 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
     const std::uint64_t omissions = context_.replica.current()->settings.omissions_version;
     const Revision first = context_.replica.current()->revisions_from;
-    std::vector<Stretch> absences;
+    RangeAnswer beside;  // What is known without a search of the history.
     std::vector<SensorId> absent;
-    if (const auto* range = std::get_if<RangeQuery>(&read.query);
-        range != nullptr && !range->steps.empty() && range->sensors && !range->after) {
-      absences = absences_in(*context_.replica.current(), *range->sensors);
-      absent = still_absent(absences, *range);
+    if (scan != nullptr && !scan->steps.empty() && scan->sensors && !scan->after) {
+      beside.absences = protocol::absences_for(*context_.replica.current(), *scan);
+      absent = still_absent(beside.absences, *scan);
+      if (has_sensor_with_no_rate(*scan))
+        beside.absences_unknown = context_.replica.current()->absences_unknown;
     }
+    if (scan != nullptr && scan->lists_expired)
+      beside.expired = context_.history.missing_of({beginning_of_time, end_of_time}, false);
     const auto* picture = std::get_if<PictureQuery>(&read.query);
     const bool may_compress = picture != nullptr && picture->may_compress;
     const Hold span = storage::span_of(read.query);
     const bool with_late_view = revision_of(read.query).has_value();
     auto done = [this, span, with_late_view, job, bytes, may_compress, labels, omissions, first,
                  lost = context_.replica.current()->settings.lost, shareable = std::move(shareable),
-                 absences = std::move(absences),
+                 beside = std::move(beside),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       running_bytes_ -= bytes;
@@ -367,7 +377,9 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       if (!shareable.empty())
         last_ = {std::move(shareable), reply.term, now_ + timing::combining_lasts, *answer};
       if (auto* page = std::get_if<RangeAnswer>(&answer->body)) {
-        page->absences = std::move(absences);
+        page->absences = std::move(beside.absences);
+        page->absences_unknown = std::move(beside.absences_unknown);
+        page->expired = std::move(beside.expired);
         turns_.on_page_sent(job.first.peer, !page->next, now_);
       }
       reply.answer = std::move(*answer);

@@ -63,6 +63,8 @@ Result<std::optional<RangePosition>> GapFinder::add_page(GroupId group, const An
     latest = std::max(latest, stretch.last);
   }
   for (const Stretch& absence : page->absences) absences_.push_back({absence, group});
+  for (const Hold& span : page->absences_unknown)
+    may_lack_silences_ |= span.to > query_.from && span.from < query_.to;
   std::ranges::copy(answer.content.moves, std::back_inserter(moves_));
   if (stretches_.size() <= gaps_max + 2 * query_.sensors->size()) return page->next;
   return fail(ErrorCode::usage,

@@ -17,6 +17,7 @@ struct Silence {
   Instant from;
   Instant to;
   Instant latest = beginning_of_time;  // The sensor's last record that any answer showed.
+  bool in_doubt = false;  // Records that it may have had are gone, so its gap may begin later.
 
   // Its records are known once this is stable.
   Instant settled_at() const { return to == end_of_time ? latest : to; }
@@ -30,6 +31,12 @@ class GapFinder {
             std::vector<std::string> classes = {});
 
   const RangeQuery& query() const { return query_; }
+
+  // Before the query is asked. `silences` may then be given so early a start.
+  void look_back_to(Instant from) { query_.absences_from = from; }
+
+  // Whether a group has forgotten silences that may meet the span.
+  bool may_lack_silences() const { return may_lack_silences_; }
 
   // The picture at the start of the span, which shows who had been reporting.
   void add_start(const Records& picture);
@@ -65,6 +72,7 @@ class GapFinder {
   std::vector<Absent> absences_;
   std::map<SensorId, Instant> latest_;  // Of the sensors with no rate.
   std::vector<MovedSensor> moves_;
+  bool may_lack_silences_ = false;
 };
 
 // Counts each of these records of the late log in its gap, if it has one. `gaps` are as `finish`

@@ -127,6 +127,12 @@ struct Absence {
   Instant to = end_of_time;
 };
 
+// Absences of the same sensors, all of which have ended.
+struct FormerAbsences {
+  std::vector<SensorId> sensors;
+  std::vector<Hold> spans;
+};
+
 // The step of the rollups that had fallen due, up to an instant, when the settings changed.
 struct FormerRollup {
   Instant due_through;
@@ -178,6 +184,8 @@ struct Config {
   std::uint64_t sensors_claimed = 0;
   // The latest, oldest first. So a replica that was away makes the rollups that its peers made.
   std::vector<FormerRollup> former_rollups;
+  std::vector<FormerAbsences> former_absences;  // Those that `absences` had no room for.
+  std::vector<Hold> absences_unknown;           // In order. They cover all that were forgotten.
 
   bool shares_branch(const Config& other) const {
     return !recovery || !other.recovery || recovery->term == other.recovery->term;

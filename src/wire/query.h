@@ -99,7 +99,9 @@ struct RangeQuery {
   ChannelPlan channels;
   StepPlan steps;  // With any, and a selection, the answer may have stretches in place of records.
   std::vector<GivenWay> given_way;
-  bool file_rows_only = false;  // Of the view, only the rows that give way across groups.
+  bool file_rows_only = false;          // Of the view, only the rows that give way across groups.
+  Instant absences_from = end_of_time;  // Those are also wanted that end between this and `from`.
+  bool lists_expired = false;
 };
 
 struct DigestQuery {
@@ -185,10 +187,12 @@ struct PictureAnswer {
 // A page may be short, or even empty, and yet not the last.
 struct RangeAnswer {
   SharedBytes records;
-  std::optional<RangePosition> next;  // All up to here has been given. Empty on the last page.
-  std::vector<Verdict> reasons;       // In the late log, one for each record.
-  std::vector<Stretch> stretches;     // They may reach outside the page, and overlap.
-  std::vector<Stretch> absences;      // With stretches: when a sensor had no gateway.
+  std::optional<RangePosition> next;   // All up to here has been given. Empty on the last page.
+  std::vector<Verdict> reasons;        // In the late log, one for each record.
+  std::vector<Stretch> stretches;      // They may reach outside the page, and overlap.
+  std::vector<Stretch> absences;       // With stretches: when a sensor had no gateway.
+  std::vector<Hold> absences_unknown;  // Spans that may have had more of those.
+  std::vector<Hold> expired;           // If asked for: all that the replica no longer keeps.
 };
 
 // The sum of a 128-bit hash of each record, so that order and grouping do not matter. A dataset's

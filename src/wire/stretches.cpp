@@ -61,14 +61,4 @@ std::vector<Stretch> Stretches::take() {
   return all;
 }
 
-std::vector<Stretch> absences_in(const Config& config, std::span<const SensorId> sensors) {
-  std::vector<Stretch> absences;
-  for (const auto& [absent, from, to] : config.absences) {
-    for (const SensorId sensor : absent) {
-      if (std::ranges::binary_search(sensors, sensor)) absences.push_back({sensor, from, to});
-    }
-  }
-  return absences;
-}
-
 }  // namespace freezeframe

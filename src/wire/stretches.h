@@ -60,7 +60,4 @@ class Stretches {
   std::size_t size_ = 0;
 };
 
-// Those of the sensors, which are sorted.
-std::vector<Stretch> absences_in(const Config& config, std::span<const SensorId> sensors);
-
 }  // namespace freezeframe

@@ -177,9 +177,7 @@ def test_a_bundle_of_current_names_verifies_after_they_change(trio: Cluster,
     assert verify(trio, bundle) == 7
 
 
-def test_a_silence_that_the_store_has_forgotten_is_not_vouched_for(
-        trio: Cluster, tmp_path: Path) -> None:
-    """A group has room for one silence of so many sensors."""
+def test_a_silence_is_confirmed_after_later_ones(trio: Cluster, tmp_path: Path) -> None:
     trio("sensors", *(f"s{n}" for n in range(2500)), "--add", "v")
 
     def write_and_die() -> None:
@@ -201,7 +199,8 @@ def test_a_silence_that_the_store_has_forgotten_is_not_vouched_for(
     write_and_die()
     write_and_die()
     report = trio.json("verify", "--bundle", bundle, "--json", "--cluster", trio.file)
-    assert report["store_checked"] and report["gaps_unconfirmed"] > 0
+    assert report["store_checked"] and report["gaps_unconfirmed"] == 0
+    assert (bundle / "gaps.jsonl").read_text()
 
 
 def test_a_bundle_of_current_names_verifies_after_a_rate_changes_again(trio: Cluster,

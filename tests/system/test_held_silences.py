@@ -1,4 +1,4 @@
-"""The gaps of a held span stay the same once what followed it has expired."""
+"""The gaps of a span stay the same, whatever follows it or expires around it."""
 
 from pathlib import Path
 
@@ -43,3 +43,31 @@ def test_a_held_span_keeps_its_gaps(
         assert rows(cluster, "gaps", *span) == gaps
         assert cluster.json("verify", "--bundle", bundle, "--cluster", cluster.file,
                             "--json")["store_checked"]
+
+
+def test_a_gap_outlasts_later_outages(trio: Cluster, make_cluster: MakeCluster) -> None:
+    names = [f"s{n}" for n in range(2500)]
+    trio("sensors", *names, "--add", "v")
+
+    def gaps(*span: str, cluster: Cluster = trio) -> str:
+        return str(cluster("gaps", *span, "--sensors", names[-1], "--json", "--wait", "60s").stdout)
+
+    def write_and_die() -> str:
+        script = Script(trio)
+        for start in range(0, len(names), 100):
+            for name in names[start:start + 100]:
+                script.send(record(name, 1))
+            stamp = str([script.answer() for _ in range(100)][-1]["stamp"])
+        script.process.kill()
+        eventually(lambda: gaps(stamp, "now"))
+        return stamp
+
+    span = write_and_die(), now()
+    first = gaps(*span)
+    write_and_die()
+    write_and_die()
+    assert gaps(*span) == first
+    trio("backup", "--to", vault := trio.dir / "vault")
+    restored = make_cluster(groups=1)
+    restored("restore", "--from", vault)
+    assert gaps(*span, cluster=restored) == first

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from harness import Cluster, eventually
 from python_package import freezeframe as ff
-from usage import EXPIRED, digests, import_text, rows, save, shifted
+from usage import EXPIRED, digests, import_text, nanos, rows, save, shifted
 
 LEFT_OUT = "a record exactly at the start, which is left out"
 
@@ -64,3 +64,19 @@ def test_a_live_datasets_span_keeps_its_first_record(trio: Cluster, tmp_path: Pa
     [extent] = rows(trio, "extent")
     assert exported(trio, tmp_path / "rest", extent["from"], extent["last"]) == [3]
     assert LEFT_OUT in trio("range", extent["first"], extent["last"]).stderr
+
+
+def test_an_extent_has_the_records_of_a_former_hold(trio: Cluster) -> None:
+    first = save(trio, "relay", 1)
+    trio("hold", "add", f"@{nanos(first) - 1}", first, "--why", "a trip")
+    gone = save(trio, "relay", 2)
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(trio, gone) == [EXPIRED] * 3)
+    trio("dataset", "set", "live", "--retention", "forever")
+    trio("hold", "drop", 1)
+    last = save(trio, "relay", 3)
+    trio("at", last, "--wait", "60s")
+    extent = trio.json("extent", "--json", "--wait", "60s")
+    assert extent["first"] == first
+    assert [row["stamp"] for span in extent["spans"] for row in rows(trio, "range", *span)] == [
+        first, last]

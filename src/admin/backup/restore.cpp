@@ -16,6 +16,7 @@
 #include "base/overloaded.h"
 #include "directory/decide.h"
 #include "directory/placement.h"
+#include "group/absences.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::backup {
@@ -42,11 +43,10 @@ std::vector<Absence> absences_in(const Config& config, Instant cut) {
       absences.push_back({stream.claims, sealed});
     }
   }
-  for (const Absence& absence : config.absences) {
-    if (absence.to > cut) cut_off.insert(absence.sensors.begin(), absence.sensors.end());
-    if (absence.from < cut)
-      absences.push_back({absence.sensors, absence.from, std::min(absence.to, cut)});
-  }
+  protocol::for_each_absence(config, [&](const std::vector<SensorId>& sensors, const Hold& span) {
+    if (span.to > cut) cut_off.insert(sensors.begin(), sensors.end());
+    if (span.from < cut) absences.push_back({sensors, span.from, std::min(span.to, cut)});
+  });
   if (!cut_off.empty()) absences.push_back({{cut_off.begin(), cut_off.end()}, cut});
   return absences;
 }
@@ -430,6 +430,8 @@ class Restore {
     config.forgotten = group.config.forgotten;
     config.revisions_from = group.config.revisions_from;
     if (!dataset.archive) config.absences = absences_in(group.config, config.bound);
+    config.absences_unknown = group.config.absences_unknown;
+    protocol::pack_absences(config);
     if (loses_) config.bound = dataset.lost.back().through;
     for (Stream& stream : config.streams) stream.claims.clear();
     return config;

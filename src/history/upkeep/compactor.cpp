@@ -41,7 +41,7 @@ void Compactor::configure(const Config& config) {
   configured_ = true;
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
-  retention_.note_absences(config.absences);
+  retention_.note_absences(config);
   rollup_steps_ = config.former_rollups;
   if (settings.rollup) rollup_steps_.push_back({end_of_time, *settings.rollup});
   closed_seals_.clear();

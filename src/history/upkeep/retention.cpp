@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "group/absences.h"
 #include "history/timing.h"
 
 namespace freezeframe::storage {
@@ -23,11 +24,11 @@ void Retention::set(const Settings& settings) {
   if (settings.version >= version()) committed_ = rules_of(settings);
 }
 
-void Retention::note_absences(const std::vector<Absence>& absences) {
+void Retention::note_absences(const Config& config) {
   ended_absences_.clear();
-  for (const Absence& absence : absences) {
-    if (absence.to != end_of_time) ended_absences_.push_back({absence.from, absence.to});
-  }
+  protocol::for_each_absence(config, [this](const auto&, const Hold& span) {
+    if (span.to != end_of_time) ended_absences_.push_back(span);
+  });
 }
 
 void Retention::press(const Settings* latest) {

@@ -12,7 +12,7 @@ class Retention {
   // Older ones than it has are ignored.
   void set(const Settings& settings);
 
-  void note_absences(const std::vector<Absence>& absences);
+  void note_absences(const Config& config);
 
   // The disk is short of room, and a quorum knows of no settings later than these; or null. They
   // may not have committed, so they count only while they are given.
