@@ -6,7 +6,7 @@
 
 **Cause.** Silences live in the group's config, whose list was cut to 16 KB from its old end with no trace. Each entry named all its sensors, so 2,100 sensors left room for one. A silence that had not ended could be cut too.
 
-**Fix.** What leaves that list goes to a second one, which names each set of sensors once and takes 16 bytes a silence. One that has not ended never leaves. Past 128 KB the oldest go, those under a hold last, and the config keeps the spans that they covered. `gaps` refuses those spans as `expired`. An export goes on and says so, since the records themselves are sound.
+**Fix.** What leaves that list goes to a second one, which names each set of sensors once and takes 20 bytes a silence. One that has not ended never leaves. Past 128 KB the oldest go, those under a hold last, and the config keeps the spans that they covered. `gaps` refuses those spans as `expired`. An export goes on and says so, since the records themselves are sound.
 
 Keeping silences in the history would need no bound, but they would have to pass through rewriting, repair, backups and the tier. The config already passes through all of those.
 

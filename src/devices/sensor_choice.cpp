@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::string_view gateway_tag = "gateway";
 
+// The id of the sensor that its PMU had, before it changed its address and its channels at once.
+constexpr std::string_view follows_tag = "follows_sensor";
+
 // The other gateways whose frames were seen to be a sensor's, latest first.
 constexpr std::string_view sharers_tag = "also_heard_by";
 constexpr std::string_view sharers_separator = ", ";
@@ -80,6 +83,10 @@ std::string numeric_host_of(const std::vector<Tag>& tags) {
 bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other) {
   return origin_of(one) == origin_of(other) &&
          tag_in(one, gateway_tag) == tag_in(other, gateway_tag);
+}
+
+bool follows(const Sensor& sensor, const Sensor& earlier) {
+  return tag_in(sensor.tags, follows_tag) == std::to_string(raw(earlier.id));
 }
 
 SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& settings,
@@ -237,6 +244,9 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
   if (choice.known != nullptr) {
     for (const DoubtedSpan& span : doubted_spans(choice.known->tags))
       add_doubt(choice.spec.tags, span);
+    if (const std::string_view former = tag_in(choice.known->tags, follows_tag);
+        !former.empty() && tag_in(choice.spec.tags, follows_tag).empty())
+      choice.spec.tags.push_back({std::string(follows_tag), std::string(former)});
   }
   if (const std::string rival = rival_of(pmu, choice, current); !rival.empty()) {
     choice.refusal = fmt::format(
@@ -315,6 +325,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   // name that it has never had.
   const std::vector<std::string> names = names_for(pmu);
   const Installation& site = pmu.spec.installation;
+  const Sensor* moved = nullptr;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
     const Sensor& sensor = *each->second;
@@ -324,8 +335,16 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
         ((is_its_own || is_of_bus(pmu.device)) && std::ranges::any_of(names, is_its_name)) ||
         match_of(sensor) == Match::operators_word)
       consider(sensor, Match::address);
+    // Its device is no longer at that address, so it may have moved to this one.
+    if (!device_of(sensor).empty() || !was_named_after(sensor, pmu.spec.name) ||
+        match_of(sensor) != Match::gateway)
+      continue;
+    consider(sensor, Match::gateway);
+    if (has_same_id(pmu.spec, sensor.tags)) moved = &sensor;
   }
 
+  if (choice.known == nullptr && moved != nullptr)
+    choice.spec.tags.push_back({std::string(follows_tag), std::to_string(raw(moved->id))});
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
   choice.retired = choice.known == nullptr && (same_retired || last_retired);
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&

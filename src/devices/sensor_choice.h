@@ -22,6 +22,9 @@ std::string numeric_host_of(const std::vector<Tag>& tags);
 // Whether both sets of tags name the same device and the same gateway.
 bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other);
 
+// Whether its gateway took it for the same PMU, at a new address.
+bool follows(const Sensor& sensor, const Sensor& earlier);
+
 class SensorChooser {
  public:
   struct Choice {

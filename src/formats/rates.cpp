@@ -28,16 +28,22 @@ class Steps {
       ends.push_back(recording.times[row]);
     }
     if (const Duration unit(divisor); unit == 100us || unit == 1ms || unit == 10ms) unit_ = unit;
-    is_coarse = unit_ == 1ms && (recurs(1ms, 2ms) || recurs(2ms, 1ms));
+    for (Duration less = 1ms; less < 4ms && unit_ == 1ms; less += 1ms) {
+      if (recurs(less, less + 1ms) && recurs(less + 1ms, less)) rounded_.push_back(less);
+    }
+    is_coarse = std::ranges::count(rounded_, 1ms) > 0;
   }
 
   // Times that are rounded to a unit take steps of two lengths, which differ by that unit.
   bool are_alike(Duration one, Duration other) const {
     const Duration less = std::min(one, other);
     return is_about(seconds_in(one), seconds_in(other)) ||
-           (std::chrono::abs(one - other) == unit_ && less == shortest_ &&
-            (is_coarse || less > unit_));
+           (std::chrono::abs(one - other) == unit_ &&
+            ((less == shortest_ && less > unit_) || std::ranges::count(rounded_, less) > 0));
   }
+
+  // A step of one length may then be of either rate.
+  bool has_two_rounded_rates() const { return rounded_.size() > 1; }
 
   std::vector<Duration> all;
   std::vector<SensorTime> ends;
@@ -54,12 +60,13 @@ class Steps {
     if (intervals.size() < steady_min) return false;
     std::ranges::sort(intervals);
     const std::size_t few = intervals.size() / 8;
-    // The rate in use that is nearest to 1,000 a second, 960, has 23 between.
-    return intervals.rbegin()[few] - intervals[few] <= 1 && intervals[few] <= 23;
+    // The rate in use that is nearest to 1,000 a second, 960, has 23 between, give or take a tie.
+    return intervals.rbegin()[few] - intervals[few] <= 2 && intervals[few] <= 23;
   }
 
   Duration unit_{};
   Duration shortest_ = Duration::max();
+  std::vector<Duration> rounded_;  // The lesser of each two steps that recur among each other.
 };
 
 struct Run {
@@ -69,12 +76,20 @@ struct Run {
   Duration total{};
   Duration longest{};
   std::size_t count = 0;
+  Duration shortest = step;
+
+  bool takes(Duration next, const Steps& steps) const {
+    return steps.are_alike(next, step) &&
+           (!steps.has_two_rounded_rates() ||
+            steps.are_alike(std::min(next, shortest), std::max(next, longest)));
+  }
 
   void add(const Run& more) {
     to = more.to;
     total += more.total;
     longest = std::max(longest, more.longest);
     count += more.count;
+    shortest = std::min(shortest, more.shortest);
   }
 };
 
@@ -83,12 +98,15 @@ std::vector<Run> steady_runs(const Steps& steps) {
   std::vector<Run> runs;
   for (std::size_t next = 0; next < steps.all.size();) {
     Run run{steps.all[next], steps.ends[next] - steps.all[next]};
-    for (; next < steps.all.size() && steps.are_alike(steps.all[next], run.step); ++next)
-      run.add({.to = steps.ends[next],
+    for (; next < steps.all.size() && run.takes(steps.all[next], steps); ++next)
+      run.add({.step = steps.all[next],
+               .to = steps.ends[next],
                .total = steps.all[next],
                .longest = steps.all[next],
                .count = 1});
-    if (!runs.empty() && steps.are_alike(run.step, runs.back().step)) {
+    if (!runs.empty() && runs.back().takes(run.step, steps) &&
+        (!steps.has_two_rounded_rates() ||
+         (runs.back().takes(run.shortest, steps) && runs.back().takes(run.longest, steps)))) {
       runs.back().add(run);
     } else if (run.count >= steady_min) {
       runs.push_back(run);
@@ -107,9 +125,11 @@ double usual_rate(const Recording& recording) {
   if (all.size() < 2) return 0;
   Duration slowest{};
   std::size_t steady = 0;
+  double least_rate = HUGE_VAL;
   for (const Run& run : steady_runs(steps)) {
     slowest = std::max(slowest, run.step);
     steady += run.count;
+    least_rate = std::min(least_rate, static_cast<double>(run.count) / seconds_in(run.total));
   }
   const auto middle = all.begin() + std::ssize(all) / 2;
   std::ranges::nth_element(all, middle);
@@ -122,7 +142,9 @@ double usual_rate(const Recording& recording) {
   const Duration usual = slowest > median && !steps.are_alike(slowest, median) ? slowest : median;
   std::erase_if(all, [&](Duration step) { return !steps.are_alike(step, usual); });
   const double rate =
-      static_cast<double>(all.size()) / seconds_in(std::reduce(all.begin(), all.end()));
+      steps.has_two_rounded_rates() && steady > 0
+          ? least_rate
+          : static_cast<double>(all.size()) / seconds_in(std::reduce(all.begin(), all.end()));
   return std::abs(rate - std::round(rate)) < rate / 1000 ? std::round(rate) : rate;
 }
 

@@ -15,6 +15,7 @@ namespace {
 constexpr std::size_t bytes_max = 16 << 10;
 constexpr std::size_t former_bytes_max = 128 << 10;
 constexpr std::size_t whole_lists_max = 4;
+constexpr std::size_t span_bytes = sizeof(std::uint32_t) + sizeof(Hold);
 
 std::size_t bytes_of(std::size_t sensors) { return sizeof(Absence) + sensors * sizeof(SensorId); }
 
@@ -44,7 +45,7 @@ void forget_if_full(Config& config) {
   std::size_t bytes = 0;
   std::size_t room = former_bytes_max;
   for (const FormerAbsences& former : config.former_absences) {
-    bytes += bytes_of(former) + former.spans.size() * sizeof(Hold);
+    bytes += bytes_of(former) + former.spans.size() * span_bytes;
     room = std::max(room, former_bytes_max + whole_lists_max * bytes_of(former));
   }
   if (bytes <= room) return;
@@ -59,7 +60,7 @@ void forget_if_full(Config& config) {
   std::vector<Hold> forgotten;
   for (const auto& [held, to, from, place] : by_worth) {
     FormerAbsences& former = config.former_absences[place];
-    const std::size_t needed = sizeof(Hold) + (former.spans.empty() ? bytes_of(former) : 0);
+    const std::size_t needed = span_bytes + (former.spans.empty() ? bytes_of(former) : 0);
     const bool fits = forgotten.empty() && needed <= room;
     (fits ? former.spans : forgotten).push_back({from, to});
     if (fits) room -= needed;

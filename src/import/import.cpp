@@ -112,7 +112,8 @@ void tag_paces(SensorSpec& sensor, std::vector<Paced> paces) {
   std::ranges::sort(paces, {}, &Paced::from);
   std::vector<Paced> joined;
   for (const Paced& each : paces) {
-    if (joined.empty() || !formats::is_about(nanos_of(each), nanos_of(joined.back())))
+    if (joined.empty() || !formats::is_about(nanos_of(each), nanos_of(joined.back())) ||
+        !formats::is_about(nanos_of(joined.back()), nanos_of(each)))
       joined.push_back(each);
     joined.back().to = std::max(joined.back().to, each.to);
     joined.back().step_max = std::max(joined.back().step_max, each.step_max);

@@ -101,7 +101,6 @@ def test_a_missing_frequency_is_not_good(trio: Cluster) -> None:
     assert part.stat == ABSENT or not math.isnan(part.frequency)
 
 
-@known_bug("a PMU that moves and changes at once is published as two", "idcodes(trio)")
 def test_a_pmu_that_moves_and_changes_at_once_stays_one(trio: Cluster) -> None:
     with Changing() as before:
         stop(start(trio, f'slot = "site"\ndevices = ["{before.address}"]'))

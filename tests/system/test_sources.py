@@ -187,7 +187,6 @@ def test_a_scale_that_changes_with_no_sign_gives_no_wrong_value(trio: Cluster) -
     assert {volts for _, volts, _ in meanings(everything(trio))} == {2300}
 
 
-@known_bug("a renamed PMU that moves gets a new sensor", '== ["feeder"]')
 def test_a_renamed_pmu_keeps_its_sensor_at_a_new_address(trio: Cluster) -> None:
     with Serving(Unit()) as before, Serving(Unit()) as after:
         Gateway(trio, f'slot = "site"\ndevices = ["{before.address}"]').stop()

@@ -82,8 +82,7 @@ def test_a_false_rate_times_no_sample_of_a_capture(trio: Cluster, numbers: range
     assert {each["sensor"] for each in records} == {"MU"}
 
 
-@pytest.mark.parametrize("seconds", [2, pytest.param(4, marks=known_bug(
-    "a false rate stands if a long capture lacks every wrap", "assert times(records)"))])
+@pytest.mark.parametrize("seconds", [2, 4, 9])
 def test_a_false_rate_is_belied_though_each_wrap_is_lost(trio: Cluster, seconds: int) -> None:
     numbers = [4800 * second + n for second in range(seconds) for n in range(600, 2400, 10)]
     packets = [(time_of(n, 4800) + MS, sampled(sample(n % 4800, values=[n, 1]))) for n in numbers]

@@ -2,12 +2,9 @@
 
 import pytest
 from harness import Cluster
-from known_bugs import known_bug
 from usage import MS, SECOND, nanos, rows
 
 START = 1_700_000_000 * SECOND
-TWO_ROUNDED_RATES = known_bug("two fast rates with times in milliseconds give false gaps",
-                              "assert [(nanos")
 
 
 def test_an_angle_is_known_however_its_heading_spells_degrees(trio: Cluster) -> None:
@@ -32,7 +29,7 @@ def test_other_quantities_are_not_taken_for_angles(trio: Cluster) -> None:
 
 @pytest.mark.parametrize("rates, lost", [([50, 10], 1), ([10, 50, 25], 1), ([400], 1), ([600], 1),
                                          ([800], 3), ([960], 3),
-                                         pytest.param([400, 600], 1, marks=TWO_ROUNDED_RATES)])
+                                         ([400, 600], 1), ([600, 400], 1), ([300, 400, 300], 1)])
 def test_gaps_are_just_where_rows_are_missing(trio: Cluster, rates: list[int], lost: int) -> None:
     times, gaps, start = [], [], START
     for rate in rates:
@@ -44,3 +41,12 @@ def test_gaps_are_just_where_rows_are_missing(trio: Cluster, rates: list[int], l
     trio("import", path, "--dataset", "a")
     assert [(nanos(each["from"]), nanos(each["to"]))
             for each in rows(trio, "gaps", "@1", "now", "--dataset", "a")] == gaps
+
+
+def test_single_losses_at_a_thousand_a_second_are_not_taken_for_rounding(trio: Cluster) -> None:
+    lost = [20 + 5 * n * n for n in range(1, 14)]
+    (path := trio.dir / "a.csv").write_text(
+        "time,v\n" + "".join(f"{START + n * MS},1\n" for n in range(1000) if n not in lost))
+    trio("import", path, "--dataset", "a")
+    assert [nanos(each["from"]) for each in rows(trio, "gaps", "@1", "now", "--dataset", "a")] == [
+        START + (n - 1) * MS for n in lost]

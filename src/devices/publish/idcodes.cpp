@@ -50,7 +50,8 @@ std::vector<PmuIdentity> lasting_identities(const Dataset& dataset) {
     if (!origin_of(sensor.tags).empty()) {
       auto& namesakes = by_station[{sensor.installation.station, sensor.installation.device}];
       for (const Sensor* other : namesakes) {
-        if (former == nullptr && same_source(other->tags, sensor.tags)) former = other;
+        if (former == nullptr && (same_source(other->tags, sensor.tags) || follows(sensor, *other)))
+          former = other;
         if (moved == nullptr && had_moved_to(*dataset.find(other->id), sensor, changes))
           moved = other;
       }

@@ -98,6 +98,7 @@ void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
                       arrival.time() + lead_.value_or(0s) + delay_max);
   described = std::exchange(rate_, seen) == seen && described;
   rate_was_seen_ = true;
+  is_guessed_ = false;
   if ((!described || doubts_rate_) && frames >= first_samples) release_held();
   doubts_rate_ = false;
   unproven_ = 0;
@@ -108,7 +109,10 @@ void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
 bool SampledStream::may_go_by_rate() {
   if (!doubts_rate_ || held_.empty() || held_bytes_ >= held_bytes_max / 2) return true;
   const Held& last = held_.back();
-  if (last.arrival.at - held_.front().arrival.at > proof_wait_max) return true;
+  if (last.arrival.at - held_.front().arrival.at > proof_wait_max) {
+    if (port->options.is_capture) guess_rate();
+    return rate_ != 0;
+  }
   if (port->options.is_capture) return false;
   if (last.count >= rate_ ||
       (last.synch != 0 &&
@@ -224,7 +228,7 @@ void SampledStream::tick(Arrival now) {
 }
 
 bool SampledStream::guess_rate() {
-  if ((described && !doubts_rate_) || held_.empty()) return false;
+  if ((described && !doubts_rate_) || held_.empty()) return is_guessed_;
   const Counted first{held_.front().count, held_.front().arrival.at};
   // A wrap whose samples are lost shows no rate, and no pace can be taken across it.
   const auto wrap = std::ranges::adjacent_find(
@@ -238,7 +242,7 @@ bool SampledStream::guess_rate() {
     described = std::exchange(rate_, rate) == rate && described;
   }
   if (rate_ != 0) release_held();
-  return is_guess && rate_ != 0;
+  return is_guessed_ = is_guessed_ || (is_guess && rate_ != 0);
 }
 
 SensorTime SampledStream::time_of(std::uint32_t count, Arrival arrival) {

@@ -41,8 +41,8 @@ class SampledStream final : public Stream {
   void tick(Arrival now) override;
   void finish() override;
 
-  // At the end of a capture. True if its rate is not known, or is belied, and its pace suggests
-  // one.
+  // At the end of a capture, or of its wait for proof. True if its rate is not known, or is belied,
+  // and its pace suggests one.
   bool guess_rate();
 
   // How far its refrTm last was ahead of its arrival, if it gives one; and whether that is used.
@@ -87,6 +87,7 @@ class SampledStream final : public Stream {
 
   std::uint32_t rate_ = 0;
   bool rate_was_seen_ = false;  // What is stated then no longer counts.
+  bool is_guessed_ = false;
   std::uint32_t own_rate_ = 0;  // As in a `Sample`, and likewise its unit.
   std::uint32_t own_rate_unit_ = 0;
   RateFinder finder_;

@@ -65,9 +65,9 @@ TEST(Absences, KeepAConfigSmallAndSayWhatIsForgotten) {
   fall_silent(config, {north}, 12'000);
   EXPECT_THAT(config.absences.size(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
   EXPECT_EQ(config.absences.back().to, at(23'999));
-  EXPECT_LT(encode(config).size(), 150 << 10);
+  EXPECT_LT(serialize(config).size(), 150 << 10);
   const std::vector<Stretch> known = absences_in(config, {north});
-  EXPECT_GT(known.size(), 7000);
+  EXPECT_GT(known.size(), 6000);
   EXPECT_THAT(known, testing::Contains(Stretch{north, at(100), at(101)}));
   std::size_t unknown = 0;
   for (int second = 0; second < 24'000; second += 2)
