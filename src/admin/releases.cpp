@@ -56,12 +56,12 @@ Result<bool> all_know_wide_rows(const Catalog& catalog, const Dataset& dataset,
   return all;
 }
 
-bool all_know_given_way(const Catalog& catalog, const Dataset& dataset,
-                        const ClusterStatus& status) {
+bool all_know(Nodes ReplicaStatus::*list, const Catalog& catalog, const Dataset& dataset,
+              const ClusterStatus& status) {
   std::set<NodeId> know;
   for (const auto& [group, replicas] : status) {
     for (const auto& [node, replica] : replicas)
-      know.insert(replica.know_given_way.begin(), replica.know_given_way.end());
+      know.insert((replica.*list).begin(), (replica.*list).end());
   }
   return std::ranges::all_of(dataset.groups, [&](GroupId group) {
     return std::ranges::all_of(replicas_of(catalog.groups.at(group)),

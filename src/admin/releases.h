@@ -20,8 +20,8 @@ Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& sta
 Result<bool> all_know_wide_rows(const Catalog& catalog, const Dataset& dataset,
                                 const ClusterStatus& status);
 
-// Whether every replica of the dataset is known to let rows give way across groups.
-bool all_know_given_way(const Catalog& catalog, const Dataset& dataset,
-                        const ClusterStatus& status);
+// Whether every replica of the dataset is in that list of some replica's status.
+bool all_know(Nodes ReplicaStatus::*list, const Catalog& catalog, const Dataset& dataset,
+              const ClusterStatus& status);
 
 }  // namespace freezeframe

@@ -75,6 +75,7 @@ Hello PeerTable::own_hello() const {
   hello.knows_side_streams = true;
   hello.knows_wide_rows = true;
   hello.knows_given_way = true;
+  hello.knows_tolerances = true;
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
   hello.keeping = state_.store.keeping(state_.has_left ? &*state_.committed : nullptr);
@@ -165,6 +166,8 @@ Nodes PeerTable::know_side_streams() const { return those_that(&Hello::knows_sid
 Nodes PeerTable::know_wide_rows() const { return those_that(&Hello::knows_wide_rows); }
 
 Nodes PeerTable::know_given_way() const { return those_that(&Hello::knows_given_way); }
+
+Nodes PeerTable::know_tolerances() const { return those_that(&Hello::knows_tolerances); }
 
 Nodes PeerTable::those_that(bool Hello::*know) const {
   Nodes nodes{state_.self};

@@ -54,6 +54,7 @@ class PeerTable {
   Nodes know_side_streams() const;  // Of those incarnations.
   Nodes know_wide_rows() const;
   Nodes know_given_way() const;
+  Nodes know_tolerances() const;
 
   // Whether a replica that is up cannot take part in the config, which does not name its
   // incarnation or lies beneath its promise (T8).

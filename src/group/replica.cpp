@@ -462,6 +462,7 @@ ReplicaStatus Replica::status(Now now) const {
   status.intact = state_.intact();
   status.know_wide_rows = peers_.know_wide_rows();
   status.know_given_way = peers_.know_given_way();
+  status.know_tolerances = peers_.know_tolerances();
   status.uptime = now.steady - started_at_;
   status.life = state_.vote.origin.life;
   status.branch = state_.vote.origin.branch;

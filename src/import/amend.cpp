@@ -95,6 +95,7 @@ Result<> check_units_are_known(const Recording& recording, const Sensor& sensor)
 struct RowKeys {
   bool wide = false;
   bool across_groups = false;
+  bool tolerances = false;
 };
 
 // One recording on its way to the late log.
@@ -111,13 +112,25 @@ struct Cursor {
   bool at_end() const { return row == recording->size(); }
   Instant stamp() const { return recording->stamp_of(row); }
 
+  // A record that is so near would have kept the row out, had it come first. A little under half a
+  // period is the same for every row of a series, though rounding makes its steps uneven.
+  Duration tolerance() const {
+    const Duration least = same_report_within + tolerance_unit;
+    Duration within = clock.is_series && clock.period > 0s ? clock.same_within * 9 / 10 : least;
+    // A time that was cut may lie just after the report before its own.
+    if (const Duration period = 2 * clock.same_within; clock.cuts || period % by_time.unit() != 0ns)
+      within = std::min(within, std::max(period - by_time.unit(), least));
+    return std::min(by_time.room_around(row) / 2, within);
+  }
+
   // A leap second repeats the times of the second before it.
   Key key() const {
     const bool leap = (recording->flags_of(row) & flag::leap_second) != 0;
     const Duration apart =
         Duration(by_time.sharing_before(row)) + (leap ? same_report_within / 2 : 0ns);
-    const Key key = amendment_key(
-        sensor->id, Instant(recording->times[row].time_since_epoch()) + apart, known.wide);
+    Key key = amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart,
+                            known.wide);
+    if (known.tolerances && apart == 0ns) key = with_tolerance(key, tolerance());
     return known.across_groups ? across_groups(key) : key;
   }
 
@@ -520,7 +533,8 @@ Result<ImportReport> amend_dataset(const std::string& cluster_file,
   const Dataset& dataset = *catalog->find(options.dataset);
   const ClusterStatus status = admin->status();
   const RowKeys row_keys{TRY(all_know_wide_rows(*catalog, dataset, status)),
-                         all_know_given_way(*catalog, dataset, status)};
+                         all_know(&ReplicaStatus::know_given_way, *catalog, dataset, status),
+                         all_know(&ReplicaStatus::know_tolerances, *catalog, dataset, status)};
   const auto reader = TRY(Reader::connect(cluster_file, options.dataset));
   return Amendment(sources, options, *admin, *reader, row_keys).run();
 }

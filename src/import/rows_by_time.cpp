@@ -41,6 +41,9 @@ Duration rounding_of(const Recording& recording) {
 RowsByTime::RowsByTime(const Recording& recording)
     : recording_(&recording), rows_(recording.size()), rounding_(rounding_of(recording)) {
   std::iota(rows_.begin(), rows_.end(), 0);
+  for (const SensorTime time : recording.times) {
+    while (time.time_since_epoch() % unit_ != Duration()) unit_ /= 10;
+  }
   if (!std::ranges::is_sorted(rows_, {}, order_in(recording)))
     std::ranges::sort(rows_, {}, order_in(recording));
 }
@@ -81,6 +84,14 @@ Duration RowsByTime::rounding() const { return std::max(rounding_, same_report_w
 
 Duration RowsByTime::rounding_beside(const Recording& other) const {
   return std::min(rounding_, rounding_of(other));
+}
+
+Duration RowsByTime::room_around(std::uint32_t row) const {
+  const SensorTime time = recording_->times[row];
+  const auto [first, end] = std::ranges::equal_range(
+      rows_, time, {}, [this](std::uint32_t each) { return recording_->times[each]; });
+  return std::min(first != rows_.begin() ? time - recording_->times[first[-1]] : Duration::max(),
+                  end != rows_.end() ? recording_->times[*end] - time : Duration::max());
 }
 
 std::size_t RowsByTime::sharing_before(std::uint32_t row) const {

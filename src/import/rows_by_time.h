@@ -36,6 +36,12 @@ class RowsByTime {
   // in either, however fast they come.
   Duration rounding_beside(const formats::Recording& other) const;
 
+  // How far the row is from the nearest with another time.
+  Duration room_around(std::uint32_t row) const;
+
+  // The greatest power of ten, up to a second, of which every time is a multiple.
+  Duration unit() const { return unit_; }
+
   // How many earlier rows have this one's time, in the same second.
   std::size_t sharing_before(std::uint32_t row) const;
 
@@ -48,6 +54,7 @@ class RowsByTime {
   const formats::Recording* recording_;
   std::vector<std::uint32_t> rows_;
   Duration rounding_;
+  Duration unit_ = std::chrono::seconds(1);
 };
 
 }  // namespace freezeframe

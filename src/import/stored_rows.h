@@ -29,6 +29,7 @@ struct FileClock {
   // if it has the record's values or the file has a row for each period.
   Duration same_within{};
   bool is_series = false;
+  bool cuts = false;  // Its times are cut down to their unit, and not rounded.
 };
 
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.

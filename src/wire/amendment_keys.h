@@ -2,6 +2,9 @@
 // rerun logs the same keys. It says nothing of how far its sensor has counted.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+
 #include "freezeframe/ids.h"
 #include "freezeframe/time.h"
 
@@ -55,6 +58,32 @@ constexpr Key amendment_key(SensorId sensor, Instant time, bool wide = false) {
   const Instant origin = time < Instant{} ? beginning_of_time : Instant{};
   return {sensor, UINT32_MAX,
           amendment_seq_min + static_cast<std::uint64_t>((time - origin).count())};
+}
+
+// A row whose wide key is N ns short of its time gives way to a record that is further from it, by
+// N squared of these. Up to 0.7.0 no key was short, so only a dataset whose every replica knows of
+// such keys may be given them.
+constexpr Duration tolerance_unit{50};
+constexpr std::int64_t key_short_max = 999;
+constexpr Duration tolerance_max =
+    same_report_within + key_short_max * key_short_max * tolerance_unit;
+
+// The key must be that of its row's very time. The tolerance is rounded down.
+inline Key with_tolerance(Key key, Duration tolerance) {
+  if (!gives_way_widely(key) || key.seq < wide_seq_min + key_short_max) return key;
+  const Duration more =
+      std::clamp(tolerance, same_report_within, tolerance_max) - same_report_within;
+  const std::int64_t units = more / tolerance_unit;
+  key.seq -= static_cast<std::uint64_t>(std::sqrt(static_cast<double>(units)));
+  return key;
+}
+
+// A row gives way to a record whose time is less than this from its own.
+constexpr Duration tolerance_of(const Key& key, Instant time) {
+  const std::uint64_t by =
+      amendment_key(key.sensor, time, true).seq - (key.seq & ~across_groups_bit);
+  if (!gives_way_widely(key) || by > key_short_max) return same_report_within;
+  return same_report_within + static_cast<std::int64_t>(by * by) * tolerance_unit;
 }
 
 }  // namespace freezeframe

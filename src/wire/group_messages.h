@@ -180,6 +180,7 @@ struct Hello {
   // S5. From the note of its last incarnation, which crashed. The answer is a Vouch.
   std::optional<Farewell> crashed;
   std::optional<Sounding> sounding;
+  bool knows_tolerances = false;  // See `with_tolerance`.
 };
 
 // Also a replica's ack to a writer.
@@ -405,7 +406,8 @@ struct ReplicaStatus {
   // I6. Set while a term waits and this disk does not count: the nodes that have not answered it.
   // None, if it is a later branch that stands in the way.
   std::optional<Nodes> uncanvassed;
-  Nodes unheard;  // Peers that it has not heard lately.
+  Nodes unheard;          // Peers that it has not heard lately.
+  Nodes know_tolerances;  // As with `know_wide_rows`.
 };
 
 using GroupMessage =

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from known_bugs import known_bug
 from usage import SECOND, archived, nanos, rows
 
 
@@ -89,21 +88,35 @@ def test_a_burst_between_two_records_is_added(trio: Cluster, rate: int) -> None:
     assert shown(trio) == both
 
 
-@known_bug("a row gives way only to a later record that is under 1 us from it", "== cut(times)")
-@pytest.mark.parametrize("unit", [1000, 10**6])
-def test_a_rounded_row_gives_way_to_its_backlog(trio: Cluster, unit: int) -> None:
-    trio("sensors", "meter", "--add", "v", "--rate", 60)
+@pytest.mark.parametrize("rate, unit, offset", [(0, 1000, 0), (60, 1000, 0), (60, 10**6, 0),
+                                                (60, 1000, -5 * 10**6)])
+def test_a_row_gives_way_to_its_backlog(trio: Cluster, rate: int, unit: int, offset: int) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", rate)
     times = reports()
-    trio("import", table(trio, "a", rounded(times, unit)), "--amend", "live")
-    write_late(trio, cut(times))
-    assert shown(trio) == cut(times)
+    own, given = cut(times), [each + offset for each in rounded(times, unit)]
+    report = trio.json("import", table(trio, "a", given), "--amend", "live", "--json")
+    write_late(trio, own[:20] + own[25:])
+    assert shown(trio) == own[:20] + given[20:25] + own[25:]
+    assert [nanos(each["time"]) for each in
+            rows(trio, "range", "@1", "now-30s", "--revision", report["revision"])] == given
 
 
-@known_bug("a row that is over half a period from its record is added", "== times")
-def test_times_that_are_cut_by_most_of_a_period_double_no_report(trio: Cluster) -> None:
-    trio("sensors", "meter", "--add", "v", "--rate", 720)
+def test_a_burst_does_not_give_way_to_a_slow_backlog(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 1)
     first = reports()[0]
-    times = [first + n * SECOND // 720 for n in range(60)]
-    write_late(trio, times)
-    trio("import", table(trio, "a", [each // 10**6 * 10**6 for each in times]), "--amend", "live")
-    assert shown(trio) == times
+    burst = [first + n * 10**6 for n in range(2, 200)]
+    trio("import", table(trio, "a", burst), "--amend", "live")
+    write_late(trio, [first])
+    assert shown(trio) == [first, *burst]
+
+
+@pytest.mark.parametrize("rate", [600, 720, 960])
+@pytest.mark.parametrize("half", [0, 500_000], ids=["cut", "rounded"])
+def test_coarse_times_fill_just_the_gap(trio: Cluster, rate: int, half: int) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", rate)
+    first = reports()[0]
+    times = [first + n * SECOND // rate for n in range(300)]
+    given = [(each + half) // 10**6 * 10**6 for each in times]
+    write_late(trio, times[:20] + times[41:])
+    trio("import", table(trio, "a", given), "--amend", "live")
+    assert shown(trio) == times[:20] + given[20:41] + times[41:]

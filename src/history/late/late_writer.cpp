@@ -51,11 +51,11 @@ class StandIns {
   std::vector<Step> steps_;  // Both fall.
 };
 
-// Where any row that has given way to this record is stamped, within `same_report_within`.
+// Where any row that has given way to this record is stamped, within `tolerance_max`.
 Instant place_of_rows_for(const Records& records, std::size_t row) {
   const Instant time(records.time[row].time_since_epoch());
   const Instant stamp = records.stamp[row];
-  const Duration reach = same_report_corrected_within + same_report_within;
+  const Duration reach = same_report_corrected_within + tolerance_max;
   return time > stamp - reach && time < stamp + reach ? time : stamp;
 }
 
@@ -242,7 +242,7 @@ void LateWriter::sort_and_thin(LateEntries& entries) {
     const auto next_span = std::ranges::lower_bound(next_.kept, time, {}, &Hold::from);
     // An amendment at the end of a hold may have given way to it.
     if (next_span != next_.kept.begin() &&
-        next_span[-1].to >= std::min(time, rows_at) - same_report_within)
+        next_span[-1].to >= std::min(time, rows_at) - tolerance_max)
       return kept;
     const Hold& span = *next_span;
     const Instant revision = std::max(entries.logged[row], span.from);
@@ -259,7 +259,7 @@ void LateWriter::sort_and_thin(LateEntries& entries) {
         later.wide_rows.add(time, revision);
       }
     } else {
-      const Instant needed_through = rows_at > time ? rows_at + same_report_within : Instant::min();
+      const Instant needed_through = rows_at > time ? rows_at + tolerance_max : Instant::min();
       if (revision >= later.own.first_revision(needed_through)) return expired;
       later.own.add(time, revision);
     }

@@ -55,10 +55,10 @@ bool Rivals::has_rival(std::uint32_t row) const {
   if (rivals_.empty() || !may_give_way(row)) return false;
   const SensorId sensor = records_.sensor[row];
   const SensorTime time = records_.time[row];
+  const Duration within = tolerance_of(key_of(records_, row), Instant(time.time_since_epoch()));
   const auto first =
-      std::ranges::upper_bound(rivals_, Report{sensor, time - same_report_within, Instant::max()});
-  const auto end =
-      std::ranges::lower_bound(rivals_, Report{sensor, time + same_report_within, Instant::min()});
+      std::ranges::upper_bound(rivals_, Report{sensor, time - within, Instant::max()});
+  const auto end = std::ranges::lower_bound(rivals_, Report{sensor, time + within, Instant::min()});
   return std::any_of(first, end, [&](const Report& rival) {
     return std::chrono::abs(rival.stamp - records_.stamp[row]) < reach();
   });
