@@ -75,12 +75,6 @@ def _from_pandas(series: Any) -> _Column:
     return _Column(values, null, any(getattr(first, "tzinfo", None) for first in series.iloc[:1]))
 
 
-def _unit_in(heading: str) -> str:
-    """As in CSV: "Voltage [kV]" or "angle (deg)"."""
-    found = re.search(r"\[([^[]*)\]$|\(([^(]*)\)$", heading)
-    return (found[1] or found[2] or "").strip() if found else ""
-
-
 def _columns_of(table: Any, time: str) -> dict[str, _Column]:
     if isinstance(table, (str, os.PathLike)):
         import pyarrow.parquet
@@ -246,7 +240,7 @@ def split_by_sensor(
             raise Invalid(f"sensor {name!r} has two columns for one channel, among {present}")
         typed = [channel_of(channel, column.dtype) for channel, column in values.items()]
         packed = pack(values, dtype_of(typed), len(times[rows]))
-        units = [channels[h].unit or ("" if own else _unit_in(h)) for h in present]
+        units = [channels[h].unit for h in present]
         return SensorRecords(name, typed, units, times[rows], packed,
                              stamps[rows] if own else stamps, flags[rows] if own else flags)
 

@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "binding.h"
+#include "formats/csv/remarks.h"
 #include "formats/mixed_sources.h"
 #include "import/namesakes.h"
 #include "text/channel_columns.h"
@@ -35,6 +36,7 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
     for (std::size_t i = 0; i < channels.size(); ++i)
       recordings.back().sensor.channels[i].unit = units.at(i);
   }
+  std::vector<std::string> notes;
   ImportReport report = without_gil([&]() -> Result<ImportReport> {
     const formats::Namesakes namesakes = namesakes_in(cluster, dataset);
     for (formats::Recording& recording : recordings) {
@@ -47,9 +49,11 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
                   "their source, or a name of your own if they have only one",
                   channel->name);
     }
+    TRY(formats::apply_headings(recordings, notes));
     return import_recordings(cluster, std::move(recordings),
                              {.dataset = dataset, .keep_open = keep_open, .rate = rate});
   });
+  report.notes.insert(report.notes.begin(), notes.begin(), notes.end());
   for (const ImportReport::Part& part : report.parts) {
     if (part.shared_times == 0) continue;
     report.notes.push_back(

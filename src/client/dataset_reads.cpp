@@ -77,7 +77,7 @@ Result<ChoicePtr> DatasetReads::choose_known(const ReadOptions& options, Instant
                                              SensorId unrecorded) {
   TRY(check_not_dropped());
   Wanted wanted = wanted_by(options);
-  wanted.unrecorded = unrecorded;
+  wanted.unrecorded.from = unrecorded;
   wanted.current_names |= names_at >= last_instant;
   return matcher_.chooser().choose(dataset(), names_at, wanted);
 }

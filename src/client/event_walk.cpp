@@ -73,8 +73,7 @@ Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
   Result<Search> search =
       choice ? make_search(**choice, is_lenient, (*choice)->unrecorded) : fail(choice.error());
   // A sensor with no record yet decides what a condition means only if nothing else does.
-  if (choice && is_not_found(search))
-    search = make_search(**choice, is_lenient, SensorId{UINT32_MAX});
+  if (choice && is_not_found(search)) search = make_search(**choice, is_lenient, {});
   const bool fits = search.has_value();
   if (is_not_found(search) && manner_ != Manner::one_span &&
       (is_lenient || reads_.dataset()->labels_changed >= to)) {
@@ -124,14 +123,14 @@ Result<DerivationPtr> EventWalk::derive(const Choice& choice,
 }
 
 Result<EventWalk::Search> EventWalk::make_search(const Choice& choice, bool is_lenient,
-                                                 SensorId named_below) {
+                                                 const Unrecorded& unnamed) {
   std::vector<derive::Wanted> definitions = TRY(definitions_in(options_));
   CatalogView view{choice.shown, choice.sensors};
   if (!definitions.empty()) {
     const DerivationPtr named = TRY(derive(choice, definitions, is_lenient));
     view = {named->dataset, named->sensors};
   }
-  std::erase_if(view.sensors, [&](SensorId id) { return id >= named_below; });
+  std::erase_if(view.sensors, [&](SensorId id) { return unnamed.has(id); });
   std::vector<Condition> conditions;
   for (const std::string& text : conditions_) {
     conditions.push_back(TRY(condition_of(text, view, definitions)));
@@ -156,7 +155,8 @@ Result<EventWalk::Search> EventWalk::make_search(const Choice& choice, bool is_l
     return Search{.misfit = made->misfit ? made->misfit : made->unused};
   Search search{made, TRY(std::move(finder)), made->misfit};
   for (const SensorId id : search.finder.sensors())
-    search.finder.set_derived(id, made->plans.at(id)->qualities);
+    search.finder.set_derived(id, made->plans.at(id)->qualities,
+                              made->plans.at(id)->program.are_float32);
   return search;
 }
 

@@ -47,7 +47,7 @@ class EventWalk {
 
   Result<> take_choice(const Result<ChoicePtr>& choice, Instant to);
   bool has_same_sensors(const Choice& other) const;
-  Result<Search> make_search(const Choice& choice, bool is_lenient, SensorId named_below);
+  Result<Search> make_search(const Choice& choice, bool is_lenient, const Unrecorded& unnamed);
   Result<DerivationPtr> derive(const Choice& choice, const std::vector<derive::Wanted>& definitions,
                                bool is_lenient);
   Result<> read_part(Instant to, const Each& each);

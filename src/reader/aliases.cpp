@@ -45,14 +45,15 @@ Result<std::vector<Channel>> with_aliases(std::vector<Channel> channels,
 }
 
 Result<> check_aliases(const Dataset& dataset, std::span<const SensorId> sensors,
-                       std::span<const ChannelAlias> aliases, SensorId unrecorded) {
+                       std::span<const ChannelAlias> aliases, const Unrecorded& unrecorded) {
   std::vector<bool> used(aliases.size());
   const Schema* last = nullptr;
   for (const SensorId id : sensors) {
     const Sensor& sensor = *dataset.find(id);
     if (std::exchange(last, sensor.schema.get()) == sensor.schema.get()) continue;
-    if (const auto renamed = with_aliases(last->channels, aliases, used);
-        !renamed && id < unrecorded)
+    const auto renamed = with_aliases(last->channels, aliases, used);
+    if (!renamed) last = nullptr;  // The next with those channels may have records.
+    if (!renamed && !unrecorded.has(id))
       return fail(ErrorCode::usage, "in sensor '{}', {}: narrow the alias", sensor.name,
                   renamed.error().message);
   }

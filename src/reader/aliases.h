@@ -2,6 +2,7 @@
 #pragma once
 
 #include "freezeframe/reader.h"
+#include "reader/unrecorded.h"
 
 namespace freezeframe::reads {
 
@@ -13,8 +14,7 @@ Result<std::vector<Channel>> with_aliases(std::vector<Channel> channels,
 
 // Fails if they are in doubt for one of the sensors, or one of their names is given to no channel.
 Result<> check_aliases(const Dataset& dataset, std::span<const SensorId> sensors,
-                       std::span<const ChannelAlias> aliases,
-                       SensorId unrecorded = SensorId{UINT32_MAX});
+                       std::span<const ChannelAlias> aliases, const Unrecorded& unrecorded = {});
 
 // "NAME=GLOB"
 Result<ChannelAlias> parse_alias(const std::string& text);

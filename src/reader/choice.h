@@ -6,6 +6,7 @@
 
 #include "base/fail.h"
 #include "freezeframe/reader.h"
+#include "reader/unrecorded.h"
 #include "wire/query.h"
 
 namespace freezeframe::reads {
@@ -26,9 +27,9 @@ struct Wanted {
   std::optional<Instant> names_at;
   std::vector<std::string> referred;  // The sensors that its expressions name.
   // It has aliases or expressions, which a sensor's channels may not suit. The Matcher then finds
-  // the id from which on no sensor has a record by the instant, since those must spoil no answer.
+  // those that are `unrecorded`.
   bool binds_channels = false;
-  SensorId unrecorded{UINT32_MAX};
+  Unrecorded unrecorded;
   bool operator==(const Wanted&) const = default;
 };
 
@@ -38,12 +39,12 @@ Instant names_of(Instant at, const auto& asked) {
 }
 
 struct Choice {
-  DatasetPtr dataset;               // Its sensors have all their channels.
-  DatasetPtr narrowed;              // Here they have only those that are wanted.
-  std::vector<SensorId> sensors;    // Sorted. Each has a channel that is wanted, if any are named.
-  ChannelPlan plan;                 // Those channels, and which of them are angles.
-  DatasetPtr shown;                 // As `narrowed`, but with the channels as the caller gets them.
-  SensorId unrecorded{UINT32_MAX};  // As in a Wanted.
+  DatasetPtr dataset;             // Its sensors have all their channels.
+  DatasetPtr narrowed;            // Here they have only those that are wanted.
+  std::vector<SensorId> sensors;  // Sorted. Each has a channel that is wanted, if any are named.
+  ChannelPlan plan;               // Those channels, and which of them are angles.
+  DatasetPtr shown;               // As `narrowed`, but with the channels as the caller gets them.
+  Unrecorded unrecorded;          // As in a Wanted.
 };
 using ChoicePtr = std::shared_ptr<const Choice>;
 

@@ -41,11 +41,6 @@ Threshold on_counts(Threshold threshold, Scaling scaling) {
 
 }  // namespace
 
-double limit_for(ChannelType type, double limit) {
-  const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
-  return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
-}
-
 Result<Condition> parse_condition(const std::string& text) {
   const auto refuse = [&](std::string_view why) {
     return fail(ErrorCode::usage,
@@ -167,11 +162,21 @@ EventFinder::Watch EventFinder::watch_for(const Schema& schema,
   return watch;
 }
 
-void EventFinder::set_derived(SensorId sensor, std::span<const Quality> stored) {
+double limit_for(ChannelType type, double limit) {
+  const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
+  return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
+}
+
+void EventFinder::set_derived(SensorId sensor, std::span<const Quality> stored,
+                              const std::vector<bool>& are_float32) {
   const Schema& schema = *dataset_->find(sensor)->schema;
   for (Threshold& threshold : watches_.at(&schema).thresholds) {
     threshold.is_derived = threshold.channel >= stored.size();
-    if (!threshold.is_derived) threshold.quality = stored[threshold.channel];
+    if (!threshold.is_derived) {
+      threshold.quality = stored[threshold.channel];
+    } else if (are_float32.at(threshold.channel - stored.size())) {
+      threshold.limit = limit_for(ChannelType::float32, threshold.limit);
+    }
   }
 }
 

@@ -51,7 +51,8 @@ class EventFinder {
                                 bool some_suffice = false);
 
   // Call it before `start`. That sensor's first channels are judged so, and the rest are derived.
-  void set_derived(SensorId sensor, std::span<const Quality> stored);
+  void set_derived(SensorId sensor, std::span<const Quality> stored,
+                   const std::vector<bool>& are_float32);
 
   // Those that have anything to watch.
   const std::vector<SensorId>& sensors() const { return sensors_; }
@@ -105,5 +106,7 @@ class EventFinder {
   std::vector<std::pair<SensorId, ThresholdStates>> before_span_;  // Of those that have moved.
   std::vector<Event> events_;
 };
+
+double limit_for(ChannelType type, double limit);
 
 }  // namespace freezeframe::reads

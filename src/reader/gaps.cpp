@@ -131,7 +131,8 @@ std::vector<Silence> GapFinder::silences(Instant from, Instant to) {
   std::vector<Silence> found;
   for (const Absent& absent : absences_) {
     const Sensor* sensor = dataset_.find(absent.stretch.sensor);
-    if (sensor == nullptr || sensor->retired || step_max_of(*sensor) != any_step) continue;
+    if (sensor == nullptr || step_max_of(*sensor) != any_step) continue;
+    if (sensor->retired && absent.stretch.last == end_of_time) continue;
     if (absent.stretch.last > from && absent.stretch.first < to) add_absent(*sensor, absent, found);
   }
   std::erase_if(found, [&](const Silence& each) { return each.to <= from || each.from >= to; });
@@ -146,6 +147,9 @@ std::vector<Gap> GapFinder::finish(Instant end, std::span<const Silence> silence
     if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
   }
   for (const Silence& silence : silences) {
+    const std::span<const Stretch> own = those_of(silence.sensor, all);
+    if (dataset_.find(silence.sensor)->retired && (own.empty() || own.back().last <= silence.to))
+      continue;
     const Gap gap{silence.sensor, std::max(silence.from, query_.from),
                   std::min(silence.to, query_.to), 0, false};
     if (gap.from < gap.to) gaps.push_back(gap);

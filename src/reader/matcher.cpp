@@ -200,11 +200,45 @@ void Matcher::seek_newest_recorded(const MatchPtr& match, std::vector<SensorId> 
       });
 }
 
+// An older sensor may be as new to the classes as a newcomer is to the dataset.
 void Matcher::conclude(const MatchPtr& match, SensorId unrecorded) {
+  const std::vector<std::string>& classes = match->wanted.classes;
+  if (classes.empty()) return choose_again(match, {unrecorded});
+  const Dataset& dataset = *match->dataset;
+  std::vector<SensorId> sensors =
+      match->choice ? (*match->choice)->sensors : match->asked.value_or(dataset.select({}));
+  std::unique_lock lock(mutex_);
+  std::erase_if(sensors, [&, &known = recorded_in_classes_by_[classes]](SensorId id) {
+    const Sensor* sensor = dataset.find(id);
+    return id >= unrecorded || sensor == nullptr || dataset.is_in(classes, sensor->home()) ||
+           !dataset.was_in(classes, *sensor) || (known.contains(id) && known.at(id) <= match->at);
+  });
+  lock.unlock();
+  if (sensors.empty()) return choose_again(match, {unrecorded});
+  const PictureQuery query{.at = match->at, .sensors = sensors, .revision = match->revision};
+  ReadTerms terms = match->terms;
+  terms.classes.with_departed = true;
+  gatherer_.gather(query, terms, [this, match, sensors, unrecorded](const Result<Parts>& parts) {
+    const auto unheard = parts ? unpictured(sensors, *parts) : fail(parts.error());
+    if (is_gone(unheard)) return choose_again(match, {unrecorded});
+    if (!unheard) return match->done(fail(unheard.error()));
+    if (!match->revision) {
+      const std::lock_guard noting(mutex_);
+      for (auto& known = recorded_in_classes_by_[match->wanted.classes];
+           const SensorId id : sensors) {
+        if (!std::ranges::binary_search(*unheard, id)) known[id] = match->at;
+      }
+    }
+    choose_again(match, {unrecorded, *unheard});
+  });
+}
+
+void Matcher::choose_again(const MatchPtr& match, Unrecorded unrecorded) {
   const Result<ChoicePtr>& choice = match->choice;
-  if (choice && ((*choice)->sensors.empty() || (*choice)->sensors.back() < unrecorded))
+  if (choice && unrecorded.moved_in.empty() &&
+      ((*choice)->sensors.empty() || (*choice)->sensors.back() < unrecorded.from))
     return match->done(choice);
-  match->wanted.unrecorded = unrecorded;
+  match->wanted.unrecorded = std::move(unrecorded);
   gatherer_.dispatcher().offload(
       [this, match] { match->done(chooser_.choose(match->dataset, match->at, match->wanted)); });
 }

@@ -42,12 +42,14 @@ class Matcher {
   void seek_newest_recorded(const MatchPtr& match, std::vector<SensorId> sensors,
                             std::vector<SensorId> older);
   void conclude(const MatchPtr& match, SensorId unrecorded);
+  void choose_again(const MatchPtr& match, Unrecorded unrecorded);
 
   Gatherer& gatherer_;
   std::function<DatasetPtr()> latest_;
   Chooser chooser_;
   std::mutex mutex_;
   std::map<SensorId, Instant> recorded_by_;  // So that a watch need not ask each time.
+  std::map<std::vector<std::string>, std::map<SensorId, Instant>> recorded_in_classes_by_;
 };
 
 // As `Dataset::knows_labels`, for a read of these classes. It waits for no other class's sensors.

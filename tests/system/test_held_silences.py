@@ -71,3 +71,16 @@ def test_a_gap_outlasts_later_outages(trio: Cluster, make_cluster: MakeCluster) 
     restored = make_cluster(groups=1)
     restored("restore", "--from", vault)
     assert gaps(*span, cluster=restored) == first
+
+
+def test_a_retired_sensor_keeps_the_gaps_before_its_last_record(trio: Cluster) -> None:
+    def gaps() -> list[str]:
+        return [gap["from"] for gap in rows(trio, "gaps", "@1", "now")]
+
+    for count in 1, 2:
+        (script := Script(trio)).save("relay")
+        script.process.kill()
+        eventually(lambda: len(gaps()) == count)
+    both = gaps()
+    trio("sensors", "relay", "--retire")
+    assert gaps() == both[:1]

@@ -8,6 +8,7 @@ from typing import Any
 from harness import Cluster, eventually
 from python_package import freezeframe as ff
 from served import Site
+from usage import now
 
 LONG = ("--wait", "60s")
 
@@ -192,3 +193,15 @@ def test_audit_says_who_changed_what_and_when(make_cluster: Callable[..., Cluste
     for each in listed:
         assert each["certificate"] and "night-shift@" in each["who"] and each["when"] < end
     assert "dropped" in cluster.run("audit", "--dataset", "trial").stdout
+
+
+def test_a_sensor_that_joins_a_class_later_spoils_no_read_of_it(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")
+    trio("write", input='{"sensor": "a", "values": {"x": 1, "v": 1, "w": 3}}')
+    trio("write", "--class", "slow", input='{"sensor": "b", "values": {"v": 2}}')
+    reads = [(kind, "@1", now(), "--class", "slow", "--wait", "60s", "--json", *more)
+             for kind in ("range", "summary")
+             for more in [("--alias", "q=?"), ("--derive", "w = v * 2")]]
+    before = [trio(*read).stdout for read in reads]
+    trio("sensors", "a", "--move-to-class", "slow")
+    assert all(before) and [trio(*read).stdout for read in reads] == before

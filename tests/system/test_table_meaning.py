@@ -1,7 +1,9 @@
 """What a table does not state: which columns are angles, and when a row is missing."""
 
+import pandas
 import pytest
 from harness import Cluster
+from python_package import freezeframe as ff
 from usage import MS, SECOND, nanos, rows
 
 START = 1_700_000_000 * SECOND
@@ -50,3 +52,17 @@ def test_single_losses_at_a_thousand_a_second_are_not_taken_for_rounding(trio: C
     trio("import", path, "--dataset", "a")
     assert [nanos(each["from"]) for each in rows(trio, "gaps", "@1", "now", "--dataset", "a")] == [
         START + (n - 1) * MS for n in lost]
+
+
+def test_a_frame_means_what_its_csv_file_does(trio: Cluster) -> None:
+    table = pandas.DataFrame({
+        "time": [START + 20 * MS * n for n in range(5)], "angle_deg": [179., -179, 179, -179, 0],
+        "V (A)": [230., 230, 230, 230, 4e9], "V (B)": 230., "I [kA]": 1.5, "angle": 0.5,
+        "STAT": [0, 0, 0, 0, 0x8000]})
+    table.to_csv(path := trio.dir / "a.csv", index=False)
+    trio("import", path, "--dataset", "text")
+    with pytest.warns(UserWarning, match="has no unit"):
+        ff.connect(trio.file).import_table(table, dataset="frame", sensor="a")
+    text, frame = (rows(trio, "summary", "@1", f"@{START + SECOND}", "--dataset", name)
+                   for name in ("text", "frame"))
+    assert frame == text and frame[1]["mean"] == 230

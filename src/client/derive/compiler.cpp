@@ -1,6 +1,7 @@
 #include "client/derive/compiler.h"
 
 #include <fmt/format.h>
+#include "reader/events.h"
 
 #include <algorithm>
 #include <numbers>
@@ -80,6 +81,7 @@ Result<Type> Compiler::add_outputs(const Definition& definition) {
       return definition.fail_at(0,
                                 fmt::format("'{}' has a channel '{}' already", sensor_.name, name));
     program_.outputs.push_back(output.slot);
+    program_.are_float32.push_back(output.is_float32);
     program_.channels.push_back(channel_for(name, output.unit, output.secondary));
   }
   defined_.insert(outputs.begin(), outputs.end());
@@ -128,6 +130,7 @@ std::optional<Compiler::Operand> Compiler::load(const std::string& channel) {
   Operand value = emit(step, step.type == ChannelType::boolean ? Type::truth : Type::number,
                        unit_label(*found));
   if (value.unit != found->unit && !found->is_scaled()) value.secondary = found->transformer;
+  value.is_float32 = step.type == ChannelType::float32;
   return value;
 }
 
@@ -193,10 +196,29 @@ Result<Compiler::Operand> Compiler::compile_plain_call(const Term& call) {
   const bool takes_more = is_among(call.name, {"min", "max"}) && call.arguments.size() > 2;
   if (!takes_more) TRY(check_count(call, {function->arguments}));
   Operand result = TRY(compile_as(function->takes, call.arguments[0]));
-  if (function->arguments == 1) return apply(call.name, result);
-  for (const Term& next : std::span(call.arguments).subspan(1))
-    result = apply(call.name, result, TRY(compile_as(function->takes, next)));
+  bool is_float32 = result.is_float32 && is_among(call.name, {"abs", "neg", "min", "max"});
+  if (function->arguments == 1) result = apply(call.name, result);
+  for (const Term& term : std::span(call.arguments).subspan(1)) {
+    Operand next = TRY(compile_as(function->takes, term));
+    is_float32 = is_float32 && next.is_float32;
+    if (is_among(call.name, {"<", "<=", ">", ">=", "==", "!="})) {
+      result = as_limit_for(next, call.arguments[0], result);
+      next = as_limit_for(result, term, next);
+    }
+    result = apply(call.name, result, next);
+  }
+  result.is_float32 = is_float32;
   return result;
+}
+
+// A number that is written out means what it does in a plain threshold.
+Compiler::Operand Compiler::as_limit_for(const Operand& other, const Term& term,
+                                         const Operand& limit) {
+  const bool is_negated = term.kind == Term::Kind::call && term.name == "neg";
+  const Term& size = is_negated ? term.arguments[0] : term;
+  if (!other.is_float32 || size.kind != Term::Kind::number) return limit;
+  return emit(
+      Value(reads::limit_for(ChannelType::float32, is_negated ? -size.number : size.number)));
 }
 
 Result<Compiler::Operand> Compiler::mean(const Term& call, const Operand& of, double hertz,
@@ -291,14 +313,16 @@ Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
     const Operand result = TRY(its.compile(call.arguments[1]));
     its.program_.outputs = {result.slot};
     references_.by_term[&call] = {references_.all.size(), result.type, result.unit,
-                                  result.secondary};
+                                  result.secondary, result.is_float32};
     Reference& made = references_.all.emplace_back(Reference{other->id, its.take()});
     // A little under its period, so that a report that is lost is never made up by the one before.
     if (const double rate = other->timing.rate; rate > 0)
       made.stale_after = Duration(std::llround(std::min(0.99e9 / rate, 1e15)));
   }
-  const auto& [place, type, unit, secondary] = references_.by_term.at(&call);
-  return emit(step::Other{place}, type, unit, secondary);
+  const auto& [place, type, unit, secondary, is_float32] = references_.by_term.at(&call);
+  Operand value = emit(step::Other{place}, type, unit, secondary);
+  value.is_float32 = is_float32;
+  return value;
 }
 
 }  // namespace freezeframe::derive

@@ -14,6 +14,7 @@ struct References {
     Type type = Type::number;
     std::string unit;
     std::optional<Transformer> secondary;
+    bool is_float32 = false;
   };
   std::map<const Term*, Known> by_term;
   std::optional<std::vector<SensorId>> allowed;  // As `ReadOptions::referable`.
@@ -41,6 +42,7 @@ class Compiler {
     Type type = Type::number;
     std::string unit;
     std::optional<Transformer> secondary;  // If it is made of values on that side of one.
+    bool is_float32 = false;  // Its every value is that of such a channel, but for its sign.
   };
   using Operands = std::vector<Operand>;
 
@@ -56,6 +58,7 @@ class Compiler {
   Result<Operand> compile(const Term& term);
   Result<Operand> compile_name(const Term& term);
   Result<Operand> compile_plain_call(const Term& call);
+  Operand as_limit_for(const Operand& other, const Term& term, const Operand& limit);
   Result<Operand> compile_cycle_call(const Term& call);
   Result<Operand> compile_phasor_call(const Term& call);
   Result<Operand> compile_reference(const Term& call);

@@ -128,7 +128,7 @@ Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const Senso
   std::optional<Error> first_refusal;
   for (const SensorId id : chosen) {
     auto planned = planner.plan_for(*given.find(id));
-    const bool has_records = id < latitude.unrecorded;
+    const bool has_records = !latitude.unrecorded.has(id);
     const std::size_t values =
         planned && has_records ? (*planned)->program.samples_kept + (*planned)->program.steps.size()
                                : 0;

@@ -6,6 +6,7 @@
 
 #include "client/derive/expression.h"
 #include "client/derive/program.h"
+#include "reader/unrecorded.h"
 
 namespace freezeframe::derive {
 
@@ -17,7 +18,7 @@ struct Wanted {
 
 // What need not fail a read.
 struct Latitude {
-  SensorId unrecorded{UINT32_MAX};  // As in a Choice. These are left out if they do not fit.
+  reads::Unrecorded unrecorded;  // As in a Choice. These are left out if they do not fit.
   // The sensors change as the read goes on. A definition may fit none of them, and `of` may name a
   // sensor by a name that it has given up, and that no other has taken.
   bool follows = false;

@@ -41,6 +41,18 @@ bool starts_name(char c) {
 }
 bool is_of_name(char c) { return starts_name(c) || is_digit(c) || c == '.'; }
 
+// `a < b <= c` is `a < b and b <= c`, as in mathematics.
+bool continues_chain(std::string_view first, std::string_view second) {
+  const auto orders = [](std::string_view sign) { return sign[0] == '<' || sign[0] == '>'; };
+  return (orders(first) && orders(second)) || (first == "==" && (second == "==" || orders(second)));
+}
+
+std::size_t size_of(const Term& term) {
+  std::size_t size = 1;
+  for (const Term& argument : term.arguments) size += size_of(argument);
+  return size;
+}
+
 class Parser {
  public:
   explicit Parser(const std::string& text) : made_{text, text}, text_(text) {}
@@ -61,6 +73,10 @@ class Parser {
 
  private:
   tl::unexpected<Error> refuse(std::string_view why) const { return made_.fail_at(at_, why); }
+
+  tl::unexpected<Error> too_many_parts() const {
+    return refuse("the expression has too many parts; name some of them");
+  }
 
   char peek() {
     at_ = std::min(text_.find_first_not_of(" \t\r\n", at_), text_.size());
@@ -95,16 +111,25 @@ class Parser {
 
   // With the operators of that level and above.
   Result<Term> expression(int least) {
-    if (++terms_ > terms_max) return refuse("the expression has too many parts; name some of them");
+    if (++terms_ > terms_max) return too_many_parts();
     Term left = TRY(operand());
+    std::optional<Term> last;  // The comparison that `left` ends with, outside any brackets.
     for (;;) {
       const auto* next =
           std::ranges::find_if(operators, [this](const Operator& each) { return sees(each.sign); });
       if (next == operators.end() || next->level < least) return left;
       Term call{.kind = Term::Kind::call, .name = std::string(next->sign), .place = at_};
       take(next->sign);
-      call.arguments.push_back(std::move(left));
+      const bool chains = last && continues_chain(last->name, call.name);
+      if (chains && (terms_ += size_of(last->arguments.back())) > terms_max)
+        return too_many_parts();
+      call.arguments.push_back(chains ? last->arguments.back() : left);
       call.arguments.push_back(TRY(expression(std::min(next->level + 1, power_level))));
+      last = call;
+      if (chains) {
+        call.name = "and";
+        call.arguments = {left, *last};
+      }
       left = std::move(call);
     }
   }

@@ -49,6 +49,7 @@ struct Program {
   std::vector<Duration> reaches;  // How far back each step looks, with those that it uses.
   std::vector<step::Slot> outputs;
   std::vector<Channel> channels;  // Of the outputs.
+  std::vector<bool> are_float32;  // Likewise. A limit for one is rounded as its values were.
   Duration looks_back{};          // The records of so long before one may bear on its results.
   std::size_t samples_kept = 0;
 };

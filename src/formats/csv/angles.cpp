@@ -59,4 +59,9 @@ bool is_an_unknown_angle(const Heading& heading) {
   return unit && !is_unit_of_angles(*unit);
 }
 
+std::string about_unknown_angle(const Heading& heading) {
+  return std::string(heading.unit.empty() ? " has no unit" : " has an unknown unit") +
+         ", so summaries do not average it as an angle: end its heading with [deg] or [rad]";
+}
+
 }  // namespace freezeframe::formats

@@ -249,13 +249,9 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
   for (const auto [column, words] : columns.values) {
     if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");
-    if (!words && is_an_unknown_angle(header.headings[column])) {
-      notes.push_back(
-          describe_column(header, column) +
-          (header.headings[column].unit.empty() ? " has no unit" : " has an unknown unit") +
-          ", so summaries do not average it as an angle: end its heading "
-          "with [deg] or [rad]");
-    }
+    if (!words && is_an_unknown_angle(header.headings[column]))
+      notes.push_back(describe_column(header, column) +
+                      about_unknown_angle(header.headings[column]));
   }
   return notes;
 }
@@ -271,15 +267,6 @@ Result<> check_dates_suffice(const CsvHeader& header, const CsvColumns& columns,
               "{} has only dates, and several rows share one: add their times of day, as in "
               "08:15:00, or give --time {} to put them all at midnight",
               describe_column(header, columns.time[0]), columns.time[0] + 1);
-}
-
-void note_stat(const StatCounts& stat, std::vector<std::string>& notes) {
-  if (stat.bad > 0)
-    notes.push_back(
-        fmt::format("rows whose STAT says not to use them, flagged bad_data: {}", stat.bad));
-  if (stat.unread > 0)
-    notes.push_back(fmt::format("sensors whose STAT is no word of 16 bits, and flags nothing: {}",
-                                stat.unread));
 }
 
 }  // namespace

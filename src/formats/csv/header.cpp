@@ -171,16 +171,6 @@ void clear_phases(std::vector<Heading>& headings) {
   }
 }
 
-std::vector<Heading> headings_of(Cells cells) {
-  if (cells[0].starts_with("# ")) cells[0] = trim(cells[0].substr(1));
-  std::vector<Heading> headings;
-  for (const std::string_view cell : cells) {
-    headings.push_back({text_of_cell(cell), text_of_cell(bracketed_end(cell))});
-  }
-  clear_phases(headings);
-  return headings;
-}
-
 // Takes off the line, such as "sep=;", with which a file tells a spreadsheet its separator.
 std::optional<char> take_declared_separator(std::string_view& text) {
   const std::string_view line = text.substr(0, text.substr(0, 16).find_first_of("\r\n"));
@@ -293,6 +283,16 @@ int time_name_rank(std::string_view heading) {
 bool looks_like_time(std::string_view cell) {
   const auto number = parse_decimal(cell);
   return number ? unit_by_size(*number).has_value() : scan_time(cell).has_value();
+}
+
+std::vector<Heading> headings_of(Cells cells) {
+  if (cells[0].starts_with("# ")) cells[0] = trim(cells[0].substr(1));
+  std::vector<Heading> headings;
+  for (const std::string_view cell : cells) {
+    headings.push_back({text_of_cell(cell), text_of_cell(bracketed_end(cell))});
+  }
+  clear_phases(headings);
+  return headings;
 }
 
 }  // namespace freezeframe::formats

@@ -45,4 +45,7 @@ int time_name_rank(std::string_view heading);
 // A date, a time of day, or a number that is a recent time in some unit.
 bool looks_like_time(std::string_view cell);
 
+// Each with the unit that it has in brackets.
+std::vector<Heading> headings_of(Cells cells);
+
 }  // namespace freezeframe::formats

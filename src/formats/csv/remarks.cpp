@@ -3,22 +3,26 @@
 #include <algorithm>
 #include <cmath>
 
+#include <set>
 #include "base/fail.h"
+#include "base/numbers.h"
 #include "formats/c37/data.h"
 #include "formats/characters.h"
+#include "formats/csv/angles.h"
 #include "formats/csv/header.h"
 #include "formats/csv/stat_word.h"
 
 namespace freezeframe::formats {
 namespace {
 
-// Where the first channel of that type and such a name is, among a row's values.
-std::optional<std::pair<std::size_t, std::size_t>> find_channel(
-    const Recording& recording, ChannelType type, bool (*is_its_name)(std::string_view)) {
+// Where the first channel of text, or of numbers, with such a name is among a row's values.
+std::optional<std::pair<std::size_t, Field>> find_channel(const Recording& recording, bool is_text,
+                                                          bool (*is_its_name)(std::string_view)) {
   std::size_t offset = 0;
   for (const Channel& channel : recording.sensor.channels) {
-    if (channel.field.type == type && is_its_name(channel.name))
-      return std::pair(offset, channel.field.size);
+    const ChannelType type = channel.field.type;
+    if ((is_text ? type == ChannelType::text : !is_bytes(type)) && is_its_name(channel.name))
+      return std::pair(offset, channel.field);
     offset += channel.field.size;
   }
   return std::nullopt;
@@ -33,12 +37,13 @@ bool names_units(std::string_view heading) {
 
 Result<> apply_unit_column(Recording& recording) {
   std::vector<Channel>& channels = recording.sensor.channels;
-  const auto units = find_channel(recording, ChannelType::text, names_units);
+  const auto units = find_channel(recording, true, names_units);
   const auto value = std::ranges::find(channels, "value",
                                        [](const Channel& each) { return plain_name(each.name); });
   if (!units || value == channels.end() || !value->unit.empty()) return {};
   for (std::size_t row = 0; row < recording.size(); ++row) {
-    std::string_view unit = as_text(recording.values_of(row).subspan(units->first, units->second));
+    std::string_view unit =
+        as_text(recording.values_of(row).subspan(units->first, units->second.size));
     unit = unit.substr(0, unit.find('\0'));
     if (value->unit.empty()) value->unit = unit;
     if (unit.empty() || unit == value->unit) continue;
@@ -51,11 +56,11 @@ Result<> apply_unit_column(Recording& recording) {
 }
 
 void apply_stat_column(Recording& recording, StatCounts& counts) {
-  const auto stat = find_channel(recording, ChannelType::float64, names_stat);
+  const auto stat = find_channel(recording, false, names_stat);
   if (!stat) return;
   std::vector<std::size_t> bad;
   for (std::size_t row = 0; row < recording.size(); ++row) {
-    const auto word = load<double>(&recording.values_of(row)[stat->first]);
+    const double word = number_at(&recording.values_of(row)[stat->first], stat->second.type);
     if (std::isnan(word)) continue;
     if (word < INT16_MIN || word > UINT16_MAX || word != std::trunc(word))
       return void(++counts.unread);
@@ -64,6 +69,38 @@ void apply_stat_column(Recording& recording, StatCounts& counts) {
   if (!bad.empty()) recording.flags.resize(recording.size());
   for (const std::size_t row : bad) recording.flags[row] |= flag::bad_data;
   counts.bad += bad.size();
+}
+
+void note_stat(const StatCounts& stat, std::vector<std::string>& notes) {
+  if (stat.bad > 0)
+    notes.push_back(
+        fmt::format("rows whose STAT says not to use them, flagged bad_data: {}", stat.bad));
+  if (stat.unread > 0)
+    notes.push_back(fmt::format("sensors whose STAT is no word of 16 bits, and flags nothing: {}",
+                                stat.unread));
+}
+
+Result<> apply_headings(std::span<Recording> recordings, std::vector<std::string>& notes) {
+  StatCounts stat;
+  std::set<std::string> noted;
+  for (Recording& recording : recordings) {
+    if (!recording.stamps.empty()) continue;
+    Cells names;
+    for (const Channel& channel : recording.sensor.channels) names.push_back(channel.name);
+    std::vector<Heading> headings = headings_of(names);
+    for (auto next = headings.begin(); Channel & channel : recording.sensor.channels) {
+      const Heading& heading = *next++;
+      if (!channel.unit.empty()) continue;
+      channel.unit = unit_of_angle(heading).value_or(heading.unit);
+      if (!is_bytes(channel.field.type) && is_an_unknown_angle(heading) &&
+          noted.insert(channel.name).second)
+        notes.push_back("column " + quote(channel.name) + about_unknown_angle(heading));
+    }
+    TRY(apply_unit_column(recording));
+    apply_stat_column(recording, stat);
+  }
+  note_stat(stat, notes);
+  return {};
 }
 
 }  // namespace freezeframe::formats

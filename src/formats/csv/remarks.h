@@ -16,4 +16,10 @@ struct StatCounts {
 // Flags the rows in which a PMU's STAT word says that the values are not to be used.
 void apply_stat_column(Recording& recording, StatCounts& counts);
 
+void note_stat(const StatCounts& stat, std::vector<std::string>& notes);
+
+// Gives the columns of a table that was never text the meaning that they would have in a CSV file.
+// A channel keeps any unit that it has. Recordings with stamps are our own answers, and are left.
+Result<> apply_headings(std::span<Recording> recordings, std::vector<std::string>& notes);
+
 }  // namespace freezeframe::formats

@@ -1,0 +1,23 @@
+"""A comparison means the same in every form of a condition."""
+
+from harness import Cluster
+from usage import rows
+
+HERTZ = [60.0, 59.9, 60.0, 60.2, 60.0]
+
+
+def test_every_form_of_a_comparison_finds_the_same_records(trio: Cluster) -> None:
+    trio("sensors", "pmu", "--add", "hz:float32")
+    trio("write", input="".join(f'{{"sensor": "pmu", "values": {{"hz": {hz}}}}}\n' for hz in HERTZ))
+    stamps = [row["stamp"] for row in rows(trio, "range", "@1", "now")]
+
+    def changes(*condition: str) -> list[int]:
+        return [stamps.index(event["stamp"])
+                for event in rows(trio, "events", "@1", "now", "--where", *condition)]
+
+    for dip in [("hz <= 59.9",), ("hz <= 59.9 and true",), ("hz == 59.9",), ("59.9 >= hz",),
+                ("abs(hz) <= 59.9",), ("-hz >= -59.9",), ('of("pmu", hz) <= 59.9',),
+                ("f <= 59.9", "--derive", "f = hz"), ("59 < hz <= 59.9",)]:
+        assert changes(*dip) == [1, 2], dip
+    assert changes("not (59.9 < hz < 60.1)") == [1, 2, 3, 4]
+    assert changes("61 > hz > 60.1 > 0") == [3, 4]
