@@ -100,11 +100,17 @@ CatalogPtr Admission::tell_of_doubts(CatalogPtr catalog) {
 
 // Also forgets the routes that have no more to give, and shuts those of retired sensors.
 std::vector<Admission::Seen> Admission::survey(const Dataset& dataset) {
+  const Instant lately = feed_.clock().now() - timing::hearsay_stored_within;
   return feed_.visit([&](Feed::State& state) {
     state.router.remove_spent_routes();
     state.lateness = dataset.lateness;
     std::vector<Seen> routes;
     for (const RoutePtr& route : state.router.routes()) {
+      if (route->awaits_the_disk() && route->front().arrival > lately) {
+        retry_at_ = steady_now();
+        unseen_ = 0;
+        continue;
+      }
       const Sensor* sensor =
           route->state == State::admitted ? dataset.find(route->sensor) : nullptr;
       if (sensor != nullptr) route->group = sensor->group;

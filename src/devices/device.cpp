@@ -5,6 +5,49 @@
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
+namespace {
+
+// `add` is given each PMU's place and flags, and gives room for its values, or null.
+template <class Add>
+void read_pmus(const c37::StreamConfig& config, const c37::Frame& frame, std::uint32_t time_flags,
+               Add add) {
+  const std::uint8_t* from = frame.body.data();
+  for (std::size_t place = 0; const c37::Pmu& pmu : config.pmus) {
+    const std::uint32_t flags = c37::flags_of(c37::load_big<std::uint16_t>(from), time_flags);
+    if (std::uint8_t* values = add(place++, flags)) decode(pmu, from, values);
+    from += pmu.data_size();
+  }
+}
+
+// Makes a route's queue for each PMU.
+struct QueueMaker : c37::StreamDecoder::Listener {
+  void on_config(const c37::ConfigPtr& given) override {
+    config = given;
+    queues.resize(config->pmus.size());
+    for (const c37::Pmu& pmu : config->pmus)
+      sizes.push_back(size_of(layout_of(sensor_of(pmu, *config).channels)));
+  }
+
+  void on_data(const c37::Frame& frame, Instant arrival) override {
+    on_some_data(frame, arrival, {});
+  }
+
+  void on_some_data(const c37::Frame& frame, Instant arrival,
+                    const std::vector<bool>& left_out) override {
+    const c37::FrameTime when = time_of(frame, config->time_base);
+    read_pmus(*config, frame, when.flags, [&](std::size_t place, std::uint32_t flags) {
+      const bool is_read = left_out.empty() || !left_out[place];
+      return is_read ? Reading{when.time, arrival, flags}.append_to(queues[place], sizes[place])
+                     : nullptr;
+    });
+  }
+
+  c37::ConfigPtr config;
+  std::vector<std::size_t> sizes;
+  std::vector<Bytes> queues;
+};
+
+}  // namespace
 
 Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time)
     : Heard(given.label()),
@@ -104,19 +147,12 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
   const bool gathered =
       link.rested() && delay > usual_delay_ && delay < usual_delay_ + 2 * gathering_;
   const Instant arrival = gathered ? read_arrival - (delay - usual_delay_) : read_arrival;
-  const std::uint8_t* from = frame.body.data();
-  auto route = routes_.begin();
   locked = true;
-  for (const c37::Pmu& pmu : config->pmus) {
-    const std::uint32_t flags = c37::flags_of(c37::load_big<std::uint16_t>(from), when.flags);
+  read_pmus(*config, frame, when.flags, [&](std::size_t place, std::uint32_t flags) {
     locked = locked && (flags & flag::unlocked) == 0;
-    const bool is_read = left_out.empty() || !left_out[route - routes_.begin()];
-    if (std::uint8_t* values =
-            is_read ? router_.add(**route, {when.time, arrival, flags}) : nullptr)
-      decode(pmu, from, values);
-    ++route;
-    from += pmu.data_size();
-  }
+    const bool is_read = left_out.empty() || !left_out[place];
+    return is_read ? router_.add(*routes_[place], {when.time, arrival, flags}) : nullptr;
+  });
   ++frames;
   last_arrival = router_.retimed(arrival);
   last_delay = last_arrival - as_given;
@@ -134,6 +170,17 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
     measuring_ = measurement.span() + 2 * config->period() < measuring_time_;
     if (!measuring_) router_.note_news();
   }
+}
+
+bool Device::take_left(const Link::Sender& former, const std::deque<c37::HeldFrames::Held>& left) {
+  QueueMaker made;
+  if (!link.read_left(former, left, made)) return false;
+  for (std::size_t place = 0; place < made.queues.size(); ++place) {
+    if (!made.queues[place].empty())
+      router_.add_route(describe(place), losses, std::move(made.queues[place]))->current = false;
+  }
+  router_.put_ended_first();
+  return true;
 }
 
 void Device::on_unannounced_change(Instant from, Instant to) {

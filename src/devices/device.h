@@ -21,6 +21,9 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   // Discards what its present sender has sent, and hears only this host.
   void change_sender(const std::string& host);
 
+  // Puts the frames that an ended run was holding on routes of their own. As `Link::read_left`.
+  bool take_left(const Link::Sender& former, const std::deque<c37::HeldFrames::Held>& left);
+
   // Of its frames since the last call.
   Pace take_pace();
   void gather_for(Duration span, Duration lateness);

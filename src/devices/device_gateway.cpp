@@ -36,6 +36,11 @@ void add(LinkLosses& sum, const LinkLosses& more) {
          sum.kernel + more.kernel};
 }
 
+bool has_unstored_hearsay(Feed::State& state) {
+  return state.router.queued_bytes() > 0 &&
+         std::ranges::any_of(state.router.routes(), &Route::awaits_the_disk);
+}
+
 void await_config3s(Feed& feed, const SensorChooser& chooser,
                     const std::set<std::string>& running = {}) {
   const std::set<std::string> labels = chooser.scaled_by_config3();
@@ -234,6 +239,7 @@ Result<> DeviceGateway::step() {
 
   tell_bus_of_rejections();
   past_changes_->step();
+  if (feed_->visit(has_unstored_hearsay)) keeper_wanted_.notify_one();
   if (status.groups_standing_by == 0 || status.groups_writing > 0)
     unheard_->step(*gateway_->catalog());
 
@@ -386,6 +392,8 @@ std::size_t DeviceGateway::devices_admitted() {
 }
 
 void DeviceGateway::keep(const std::stop_token& stop) {
+  std::mutex own;
+  std::unique_lock resting(own);
   Uptime store_at = long_ago;
   Uptime write_metrics_at = settings_.metrics.empty() ? never : long_ago;
   while (!stop.stop_requested()) {
@@ -403,7 +411,8 @@ void DeviceGateway::keep(const std::stop_token& stop) {
       const std::lock_guard lock(metrics_mutex_);
       std::swap(page, metrics_);
     }
-    std::this_thread::sleep_for(polled_ ? timing::store_every : timing::listen_every);
+    const Duration rest = polled_ ? timing::store_every : timing::listen_every;
+    if (keeper_wanted_.wait_for(resting, rest) == std::cv_status::no_timeout) store_at = long_ago;
   }
 }
 
@@ -439,10 +448,16 @@ DeviceGateway::Totals DeviceGateway::finish() {
   while (!all_devices([](const Device& each) { return !each.link.is_learning_of_config3(); }) &&
          steady_now() < close_by)
     std::this_thread::sleep_for(timing::listen_every);
+  if (past_changes_) past_changes_->finish_by(steady_now() + timing::hearsay_checked_within);
   feed_->close();
   Totals totals{.records = earlier_};
   if (admission_) {
-    if (!gateway_->status().stopped) admission_->step();
+    if (!gateway_->status().stopped) {
+      const Uptime stored_by = steady_now() + timing::hearsay_stored_within;
+      while (feed_->visit(has_unstored_hearsay) && steady_now() < stored_by)
+        std::this_thread::sleep_for(timing::listen_every);
+      admission_->step();
+    }
     const auto drained = [](Feed::State& state) { return state.router.drained(); };
     const Uptime give_up_at = steady_now() + timing::handed_over_after;
     while (!feed_->visit(drained) && steady_now() < give_up_at)
@@ -454,12 +469,13 @@ DeviceGateway::Totals DeviceGateway::finish() {
   stop_keeper();
   store_waiting(0s);
   files_->close();
+  totals.kept += files_->count_left_frames();
   feed_->visit([&](Feed::State& state) {
     totals.unoffered = state.inherited;
     totals.frames.undescribed = state.undescribed;
     for (const RoutePtr& route : state.router.routes())
       (storing_fails_ ? totals.unoffered.lost : totals.kept) +=
-          route->queued().size() / route->stride();
+          route->queued().size() / route->stride() + (route->hearsay ? 1 : 0);
     for (const auto& device : state.devices) {
       add(totals.frames, device->link.losses());
       (storing_fails_ ? totals.frames.undescribed : totals.kept) += device->link.frames_held();

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <condition_variable>
+#include <mutex>
 #include <thread>
 
 #include "devices/admission.h"
@@ -97,7 +99,8 @@ class DeviceGateway {
 
   std::unique_ptr<Gateway> gateway_;  // Its thread uses all of the above until it is destroyed.
   std::unique_ptr<Admission> admission_;
-  std::atomic<bool> polled_ = false;  // By the gateway.
+  std::atomic<bool> polled_ = false;       // By the gateway.
+  std::condition_variable keeper_wanted_;  // To store at once. It misses a call while it is busy.
   std::jthread keeper_;  // Listens until then, stores what has to wait, and writes the metrics.
 };
 

@@ -54,16 +54,18 @@ HeldFiles::HeldFiles(const std::vector<fs::path>& folders, Feed& feed)
         device->link.resume(progress_.back().noted, {}, 0);
       }
     }
-    for (const auto& [label, left] : remains) {
-      const std::uint64_t count = left.frames.size() + left.left_out;
-      state.undescribed += count;
-      log_event(Level::error, "held_frames_lost",
-                {{"device", label},
-                 {"why", fmt::format("{} of its frames awaited a configuration, and it is no "
-                                     "longer among the devices",
-                                     count)}});
-    }
+    for (const auto& [label, left] : remains)
+      give_up(state, label, left.frames.size() + left.left_out);
   });
+}
+
+void HeldFiles::give_up(Feed::State& state, const std::string& label, std::uint64_t count) {
+  state.undescribed += count;
+  log_event(Level::error, "held_frames_lost",
+            {{"device", label},
+             {"why", fmt::format("{} of its frames awaited a configuration, and it is no "
+                                 "longer among the devices",
+                                 count)}});
 }
 
 // A new one repeats what is settled, so that an older may go while a yet older stays.

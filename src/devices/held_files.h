@@ -20,6 +20,9 @@ class HeldFiles {
   // Gives the devices of `feed` what runs that have ended left in `folders`. It writes in the last.
   HeldFiles(const std::vector<std::filesystem::path>& folders, Feed& feed);
 
+  // Counts and logs the frames that were kept of a device which is no longer listed.
+  static void give_up(Feed::State& state, const std::string& label, std::uint64_t count);
+
   // Damage to those files may have lost what was heard from this on. If not, `end_of_time`.
   Instant lost_from() const { return lost_from_; }
 

@@ -8,6 +8,7 @@
 #include "devices/arrival_clock.h"
 #include "devices/datagrams.h"
 #include "devices/places.h"
+#include "devices/tcp_arrivals.h"
 #include "formats/c37/stream.h"
 #include "runtime/poller.h"
 
@@ -88,6 +89,11 @@ class Link {
   void resume(Sender former, const std::deque<c37::HeldFrames::Held>& frames,
               std::uint64_t left_out);
 
+  // Gives `listener` the frames of a run that has ended since, if the device is still as that run
+  // knew it, and counts the others. False, with nothing done, until the device has said how it is.
+  bool read_left(const Sender& former, const std::deque<c37::HeldFrames::Held>& frames,
+                 c37::StreamDecoder::Listener& listener);
+
   // An earlier run found that only a CFG-3 has its scales.
   void need_config3();
 
@@ -163,6 +169,7 @@ class Link {
   void close_tcp();
   void close_udp();
   void close_sockets();
+  bool read_tcp();
   bool read(const Descriptor& socket, c37::FrameCutter& cutter, Instant not_before);
   bool is_own(const c37::Frame& frame, const SocketAddress& from);
   void look_out_for_former_host(const SocketAddress& from);
@@ -199,6 +206,7 @@ class Link {
   Uptime count_drops_at_ = long_ago;
 
   c37::FrameCutter segments_;
+  TcpArrivals arrivals_{[this](const c37::Frame& frame, Instant came) { take(frame, came); }};
   c37::FrameCutter datagrams_;
   std::unique_ptr<c37::StreamDecoder> decoder_;
   std::uint64_t earlier_frames_ = 0;  // That former decoders took.

@@ -45,6 +45,20 @@ std::uint32_t session_of_frame(const Offer& offer, const Timing& timing) {
   return session_of(offer, timing.rising);
 }
 
+Reading Reading::at(const std::uint8_t* stored) {
+  return {load<SensorTime>(stored), load<Instant>(stored + 8), load<std::uint32_t>(stored + 16)};
+}
+
+std::uint8_t* Reading::append_to(Bytes& queue, std::size_t values_size) const {
+  const std::size_t before = queue.size();
+  queue.resize(before + stored_size + values_size);
+  std::uint8_t* to = &queue[before];
+  store(to, time);
+  store(to + 8, arrival);
+  store(to + 16, flags);
+  return to + stored_size;
+}
+
 Route::Route(PmuFacts given, RouteLosses& counts)
     : regular(given.data_rate != 0),
       checks_left(regular ? std::max<std::int32_t>(given.data_rate, checks_min) : 0),
@@ -59,8 +73,7 @@ void Route::check_regularity(SensorTime time) {
 
 Reading Route::front() const {
   CHECK(first < queue.size(), "only a route with a queue has a front");
-  const std::uint8_t* at = &queue[first];
-  return {load<SensorTime>(at), load<Instant>(at + 8), load<std::uint32_t>(at + 16)};
+  return Reading::at(&queue[first]);
 }
 
 RoutePtr Router::add_route(PmuFacts pmu, RouteLosses& losses, Bytes queue) {
@@ -79,8 +92,9 @@ void Router::put_ended_first() {
 }
 
 void Router::remove_spent_routes() {
-  std::erase_if(routes_,
-                [](const RoutePtr& route) { return !route->current && route->queue.empty(); });
+  std::erase_if(routes_, [](const RoutePtr& route) {
+    return !route->current && route->queue.empty() && !route->hearsay;
+  });
 }
 
 void Router::suspend(const RoutePtr& route) {
@@ -104,7 +118,7 @@ void Router::admit(Route& route, SensorId sensor, bool counted) {
 void Router::shut(Route& route, Route::State state) {
   route.state = state;
   (state == Route::State::retired ? route.losses.retired : route.losses.lost) +=
-      route.queued().size() / route.stride();
+      route.queued().size() / route.stride() + (std::exchange(route.hearsay, {}) ? 1 : 0);
   take_off(route, route.queued().size());
   std::erase(draining_, &route);
 }
@@ -162,6 +176,10 @@ std::uint8_t* Router::add(Route& route, Reading reading) {
   if (route.state == Route::State::admitted && route.queue.empty() && came <= horizon_) [[likely]] {
     return offer(route, reading);
   }
+  return keep(route, reading);
+}
+
+std::uint8_t* Router::keep(Route& route, Reading reading) {
   if (route.state == Route::State::retired) {
     ++route.losses.retired;
   } else if (route.state == Route::State::refused || is_full()) {
@@ -193,12 +211,7 @@ std::uint8_t* Router::offer(Route& route, const Reading& reading) {
 std::uint8_t* Router::enqueue(Route& route, const Reading& reading) {
   if (route.queue.empty() && route.state == Route::State::admitted) draining_.push_back(&route);
   queued_bytes_ += route.stride();
-  route.queue.resize(route.queue.size() + route.stride());
-  std::uint8_t* at = &route.queue[route.queue.size() - route.stride()];
-  store(at, reading.time);
-  store(at + 8, reading.arrival);
-  store(at + 16, reading.flags);
-  return at + Reading::stored_size;
+  return reading.append_to(route.queue, route.values_size);
 }
 
 void Router::flush() {

@@ -23,9 +23,21 @@ struct PmuFacts {
 struct Reading {
   static constexpr std::size_t stored_size = 20;
 
+  static Reading at(const std::uint8_t* stored);
+
+  // Gives the room for its values, which follow it.
+  std::uint8_t* append_to(Bytes& queue, std::size_t values_size) const;
+
   SensorTime time;
   Instant arrival;  // By the `ArrivalClock`.
   std::uint32_t flags = 0;
+};
+
+// A relay's word on when its first state began. It waits until `PastChanges` has checked it.
+struct Hearsay {
+  Reading reading;
+  Bytes values;
+  bool stored = false;
 };
 
 // Records of one device that were not offered.
@@ -51,6 +63,9 @@ struct Route {
   ByteSpan queued() const { return ByteSpan(queue).subspan(first); }
   Reading front() const;
 
+  // Once a relay's state is saved, a later run would not take the time of that state for news.
+  bool awaits_the_disk() const { return hearsay && !hearsay->stored && state == State::waiting; }
+
   State state = State::waiting;
   SensorId sensor{};     // Once it has been admitted.
   GroupId group{};       // Likewise.
@@ -63,6 +78,7 @@ struct Route {
   Bytes queue;             // Each record is its time, its arrival, its flags and its values.
   std::size_t first = 0;   // The bytes before this have been offered.
   std::size_t stored = 0;  // And those before this are on disk.
+  std::optional<Hearsay> hearsay;
 
   RecentDelay delay;
   RouteLosses& losses;
@@ -87,7 +103,7 @@ class Router {
   // Routes are admitted in order, and one that has ended may have a current one's earlier records.
   void put_ended_first();
 
-  // Those that no device sends any more, and that have no queue.
+  // Those that no device sends any more, and on which nothing waits.
   void remove_spent_routes();
 
   // These are about to be admitted, and their sensors may be taken on already.
@@ -118,6 +134,9 @@ class Router {
 
   // Gives room for the record's values, to be filled before the next call; or null.
   std::uint8_t* add(Route& route, Reading reading);
+
+  // The same, but it waits on its route, and its age is not taken for its path's delay.
+  std::uint8_t* keep(Route& route, Reading reading);
 
   void flush();
 

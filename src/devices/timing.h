@@ -12,6 +12,9 @@ constexpr Duration retry_admission_after = directory::timing::brief_wait;
 
 constexpr Duration tell_of_doubts_every = 1s;
 
+// A relay's first record waits this long for the time of its state to reach the disk.
+constexpr Duration hearsay_stored_within = 40ms;
+
 // How long a new sender's frames wait, in case the host that its sensor came from still sends.
 constexpr Duration former_sender_wait = 2s;
 
@@ -58,6 +61,9 @@ constexpr Duration first_frames_wait = 150ms;
 // A slow directory delays the next device's admission by no more than this.
 constexpr Duration directory_patience = 2s;
 static_assert(directory_patience > 2 * directory::timing::sweep_after, "a new writer is found");
+
+// A stop waits this long to learn whether a relay's first state is news. Else the next run asks.
+constexpr Duration hearsay_checked_within = 1s;
 
 constexpr Duration look_for_dataset_every = 250ms;
 constexpr Duration look_for_credential_every = 1s;
@@ -151,6 +157,11 @@ constexpr Duration review_lateness_every = 10s;
 // The gateway judges a record by the clock that it read before the turn. If the process is paused
 // within the turn, what arrives meanwhile would seem to come from the future.
 constexpr Duration turn_length_max = 2 * reading_time_max;
+
+// --- tcp_arrivals.cpp
+
+// A frame that is less early than this keeps its read's arrival.
+constexpr Duration early_from = 50ms;
 
 // --- waiting_files.cpp
 

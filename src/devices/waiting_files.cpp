@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "devices/sample_entries.h"
 #include "devices/timing.h"
+#include "gateway/clock/sensors_time.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -20,7 +21,12 @@ struct Entry {
   Bytes records;
   std::optional<Now> written;
   ArrivalClock::Setting clock;  // That timed their arrivals.
+  Bytes hearsay;                // One record, or none.
 };
+
+std::size_t stride_of(const PmuFacts& pmu) {
+  return Reading::stored_size + size_of(layout_of(pmu.spec.channels));
+}
 
 Instant first_arrival_in(const Bytes& records) {
   return records.empty() ? end_of_time : load<Instant>(&records[sizeof(SensorTime)]);
@@ -34,15 +40,43 @@ std::optional<Instant> read_entry(ByteSpan bytes, const ArrivalClock& clock,
   Entry& route = routes[entry->route];
   if (entry->pmu) route.pmu = std::move(entry->pmu);
   if (!route.pmu) return std::nullopt;
-  const std::size_t stride = Reading::stored_size + size_of(layout_of(route.pmu->spec.channels));
+  const std::size_t stride = stride_of(*route.pmu);
   Bytes& records = entry->records;
-  if (records.size() % stride != 0) return std::nullopt;
+  if (records.size() % stride != 0 || (!entry->hearsay.empty() && entry->hearsay.size() != stride))
+    return std::nullopt;
+  records.insert(records.begin(), entry->hearsay.begin(), entry->hearsay.end());
   const ArrivalClock earlier(entry->clock);
   const Instant as_written = earlier.retimed(first_arrival_in(records));
   for (std::size_t at = sizeof(SensorTime); at < records.size(); at += stride)
     store(&records[at], clock.take_over(load<Instant>(&records[at]), earlier));
-  route.records.insert(route.records.end(), records.begin(), records.end());
+  const auto rest = records.begin() + std::ssize(entry->hearsay);
+  if (rest != records.begin()) route.hearsay.assign(records.begin(), rest);
+  route.records.insert(route.records.end(), rest, records.end());
   return std::min(as_written, clock.retimed(first_arrival_in(records)));
+}
+
+// After a reboot, arrivals are only what their run's clock showed, and that may have been fast.
+void correct_other_boots(std::map<std::uint32_t, Entry>& routes, const ArrivalClock& clock) {
+  const auto for_each = [&](auto visit) {
+    for (auto& [number, entry] : routes) {
+      if (!entry.pmu) continue;
+      const std::size_t stride = stride_of(*entry.pmu);
+      for (std::size_t at = 0; at < entry.records.size(); at += stride) {
+        const Reading reading = Reading::at(&entry.records[at]);
+        if (ArrivalClock::is_of_another_boot(reading.arrival))
+          visit(number, reading, &entry.records[at + sizeof(SensorTime)]);
+      }
+    }
+  };
+  gateway::SensorsTime sensors;
+  for_each([&](std::uint32_t number, const Reading& reading, std::uint8_t*) {
+    const Instant time = std::clamp(Instant{reading.time.time_since_epoch()}, {}, end_of_time);
+    sensors.hear(number, time - clock.retimed(reading.arrival));
+  });
+  const Duration correction = sensors.correct(0s);
+  for_each([&](std::uint32_t, const Reading& reading, std::uint8_t* arrival) {
+    store(arrival, std::max(reading.arrival + correction, beginning_of_time + 1ns));
+  });
 }
 
 gateway::Statement statement_of(Instant safe_through, Now now, bool clock_confirmed) {
@@ -118,6 +152,8 @@ void WaitingFiles::take_up_ended_runs() {
   const std::optional<Instant> before = marker_.lost_from(now);
   marker_.take_up_ended(folders_);
   take_up_files();
+  take_up_held();
+  read_left_frames();
   if (marker_.lost_from(now) != before) span_given_at_ = never;
 }
 
@@ -144,11 +180,17 @@ void WaitingFiles::take_up_records(const std::filesystem::path& path) {
   const ArrivalClock clock = feed_.clock();
   std::map<std::uint32_t, Entry> routes;
   if (!take_up(path, [&](ByteSpan entry) { return read_entry(entry, clock, routes); })) return;
+  correct_other_boots(routes, clock);
   feed_.visit([&](Feed::State& state) {
     for (auto& [number, entry] : routes) {
       if (!entry.pmu) continue;
-      state.router.add_route(std::move(*entry.pmu), state.inherited, std::move(entry.records))
-          ->current = false;
+      const RoutePtr route =
+          state.router.add_route(std::move(*entry.pmu), state.inherited, std::move(entry.records));
+      route->current = false;
+      if (entry.hearsay.empty()) continue;
+      route->hearsay = {Reading::at(entry.hearsay.data()),
+                        Bytes(entry.hearsay.begin() + Reading::stored_size, entry.hearsay.end()),
+                        true};
     }
     state.router.put_ended_first();
   });
@@ -164,6 +206,38 @@ void WaitingFiles::take_up_samples(const std::filesystem::path& path) {
       if (!state.bus.inherit(held)) state.undescribed += held.samples.size();
     }
   });
+}
+
+void WaitingFiles::take_up_held() {
+  const ArrivalClock clock = feed_.clock();
+  HeldRemains read;
+  for (const auto& path : RunFile::all_in(folders_, HeldFiles::extension)) {
+    take_up(path, [&](ByteSpan entry) { return read.add(entry, clock); });
+    read.end_file();
+  }
+  left_frames_.merge(read.take());
+}
+
+void WaitingFiles::read_left_frames() {
+  std::erase_if(left_frames_, [this](const auto& each) {
+    return feed_.visit([&](Feed::State& state) {
+      const auto& [label, left] = each;
+      const auto device = std::ranges::find(state.devices, label, &Device::label);
+      if (device == state.devices.end() || !(*device)->listed) {
+        HeldFiles::give_up(state, label, left.frames.size());
+      } else if (!(*device)->take_left(left.sender, left.frames)) {
+        return false;
+      }
+      state.undescribed += left.left_out;
+      return true;
+    });
+  });
+}
+
+std::size_t WaitingFiles::count_left_frames() const {
+  std::size_t count = 0;
+  for (const auto& [label, left] : left_frames_) count += left.frames.size();
+  return count;
 }
 
 Result<> WaitingFiles::store(Duration waited) {
@@ -205,27 +279,38 @@ Result<> WaitingFiles::store_due(Duration waited) {
   TRY(own_.write());
   const ArrivalClock clock = feed_.clock();
   const Instant arrived_by = waited > 0s ? clock.now() - waited : end_of_time;
-  std::vector<std::pair<RoutePtr, Bytes>> due;
+  std::vector<std::tuple<RoutePtr, Bytes, Bytes>> due;
   feed_.visit([&](Feed::State& state) {
-    if (state.router.queued_bytes() == 0) return;
     for (const RoutePtr& route : state.router.routes()) {
+      Bytes hearsay;
+      if (const auto& past = route->hearsay; past && !past->stored)
+        std::ranges::copy(past->values, past->reading.append_to(hearsay, route->values_size));
       const std::size_t from = std::max(route->first, route->stored);
-      if (from == route->queue.size() || route->front().arrival > arrived_by) continue;
-      due.emplace_back(route,
-                       Bytes(&route->queue[from], route->queue.data() + route->queue.size()));
+      if (hearsay.empty() && (from == route->queue.size() || route->front().arrival > arrived_by))
+        continue;
+      const ByteSpan records = ByteSpan(route->queue).subspan(from);
+      due.emplace_back(route, Bytes(records.begin(), records.end()), std::move(hearsay));
       route->stored = route->queue.size();
     }
   });
-  for (auto& [route, records] : due) {
+  std::vector<RoutePtr> with_hearsay;
+  for (auto& [route, records, hearsay] : due) {
     const auto [known, is_new] = numbers_.try_emplace(route, numbers_.size());
     ++entries_;
-    const Instant first = clock.retimed(first_arrival_in(records));
+    if (!hearsay.empty()) with_hearsay.push_back(route);
+    const Instant first = clock.retimed(first_arrival_in(hearsay.empty() ? records : hearsay));
     const Now now = clock.gateways_now();
     own_.add(serialize(Entry{known->second, is_new ? std::optional(route->pmu) : std::nullopt,
-                             std::move(records), now, clock.setting()}),
+                             std::move(records), now, clock.setting(), std::move(hearsay)}),
              first, now);
   }
-  return own_.write();
+  Result<> written = own_.write();
+  for (const RoutePtr& route : with_hearsay) {
+    feed_.visit([&](Feed::State&) {
+      if (route->hearsay) route->hearsay->stored = true;
+    });
+  }
+  return written;
 }
 
 void WaitingFiles::note_moment(bool stored, HeldFiles::Counts released) {
@@ -233,10 +318,12 @@ void WaitingFiles::note_moment(bool stored, HeldFiles::Counts released) {
   feed_.visit([&](Feed::State& state) {
     Instant heard = std::min({state.read_through, held_.unstored_from(state),
                               state.bus.held().uncopied_from, losses_.look(state)});
-    bool spent = !needs_samples_;
+    bool spent = !needs_samples_ && left_frames_.empty();
     for (const RoutePtr& route : state.router.routes()) {
       heard = std::min(heard, earliest_arrival(*route, std::max(route->first, route->stored)));
-      spent = spent && route->stored <= route->first;
+      spent = spent && route->stored <= route->first && !route->hearsay;
+      if (route->hearsay && !route->hearsay->stored)
+        heard = std::min(heard, route->hearsay->reading.arrival);
     }
     const bool known =
         heard != beginning_of_time && (spent || (stored && !own_.torn() && !samples_.torn()));

@@ -10,6 +10,7 @@
 
 #include "devices/entry_file.h"
 #include "devices/feed.h"
+#include "devices/held_entries.h"
 #include "devices/held_files.h"
 #include "devices/loss_log.h"
 #include "devices/run_marker.h"
@@ -39,6 +40,9 @@ class WaitingFiles {
   // safe, and removes the files once the spool answers for all their records.
   Result<> store(Duration waited);
 
+  // Of runs that have ended since the start. They await a configuration.
+  std::size_t count_left_frames() const;
+
   // Call it once nothing more is heard, and whatever `store` could not keep is counted.
   void close();
 
@@ -54,6 +58,8 @@ class WaitingFiles {
   bool take_up(const std::filesystem::path& path, const EntryFile::Take& take);
   void take_up_records(const std::filesystem::path& path);
   void take_up_samples(const std::filesystem::path& path);
+  void take_up_held();
+  void read_left_frames();
   void take_up_ended_runs();
   Result<> store_samples(Duration waited);
   Result<> store_due(Duration waited);
@@ -77,6 +83,8 @@ class WaitingFiles {
   std::atomic<Uptime> spool_safe_through_ = long_ago;
   gateway::Moments<Moment> moments_;
   std::vector<EntryFile> inherited_;
+  // By device, the frames in those that await a configuration. Their run outlived this one's start.
+  std::multimap<std::string, HeldRemains::OfDevice> left_frames_;
   EntryFile own_;
   EntryFile samples_;
   bool needs_samples_ = false;  // Some on disk still waited, before the routes were last stored.

@@ -134,15 +134,24 @@ class StrandedFiles {
 
   Result<formats::Contents> operator()() const {
     Rows rows;
+    Duration sensors_correction{};
+    const auto look_ahead = [&](File&, std::uint64_t,
+                                const gateway::SpoolLabel& label) -> Result<bool> {
+      sensors_correction = label.sensors_correction;
+      return label.unconfirmed_at.has_value();
+    };
     const auto take_entry = [&](File& file, std::uint64_t offset,
                                 const gateway::SpoolLabel& label) -> Result<bool> {
       gateway::SpoolBody body = TRY(gateway::read_entry(file, offset));
-      judge_arrivals(body);
+      judge_arrivals(body, sensors_correction);
       take(body.records, label.arrived, rows);
       return true;
     };
     std::size_t damaged = 0;
-    for (const fs::path& path : files_) damaged += TRY(walk(path, take_entry));
+    for (const fs::path& path : files_) {
+      TRY(walk(path, look_ahead));
+      damaged += TRY(walk(path, take_entry));
+    }
     formats::Contents contents;
     for (const auto& [sensor, read] : rows.sensors)
       contents.recordings.push_back(in_order_without_repeats(read.recording, read.heard));
@@ -185,11 +194,15 @@ class StrandedFiles {
 
   // A run that never reached the cluster has left that to its successor. This machine's clock
   // stands in for that one's.
-  void judge_arrivals(gateway::SpoolBody& body) const {
+  void judge_arrivals(gateway::SpoolBody& body, Duration sensors_correction) const {
     const Now now{wall_now(), steady_now()};
     const Duration max_skew = (former_ ? *former_ : target_).max_skew;
-    body.date_arrivals(
-        {this_boot(), now, former_ ? former_->created.value_or(Instant{}) : Instant{}, max_skew});
+    body.date_arrivals({this_boot(),
+                        now,
+                        former_ ? former_->created.value_or(Instant{}) : Instant{},
+                        max_skew,
+                        {},
+                        sensors_correction});
     for (std::size_t row = 0; row < body.arrivals.size(); ++row) {
       const Record record = body.records[row];
       if ((record.flags & gateway::unjudged) == 0) continue;

@@ -8,7 +8,6 @@ from collections.abc import Iterator
 import pytest
 from gateways import number_of, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from pmu import RATE
 from scripted_pmu import PERIOD_NS, Pmu, config, data, magnitude, report_now, sending_unasked
 from site_gateway import Gateway, final_records
@@ -95,15 +94,27 @@ def test_frames_that_await_a_configuration_are_kept(site: Site, ends: list[bool]
     assert bool(gateway.lost_spans()) == any(ends)
 
 
-@known_bug("held frames of a run that outlives the next start wait for one more start",
-           fails_at="heard <=")
 def test_they_are_read_by_a_run_that_had_started_already(site: Site) -> None:
     heard = set(site.hold(killed=False))
     with contextlib.ExitStack() as still_running:
         for file in site.cluster.dir.rglob("*.held"):
             fcntl.flock(still_running.enter_context(file.open()), fcntl.LOCK_EX)
         site.run_until_read()
-    eventually(lambda: heard <= set(site.records()), 3)
+    eventually(lambda: heard <= set(site.records()))
+    eventually(lambda: site.held_bytes() == 0)
+    assert set(site.records().values()) == {VOLTS}
+
+
+def test_such_a_run_counts_them_if_it_has_another_configuration(site: Site) -> None:
+    heard = site.hold(killed=False)
+    site.scale = 4
+    with contextlib.ExitStack() as still_running:
+        for file in site.cluster.dir.rglob("*.held"):
+            fcntl.flock(still_running.enter_context(file.open()), fcntl.LOCK_EX)
+        gateway = site.run_until_read()
+    eventually(lambda: site.held_bytes() == 0)
+    assert gateway.stop()["dropped_frames"] >= len(heard)
+    assert set(site.records().values()) == {VOLTS}
 
 
 def test_kept_frames_are_counted_if_another_configuration_comes(site: Site) -> None:

@@ -146,14 +146,6 @@ void Bus::end_streams(const std::function<bool(const HeardStream&)>& has_ended) 
   std::set<const iec61850::Stream*> ended;
   for (HeardStream* heard : streams()) {
     if (!has_ended(*heard)) continue;
-    // No later run could tell that this change is news, so it goes unchecked.
-    if (const auto& past = heard->hearsay;
-        past && !heard->routes().empty() &&
-        past->route->pmu.spec.channels == heard->routes().front()->pmu.spec.channels) {
-      if (std::uint8_t* to =
-              heard->add(past->reading.time, past->reading.arrival, past->reading.flags))
-        std::ranges::copy(past->values, to);
-    }
     heard->missing.settle();
     heard->tap().missing += heard->count_missing();
     heard->leave_route();

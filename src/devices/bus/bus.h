@@ -59,14 +59,6 @@ class HeardStream final : public Heard, public iec61850::Sink {
   bool silent = false;
   std::string trouble;  // As last logged.
 
-  // Until `PastChanges` has checked it.
-  struct Hearsay {
-    RoutePtr route;
-    Reading reading;
-    Bytes values;
-  };
-  std::optional<Hearsay> hearsay;
-
  private:
   Duration unusual_lifetime() const;
   void follow_sample(SensorTime time, Instant came, std::uint32_t& flags);

@@ -98,8 +98,11 @@ std::uint8_t* HeardStream::add(SensorTime time, Instant arrival, std::uint32_t f
 }
 
 std::uint8_t* HeardStream::add_hearsay(SensorTime time, Instant arrival, std::uint32_t flags) {
-  hearsay = {routes_.front(), {time, arrival, flags}, Bytes(routes_.front()->values_size)};
-  return hearsay->values.data();
+  Route& route = *routes_.front();
+  if (route.state == Route::State::refused || route.state == Route::State::retired)
+    return router_.add(route, {time, arrival, flags});
+  return route.hearsay.emplace(Hearsay{{time, arrival, flags}, Bytes(route.values_size)})
+      .values.data();
 }
 
 void HeardStream::follow_sample(SensorTime time, Instant came, std::uint32_t& flags) {

@@ -1,5 +1,7 @@
 #include "devices/bus/past_changes.h"
 
+#include <thread>
+
 #include "base/fail.h"
 #include "devices/timing.h"
 
@@ -16,20 +18,22 @@ void PastChanges::step() {
     checking_ = std::async(std::launch::async, &PastChanges::check, this, std::move(changes));
 }
 
+void PastChanges::finish_by(Uptime deadline) {
+  while (!unchecked().empty() && steady_now() < deadline) {
+    step();
+    std::this_thread::sleep_for(timing::listen_every);
+  }
+}
+
 std::vector<PastChanges::Change> PastChanges::unchecked() {
-  return feed_.visit([](Feed::State& state) {
+  // A clock of another boot may have shown any time.
+  return feed_.visit([now = feed_.now()](Feed::State& state) {
     std::vector<Change> changes;
-    for (HeardStream* stream : state.bus.streams()) {
-      auto& hearsay = stream->hearsay;
-      if (!hearsay || stream->routes().empty()) continue;
-      const RoutePtr& route = stream->routes().front();
-      if (route->pmu.spec.channels != hearsay->route->pmu.spec.channels) {
-        hearsay.reset();
-      } else if (route->state == Route::State::admitted) {
-        hearsay->route = route;
-        changes.push_back({stream->number, route->sensor,
-                           state.router.retimed(hearsay->reading.arrival), *hearsay});
-      }
+    for (const RoutePtr& route : state.router.routes()) {
+      if (!route->hearsay || route->state != Route::State::admitted) continue;
+      changes.push_back({route, route->sensor,
+                         std::min(state.router.retimed(route->hearsay->reading.arrival), now),
+                         *route->hearsay});
     }
     return changes;
   });
@@ -52,6 +56,8 @@ Result<bool> PastChanges::is_news(const Change& change) {
   const Result<Picture> before =
       reader_->at(change.heard - timing::own_observation_within, options);
   if (!before && before.error().code == ErrorCode::expired) return false;
+  // Nothing can be read of that time, so no view would have the change twice.
+  if (!before && before.error().code == ErrorCode::lost) return true;
   if (!before) return fail(before.error());
   const Records& last = *before->records;
   if (last.empty()) return true;
@@ -63,13 +69,13 @@ Result<bool> PastChanges::is_news(const Change& change) {
 void PastChanges::conclude(const std::vector<Change>& changes) {
   feed_.visit([&](Feed::State& state) {
     state.router.begin(nullptr, {});
-    for (HeardStream* stream : state.bus.streams()) {
-      const auto change = std::ranges::find(changes, stream->number, &Change::stream);
-      if (change == changes.end() || !change->is_news || !change->hearsay.route->current) continue;
-      stream->hearsay.reset();
-      const auto& [route, reading, values] = change->hearsay;
-      if (std::uint8_t* to = change->is_news == true ? state.router.add(*route, reading) : nullptr)
-        std::ranges::copy(values, to);
+    for (const Change& change : changes) {
+      Route& route = *change.route;
+      if (!change.is_news || !std::exchange(route.hearsay, {})) continue;
+      if (!route.current) state.router.note_news();
+      const Hearsay& past = change.hearsay;
+      if (std::uint8_t* to = *change.is_news ? state.router.keep(route, past.reading) : nullptr)
+        std::ranges::copy(past.values, to);
     }
   });
 }

@@ -17,12 +17,15 @@ class PastChanges {
   // Offers those that are news. Call it often. It does not block.
   void step();
 
+  // The same, until none is left or that moment has come.
+  void finish_by(Uptime deadline);
+
  private:
   struct Change {
-    std::uint64_t stream = 0;  // Its number.
+    RoutePtr route;
     SensorId sensor{};
     Instant heard;
-    HeardStream::Hearsay hearsay;
+    Hearsay hearsay;
     std::optional<bool> is_news;
   };
 

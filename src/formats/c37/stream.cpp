@@ -89,6 +89,17 @@ void StreamDecoder::resume(ConfigPtr former, const std::deque<HeldFrames::Held>&
   }
 }
 
+std::uint64_t StreamDecoder::read_earlier(const std::deque<HeldFrames::Held>& frames,
+                                          Listener& listener) const {
+  if (frames.empty()) return 0;
+  StreamDecoder earlier(listener, options_);
+  earlier.resume(config_, frames);
+  earlier.interrupt();
+  earlier.apply(config_, std::max(told_at_, frames.back().arrival));
+  earlier.finish();
+  return earlier.dropped() + earlier.mistimed();
+}
+
 ConfigPtr StreamDecoder::last_config() const {
   const ConfigPtr& last = config_ ? config_ : former_;
   if (!last) return held_.all().empty() ? deferred_ : nullptr;

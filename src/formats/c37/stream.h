@@ -105,6 +105,13 @@ class StreamDecoder {
   ConfigPtr last_config() const;
   const ConfigPtr& config() const { return config_; }
 
+  // Good enough for the frames' times, but not for their values. It may be null.
+  const StreamConfig* likely_config() const { return (deferred_ ? deferred_ : config_).get(); }
+
+  // Reads by `config` the frames that another decoder was holding, whose last that was too.
+  // Counts those that it leaves out.
+  std::uint64_t read_earlier(const std::deque<HeldFrames::Held>& frames, Listener& listener) const;
+
   // The configuration may have changed, as it may while a device is disconnected.
   void interrupt();
   bool wants_config() const { return in_doubt_; }

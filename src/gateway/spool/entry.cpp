@@ -195,8 +195,10 @@ void SpoolBody::date_arrivals(const Hindsight& known) {
     if (*unconfirmed_at <= to.steady) return;
   }
   if (is_same_boot(boot, known.boot)) return;
+  const Instant corrected = machine_started + std::clamp(known.sensors_correction,
+                                                         beginning_of_time - machine_started, 0ns);
   const auto proven = known.boots.find(boot);
-  const Instant started = proven != known.boots.end() ? proven->second : machine_started;
+  const Instant started = proven != known.boots.end() ? proven->second : corrected;
   for (Uptime& came : arrivals) {
     const Instant shown = started + came.time_since_epoch();
     came = to.steady - (known.possible_from <= shown && shown < to.wall ? to.wall - shown : 0ns);

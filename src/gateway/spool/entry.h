@@ -30,6 +30,8 @@ struct SpoolLabel {
   std::int64_t unused = 0;
   BootId boot{};            // Of its records' arrivals.
   Instant machine_started;  // What its run's clock would have shown at the uptime zero.
+  // What the run's sensors would add to that, if it was not confirmed. A later label knows better.
+  Duration sensors_correction{};
 };
 
 // What is known, in a later run, of when an earlier one heard its records.
@@ -39,6 +41,7 @@ struct Hindsight {
   Instant possible_from;  // No record came before this.
   Duration max_skew{};
   std::map<BootId, Instant> boots;  // When each began, if a confirmed clock has shown that.
+  Duration sensors_correction{};    // As in the last label of the entry's file.
 };
 
 // An entry's body, decoded.
@@ -54,8 +57,9 @@ struct SpoolBody {
   bool is_of_old_release = false;        // Those kept no arrivals, and no boot.
 
   // Makes the arrivals of an earlier run's entry good for this one. In another boot its uptimes
-  // mean nothing. Unless that boot's start is known, only its run's clock then bears witness, and
-  // only if what it showed is possible. Otherwise they came at the later run's start.
+  // mean nothing. Unless that boot's start is known, only its run's clock and sensors then bear
+  // witness, and only if what they showed is possible. Otherwise they came at the later run's
+  // start.
   void date_arrivals(const Hindsight& known);
 
   void add_to(RunTable& table, Layouts& layouts, bool with_tickets,

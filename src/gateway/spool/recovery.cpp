@@ -161,6 +161,7 @@ Result<> Spool::read_labels(Left& left, bool killed) {
       left.life = label->life;
       left.written = std::max(left.written, label->written);
       file.heard_after = label->heard_after;
+      file.sensors_correction = label->sensors_correction;
       offset += label->body_size;
       if (!label->unconfirmed_at && label->boot != BootId{})
         boots_[label->boot] = nearest_stampable(label->machine_started);

@@ -124,6 +124,7 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   if (!context_.clock_confirmed) {
     stored.unconfirmed_at = context_.clock_read_at;
     stored.greatest_base = label.greatest_base;
+    stored.sensors_correction = hear_sensors(records);
   }
   stored.boot = boot_;
   stored.machine_started = context_.clock_at(Uptime{});
@@ -140,6 +141,16 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   review_bytes_ += extent.size;
   RARE_PATH("gateway: records are spooled");
   return extent;
+}
+
+Duration Spool::hear_sensors(const RunTable& records) {
+  records.for_each([this](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
+    if ((offer.flags & unjudged) == 0) return;
+    sensors_time_.hear(raw(offer.key.sensor),
+                       base.time_since_epoch() - came_of(offer).time_since_epoch());
+  });
+  const Duration own = context_.clock_at(Uptime{}).time_since_epoch();
+  return sensors_time_.correct(own) - own;
 }
 
 const Spool::FilePtr& Spool::file_for(GroupId group) {
@@ -426,7 +437,8 @@ bool Spool::read(Parcel& parcel) {
                           {context_.clock_at(started_at_), started_at_},
                           context_.dataset->created.value_or(any_time),
                           context_.dataset->max_skew,
-                          boots_});
+                          boots_,
+                          parcel.extent->file->sensors_correction});
     }
     if (body.is_of_old_release && context_.setup.options.session_of)
       replace_spare_keys(context_, body.records);

@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "gateway/clock/sensors_time.h"
 #include "gateway/context.h"
 #include "gateway/spool/entry.h"
 #include "gateway/spool/lost_span.h"
@@ -38,7 +39,8 @@ struct SpoolFile {
   Uptime heard_at;           // The same, in case the clock is moved.
   End end = End::removed;
   Bytes pending;
-  std::vector<bool> sensors;  // By id: those that its entries have named.
+  std::vector<bool> sensors;      // By id: those that its entries have named.
+  Duration sensors_correction{};  // As in its last label, if it is an earlier run's.
 };
 
 inline bool is_written(const SpoolExtent& extent) {
@@ -182,6 +184,7 @@ class Spool {
   void end(bool clean);
   void start_read(Parcel& parcel);
   void end_trouble();
+  Duration hear_sensors(const RunTable& records);
   const FilePtr& file_for(GroupId group);
   void start_write(const FilePtr& file);
   void start_sync();
@@ -204,6 +207,7 @@ class Spool {
 
   BootId boot_ = disk_.boot();
   std::map<BootId, Instant> boots_;  // As in `Hindsight`.
+  SensorsTime sensors_time_;  // Of the records that it has written while the clock was unconfirmed.
   Instant started_;
   Uptime started_at_;
   std::vector<Left> found_;

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "gateway/spool/entry.h"
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 #include "wire/frame_keys.h"
 
@@ -206,8 +205,21 @@ TEST_F(SpoolOfAnUnconfirmedRun, IsLoggedAsFutureAfterARebootIfItsClockWasPlausib
 TEST_F(SpoolOfAnUnconfirmedRun, HasNoEarlyFrameSavedAfterARebootIfItsClockWasFast) {
   spool_with(30s, one_early);
   reboot(-1h);
-  const ExpectedToFail known("name_of(verdict)");
   expect_only_those_future(one_early);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, NorIfItWasOnlyALittleFastAndTheFirstFramesWereEarly) {
+  const Lead first_early = [](std::uint64_t seq) { return seq <= 5 ? 300ms : 0ms; };
+  spool_with(300ms, first_early);
+  reboot(-1h);
+  expect_only_those_future(first_early);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, DoesNotTakeASlowUnsteadyPathForAFastClock) {
+  const Lead jittery = [](std::uint64_t seq) { return seq % 3 == 0 ? 0ms : seq % 3 * -300ms; };
+  spool_with(0s, jittery);
+  reboot(-1h);
+  expect_only_those_future(jittery);
 }
 
 TEST_F(SpoolOfAnUnconfirmedRun, GoesAfterARebootByAConfirmedClockOfTheSameBoot) {

@@ -1,0 +1,39 @@
+"""A relay's first state says when it began. That outlasts any run, and is logged only if news."""
+
+import time
+
+import pytest
+from harness import Cluster, eventually
+from nodes import paused
+from site_gateway import Gateway, late_log
+from substation import Publisher, breaker, goose
+from test_substation import STATES, bus
+from test_substation_captures import times
+from test_substation_meaning import states
+from usage import SECOND, picture
+
+__all__ = ["bus"]
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_run_within_an_outage_logs_only_the_changes_that_no_run_heard(
+        isolated: Cluster, bus: Publisher, end: str) -> None:
+    gateway = Gateway(isolated, STATES)
+    changed = (time.time_ns() // SECOND - 600) * SECOND
+    for state in 1, 2:
+        heard = goose(changed + state * SECOND, state, breaker(state == 2))
+        bus.send(heard)
+        eventually(lambda: state in states(picture(isolated, "now")))
+    gateway.stop()
+    with paused(isolated):
+        gateway = Gateway(isolated, STATES)
+        bus.send(heard)
+        bus.send(goose(changed, 9, breaker(True), sender=2))
+        eventually(lambda: any(changed.to_bytes(8, "little") in file.read_bytes()
+                               for file in gateway.folder.rglob("*.waiting")), 10)
+        getattr(gateway, end)()
+    gateway = Gateway(isolated, STATES)
+    eventually(lambda: changed in times(late_log(isolated)))
+    eventually(lambda: not list(gateway.folder.rglob("*.waiting")))
+    assert gateway.stop()["kept"] == 0
+    assert changed + 2 * SECOND not in times(late_log(isolated))
