@@ -50,7 +50,8 @@ void TcpArrivals::end() {
       take_(held.frame, held.arrival);
     }
   }
-  if (!last_ || last_->delay() < -timing::early_from) return;
+  // Neither an early frame nor one that fills a gap shows the path.
+  if (!last_ || last_->delay() < -timing::early_from || leap_to(*last_) < -period_) return;
   usual_delay_ = std::min(last_->delay(), usual_delay_.value_or(last_->delay()) + period_ / 64);
 }
 
@@ -87,7 +88,8 @@ void TcpArrivals::date_runs() {
   const std::vector<bool> belied = find_belied();
   const Timed newest = timed_.back();
   const auto is_false = [&](const Timed& frame) {
-    return belied[frame.place] || frame.time + usual_delay_.value_or(0s) > newest.arrival;
+    return belied[frame.place] ||
+           frame.time + usual_delay_.value_or(0s) > newest.arrival + period_ / 4;
   };
   for (Run rest = timed_; !rest.empty();) {
     std::size_t size = 1;

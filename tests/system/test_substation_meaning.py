@@ -10,7 +10,6 @@ from typing import Any
 import pytest
 from gateways import sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from site_gateway import Gateway, late_log
 from substation import Publisher, breaker, field, goose, sample, sampled, scl, write_capture
 from test_substation import SAMPLES, STATES, STEP, bus, reload, send_for
@@ -241,8 +240,7 @@ def test_a_restart_logs_only_the_changes_that_no_run_heard(isolated: Cluster,
     assert history() == [1, 2]
 
 
-@pytest.mark.parametrize("end", ["stop", pytest.param("kill", marks=known_bug(
-    "a kill within the lateness loses the time of a past change", "eventually(is_logged"))])
+@pytest.mark.parametrize("end", ["stop", "kill"])
 def test_a_short_run_keeps_the_time_of_a_past_change(isolated: Cluster, bus: Publisher,
                                                      end: str) -> None:
     def is_logged() -> bool:
@@ -254,7 +252,7 @@ def test_a_short_run_keeps_the_time_of_a_past_change(isolated: Cluster, bus: Pub
     eventually(lambda: "sensor_admitted" in gateway.log())
     getattr(gateway, end)()
     Gateway(isolated, STATES)
-    eventually(is_logged, 60 if end == "stop" else 5)
+    eventually(is_logged)
 
 
 def test_a_relay_that_a_reload_leaves_out_raises_no_alarm(isolated: Cluster,

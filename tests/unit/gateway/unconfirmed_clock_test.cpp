@@ -216,7 +216,7 @@ TEST_F(SpoolOfAnUnconfirmedRun, NorIfItWasOnlyALittleFastAndTheFirstFramesWereEa
 }
 
 TEST_F(SpoolOfAnUnconfirmedRun, DoesNotTakeASlowUnsteadyPathForAFastClock) {
-  const Lead jittery = [](std::uint64_t seq) { return seq % 3 == 0 ? 0ms : seq % 3 * -300ms; };
+  const Lead jittery = [](std::uint64_t seq) { return static_cast<int>(seq % 3) * -300ms; };
   spool_with(0s, jittery);
   reboot(-1h);
   expect_only_those_future(jittery);
