@@ -65,8 +65,10 @@ std::unique_ptr<RunTable> Context::new_table() {
 
 void Context::give_back(std::unique_ptr<RunTable> table) {
   constexpr std::size_t spare_tables_max = 64;  // About as many as a standby drops at a time.
-  if (!table || spare_tables.size() >= spare_tables_max || table->bytes() > 2 * Parcel::bytes_max)
-    return;
+  constexpr std::size_t long_tables_max = 16;
+  if (!table) return;
+  const bool is_long = table->bytes() > 2 * Parcel::bytes_max;
+  if (spare_tables.size() >= (is_long ? long_tables_max : spare_tables_max)) return;
   table->clear();
   spare_tables.push_back(std::move(table));
 }

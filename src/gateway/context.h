@@ -58,6 +58,12 @@ struct Scratch {
   std::vector<Verdict> all_saved;
 };
 
+// The work that backlogs have taken. A step judges a whole run, or one record.
+struct Replayed {
+  std::uint64_t records = 0;
+  std::uint64_t steps = 0;
+};
+
 // The first multiple of `period` after `time`. What is timed so shares turns and messages.
 inline Uptime next_multiple(Uptime time, Duration period) {
   const Duration past = time.time_since_epoch() % period;
@@ -180,6 +186,7 @@ struct Context {
   std::function<void(Held)> reroute;
 
   GatewayStatus counts;
+  Replayed replayed;
   std::uint64_t answered = 0;  // Offers that got a verdict, or were left to the other of a pair.
 };
 

@@ -96,6 +96,7 @@ class Core final : public Machine, private Intake {
   // One of these that another writer has, if there is one.
   std::optional<Error> denial(std::span<const SensorId> sensors) const;
   GatewayStatus status() const;
+  const Replayed& replayed() const { return context_.replayed; }
 
   // The laggards. The rest of the report is the caller's to fill.
   GatewayReport report() const;

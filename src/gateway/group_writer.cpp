@@ -12,7 +12,11 @@ using Claim = SensorState::Claim;
 using Presence = SensorState::Presence;
 
 // Of the backlog. Judging all of it in one turn would make the gateway seem silent.
-constexpr std::size_t replayed_per_turn = 4096;
+// But however long the turns are, each must take more out of it than it has put in. Much more
+// would make the next turn longer still, and with it every link of a chain.
+constexpr std::uint64_t replayed_per_turn = 4096;
+constexpr std::uint64_t kept_per_gain = 4;
+constexpr std::uint64_t replayed_per_turn_max = 1 << 16;
 
 // A sensor's first records wait this long for its change of class, in case a group is out of reach.
 constexpr Duration class_change_wait = 2s;
@@ -56,6 +60,18 @@ void GroupWriter::take_unusual(std::uint32_t index, const Offer& given) {
   if (!group_.sensors.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
   take_with_care(index, offer, offer.flags, base);
+}
+
+// As long as there is a backlog, this is the path of every record.
+void GroupWriter::keep(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base) {
+  const bool came_plainly =
+      context_.surely_came_in_time(offer, base) &&
+      (!context_.setup.options.session_of || base <= context_.clock - offer.waited + ahead_slack);
+  if (!came_plainly || !context_.clock_confirmed || context_.leap_midnight ||
+      context_.any_doubted || group_.sensors.hot(index).apart) [[unlikely]] {
+    return take_with_care(index, offer, flags, base);
+  }
+  group_.backlog.keep_timed(index, offer, flags, nearest_stampable(base), context_.arrival());
 }
 
 void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags,
@@ -144,12 +160,17 @@ void GroupWriter::cut() {
 
 Uptime GroupWriter::judge(bool cause_news) {
   tend_outbox();
+  group_.backlog.set_long(loaded_ && !context_.policy.has_callers);
   if (!group_.stream.is_open() && !group_.claims.stopped()) {
     put_waiting_back();
     return live_.on_turn();
   }
   if (!loaded_ && group_.stream.is_open() && group_.claims.has_loaded()) on_loaded();
-  bool more = replay();
+  bool more = false;
+  if (!context_.sources_go_first) {
+    more = replay();
+    left_in_backlog_ = group_.backlog.count();
+  }
   more = live_.release(cause_news) || more;
   cut_if_full();
   const Uptime due = live_.on_turn();
@@ -159,18 +180,18 @@ Uptime GroupWriter::judge(bool cause_news) {
 
 // The seal follows, since it goes by the first parcel that is left.
 bool GroupWriter::replay() {
-  if (context_.sources_go_first) return false;
+  const std::uint64_t kept = std::max(group_.backlog.count(), left_in_backlog_) - left_in_backlog_;
+  const auto most =
+      std::min(replayed_per_turn + kept + kept / kept_per_gain, replayed_per_turn_max);
   // What a gateway that has stopped has in its spool is left for its next run.
   const bool refusing = group_.claims.stopped() && context_.spool == nullptr;
   for (std::size_t done = 0;
        (may_judge(live_.bytes_blocked()) || refusing) && group_.backlog.fetch();) {
-    if (done >= replayed_per_turn) return true;
+    if (done >= most) return true;
     // A record after a gap must not take the rest of its own parcel for read.
     const Instant drained = std::exchange(context_.drained, group_.backlog.drained());
     Parcel parcel = group_.backlog.pop_front();
-    parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
-      replay(offer, stamp, parcel.arrival);
-    });
+    replay(parcel);
     context_.drained = drained;
     done += parcel.count + 1;
     context_.give_back(std::move(parcel.records));
@@ -178,6 +199,19 @@ bool GroupWriter::replay() {
     if (group_.backlog.empty()) group_.drafts.open().hurry();
   }
   return false;
+}
+
+void GroupWriter::replay(const Parcel& parcel) {
+  const RunTable& records = *parcel.records;
+  const auto singly = [&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+    ++context_.replayed.steps;
+    replay(offer, stamp, parcel.arrival);
+  };
+  context_.replayed.records += records.size();
+  if (!group_.stream.is_open()) return records.for_each(singly);
+  if (!group_.drafts.open().has_room_for(records) && !group_.drafts.open().empty()) cut();
+  if (!group_.drafts.open().has_room_for(records)) return records.for_each(singly);
+  records.for_each(live_.save_plain_runs(records, parcel.arrival), singly);
 }
 
 void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {

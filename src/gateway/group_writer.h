@@ -44,7 +44,9 @@ class GroupWriter final : public Writer {
       return take_unusual(index, offer);
     std::uint32_t flags = offer.flags;
     const Instant base = group_.sensors.observe(index, offer, flags);
-    if (!flowing_ || !context_.surely_came_in_time(offer, base) ||
+    if (!flowing_) [[unlikely]]
+      return keep(index, offer, flags, base);
+    if (!context_.surely_came_in_time(offer, base) ||
         !LiveLane::save_if_plain(group_, index, offer, flags, base)) [[unlikely]] {
       return take_with_care(index, offer, flags, base);
     }
@@ -134,6 +136,7 @@ class GroupWriter final : public Writer {
   };
 
   void take_unusual(std::uint32_t index, const Offer& given);
+  void keep(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base);
   void take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags, Instant base);
   void take_judging(std::uint32_t index, Offer offer, Instant base, const Arrival& arrival);
   void take_observed(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
@@ -144,6 +147,7 @@ class GroupWriter final : public Writer {
   }
   void cut() override;
   bool replay();
+  void replay(const Parcel& parcel);
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
   void tend_outbox();
 
@@ -177,7 +181,8 @@ class GroupWriter final : public Writer {
   std::vector<Departure> departures_;
   Instant floor_ = beginning_of_time;  // The seal, when the sensors were last loaded.
   Instant acked_seal_ = beginning_of_time;
-  Uptime filled_at_ = long_ago;  // The last draft that was cut for being full.
+  Uptime filled_at_ = long_ago;        // The last draft that was cut for being full.
+  std::uint64_t left_in_backlog_ = 0;  // By the last replay.
   Uptime kept_open_until_ = long_ago;
   bool awaits_a_sensor_ = false;
   bool visiting_ = false;

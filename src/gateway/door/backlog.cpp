@@ -3,20 +3,28 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 namespace freezeframe::gateway {
+namespace {
+
+// All that follows an effect in its parcel has to wait singly, so few of its sensors may have one.
+constexpr std::size_t sensors_per_effect = 16;
+constexpr std::size_t effects_few = 8;
+
+}  // namespace
 
 void Backlog::keep(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival) {
-  Hot& hot = sensors_.hot(index);
-  if (is_untimed(offer.flags) && !hot.apart) {
+  if (!is_untimed(offer.flags)) return keep_timed(index, offer, offer.flags, base, arrival);
+  if (!sensors_.hot(index).apart) {
     sensors_.set_apart(index);
     close();  // So that this follows the sensor's earlier records.
   }
-  Parcel& parcel = open_parcel(hot.apart, arrival);
-  add_to(parcel, hot.run, offer, base, hot.layout);
-  if (is_untimed(offer.flags)) {
-    parcel.greatest_base = end_of_time;
-  } else if (!hot.trusted && (offer.flags & flag::corrected) == 0) {
-    // It may yet be given a correction that is inherited.
-    parcel.greatest_base = std::max(parcel.greatest_base, context_.clock);
+  put(index, offer, offer.flags, base, arrival).greatest_base = end_of_time;
+}
+
+void Backlog::close_if_dense(const Parcel& parcel) {
+  const std::size_t most = std::max(sensors_.size() / sensors_per_effect, effects_few);
+  if (parcel.is_long && parcel.records->causes().size() >= most &&
+      parcel.records->bytes() >= Parcel::bytes_max / 2) {
+    close();
   }
 }
 

@@ -20,6 +20,16 @@ class Backlog : public ParcelQueue {
 
   void keep(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
 
+  // The same for one with a time. `flags` replaces the offer's own.
+  [[gnu::always_inline]] void keep_timed(std::uint32_t index, const Offer& offer,
+                                         std::uint32_t flags, Instant base,
+                                         const Arrival& arrival) {
+    Parcel& parcel = put(index, offer, flags, base, arrival);
+    // It may yet be given a correction that is inherited.
+    if (!sensors_.hot(index).trusted && (flags & flag::corrected) == 0)
+      parcel.greatest_base = std::max(parcel.greatest_base, context_.clock);
+  }
+
   // These came before all that it has, and hold the seal until they are judged.
   void put_back(const std::vector<Held>& records);
 
@@ -50,7 +60,21 @@ class Backlog : public ParcelQueue {
   std::vector<Parcel> take_sensors(std::set<SensorId> sensors);
 
  private:
+  [[gnu::always_inline]] Parcel& put(std::uint32_t index, const Offer& offer, std::uint32_t flags,
+                                     Instant base, const Arrival& arrival) {
+    if (index >= runs_.size()) [[unlikely]]
+      runs_.resize(sensors_.size());
+    const Hot& hot = sensors_.hot(index);
+    Parcel& parcel = open_parcel(hot.apart, arrival);
+    add_to(parcel, runs_[index], offer, flags, base, hot.layout);
+    if (!offer.causes.empty()) [[unlikely]]
+      close_if_dense(parcel);
+    return parcel;
+  }
+  void close_if_dense(const Parcel& parcel);
+
   Sensors& sensors_;
+  std::vector<RunEnd> runs_;  // By sensor. Its run in the open draft is of much older records.
 };
 
 // Parcels for the records, in order.

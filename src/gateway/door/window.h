@@ -35,6 +35,14 @@ class Window {
     return true;
   }
 
+  // The same for so many records that follow one by one, whose base times rise to `last`.
+  bool save(const Key& key, Instant base, std::uint32_t count, Instant last) {
+    if (!save(key, base)) return false;
+    seq_ += count - 1;
+    through_ = last;
+    return true;
+  }
+
   // True if the key is the next after one that was rejected too.
   bool reject(const Key& key) {
     if (mode_ != Mode::rejecting || !is_next(key)) return false;

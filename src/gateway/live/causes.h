@@ -8,9 +8,11 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
+#include <unordered_map>
 #include <utility>
 
 #include "gateway/live/cause_post.h"
@@ -84,6 +86,12 @@ class Causes {
   void forget_before(Uptime oldest_waiting);
 
  private:
+  struct KeyHash {
+    std::size_t operator()(const Key& key) const {
+      return boost::hash_value(std::tuple(raw(key.sensor), key.session, key.seq));
+    }
+  };
+
   struct Witness {
     CauseNews::Missing said;
     Uptime at;
@@ -179,13 +187,13 @@ class Causes {
 
   Context& context_;
   CausePost post_;
-  std::map<Key, Inquiry> waiting_;
+  std::unordered_map<Key, Inquiry, KeyHash> waiting_;
   std::set<std::pair<Uptime, Key>> to_ask_;
   std::deque<Key> parked_;  // Oldest first. Some are no longer.
   std::size_t under_way_ = 0;
   std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.
   std::map<GroupId, Absence> absences_;
-  std::map<Key, Settled> settled_;
+  boost::unordered_flat_map<Key, Settled, KeyHash> settled_;
   std::deque<std::pair<Uptime, Key>> settled_order_;
   boost::container::flat_map<NodeId, NodeClock> node_clocks_;
   Uptime hastened_at_ = long_ago;

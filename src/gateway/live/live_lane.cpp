@@ -8,9 +8,48 @@ namespace {
 using CauseState = Causes::Outcome::State;
 using Search = Held::Search;
 
+constexpr std::uint32_t not_plain = flag::untimed | flag::leap_second | flag::lifted | own_flags;
+
+// For fewer records, it does not pay to open their sensor's window.
+constexpr std::size_t plain_line_min = 3;
+
 }  // namespace
 
 // ---- Ways in ----
+
+std::vector<std::uint32_t> LiveLane::save_plain_runs(const RunTable& records,
+                                                     const Arrival& arrival) {
+  std::vector<bool> has_left_some(group_.sensors.size());
+  const auto takes = [&](const RunTable::Stretch& stretch) -> Link* {
+    const std::optional<std::uint32_t> index = group_.sensors.find(stretch.first.key.sensor);
+    if (!index || has_left_some[*index]) return nullptr;
+    ++context_.replayed.steps;
+    const bool is_saved = save_if_plain(*index, stretch);
+    has_left_some[*index] = !is_saved || !stretch.is_whole;
+    return is_saved ? &group_.sensors.hot(*index).latest : nullptr;
+  };
+  std::vector<std::uint32_t> left = group_.drafts.open().save(records, takes);
+  if (left.size() < records.size()) group_.drafts.open().include(arrival);
+  return left;
+}
+
+// This only moves the sensor's count on.
+bool LiveLane::save_if_plain(std::uint32_t index, const RunTable::Stretch& stretch) {
+  Sensors& sensors = group_.sensors;
+  Hot& hot = sensors.hot(index);
+  Offer first = stretch.first;
+  if (stretch.count == 0 || (first.flags & not_plain) != 0 || stretch.layout != hot.layout ||
+      !hot.window.is_saving() || stretch.first_stamp <= group_.drafts.seal() ||
+      stretch.last_stamp > context_.clock + ahead_slack ||
+      sensors.base_again(index, first, stretch.first_stamp) != stretch.first_stamp ||
+      first.flags != stretch.first.flags ||
+      !hot.window.save(first.key, stretch.first_stamp, stretch.count, stretch.last_stamp)) {
+    return false;
+  }
+  if (hot.reports) sensors.set_reported(index, sensors.reported_by(stretch.last_stamp));
+  hot.run.count = RunEnd::count_max;  // Its next record must not join a run from before these.
+  return true;
+}
 
 bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
                        const Arrival& arrival) {
@@ -105,8 +144,25 @@ void LiveLane::release(Waiting::Line& line) {
       if (wait != Wait::nothing) return set_wait(line, wait);
     }
     group_.waiting.pop_front(line);
+    if (line.records().size() >= plain_line_min && line.front().causes.empty()) release_plain(line);
     if (line.empty()) group_.sensors.open_window(index, group_.drafts.seal());
   }
+}
+
+// Most of a line has waited only for the record before it.
+void LiveLane::release_plain(Waiting::Line& line) {
+  Sensors& sensors = group_.sensors;
+  if (is_automatic(line.front().key) || (line.front().flags & not_plain) != 0) return;
+  sensors.open_window(line.index, group_.drafts.seal());
+  for (; !line.empty() && !group_.drafts.open().full(); group_.waiting.pop_front(line)) {
+    const Held& held = line.front();
+    Offer offer = held.offer();
+    if ((held.flags & not_plain) != 0 || held.search != Search::none) break;
+    const Instant base = sensors.base_again(line.index, offer, held.base);
+    if (!save_if_plain(group_, line.index, offer, offer.flags, base)) break;
+    group_.drafts.open().include(held.arrival);
+  }
+  sensors.close_window(line.index);
 }
 
 void LiveLane::set_wait(Waiting::Line& line, Wait wait) const {

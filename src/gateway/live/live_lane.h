@@ -34,6 +34,10 @@ class LiveLane {
     return fits;
   }
 
+  // The same for all such among kept records, a run at a time. The open draft must have room for
+  // the whole table. Gives the other rows, none of which a record of its own sensor has passed.
+  std::vector<std::uint32_t> save_plain_runs(const RunTable& records, const Arrival& arrival);
+
   // The same for a record that would be usual, had it not overtaken others or been overtaken.
   bool reorder(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
 
@@ -55,7 +59,9 @@ class LiveLane {
   bool is_future(std::uint32_t flags, Instant base) const {
     return (flags & came_early) != 0 || group_.is_ahead(flags, base);
   }
+  bool save_if_plain(std::uint32_t index, const RunTable::Stretch& stretch);
   void release(Waiting::Line& line);
+  void release_plain(Waiting::Line& line);
   void set_wait(Waiting::Line& line, Wait wait) const;
   Wait judge(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival,
              Held::Search search);

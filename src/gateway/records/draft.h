@@ -32,6 +32,12 @@ class Draft {
     latest = link_to(false, saved_.table.add_to(run, offer, flags, stamp, layout, latest));
   }
 
+  // The same for many, as in `RunTable::take_runs`. It must have room for all of them.
+  std::vector<std::uint32_t> save(const RunTable& records, const RunTable::Takes& takes) {
+    return saved_.table.take_runs(records, number_, takes);
+  }
+  bool has_room_for(const RunTable& records) const { return bytes() + records.bytes() < bytes_max; }
+
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
 
   // Takes these, leaving an empty table, as all that it has. Links do not lead to them.

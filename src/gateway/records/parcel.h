@@ -24,6 +24,9 @@ struct Parcel {
   // About a tenth of a millisecond of work, and as much as a side stream's batch should hold.
   static constexpr std::size_t bytes_max = 256 << 10;
 
+  // One that is kept for an open stream is longer, so that its runs are. It still fits a draft.
+  static constexpr std::size_t long_bytes_max = 3 << 19;
+
   std::unique_ptr<RunTable> records;  // Stamped with their base times. Null if only in the spool.
   std::size_t count = 0;
   Arrival arrival;
@@ -32,6 +35,7 @@ struct Parcel {
   Instant greatest_base = beginning_of_time;  // Or more.
   bool has_untimed = false;
   bool all_untimed = false;
+  bool is_long = false;  // It is spooled as runs, and comes back in order of sensor.
   // Of an earlier run, by its clock if that was confirmed: when it was spooled, and its `drained`.
   Instant left_at = end_of_time;
   Instant left_drained = beginning_of_time;

@@ -45,19 +45,10 @@ std::size_t RunTable::add(const Offer& offer, std::uint32_t flags, Stamp stamp,
   return add_to(end, offer, flags, stamp, layout, earlier);
 }
 
-// What it adds is zeroed and may be cut off again, so it adds little.
-void RunTable::grow(std::size_t values_size) {
-  CHECK(run_order_.empty(), "nothing is added to a table that has been arranged");
-  if (size_ == rows_.size()) rows_.resize(size_ + size_ / 4 + 8);
-  row_room_ = rows_.size();
-  const std::size_t needed = values_size_ + values_size;
-  if (needed > values_.size()) values_.resize(needed + needed / 4 + 512);
-}
-
 std::uint32_t RunTable::begin_run(RunEnd& end, const Offer& offer, std::uint32_t flags, Stamp stamp,
                                   std::uint32_t layout) {
   if (run_count_ == runs_.size()) [[unlikely]]
-    runs_.resize(run_count_ + run_count_ / 4 + 8);
+    make_room(0, 1, 0);
   Run& run = runs_[run_count_];
   __builtin_prefetch(&run + 16, 1);
   run.sensor = offer.key.sensor;

@@ -3,6 +3,9 @@
 // So each record is a small row and its values, and most later work is done once for a run.
 #pragma once
 
+#include <functional>
+#include <ranges>
+
 #include "gateway/records/layouts.h"
 #include "gateway/records/own_flags.h"
 #include "wire/sheet_writer.h"
@@ -100,7 +103,7 @@ class RunTable {
   [[gnu::always_inline]] std::size_t add_to(RunEnd& end, const Offer& offer, std::uint32_t flags,
                                             Stamp stamp, std::uint32_t layout, Link earlier) {
     if (size_ >= row_room_ || values_size_ + offer.values.size() > values_.size()) [[unlikely]]
-      grow(offer.values.size());
+      make_room(1, 0, offer.values.size());
     if (!offer.causes.empty() || (flags & unjudged) != 0) [[unlikely]]
       keep_the_rest(offer, flags);
     RunPlace place = 0;
@@ -133,7 +136,30 @@ class RunTable {
     return row;
   }
 
+  // A run comes back from the batch that it was written to, with a ticket for each record.
+  void add(const Streak& streak, std::uint32_t layout, const std::uint64_t* tickets);
+
+  // Of the rows that are about to be added so, which `effects` counts from zero.
+  void add_causes(std::span<const Token> causes, std::span<const std::uint32_t> effects);
+
+  // The first records of a run, as far as they are numbered one by one and name no cause.
+  struct Stretch {
+    Offer first;  // Without its values.
+    std::uint32_t count = 0;
+    Instant first_stamp;
+    Instant last_stamp;
+    std::uint32_t layout = 0;
+    bool is_whole = false;  // Otherwise its run may go on.
+  };
+
+  // Shows `takes` the stretch of each of the other's runs, in order, and adds those for which it
+  // gives the sensor's latest link. This is what `batch` saves. Gives the rows that are left.
+  using Takes = std::function<Link*(const Stretch&)>;
+  std::vector<std::uint32_t> take_runs(const RunTable& from, std::uint64_t batch,
+                                       const Takes& takes);
+
   std::size_t size() const { return size_; }
+  auto sensors() const { return runs() | std::views::transform(&Run::sensor); }  // With repeats.
 
   // About the most that it takes in memory, or encoded.
   std::size_t bytes() const {
@@ -157,7 +183,13 @@ class RunTable {
   // Calls `visit(offer, stamp, layout)` for each row, in order. It may change the offer.
   template <class Visit>
   void for_each(Visit visit) const {
-    for (std::size_t row = 0, cause = 0; row < size_; ++row) {
+    for_each(std::views::iota(std::size_t{0}, size_), visit);
+  }
+
+  // The same for some rows, which must include every effect.
+  template <class Rows, class Visit>
+  void for_each(const Rows& rows, Visit visit) const {
+    for (std::size_t cause = 0; const std::size_t row : rows) {
       const Record kept = record(row);
       const std::size_t first_cause = cause;
       while (cause < effects_.size() && effects_[cause] == row) ++cause;
@@ -235,7 +267,8 @@ class RunTable {
     return static_cast<std::int8_t>(place >> (8 * (line + 1)));
   }
   std::span<const Run> runs() const { return {runs_.data(), run_count_}; }
-  void grow(std::size_t values_size);
+  // What it adds is zeroed and may be cut off again, so it adds little.
+  void make_room(std::size_t rows, std::size_t runs, std::size_t values_size);
   std::uint32_t begin_run(RunEnd& end, const Offer& offer, std::uint32_t flags, Stamp stamp,
                           std::uint32_t layout);
   void keep_the_rest(const Offer& offer, std::uint32_t flags);

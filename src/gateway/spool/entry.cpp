@@ -34,14 +34,16 @@ Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
 void go_by_batch(const SavingBatch& batch, const RunTable& records, StoredBody& stored) {
   CHECK(batch.order.size() == records.size(), "a batch saves every record of its table");
   stored.batch = batch.body;
-  if (stored.effects.empty() && !records.any_has(came_before_due)) return;
+  const bool any_before_due = records.any_has(came_before_due);
+  if (stored.effects.empty() && !any_before_due) return;
   const std::vector<Token> causes = std::exchange(stored.causes, {});
   const std::vector<std::uint32_t> effects = std::exchange(stored.effects, {});
   std::vector<bool> is_effect(records.size());
   for (const std::uint32_t row : effects) is_effect[row] = true;
   for (std::uint32_t row = 0; row < records.size(); ++row) {
     const std::uint32_t own = batch.order[row];
-    if ((records.record(own).flags & came_before_due) != 0) stored.before_due.push_back(row);
+    if (any_before_due && (records.record(own).flags & came_before_due) != 0)
+      stored.before_due.push_back(row);
     if (!is_effect[own]) continue;
     for (const std::uint32_t& effect : std::ranges::equal_range(effects, own)) {
       stored.causes.push_back(causes[&effect - effects.data()]);
@@ -93,8 +95,7 @@ void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
     }
     ++stored.counts.back();
   }
-  for (std::size_t row = 0; row < records.size(); ++row) {
-    const SensorId sensor = records.record(row).key.sensor;
+  for (const SensorId sensor : records.sensors()) {
     if (raw(sensor) >= named.size()) named.resize(raw(sensor) + 1);
     if (named[raw(sensor)]) continue;
     named[raw(sensor)] = true;

@@ -11,8 +11,21 @@ namespace {
 constexpr Duration short_parcel = 2ms;
 constexpr std::size_t short_queue = 128;
 
-// This many stay in memory at the front, or are brought back ahead of need.
+// A long parcel spans this share of its queue's age, and takes this share of the buffer, at most.
+constexpr int age_per_long_parcel = 2;
+constexpr std::size_t long_parcels_per_buffer = 256;
+
+// This many stay in memory at the front, or are brought back ahead of need: fewer if they are long.
 constexpr std::size_t read_ahead = 16;
+constexpr std::size_t records_read_ahead = 100'000;
+
+std::size_t count_ahead(const std::deque<Parcel>& parcels) {
+  std::size_t count = 0;
+  for (std::size_t records = 0;
+       count < std::min(read_ahead, parcels.size()) && records < records_read_ahead;)
+    records += parcels[count++].count;
+  return count;
+}
 
 // Then a whole parcel of the least records is still under twice its usual size.
 constexpr std::size_t joined_count_max = 4096;
@@ -38,25 +51,26 @@ void ParcelQueue::count_out(const Parcel& parcel) {
   count_ -= parcel.count;
 }
 
-Parcel& ParcelQueue::start_parcel(unsigned kind, Origin origin) {
-  const Duration length = parcels_.size() < short_queue ? short_parcel : Spool::review_every;
-  closes_at_[kind] = context_.now.steady + length;
-  open_[kind] = &parcels_.emplace_back(Parcel{
-      .records = context_.new_table(), .arrival = {.origin = origin}, .drained = context_.drained});
-  open_[kind]->records->clear(++context_.tables_begun);
-  return *open_[kind];
+void ParcelQueue::set_long(bool are_long) {
+  are_long_ = are_long;
+  const std::size_t share = context_.setup.options.buffer_bytes / long_parcels_per_buffer;
+  parcel_bytes_ = std::clamp(are_long ? share : 0, Parcel::bytes_max, Parcel::long_bytes_max);
 }
 
-void ParcelQueue::add_to(Parcel& parcel, RunEnd& run, const Offer& offer, Instant base,
-                         std::uint32_t layout) {
-  parcel.all_untimed = (parcel.all_untimed || parcel.count == 0) && is_untimed(offer.flags);
-  parcel.has_untimed = parcel.has_untimed || is_untimed(offer.flags);
-  bytes_ -= parcel.records->bytes();
-  parcel.records->add_to(run, offer, offer.flags, {base}, layout, {});
-  bytes_ += parcel.records->bytes();
-  ++count_;
-  ++parcel.count;
-  parcel.greatest_base = std::max(parcel.greatest_base, base);
+Parcel& ParcelQueue::start_parcel(unsigned kind, Origin origin) {
+  Duration length = parcels_.size() < short_queue ? short_parcel : Spool::review_every;
+  if (are_long_ && !empty()) {
+    const Uptime now = context_.now.steady;
+    const Uptime oldest = std::clamp(front().arrival.earliest, now - 1h, now);
+    length = std::clamp((now - oldest) / age_per_long_parcel, length, Spool::review_every);
+  }
+  closes_at_[kind] = context_.now.steady + length;
+  open_[kind] = &parcels_.emplace_back(Parcel{.records = context_.new_table(),
+                                              .arrival = {.origin = origin},
+                                              .drained = context_.drained,
+                                              .is_long = are_long_});
+  open_[kind]->records->clear(++context_.tables_begun);
+  return *open_[kind];
 }
 
 void ParcelQueue::push_back(Parcel parcel) {
@@ -79,7 +93,7 @@ Parcel ParcelQueue::pop_front() {
 }
 
 bool ParcelQueue::fetch() {
-  for (std::size_t nth = 0; nth < std::min(read_ahead, parcels_.size()); ++nth) {
+  for (std::size_t nth = 0, ahead = count_ahead(parcels_); nth < ahead; ++nth) {
     Parcel& parcel = parcels_[nth];
     if (parcel.records || (nth > 0 && parcel.read)) continue;
     count_out(parcel);
@@ -105,10 +119,11 @@ std::vector<Parcel> ParcelQueue::take_if(const std::function<bool(Parcel&)>& tak
 
 void ParcelQueue::spool(Uptime arrived_by, bool may_leave_memory) {
   bool any_left = false;
+  const std::size_t ahead = count_ahead(parcels_);
   for (std::size_t nth = 0; nth < parcels_.size(); ++nth) {
     Parcel& parcel = parcels_[nth];
     if (!parcel.records) continue;
-    const bool leaves = may_leave_memory && nth >= read_ahead;
+    const bool leaves = may_leave_memory && nth >= ahead;
     const std::optional<SpoolExtent>& extent = parcel.extent;
     const bool written = extent && is_written(*extent);
     if (written && leaves) {

@@ -21,7 +21,7 @@ class ParcelQueue {
   // The same, but it joins its sensor's latest run if it can, and then takes half the memory.
   void add(RunEnd& run, const Offer& offer, Instant base, std::uint32_t layout,
            const Arrival& arrival) {
-    add_to(open_parcel(raw(arrival.origin), arrival), run, offer, base, layout);
+    add_to(open_parcel(raw(arrival.origin), arrival), run, offer, offer.flags, base, layout);
   }
 
   void push_back(Parcel parcel);
@@ -40,6 +40,9 @@ class ParcelQueue {
     return take_if([](const Parcel&) { return true; });
   }
 
+  // Whether its next parcels are to be long.
+  void set_long(bool are_long);
+
   // Nothing more is added to the parcels that it has.
   void close() { open_ = {}; }
 
@@ -54,17 +57,28 @@ class ParcelQueue {
   Uptime oldest() const;
 
  protected:
-  Parcel& open_parcel(unsigned kind, const Arrival& arrival) {
+  [[gnu::always_inline]] Parcel& open_parcel(unsigned kind, const Arrival& arrival) {
     Parcel* parcel = open_[kind];
     if (parcel == nullptr || context_.now.steady >= closes_at_[kind] ||
-        parcel->records->bytes() >= Parcel::bytes_max) [[unlikely]] {
+        parcel->records->bytes() >= parcel_bytes_) [[unlikely]] {
       parcel = &start_parcel(kind, arrival.origin);
     }
     parcel->arrival.include(arrival);
     return *parcel;
   }
 
-  void add_to(Parcel& parcel, RunEnd& run, const Offer& offer, Instant base, std::uint32_t layout);
+  // `flags` replaces the offer's own.
+  [[gnu::always_inline]] void add_to(Parcel& parcel, RunEnd& run, const Offer& offer,
+                                     std::uint32_t flags, Instant base, std::uint32_t layout) {
+    parcel.all_untimed = is_untimed(flags) && (parcel.all_untimed || parcel.count == 0);
+    parcel.has_untimed = parcel.has_untimed || is_untimed(flags);
+    const std::size_t before = parcel.records->bytes();
+    parcel.records->add_to(run, offer, flags, {base}, layout, {});
+    bytes_ += parcel.records->bytes() - before;
+    ++count_;
+    ++parcel.count;
+    parcel.greatest_base = std::max(parcel.greatest_base, base);
+  }
 
   Context& context_;
 
@@ -81,6 +95,8 @@ class ParcelQueue {
   std::deque<Parcel> parcels_;
   std::array<Parcel*, kinds> open_{};
   std::array<Uptime, kinds> closes_at_{};
+  bool are_long_ = false;
+  std::size_t parcel_bytes_ = Parcel::bytes_max;
   std::size_t bytes_ = 0;
   std::uint64_t count_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "gateway/spool/entry.h"
+#include "gateway/spool/spooled_runs.h"
 #include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
@@ -131,8 +132,11 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   stored.life = context_.dataset->life;
   stored.heard_after = file->heard_after;
   const std::size_t before = file->pending.size();
-  encode_entry(std::move(stored), records, batch, file->sensors, context_.scratch.content.saved,
-               file->pending);
+  std::vector<std::uint32_t> order;
+  const bool in_runs = label.is_long && suits_runs(records);
+  encode_entry(std::move(stored), records,
+               in_runs ? encode_runs(records, context_.scratch.sheets, order) : batch,
+               file->sensors, context_.scratch.content.saved, file->pending);
   SpoolExtent extent{file, file->size, file->pending.size() - before};
   file->size += extent.size;
   file->newest = context_.now.steady;
@@ -425,6 +429,10 @@ bool Spool::read(Parcel& parcel) {
   const bool of_this_run = parcel.extent->file->begun != long_ago;
   std::size_t lost = parcel.count;
   for (const StoredEntry& entry : parcel.read->entries) {
+    if (of_this_run && !parcel.has && add_runs(entry.stored, *parcel.records, context_.layouts)) {
+      lost -= std::min<std::size_t>(lost, entry.label.count);
+      continue;
+    }
     Result<SpoolBody> decoded = entry.decode();
     if (!decoded) {
       parcel.read->failed = true;

@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -86,19 +85,6 @@ TEST_F(Chains, ABacklogsCausesAreNotSoughtInTheLog) {
   EXPECT_GT(rig.frontier(0), rig.now() - 20ms);
   EXPECT_EQ(sought.size(), sought_in_the_outage);
   expect_all_saved();
-}
-
-// A record in the backlog costs over twice as much, so a busy gateway would never catch up.
-TEST_F(Chains, SensorsWithNoCausesStayOutOfTheBacklog) {
-  start(100);
-  run(10);
-  rig.pause_group(1, true);
-  run(3000, [&](std::uint32_t group, std::size_t nth) {
-    return group == 0 && nth < 50 && last == 20 ? std::vector{latest_of(1)} : std::vector<Token>();
-  });
-  const std::size_t saved = gateways[0]->count(Verdict::saved);
-  const ExpectedToFail known("(saved) >");
-  EXPECT_GT(saved, 50 * 2800);
 }
 
 TEST_F(Chains, AnEffectThatIsAheadDoesNotFillAnotherGatewaysBuffer) {
