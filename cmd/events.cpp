@@ -14,7 +14,7 @@ Result<> print_events(Reading& reading, const std::vector<std::string>& conditio
       stderr, "{} event{} in ({}, {}]{}\n", count, count == 1 ? "" : "s", format_instant(span[0]),
       format_instant(span[1]),
       count == 0 && conditions.empty() ? "; without --where, only booleans are watched" : "");
-  reading.print_notices(span[0], span[1]);
+  reading.print_notices(span[0], span[1], conditions);
   return {};
 }
 
@@ -37,7 +37,7 @@ Result<> rank(Reading& reading, const std::vector<std::string>& conditions) {
   if (conditions.size() != 1) return fail(ErrorCode::usage, "--rank needs just one --where");
   const std::vector<Instant> span = TRY(reading.open());
   TRY(reading.output().ranking(span[0], span[1], conditions[0]));
-  reading.print_notices(span[0], span[1]);
+  reading.print_notices(span[0], span[1], conditions);
   return {};
 }
 

@@ -16,6 +16,7 @@ Result<> list_gaps(Reading& reading) {
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::final_records);
+  app.remove_option(app.get_option("--derive"));
   reading->add_span(app);
   return [reading] { return list_gaps(*reading); };
 }

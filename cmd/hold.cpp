@@ -80,7 +80,10 @@ Action define(CLI::App& app) {
   CLI::App& adding = verbs.add("add", "Keep the instants from T0 to T1",
                                "freezeframe hold add 14:02:00 14:03:00 --why 'line 7 fault'",
                                [options] { return add(*options); });
-  adding.add_option("T0", options->from, "The first instant to keep")->required();
+  adding
+      .add_option("T0", options->from,
+                  "The first picture to keep; a range leaves out a record at exactly T0")
+      ->required();
   adding.add_option("T1", options->to, "The last instant to keep")->required();
   adding.add_option("--why", options->why, "What the event was")->required();
   adding.add_option("--tz", options->zone, "The zone of a time that names none; local by default");

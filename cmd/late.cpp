@@ -16,6 +16,7 @@ Result<> print_rejected(Reading& reading, bool every_reason) {
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::final_records);
+  app.remove_option(app.get_option("--derive"));
   CLI::Option* from = reading->add_instant(app, "T0", "The start, which is left out [all time]");
   from->needs(reading->add_instant(app, "T1", "The end, which is included"));
   reading->add_long(app);

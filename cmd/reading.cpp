@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/sources.h"
 #include "frontend/span_start.h"
 #include "operator.h"
 #include "runtime/clock.h"
@@ -68,7 +69,7 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
       ->type_name("CLASS")
       ->allow_extra_args(false);
   app.add_option("--wait", reading->arguments_.wait,
-                 "How long to wait for stability; 0 refuses at once")
+                 "How long to wait for stability; 0 waits only for the groups to answer")
       ->type_name("DURATION")
       ->capture_default_str();
   if (scope != Scope::every_replica) {
@@ -170,13 +171,15 @@ void Reading::print_later_names(Instant at) const {
   }
 }
 
-void Reading::print_late_notice(std::span<const Instant> instants) {
+void Reading::print_late_notice(std::span<const Instant> instants,
+                                std::span<const std::string> conditions) {
   print_later_names(instants.back());
-  const std::string doubt = find_doubt_notice(*reader_, instants, options_).text();
+  const ReadOptions sources = sources_of(*reader_, instants.back(), options_, conditions);
+  const std::string doubt = find_doubt_notice(*reader_, instants, sources).text();
   if (!doubt.empty()) fmt::print(stderr, "{}\n", doubt);
   const std::string text =
       options_.revision ? "with late records, at revision " + format_instant(*options_.revision)
-                        : find_late_notice(*reader_, instants, options_).text();
+                        : find_late_notice(*reader_, instants, sources).text();
   if (!text.empty()) fmt::print(stderr, "{}\n", text);
 }
 
@@ -185,10 +188,10 @@ void Reading::print_start_notice(Instant from) {
   if (!text.empty()) fmt::print(stderr, "{}\n", text);
 }
 
-void Reading::print_notices(Instant from, Instant to) {
+void Reading::print_notices(Instant from, Instant to, std::span<const std::string> conditions) {
   print_start_notice(from);
-  print_notice(find_gap_notice(*reader_, from, to, options_));
-  print_late_notice(std::array{from, to});
+  print_notice(find_gap_notice(*reader_, from, to, sources_of(*reader_, to, options_, conditions)));
+  print_late_notice(std::array{from, to}, conditions);
 }
 
 AnswerOutput Reading::output() { return {*reader_, options_, notation(), arrow(), is_long_, emit}; }

@@ -41,13 +41,14 @@ class Reading {
 
   // On standard error: the revision of the answer at these instants, or else that late records
   // exist.
-  void print_late_notice(std::span<const Instant> instants);
+  void print_late_notice(std::span<const Instant> instants,
+                         std::span<const std::string> conditions = {});
 
   // Likewise, that a first record is stamped at a span's start, and so is left out.
   void print_start_notice(Instant from);
 
   // Those two for a span, and between them the gaps in it.
-  void print_notices(Instant from, Instant to);
+  void print_notices(Instant from, Instant to, std::span<const std::string> conditions = {});
 
   // To standard output, in any format but `raw`.
   AnswerOutput output();

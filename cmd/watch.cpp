@@ -103,6 +103,7 @@ struct Watch {
 Action define(CLI::App& app) {
   const auto watch =
       std::make_shared<Watch>(Watch{Reading::define(app, Reading::Scope::final_records)});
+  app.get_option("--format")->get_validator(0)->description("{table,csv,json,raw}");
   CLI::Option* rate =
       app.add_option("--rate", watch->rate,
                      "One picture for each report of devices that report this often a second")

@@ -356,7 +356,9 @@ def read_gaps(source: Source, span: tuple[int, int], options: _native.ReadOption
 def read_events(
     source: Source, span: tuple[int, int], conditions: list[str], options: _native.ReadOptions
 ) -> Events:
-    return _events_of(source, span, options, *source.reader.events(*span, conditions, options))
+    found = source.reader.events(*span, conditions, options)
+    sources = source.reader.with_sources(span[1], options, conditions)
+    return _events_of(source, span, sources, *found)
 
 
 def follow_events(
@@ -368,7 +370,8 @@ def follow_events(
         start = stream.position()
         packed, kinds = reader.follow_events(stream)
         if kinds:
-            yield _events_of(source, (start, stream.position()), options, packed, kinds)
+            sources = reader.with_sources(stream.position(), options, conditions)
+            yield _events_of(source, (start, stream.position()), sources, packed, kinds)
 
 
 def _events_of(

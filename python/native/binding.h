@@ -5,6 +5,7 @@
 
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <unistd.h>
 
 #include "base/fail.h"
 #include "freezeframe/catalog.h"
@@ -30,18 +31,43 @@ T unwrap(Result<T> result) {
   return take_value(std::move(result));
 }
 
+// Once Python is exiting, it ends a daemon thread that asks for the lock by unwinding its stack,
+// which aborts the process at the first destructor. So that thread waits here for the end.
+template <class Take>
+void take_gil_or_stay(Take take) {
+  try {
+    take();
+  } catch (...) {
+    for (;;) ::pause();
+  }
+}
+
+class GilReleased {
+ public:
+  GilReleased() = default;
+  GilReleased(const GilReleased&) = delete;
+  GilReleased& operator=(const GilReleased&) = delete;
+  ~GilReleased() {
+    take_gil_or_stay([this] { PyEval_RestoreThread(state_); });
+  }
+
+ private:
+  PyThreadState* state_ = PyEval_SaveThread();
+};
+
 // Lets other Python threads run during a call that blocks.
 template <class Call>
 auto without_gil(Call call) {
   return unwrap([&] {
-    const py::gil_scoped_release released;
+    const GilReleased released;
     return call();
   }());
 }
 
 // Lets Ctrl-C end a long call. The exception passes through the library to the caller.
 inline void check_signals() {
-  const py::gil_scoped_acquire held;
+  std::optional<py::gil_scoped_acquire> held;
+  take_gil_or_stay([&] { held.emplace(); });
   if (PyErr_CheckSignals() != 0) throw py::error_already_set();
 }
 

@@ -10,6 +10,7 @@
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/report_stream.h"
+#include "frontend/sources.h"
 #include "frontend/span_start.h"
 #include "reader/aliases.h"
 #include "text/channel_columns.h"
@@ -128,7 +129,7 @@ auto read_gaps(Reader& reader, std::int64_t from, std::int64_t to, const ReadOpt
 
 auto sensors_with_gaps(Reader& reader, std::int64_t from, std::int64_t to,
                        const ReadOptions& options) {
-  const py::gil_scoped_release released;
+  const GilReleased released;
   return find_gap_notice(reader, instant(from), instant(to), options).sensors;
 }
 
@@ -140,13 +141,13 @@ std::vector<Instant> instants_of(const std::vector<std::int64_t>& nanos) {
 
 auto sensors_with_late_records(Reader& reader, const std::vector<std::int64_t>& nanos,
                                const ReadOptions& options) {
-  const py::gil_scoped_release released;
+  const GilReleased released;
   return find_late_notice(reader, instants_of(nanos), options).sensors;
 }
 
 auto sensors_in_doubt(Reader& reader, const std::vector<std::int64_t>& nanos,
                       const ReadOptions& options) {
-  const py::gil_scoped_release released;
+  const GilReleased released;
   return find_doubt_notice(reader, instants_of(nanos), options).sensors;
 }
 
@@ -161,6 +162,12 @@ std::vector<std::string> sensors_cut_at_start(Reader& reader, std::int64_t from,
     for (const SensorId id : cut) names.push_back(catalog.dataset->find(id)->name);
     return names;
   });
+}
+
+ReadOptions with_sources(Reader& reader, std::int64_t to, const ReadOptions& options,
+                         const std::vector<std::string>& conditions) {
+  const GilReleased released;
+  return sources_of(reader, instant(to), options, conditions);
 }
 
 ReadOptions with_revision(Reader& reader, std::int64_t to, ReadOptions options,
@@ -296,6 +303,7 @@ void bind_reader(py::module_& module) {
       .def("sensors_with_late_records", sensors_with_late_records)
       .def("sensors_in_doubt", sensors_in_doubt)
       .def("sensors_cut_at_start", sensors_cut_at_start)
+      .def("with_sources", with_sources)
       .def("with_revision", with_revision)
       .def("catalog_at", catalog_at)
       .def("dataset_of", dataset_of)

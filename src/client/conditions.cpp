@@ -33,7 +33,7 @@ Result<Condition> condition_of(const std::string& text, const CatalogView& view,
     return plain && text.find_first_of("(\"'") == std::string::npos ? plain : fail(whole.error());
   derive::Wanted wanted{*whole, true, derive::Type::truth};
   Condition condition{text, text};
-  if (plain && whole->value.place == text.find_last_of("<>")) {
+  if (plain && whole->value.name != "and" && whole->value.place == text.find_last_of("<>")) {
     wanted = {TRY(derive::parse_expression(plain->channel)), true, derive::Type::number};
     condition = *plain;
   }

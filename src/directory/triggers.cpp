@@ -52,7 +52,8 @@ Result<> check_trigger(const Trigger& trigger, const DatasetHead& dataset) {
 // Makes or lengthens the hold for those firings, as far as there is room. Null if there is none.
 EventHold* hold_for(const Trigger& trigger, Instant first, Instant last, DatasetHead& head) {
   const Duration room = trigger_held_max - held_by(trigger, head);
-  const Instant from = first - trigger.before;
+  // A span leaves out its start.
+  const Instant from = first - std::max(trigger.before, Duration(1));
   const auto latest =
       std::ranges::find(head.holds.rbegin(), head.holds.rend(), trigger.id, &EventHold::trigger);
   EventHold* hold = latest != head.holds.rend() && latest->to >= from ? &*latest : nullptr;

@@ -3,6 +3,7 @@
 #include "base/fail.h"
 #include "frontend/doubt_tag.h"
 #include "frontend/gap_notice.h"
+#include "frontend/sources.h"
 
 namespace freezeframe {
 namespace {
@@ -56,7 +57,8 @@ std::string DoubtNotice::text() const {
 
 DoubtNotice find_doubt_notice(Reader& reader, std::span<const Instant> instants,
                               const ReadOptions& options) {
-  Result<std::vector<std::string>> names = names_in_doubt(reader, instants, options);
+  Result<std::vector<std::string>> names =
+      names_in_doubt(reader, instants, sources_of(reader, instants.back(), options));
   return names ? DoubtNotice{std::move(*names)} : DoubtNotice{.why_not = names.error()};
 }
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "frontend/sources.h"
 #include "text/record_printer.h"
 
 namespace freezeframe {
@@ -25,8 +26,8 @@ std::string GapNotice::text() const {
 
 GapNotice find_gap_notice(Reader& reader, Instant from, Instant to, const ReadOptions& options,
                           Duration budget) {
-  const Result<Gaps> found =
-      reader.gaps(from, to, options, {.counts_late = false, .budget = budget});
+  const Result<Gaps> found = reader.gaps(from, to, sources_of(reader, to, options),
+                                         {.counts_late = false, .budget = budget});
   if (!found) return {.why_not = found.error()};
   std::set<SensorId> ids;
   for (const Gap& gap : found->gaps) ids.insert(gap.sensor);
@@ -38,6 +39,11 @@ GapNotice find_gap_notice(Reader& reader, Instant from, Instant to, const ReadOp
 
 // The picture itself shows which reports are overdue. Only an absent gateway has to be asked about.
 GapNotice find_gap_notice(Reader& reader, const Picture& picture, const ReadOptions& options) {
+  if (const ReadOptions all = sources_of(reader, picture.at, options);
+      all.derive != options.derive) {
+    const Result<Picture> whole = reader.at(picture.at, all);
+    return whole ? find_gap_notice(reader, *whole, all) : GapNotice{.why_not = whole.error()};
+  }
   const auto dataset = reader.dataset_of(picture, options);
   if (!dataset) return {.why_not = dataset.error()};
   std::vector<std::string> overdue;

@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "frontend/gap_notice.h"
+#include "frontend/sources.h"
 
 namespace freezeframe {
 namespace {
@@ -29,7 +30,8 @@ std::string LateNotice::text() const {
 
 LateNotice find_late_notice(Reader& reader, std::span<const Instant> instants,
                             const ReadOptions& options) {
-  Result<std::vector<std::string>> names = names_with_late(reader, instants, options);
+  Result<std::vector<std::string>> names =
+      names_with_late(reader, instants, sources_of(reader, instants.back(), options));
   return names ? LateNotice{std::move(*names)} : LateNotice{.why_not = names.error()};
 }
 

@@ -129,10 +129,16 @@ void begin_absence(Config& config, const Stream& stream) {
   pack_absences(config);
 }
 
-void end_absences(Config& config, const Stream& stream) {
+void note_restart(Config& config, const Stream& stream, Instant started) {
+  if (stream.claims.empty() || started <= stream.cut.seal) return;
+  config.absences.push_back({stream.claims, stream.cut.seal, started});
+  pack_absences(config);
+}
+
+void end_absences(Config& config, const Stream& stream, Instant started) {
   std::vector<Absence> absences;
   for (const Absence& absence : config.absences) {
-    Absence ended{{}, absence.from, std::max(absence.from, stream.cut.seal)};
+    Absence ended{{}, absence.from, std::max({absence.from, stream.cut.seal, started})};
     Absence rest{{}, absence.from, absence.to};
     for (const SensorId sensor : absence.sensors) {
       const bool back =

@@ -6,11 +6,15 @@
 
 namespace freezeframe::protocol {
 
-// Before the stream is closed for its silence.
+// Before the stream is closed.
 void begin_absence(Config& config, const Stream& stream);
 
-// Once the stream has claimed more sensors.
-void end_absences(Config& config, const Stream& stream);
+// Once the stream has claimed more sensors. Its writer heard nothing before it `started`, which is
+// past its floor if the frontier stood still meanwhile.
+void end_absences(Config& config, const Stream& stream, Instant started = beginning_of_time);
+
+// Before a later run of its gateway, which `started` then, takes an open stream's place.
+void note_restart(Config& config, const Stream& stream, Instant started);
 
 // For a config whose `absences` were filled in by other means.
 void pack_absences(Config& config);

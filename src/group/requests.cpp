@@ -76,16 +76,28 @@ bool allow_side_streams(Config& config, const Circumstances& circumstances) {
   return true;
 }
 
+// A named gateway heard nothing before this. A run is numbered by its clock at its start, but its
+// sources listen already while it waits for the directory. Erring the other way would put its first
+// record inside the absence, whose gap begins only after the last such.
+Instant start_of(const Open& open, const Settings& settings, Instant wall) {
+  constexpr Duration listens_ahead_max = 2s;
+  const Instant stated =
+      open.run != 0 ? Instant(Duration(static_cast<std::int64_t>(open.run))) : open.hears_from;
+  if (stated <= Instant() || stated >= end_of_time) return beginning_of_time;
+  return std::min(stated, wall) - listens_ahead_max - (open.run != 0 ? 0ns : settings.lateness);
+}
+
 bool apply_open(Config& config, const Open& open, std::optional<Duration> after_silence,
-                const Circumstances& circumstances) {
+                Instant wall, const Circumstances& circumstances) {
   if (open.side) return open_side_stream(config, open.nonce, open);
+  const Instant started = start_of(open, config.settings, wall);
   if (const auto mine = std::ranges::find(config.streams, open.nonce, &Stream::nonce);
       mine != config.streams.end()) {
     if (mine->closed || !mine->takes_from(open.writer) ||
         !extend_claims(config, *mine, open.claims))
       return false;
     mine->hears_from = std::max(mine->hears_from, open.hears_from);
-    end_absences(config, *mine);
+    end_absences(config, *mine, started);
     return true;
   }
   const Stream* latest = config.latest_in(open.slot);
@@ -96,7 +108,10 @@ bool apply_open(Config& config, const Open& open, std::optional<Duration> after_
   if (latest != nullptr && !latest->closed) {
     if (after_silence && circumstances.silent_for(latest->id) < *after_silence) return false;
     RARE_PATH("term: takeover");
-    if (config.settings.kind == DatasetKind::live) floor = std::max(floor, latest->cut.seal);
+    if (config.settings.kind == DatasetKind::live) {
+      floor = std::max(floor, latest->cut.seal);
+      note_restart(config, *latest, started);
+    }
     close(*std::ranges::find(config.streams, latest->id, &Stream::id));
   }
   Stream& stream = open_stream(config, open.slot, floor);
@@ -108,7 +123,7 @@ bool apply_open(Config& config, const Open& open, std::optional<Duration> after_
   stream.run = open.run;
   stream.writer = open.writer;
   stream.claims = open.claims;
-  end_absences(config, stream);
+  end_absences(config, stream, started);
   open_side_stream(config, open.with_side, open);
   return true;
 }
@@ -208,6 +223,7 @@ void Requests::add(Open open, Now now) {
   if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
   const Nonce nonce = open.nonce;
   silent_standbys_.erase(nonce);
+  wall_ = now.wall;
   opens_[nonce] = {std::move(open), now.steady + timing::open_lifetime};
 }
 
@@ -272,7 +288,8 @@ bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   });
   for (const auto* open : opens) {
     if (gives_way(open->request, config)) continue;
-    changed |= apply_open(config, open->request, silence_before(open->request), circumstances);
+    changed |=
+        apply_open(config, open->request, silence_before(open->request), wall_, circumstances);
   }
   // A sensor that nobody has claimed may have late records, or records in a spool.
   config.sensors_claimed = std::max(config.sensors_claimed, circumstances.sensors_listed);
@@ -301,7 +318,7 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
     if (silent) RARE_PATH("term: silent stream closed");
     const bool finished =
         finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
-    if (silent && !finished && config.settings.kind == DatasetKind::live)
+    if ((finished ? leaves_nobody(stream) : silent) && config.settings.kind == DatasetKind::live)
       begin_absence(config, stream);
     if (silent || finished || stream.split) {
       close(stream);
@@ -309,6 +326,15 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
     }
   }
   return changed;
+}
+
+// A script is expected to end, but a named gateway is not.
+bool Requests::leaves_nobody(const Stream& stream) const {
+  if (stream.run != 0) return true;
+  return stream.hears_from != beginning_of_time &&
+         std::ranges::none_of(opens_, [&](const auto& each) {
+           return each.second.request.slot == stream.slot && each.first != stream.nonce;
+         });
 }
 
 // Each of a pair has a grace of its own. Closing the stream would let the frontier pass what its

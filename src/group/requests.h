@@ -53,11 +53,13 @@ class Requests {
   };
 
   bool close_streams(Config& config, const Circumstances& circumstances) const;
+  bool leaves_nobody(const Stream& stream) const;
   bool awaits_standby(const Stream& stream, const Config& config) const;
   bool gives_way(const Open& open, const Config& config) const;
   std::optional<Duration> silence_before(const Open& open) const;
 
   std::map<Nonce, Pending<Open>> opens_;
+  Instant wall_ = beginning_of_time;                // When the last of those came.
   std::map<Nonce, Pending<Open>> silent_standbys_;  // Less their claims.
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;

@@ -145,6 +145,7 @@ void Matcher::judge_namesakes(const MatchPtr& match, const DatasetPtr& view,
   const PictureQuery query{.at = match->at, .sensors = sensors, .revision = match->revision};
   gatherer_.gather(query, match->terms, [=, this](const Result<Parts>& parts) {
     const auto unheard = parts ? unpictured(sensors, *parts) : fail(parts.error());
+    if (is_gone(unheard)) return judge_newcomers(match);  // Rollups may have an answer.
     if (!unheard) return match->done(fail(unheard.error()));
     if (unheard->empty()) return judge_newcomers(match);
     for (const SensorId id : *unheard) match->wanted.also_patterns.push_back(view->find(id)->name);

@@ -243,7 +243,11 @@ const ClusterFile& EventLoop::reread_cluster() {
   return state_->endpoint.cluster();
 }
 
-std::vector<std::string> EventLoop::warnings() { return state_->endpoint.warnings(); }
+std::vector<std::string> EventLoop::warnings() {
+  std::vector<std::string> all = state_->endpoint.warnings();
+  state_->transport.listener().warn_of_expiring_writers(all);
+  return all;
+}
 
 Now EventLoop::now() const { return state_->now(); }
 

@@ -4,6 +4,7 @@
 
 #include "export/comtrade_files.h"
 #include "export/zip.h"
+#include "frontend/doubt_notice.h"
 #include "frontend/span_start.h"
 #include "web/routes.h"
 
@@ -35,6 +36,9 @@ Result<Files> files_of(const Read& read, double line_frequency) {
                            fmt::join(sensor.notes, "; "));
   }
   if (!lacks.empty()) files["missing.txt"] = lacks;
+  // A browser shows no header.
+  const std::string doubt = find_doubt_notice(*read.reader, read.instants, read.options).text();
+  if (!doubt.empty()) files["in_doubt.txt"] = doubt + "\r\n";
   return files;
 }
 
@@ -51,6 +55,8 @@ Result<> serve_export(Call& call) {
     return fail(ErrorCode::overloaded, "{} exports are in progress already",
                 exports_in_progress_max);
   const Files files = TRY(files_of(read, line_frequency));
+  TRY(add_span_headers(read, call.response));
+  add_notice_headers(read, call.response);
   call.response.type = "application/zip";
   return write_zip(files, std::bind_front(&Response::write, &call.response));
 }

@@ -3,6 +3,7 @@
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/sources.h"
 #include "frontend/span_start.h"
 #include "text/digest_printer.h"
 #include "web/read_arguments.h"
@@ -16,6 +17,13 @@ AnswerOutput output_of(const Read& read, Response& response, bool is_long = fals
   return {*read.reader, read.options, read.notation,
           read.arrow,   is_long,      std::bind_front(&Response::write, &response)};
 }
+
+Result<> refuse_late_view(const Query& query) {
+  if (!query.has("with_late") && !query.has("revision") && !query.has("derive")) return {};
+  return fail(ErrorCode::usage, "this page takes none of `with_late`, `revision` and `derive`");
+}
+
+}  // namespace
 
 // A header goes before the answer, so little time is spent on it. A span that is not stable fails
 // here, so that it is not waited for twice.
@@ -41,13 +49,6 @@ void add_notice_headers(const Read& read, Response& response) {
   response.headers.emplace_back("Freezeframe-Sensors-In-Doubt",
                                 doubt.sensors ? std::to_string(doubt.sensors->size()) : "unknown");
 }
-
-Result<> refuse_late_view(const Query& query) {
-  if (!query.has("with_late") && !query.has("revision")) return {};
-  return fail(ErrorCode::usage, "this page takes neither `with_late` nor `revision`");
-}
-
-}  // namespace
 
 Result<> serve_at(Call& call) {
   const bool is_long = TRY(call.query.take_flag("long"));
@@ -110,8 +111,12 @@ Result<> serve_events(Call& call) {
   if (ranks && conditions.size() != 1)
     return fail(ErrorCode::usage, "`rank` needs just one `where`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  TRY(add_span_headers(read, call.response));
-  add_notice_headers(read, call.response);
+  Read sources;
+  sources.reader = read.reader;
+  sources.instants = read.instants;
+  sources.options = sources_of(*read.reader, read.instants[1], read.options, conditions);
+  TRY(add_span_headers(sources, call.response));
+  add_notice_headers(sources, call.response);
   const AnswerOutput output = output_of(read, call.response);
   if (ranks) return output.ranking(read.instants[0], read.instants[1], conditions[0]);
   TRY(output.events(read.instants[0], read.instants[1], conditions));

@@ -1,15 +1,14 @@
 """A comparison means the same in every form of a condition."""
 
 from harness import Cluster
-from usage import rows
+from usage import rows, write
 
 HERTZ = [60.0, 59.9, 60.0, 60.2, 60.0]
 
 
 def test_every_form_of_a_comparison_finds_the_same_records(trio: Cluster) -> None:
     trio("sensors", "pmu", "--add", "hz:float32")
-    trio("write", input="".join(f'{{"sensor": "pmu", "values": {{"hz": {hz}}}}}\n' for hz in HERTZ))
-    stamps = [row["stamp"] for row in rows(trio, "range", "@1", "now")]
+    stamps = [write(trio, {"sensor": "pmu", "values": {"hz": hz}})[0]["stamp"] for hz in HERTZ]
 
     def changes(*condition: str) -> list[int]:
         return [stamps.index(event["stamp"])

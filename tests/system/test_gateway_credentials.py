@@ -6,6 +6,7 @@ from collections.abc import Callable
 from gateways import MakeDevice, assert_all_kept, listing, wait_for_frames
 from harness import Cluster, eventually
 from site_gateway import Gateway
+from usage import MakeCluster, Script
 
 
 def test_a_run_whose_credential_is_unfit_keeps_its_frames(make_cluster: Callable[..., Cluster],
@@ -23,3 +24,11 @@ def test_a_run_whose_credential_is_unfit_keeps_its_frames(make_cluster: Callable
     cluster("cert", "north", "--role", "writer")
     (cluster.dir / "certs/north.pem").replace(credential)
     assert_all_kept(cluster, device, until)
+
+
+def test_status_tells_of_an_expiry_on_any_machine(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, tls=True)
+    cluster("cert", "north", "--role", "writer", "--days", 1, "--out", own := cluster.dir / "n.pem")
+    (cluster.dir / "certs/issued.txt").unlink()
+    Script(cluster, env=cluster.env | {"FREEZEFRAME_CERT": str(own)}).save("relay")
+    eventually(lambda: "'north' expires" in cluster("status").stdout)

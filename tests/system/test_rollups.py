@@ -48,3 +48,14 @@ def test_rollups_are_checked_and_not_deleted_unasked(trio: Cluster) -> None:
     for less in ("--rollup", "none"), ("--rollup-retention", "9d"):
         assert "--yes" in trio("dataset", "set", "live", *less, expect=None).stderr
     assert not trio.json("dataset", "set", "live", "--rollup", "none", "--yes", "--json")["rollup"]
+
+
+def test_rollups_answer_for_a_name_that_is_also_a_pattern(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--rollup", "10ms")
+    stamp = save(trio, "bay[1]", 1)
+    start, end = (nanos(at) // SECOND * SECOND for at in (stamp, save(trio, "bay1", 2)))
+    read = "summary", f"@{start}", f"@{end + SECOND}", "--sensors", "bay[1]", "--wait", "60s"
+    before = trio(*read).stdout
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(trio, f"@{end + SECOND}") == [EXPIRED] * 3)
+    assert trio(*read).stdout == before

@@ -66,3 +66,11 @@ def test_a_frame_means_what_its_csv_file_does(trio: Cluster) -> None:
     text, frame = (rows(trio, "summary", "@1", f"@{START + SECOND}", "--dataset", name)
                    for name in ("text", "frame"))
     assert frame == text and frame[1]["mean"] == 230
+
+
+@pytest.mark.parametrize("heading", ["Time (GMT/BST)", "Local time (not UTC)", "time_gmt_bst"])
+def test_a_heading_with_two_zones_settles_none(trio: Cluster, heading: str) -> None:
+    (path := trio.dir / "a.csv").write_text(f"{heading},v\n2021-07-14 10:00:00,1\n")
+    assert "--tz" in trio("import", path, "--dataset", "a", expect=None).stderr
+    trio("import", path, "--dataset", "a", "--tz", "Europe/London")
+    assert "T09:00" in rows(trio, "range", "@1", "now", "--dataset", "a")[0]["time"]

@@ -49,7 +49,8 @@ def test_none_is_missed_or_doubled_through_an_outage_and_restarts(cluster: Clust
     stamps.append(pulse(cluster))
     await_firings(cluster, stamps)
     [hold] = listed(cluster)["holds"]
-    assert (hold["from"], nanos(hold["to"])) == (stamps[0], nanos(stamps[-1]) + 600_000 * MS)
+    assert (nanos(hold["from"]), nanos(hold["to"])) == (nanos(stamps[0]) - 1,
+                                                        nanos(stamps[-1]) + 600_000 * MS)
 
 
 def test_a_rule_that_chatters_stops_at_its_bound_and_says_so(trio: Cluster) -> None:
@@ -110,3 +111,11 @@ def test_one_that_names_a_class_waits_for_no_other(trio: Cluster) -> None:
     trio(*adding, "--class", "default")
     assert listed(trio)["classes"] == ["default"]
     await_firings(trio, [pulse(trio)])
+
+
+def test_a_hold_with_nothing_before_has_the_record_that_fired(trio: Cluster) -> None:
+    save(trio, "a", 0)
+    add(trio, "v > 5", "0s", "200ms")
+    await_firings(trio, [stamp := save(trio, "a", 7)])
+    [hold] = listed(trio)["holds"]
+    assert [each["stamp"] for each in rows(trio, "range", hold["from"], hold["to"])] == [stamp]

@@ -68,7 +68,15 @@ def test_every_way_of_reading_gives_a_notice(trio: Cluster, quiet: Quiet, tmp_pa
         assert site.headers("at", t=t1)[HEADER] == str(count)
         assert store.range(at - PERIOD_NS, at).sensors_in_doubt == names
         assert store.at(at).sensors_in_doubt == names
-        for command in (["at", t1], ["range", t0, t1], ["summary", t0, t1],
+        assert site.headers("export", t0=t0, t1=t1)[HEADER] == str(count)
+        other, south = 'of("North", frequency) > 0', ("--sensors", "South")
+        assert site.headers("events", t0=t0, t1=t1, sensors="South",
+                            where=other)[HEADER] == str(count)
+        assert store.events(at - PERIOD_NS, at, sensors="South",
+                            where=other).sensors_in_doubt == names
+        for command in (["events", t0, t1, *south, "--where", other],
+                        ["at", t1, *south, "--derive", f"up = {other}"],
+                        ["at", t1], ["range", t0, t1], ["summary", t0, t1],
                         ["export", t0, t1, "--out", f"{tmp_path}/files-{at}"],
                         ["export", t0, t1, "--bundle", f"{tmp_path}/bundle-{at}"]):
             assert (NOTICE in trio(*command).stderr) == bool(names), command

@@ -291,6 +291,17 @@ bool is_zone_abbreviation(std::string_view text) {
          boost::all(text, boost::is_upper());
 }
 
+// "Time (GMT/BST)", or "Local time (not UTC)".
+bool names_another_zone(const Heading& heading) {
+  std::vector<std::string> words;
+  boost::split(words, heading.name + " " + heading.unit, !boost::is_alpha());
+  return std::ranges::any_of(words, [](const std::string& word) {
+    const std::string capitals = boost::to_upper_copy(word);
+    return capitals == "LOCAL" || capitals == "NOT" || capitals == "BST" ||
+           (is_zone_abbreviation(word) && word != "GMT");
+  });
+}
+
 // "Time (UTC)", "timestamp_utc", "Date Time, GMT-07:00" or "Time [Europe/Oslo]".
 Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& options) {
   std::string text = boost::to_lower_copy(heading.name + " " + heading.unit);
@@ -302,6 +313,11 @@ Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& o
     offset.resize(offset.find_last_of("0123456789") + 1);
     std::erase(offset, ' ');
     if (!offset.starts_with('+') && !offset.starts_with('-')) offset.clear();
+    if (offset.empty() && names_another_zone(heading)) {
+      if (options.zone) return std::nullopt;
+      return fail(ErrorCode::invalid, "the heading {} names more than one zone: give --tz",
+                  quote(heading.name));
+    }
     std::ranges::replace(offset, 'h', ':');
     if (const auto time = scan_time("00:00Z" + offset); time && time->offset)
       return absl::FixedTimeZone(static_cast<int>(*time->offset / std::chrono::seconds(1)));

@@ -1,11 +1,14 @@
 #include "runtime/network/listener.h"
 
 #include <algorithm>
+#include <map>
 
+#include "runtime/clock.h"
 #include "runtime/monitoring/log.h"
 #include "runtime/network/listening.h"
 #include "runtime/network/socket.h"
 #include "runtime/timing.h"
+#include "text/time_text.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -71,6 +74,22 @@ std::optional<Peer> Listener::newest_of_a_hog(std::size_t room) const {
     most = std::max(most, own);
   }
   return most.first > room / 4 ? std::optional(most.second) : std::nullopt;
+}
+
+void Listener::warn_of_expiring_writers(std::vector<std::string>& warnings) const {
+  const Instant soon = wall_now() + expiry_shown_from;
+  std::map<std::string, Instant> by_name;
+  for (const auto& [id, entry] : visitors_) {
+    const Identity& identity = entry.visitor->identity();
+    if (identity.role == Role::writer && identity.expiry < soon)
+      by_name[identity.name] = identity.expiry;
+  }
+  for (const auto& [name, expiry] : by_name) {
+    warnings.push_back(
+        fmt::format("the credential that is in use by the writer '{}' expires on {}; renew it with "
+                    "`freezeframe cert`",
+                    name, format_instant(expiry).substr(0, 10)));
+  }
 }
 
 void Listener::close_revoked() {

@@ -30,6 +30,9 @@ class Listener {
   void flush();
   void close_revoked();
 
+  // For `status`, which may run where the issued credentials are not known.
+  void warn_of_expiring_writers(std::vector<std::string>& warnings) const;
+
  private:
   struct Entry {
     std::unique_ptr<Visitor> visitor;

@@ -12,6 +12,7 @@ class Transport final : public Network {
   Transport(Endpoint& endpoint, Visitor::AnswerHttp answer_http)
       : endpoint_(endpoint), listener_(endpoint, std::move(answer_http)) {}
 
+  const Listener& listener() const { return listener_; }
   Result<> listen(const Address& address) { return listener_.listen(address); }
 
   // Only queues. `flush` makes the system calls, one for each peer.

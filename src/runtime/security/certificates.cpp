@@ -213,7 +213,11 @@ Result<Identity> identity_in(const X509& certificate) {
     return fail(ErrorCode::denied,
                 "a credential for some sensors works only with `serve`, over HTTPS");
   if (!role) return fail(ErrorCode::denied, "the certificate's OU, \"{}\", is not a role", unit);
-  return Identity{*role, subject_entry(certificate, NID_commonName), serial_of(certificate)};
+  return Identity{*role,
+                  subject_entry(certificate, NID_commonName),
+                  serial_of(certificate),
+                  {},
+                  expiry_of(certificate)};
 }
 
 Result<Identity> holder_of(const X509& certificate) {

@@ -15,6 +15,7 @@ struct Identity {
   std::string
       serial;  // Of the certificate, if it came from one: in hexadecimal, as OpenSSL prints it.
   std::vector<std::string> sensors;  // If there are any, it reads only what these globs match.
+  Instant expiry = end_of_time;      // Of the certificate.
 
   // A collector needs no more of the nodes than a reader does.
   static Identity of(NodeId node) {

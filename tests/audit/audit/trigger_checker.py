@@ -42,7 +42,7 @@ def missed_firings(trigger: Trigger, record: Record, history: History) -> list[F
 def _spans_around(firings: list[Firing], trigger: Trigger) -> list[tuple[int, int]]:
     spans: list[tuple[int, int]] = []
     for stamp, _, _ in sorted(firings):
-        start = stamp - trigger.before
+        start = stamp - max(trigger.before, 1)
         if spans and spans[-1][1] >= start:
             start, _ = spans.pop()
         spans.append((start, stamp + trigger.after))

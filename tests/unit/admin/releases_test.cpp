@@ -51,10 +51,10 @@ TEST(Releases, RowsGiveWayAcrossGroupsOnlyOnceEveryGroupKnowsOfIt) {
   ClusterStatus status;
   status[GroupId{0}][NodeId{0}].know_given_way = {NodeId{0}, NodeId{1}, NodeId{2}};
   status[GroupId{1}][NodeId{3}].know_given_way = {NodeId{3}, NodeId{4}};
-  EXPECT_FALSE(all_know_given_way(catalog, dataset, status));
+  EXPECT_FALSE(all_know(&ReplicaStatus::know_given_way, catalog, dataset, status));
 
   status[GroupId{1}][NodeId{3}].know_given_way.push_back(NodeId{5});
-  EXPECT_TRUE(all_know_given_way(catalog, dataset, status));
+  EXPECT_TRUE(all_know(&ReplicaStatus::know_given_way, catalog, dataset, status));
 }
 
 }  // namespace
