@@ -98,10 +98,10 @@ Result<> run(const Options& options) {
   // This also completes a removal that was interrupted.
   const std::set<NodeId> freed = nodes_to_free(catalog, dataset);
   if (!freed.empty() && !options.dry_run) {
-    TRY(begin_drain(*admin, freed));
+    TRY(begin_drain(*admin, freed, /*for_now=*/true));
     TRY(await_drain(*admin, freed,
                     [](const std::string& line) { fmt::print(stderr, "{}\n", line); }));
-    TRY(undo_drain(*admin, freed));
+    TRY(undo_drain(*admin, freed, /*for_now=*/true));
   }
   print(options, dataset, moves, freed);
   return {};

@@ -4,6 +4,7 @@
 
 #include "admin/holdup.h"
 #include "admin/lost_sensors.h"
+#include "admin/lost_sites.h"
 #include "admin/stand_ins.h"
 #include "operator.h"
 
@@ -140,6 +141,17 @@ Result<std::string> keep_lost_ids(Admin& admin) {
   return text;
 }
 
+Result<std::string> leave_lost_sites(Admin& admin) {
+  const std::vector<ReplaceReplica> moves = moves_out_of_lost_sites(TRY(take_survey(admin)));
+  for (const ReplaceReplica& move : moves) {
+    // The directory may have begun the same by itself.
+    const Result<> begun = admin.change(move);
+    if (!begun && begun.error().code == ErrorCode::unavailable) return fail(begun.error());
+  }
+  if (moves.empty()) return "";
+  return fmt::format("Replacing the lost site's other replicas: {}.\n", moves.size());
+}
+
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   Json recovered = Json::array();
@@ -162,6 +174,7 @@ Result<> run(const Options& options) {
     waits = TRY(find_waits_after(*admin, waits));
   }
   if (options.trust_disks && !admin->stale()) text += TRY(keep_lost_ids(*admin));
+  if (!recovered.empty() && !admin->stale()) text += TRY(leave_lost_sites(*admin));
   if (text.empty() && waits.all.empty()) text = "No group is waiting, so nothing was done.\n";
   options.common.print({{"recovered", recovered}}, text);
   if (waits.all.empty()) return {};

@@ -1,8 +1,10 @@
-/* A roster that a forced recovery gave up, and the empty disk that could revive it (I6).
+/* A roster that a forced recovery gave up, and the empty or old disk that could revive it (I6).
  *
  * The group starts on nodes 0 to 2. While 0 and 1 are down, the operator may recover it from 2, on
  * stand-ins. That branch then replaces replicas and loses disks, one at a time. Any node may be
  * slow to answer for any time, so no step says which nodes are down. A term is built in one step.
+ * Or two replacements take the group off nodes 1 and 2, and node 0 goes back to before both.
+ * Node 2 may go back to an image from before the recovery, with or without a reboot.
  */
 
 #include "notation.pml"
@@ -10,8 +12,12 @@
 #define EMPTY_DISK_IS_A_WITNESS 1
 #define TWO_MAY_BE_SILENT       2
 #define ONE_ROUND_SUFFICES      3
+#define OLD_DISK_IS_A_WITNESS   4
+#define NOTE_OUTLASTS_A_FORCE   5
+#define ONLY_FORCE_IS_TOLD      6
 
 #define DEAD_DISK_AND_DEAD_SPARE 1
+#define CRASH_WITH_NO_ANSWERS    2
 
 #define FIRST 7
 #define OTHERS 56
@@ -24,13 +30,16 @@ byte knows;              /* disks that name the second branch */
 /* The canvass of node 2. A node that restarts leaves the first two sets. */
 byte this_round, last_round, confirmed;
 bit  warned;
-bit  used_empty_disk;
+bit  noted = 1;          /* its note shows that a disk of the first branch has forgotten nothing */
+bit  reached;
 
 hidden byte given_up_stays_so;
 
 #define SILENT (OTHERS & ~confirmed)
-#define EMPTY_DISK_COUNTS \
-  (!IN(2, on_second) && (BUG == EMPTY_DISK_IS_A_WITNESS \
+#define NEED_NOT_ASK \
+  (IN(2, on_first) -> (noted || BUG == OLD_DISK_IS_A_WITNESS) : BUG == EMPTY_DISK_IS_A_WITNESS)
+#define THIRD_DISK_COUNTS \
+  (!IN(2, on_second) && (NEED_NOT_ASK \
    || (!warned && !IN(2, knows) \
        && (BUG == TWO_MAY_BE_SILENT -> SILENT != OTHERS : !TWO_OR_MORE(SILENT)))))
 
@@ -39,19 +48,25 @@ hidden byte given_up_stays_so;
   (roster == 0 -> ((on_first | BIT(r)) & FIRST) == FIRST \
                : (!IN(r, roster) || (on_second | BIT(r)) == roster))
 
-mtype = { Force, CatchUp, Replace, Wipe, Answer, NextRound, Term };
+mtype = { Force, MoveOn, CatchUp, Replace, Wipe, GoBack, Reboot, Answer, NextRound, Term };
 
 inline apply() {
   if
   :: op == Force ->
      on_first = on_first & ~BIT(2); roster = BIT(2) | BIT(3) | BIT(4);
-     on_second = BIT(2) | BIT(3); knows = on_second
+     on_second = BIT(2) | BIT(3); knows = on_second;
+     noted = noted && BUG == NOTE_OUTLASTS_A_FORCE
+  :: op == MoveOn ->   /* Node 5 stands for node 0 in the new roster, and is its one bad disk. */
+     on_first = on_first & ~BIT(2); roster = OTHERS; on_second = BIT(3) | BIT(4); noted = 0;
+     knows = BIT(2) | (BUG == ONLY_FORCE_IS_TOLD -> 0 : on_second)
   :: op == CatchUp -> on_second = roster; knows = knows | roster
   :: op == Replace ->
      roster = (roster & ~BIT(who)) | BIT(which); on_second = roster; knows = knows | roster;
      on_first = on_first & ~roster
-  :: op == Wipe ->
-     on_first = on_first & ~BIT(who); on_second = on_second & ~BIT(who);
+  :: op == Reboot -> noted = 0; this_round = 0; last_round = 0; confirmed = 0; warned = 0
+  :: op == Wipe || op == GoBack ->
+     on_first = (op == GoBack -> on_first | BIT(who) : on_first & ~BIT(who));
+     on_second = on_second & ~BIT(who);
      knows = knows & ~BIT(who);
      this_round = this_round & ~BIT(who); last_round = last_round & ~BIT(who);
      if
@@ -64,10 +79,11 @@ inline apply() {
   :: op == NextRound -> last_round = this_round; this_round = 0; confirmed = 0
   :: op == Term ->
      CHECK(given_up_stays_so, roster == 0);
-     used_empty_disk = (GOAL != 0 && !IN(2, on_first) && SILENT != 0);
-     on_first = FIRST; this_round = 0; last_round = 0; confirmed = 0
+     reached = (GOAL == DEAD_DISK_AND_DEAD_SPARE && !IN(2, on_first) && SILENT != 0) ||
+               (GOAL == CRASH_WITH_NO_ANSWERS && SILENT == OTHERS);
+     noted = 1; on_first = FIRST; this_round = 0; last_round = 0; confirmed = 0
   fi;
-  CHECK(goal_not_reached, !(GOAL == DEAD_DISK_AND_DEAD_SPARE && used_empty_disk))
+  CHECK(goal_not_reached, !reached)
 }
 
 #define REPLACE_STEP(r, n) \
@@ -82,11 +98,13 @@ end:
   do
   :: atomic {
        if
-       :: roster == 0 && IN(2, on_first) -> op = Force
+       :: roster == 0 && IN(2, on_first) -> if :: op = Force :: op = MoveOn fi
        :: roster != 0 -> op = CatchUp
-       :: (on_first | BIT(2)) == FIRST && (IN(2, on_first) || EMPTY_DISK_COUNTS) -> op = Term
+       :: (on_first | BIT(2)) == FIRST && THIRD_DISK_COUNTS -> op = Term
+       :: MAY_LOSE(2) -> op = GoBack; who = 2
+       :: op = Reboot
        NODE_STEPS(2) NODE_STEPS(3) NODE_STEPS(4) NODE_STEPS(5)
-       :: !IN(2, on_first | on_second) -> op = Answer; if :: who = 3 :: who = 4 :: who = 5 fi
+       :: !IN(2, on_second) -> op = Answer; if :: who = 3 :: who = 4 :: who = 5 fi
        :: op = NextRound
        fi;
        d_step { begin_step(); apply(); end_step() }

@@ -312,7 +312,6 @@ bool Faults::may_harm_disk(Process& process) {
       (bad_disk_->drive().damaged() || !cluster_.caught_up(*bad_disk_->node()));
   if (other_is_bad && reach_ != Reach::beyond_model) return false;
   bad_disk_ = &process;
-  harmed_at_[*process.node()] = world_.now();
   cluster_.excuse_disk(*process.node());
   return true;
 }
@@ -324,37 +323,21 @@ void Faults::wipe_disk(Process& victim) {
   victim.drive().restore({});
 }
 
-// After two replacements, only those who left remember that the backup's roster was changed.
-bool Faults::is_a_second_bad_disk(const Backup& backup, NodeId node) const {
-  for (const auto& [group, then] : backup.configs) {
-    const Config& now = cluster_.checker(group).latest();
-    const std::uint64_t ended = then.replacements - (then.next_roster.empty() ? 0 : 1);
-    if (now.replacements < ended + 2) continue;
-    for (const auto& [other, at] : harmed_at_) {
-      const bool left = contains(then.replicas(), other) && !contains(now.roster, other);
-      if (other != node && left && at >= backup.at) return true;
-    }
-  }
-  return false;
-}
-
 void Faults::restore_old_disk(Process& victim) {
   if (!victim.node()) return;
-  std::vector<Backup>& backups = backups_[*victim.node()];
+  std::vector<Drive::Image>& backups = backups_[*victim.node()];
   if (backups.empty() || random_.one_in(3)) {
-    std::map<GroupId, Config> configs;
-    for (const auto& [group, checker] : cluster_.checkers()) configs[group] = checker.latest();
     for (Process* node : cluster_.nodes()) {
       if (node->drive().damaged()) continue;
-      backups_[*node->node()].push_back({node->drive().image(), world_.now(), configs});
+      backups_[*node->node()].push_back(node->drive().image());
     }
     return;
   }
-  const Backup& backup = random_.pick(backups);
-  if (is_a_second_bad_disk(backup, *victim.node()) || !may_harm_disk(victim)) return;
+  const Drive::Image& backup = random_.pick(backups);
+  if (!may_harm_disk(victim)) return;
   kill(victim);
   world_.note("{}'s disk goes back to an old copy", victim.name());
-  victim.drive().restore(backup.image);
+  victim.drive().restore(backup);
 }
 
 void Faults::damage_disk(Process& victim) {

@@ -31,12 +31,6 @@ class Faults {
  private:
   using Strike = void (Faults::*)(Process&);
 
-  struct Backup {
-    Drive::Image image;
-    Instant at;
-    std::map<GroupId, Config> configs;  // The latest then.
-  };
-
   void spoil_weather();
   void spoil_clocks();
   void schedule_next();
@@ -49,7 +43,6 @@ class Faults {
   void restart_later(Process& process);
   void block_a_while(const Fabric::Block& block);
   bool may_harm_disk(Process& process);
-  bool is_a_second_bad_disk(const Backup& backup, NodeId node) const;
 
   // Of processes.
   void pause(Process& victim);
@@ -100,8 +93,7 @@ class Faults {
   bool bad_time_server_ = false;
   bool had_several_wild_clocks_ = false;
   Process* bad_disk_ = nullptr;
-  std::map<NodeId, Instant> harmed_at_;
-  std::map<NodeId, std::vector<Backup>> backups_;
+  std::map<NodeId, std::vector<Drive::Image>> backups_;
 };
 
 }  // namespace freezeframe::sim

@@ -20,6 +20,7 @@ int run_command_line(int argc, char** argv) {
   bool unprompted = false;
   bool tiered = false;
   bool many_writers = false;
+  bool lost_site = false;
   std::string only;
   int verbosity = 0;
   app.add_option("--seed", seed, "Replay one seed");
@@ -38,6 +39,8 @@ int run_command_line(int argc, char** argv) {
   app.add_flag("--tier", tiered, "Give every live dataset a tier, and not one in five");
   app.add_flag("--many-writers", many_writers, "Add nine gateways, of which most seal ahead")
       ->excludes("--tier");
+  app.add_flag("--lost-site", lost_site, "Then force a recovery, and let the old roster return")
+      ->excludes("--beyond", "--only", "--tier", "--many-writers");
   app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
       ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
@@ -47,6 +50,7 @@ int run_command_line(int argc, char** argv) {
     using enum Faults::Reach;
     const Operator kind = unprompted ? Operator::absent : Operator::prompt;
     const Theme theme = tiered ? Theme::tier : many_writers ? Theme::many_writers : Theme::none;
+    if (lost_site) return run(world, within_model, kind, Theme::lost_site);
     if (only == "both") return run(world, both, kind, theme);
     if (!only.empty())
       return run(world, only == "storage" ? storage_only : gateways_only, kind, theme);
@@ -59,10 +63,11 @@ int run_command_line(int argc, char** argv) {
                show(world.now()), world.fingerprint());
     return 0;
   }
-  campaign.replay = fmt::format(
-      "sim{}{}{}{}{}{} --seed", tiered ? " --tier" : "", many_writers ? " --many-writers" : "",
-      beyond ? " --beyond" : "", unprompted ? " --unprompted" : "",
-      only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
+  campaign.replay =
+      fmt::format("sim{}{}{}{}{}{}{} --seed", lost_site ? " --lost-site" : "",
+                  tiered ? " --tier" : "", many_writers ? " --many-writers" : "",
+                  beyond ? " --beyond" : "", unprompted ? " --unprompted" : "",
+                  only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
   campaign.run = [&](std::uint64_t each) {
     World world(each, World::Verbosity::quiet);
     play(world);

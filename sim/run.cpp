@@ -8,6 +8,7 @@
 #include "actors/grid.h"
 #include "node/ceiling_file.h"
 #include "node/hosted_group.h"
+#include "site_loss.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
@@ -20,10 +21,14 @@ constexpr Duration patience = 10s;
 constexpr Duration lone_fault_stall_max = 300ms;
 
 Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
-  const bool may_be_archive = theme != Theme::many_writers;
+  const bool may_be_archive = theme != Theme::many_writers && theme != Theme::lost_site;
   Cluster::Plan plan;
   plan.nodes = random.pick({3, 4, 4, 5});
   plan.groups = random.one_in(4) ? random.pick({2, 2, 3}) : 1;
+  if (theme == Theme::lost_site) {
+    plan.nodes = random.pick({6, 7});
+    plan.groups = 1;
+  }
   // A reader asks two groups directly.
   if (plan.groups > 2) plan.collectors = random.pick({1, 2, 3});
   if (!random.one_in(3)) plan.shape = HistoryShape::tiny();
@@ -43,7 +48,8 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
     if (random.one_in(2)) plan.settings.holds = {{start_of_run + 40ms, start_of_run + 90ms}};
   }
   plan.settings.majority_frontier = plan.settings.kind == DatasetKind::live && random.one_in(5);
-  if (plan.settings.kind == DatasetKind::live && (theme == Theme::tier || random.one_in(5))) {
+  if (plan.settings.kind == DatasetKind::live && theme != Theme::lost_site &&
+      (theme == Theme::tier || random.one_in(5))) {
     plan.shape = HistoryShape::tiny();
     plan.settings.tier = {
         std::string(TierChecker::url), random.any_scale(1ms, 200ms), {}, TierChecker::life};
@@ -167,6 +173,19 @@ class Run {
     victim.resume();
   }
 
+  void lose_a_site() {
+    lone_stall_max_.reset();
+    SiteLoss loss(cluster_);
+    world_.run_for(world_.random().any_scale(1ms, 300ms));
+    if (!loss.force_a_recovery()) return;
+    demand_progress("after a forced recovery");
+    loss.bring_the_site_back();
+    loss.heal();
+    bear_witness(world_.now());
+    demand_progress("after the site's return");
+    demand_whole_replicas();
+  }
+
   void finish_archive() {
     for (const auto& [group, checker] : cluster_.checkers()) {
       if (is_live(checker) || group == directory_group) return;
@@ -263,7 +282,7 @@ class Run {
 
 void run(World& world, Faults::Reach reach, Operator kind, Theme theme) {
   using enum Faults::Reach;
-  if (reach == within_model) {
+  if (reach == within_model && theme != Theme::lost_site) {
     reach = world.random().pick({storage_only, gateways_only, both, reach, reach, reach});
   }
   Run run(world, reach, theme);
@@ -282,6 +301,7 @@ void run(World& world, Faults::Reach reach, Operator kind, Theme theme) {
   }
   if (kind == Operator::absent) run.demand_frontiers_unprompted();
   run.recover();
+  if (theme == Theme::lost_site) run.lose_a_site();
   if (world.random().one_in(2)) run.outlive_one_node();
   run.finish_archive();
 }

@@ -434,6 +434,8 @@ struct Catalog {
   std::map<NodeId, std::string> hosts;      // The machine of each node, where it is known.
   std::set<NodeId> drained;                 // Their replicas move away, and they are given none.
   std::map<std::string, bool> credentials;  // By serial number: whether it was revoked.
+  std::set<NodeId> drained_for_now;         // Those of `drained` that `rebalance` will put back.
+  std::uint64_t drained_version = 0;        // It rises with each change of `drained`.
 
   std::string_view host_of(NodeId node) const;  // Empty if it is unknown.
 

@@ -24,5 +24,4 @@ That cannot be avoided: those two could be the stand-ins. It holds even if one r
 - Waiting for every node would have stopped any cluster that had ever retired two machines, since those stay in the cluster file. Hence the list of drained nodes.
   At first an empty disk answered with an empty list, so a dead disk in each of two groups made both wait for those. An independent test of the fix found that.
 
-**What is left.** If C comes back with an image of its disk from before
-the recovery, all three disks are intact, and only I7 ends the old roster. Nodes are also wrongly excused if they were undrained and given the group, and no node that heard of that answers.
+**What is left.** An image of C's disk from before the recovery [needed more](an-old-disk-revived-a-roster.md). Nodes are also wrongly excused if they were undrained and given the group, and no node that heard of that answers.

@@ -25,13 +25,14 @@ Result<Survey> survey_upgraded(Admin& admin) {
   return survey;
 }
 
-Result<> mark(Admin& admin, const std::set<NodeId>& nodes, bool drained) {
+Result<> mark(Admin& admin, const std::set<NodeId>& nodes, bool drained, bool for_now) {
   const CatalogPtr catalog = admin.cached();
   PutNodes put;
   for (const NodeId node : nodes) {
     if (!catalog->racks.contains(node))
       return fail(ErrorCode::not_found, "the cluster has no node {}", raw(node));
-    put.nodes.push_back({.id = node, .rack = catalog->racks.at(node), .drained = drained});
+    put.nodes.push_back(
+        {.id = node, .rack = catalog->racks.at(node), .drained = drained, .for_now = for_now});
   }
   return admin.change(std::move(put));
 }
@@ -78,14 +79,14 @@ std::size_t count_groups_on(const Catalog& catalog, const std::set<NodeId>& node
   });
 }
 
-Result<> begin_drain(Admin& admin, const std::set<NodeId>& nodes) {
+Result<> begin_drain(Admin& admin, const std::set<NodeId>& nodes, bool for_now) {
   TRY(check_can_drain(TRY(survey_upgraded(admin)), nodes));
-  return mark(admin, nodes, true);
+  return mark(admin, nodes, true, for_now);
 }
 
-Result<> undo_drain(Admin& admin, const std::set<NodeId>& nodes) {
+Result<> undo_drain(Admin& admin, const std::set<NodeId>& nodes, bool for_now) {
   TRY(admin.learn_nodes());
-  return mark(admin, nodes, false);
+  return mark(admin, nodes, false, for_now);
 }
 
 Result<> await_drain(Admin& admin, const std::set<NodeId>& nodes, const Progress& progress) {
@@ -133,6 +134,7 @@ std::set<NodeId> nodes_to_free(const Catalog& catalog, const Dataset& dataset) {
   }
   const std::set<NodeId> spares = directory::spares_of(catalog);
   std::erase_if(nodes, [&](NodeId node) { return !spares.contains(node); });
+  nodes.insert(catalog.drained_for_now.begin(), catalog.drained_for_now.end());
   return nodes;
 }
 

@@ -75,13 +75,16 @@ bool is_roster_known(const Survey& survey, const Group& group, const GroupStatus
          });
 }
 
-// I6. The replica whose empty disk does not count.
+// I6. A replica whose disk does not count: an empty one, or else one that may be old.
 GroupStatus::const_iterator find_canvasser(const GroupStatus& status) {
-  return std::ranges::find_if(status,
-                              [](const auto& each) { return each.second.uncanvassed.has_value(); });
+  const auto found = std::ranges::min_element(status, {}, [](const auto& each) {
+    return std::pair(!each.second.uncanvassed, each.second.intact);
+  });
+  return found != status.end() && found->second.uncanvassed ? found : status.end();
 }
 
-Holdup held_by_canvass(const Group& group, NodeId canvasser, const Nodes& silent) {
+Holdup held_by_canvass(const Group& group, NodeId canvasser, const ReplicaStatus& replica) {
+  const Nodes& silent = *replica.uncanvassed;
   const std::string reason =
       silent.empty() ? "another node has begun a forced recovery of the group. Start every node"
                      : fmt::format(
@@ -91,9 +94,12 @@ Holdup held_by_canvass(const Group& group, NodeId canvasser, const Nodes& silent
   return {.group = group.id,
           .kind = Kind::replica,
           .nodes = silent.empty() ? Nodes{canvasser} : silent,
-          .why = fmt::format("{} waits, because node {} has lost its disk, and {}, or if the group "
-                             "has not gone on elsewhere, run `freezeframe recover --trust-disks`",
-                             describe_group(group.id), raw(canvasser), reason)};
+          .why = fmt::format(
+              "{} waits, because node {} {}, and {}, or if the group "
+              "has not gone on elsewhere, run `freezeframe recover --trust-disks`",
+              describe_group(group.id), raw(canvasser),
+              replica.intact ? "cannot show that its disk is not an old one" : "has lost its disk",
+              reason)};
 }
 
 // Enough are verified, but no two of them hear each other.
@@ -146,7 +152,7 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
   });
   if (const auto canvasser = find_canvasser(status);
       canvasser != status.end() && spoiled.size() < majority)
-    return held_by_canvass(group, canvasser->first, *canvasser->second.uncanvassed);
+    return held_by_canvass(group, canvasser->first, canvasser->second);
   if (group.state == Group::State::forming || spoiled.size() < majority ||
       !is_roster_known(survey, group, status)) {
     const Nodes late = replicas_where(group, status, is_unverified);

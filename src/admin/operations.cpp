@@ -36,7 +36,7 @@ std::uint32_t free_group_id(Admin& admin) {
 // Those that answer, and whose disks take records.
 std::set<NodeId> fit_to_join(Admin& admin, const std::set<NodeId>& nodes) {
   ClusterStatus answers = admin.ask_replicas({{directory_group, Nodes(nodes.begin(), nodes.end())}},
-                                             AskStatus{}, timing::answer_wait);
+                                             AskStatus{.measures_room = true}, timing::answer_wait);
   std::set<NodeId> fit;
   for (const auto& [node, status] : answers[directory_group]) {
     if (!status.node || status.node->free_bytes >= HistoryShape().reserve_bytes) fit.insert(node);
@@ -148,16 +148,18 @@ bool Admin::show_clock_to(const Catalog& catalog, const std::vector<GroupId>& gr
 Result<GroupId> Admin::add_group(const std::string& dataset, const std::string& sensor_class) {
   TRY(learn_nodes());
   const std::set<NodeId> spares = fit_to_join(*this, spares_of(*cached()));
-  const AddGroup request{.dataset = dataset, .sensor_class = sensor_class};
+  AddGroup request{.dataset = dataset, .sensor_class = sensor_class};
   if (spares.size() < roster_size && sensor_class != default_class)
     return form_group(request, directory::nodes_in_use(*cached()));
   if (spares.size() < roster_size) {
-    return fail(ErrorCode::unavailable,
-                "a new group needs three running spares; add nodes to the cluster file and start "
-                "them");
+    return fail(
+        ErrorCode::unavailable,
+        "a new group needs three running spares with room; add nodes to the cluster file and start "
+        "them");
   }
   // Where the spares are close together, it borrows nodes in use. The directory then moves their
   // other groups to the spares that are left, if those can take them.
+  request.spares.assign(spares.begin(), spares.end());
   return form_group(request, spares);
 }
 
@@ -190,6 +192,9 @@ Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wante
 Result<GroupId> Admin::form_group(AddGroup request, const std::set<NodeId>& preferred) {
   const std::string& dataset = request.dataset;
   const Nodes& roster = request.roster = TRY(pick_rosters(1, preferred)).front();
+  const auto unchosen =
+      std::ranges::remove_if(request.spares, [&](NodeId node) { return !contains(roster, node); });
+  request.spares.erase(unchosen.begin(), unchosen.end());
   request.least_group_id = free_group_id(*this);
   TRY(change(request));
   GroupId added{};
@@ -278,7 +283,8 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     if (id == directory_group)
       TRY(check_upgraded_to({0, 7},
                             ask_replicas({{id, {chosen}}}, AskStatus{}, timing::answer_wait)));
-    const Result<> begun = change(ReplaceReplica{id, leaving, chosen});
+    const Result<> begun = change(
+        ReplaceReplica{id, leaving, chosen, std::make_optional(known->groups.at(id).replacement)});
     if (!begun && cached()->find(id) != nullptr) return fail(begun.error());
   }
   return {};

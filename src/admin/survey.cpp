@@ -4,6 +4,7 @@
 #include "base/fail.h"
 #include "directory/placement.h"
 #include "directory/reconciler.h"
+#include "directory/topology.h"
 #include "runtime/clock.h"
 #include "runtime/cluster/local_cluster.h"
 
@@ -52,9 +53,11 @@ void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
 }  // namespace
 
 std::string host_of(const NodeEntry& node, const GroupStatus& answers) {
-  const auto answer = answers.find(node.id);
-  return answer != answers.end() && answer->second.node ? answer->second.node->host
-                                                        : node.address.host;
+  std::map<NodeId, NodeFacts> facts;
+  for (const auto& [id, answer] : answers) {
+    if (answer.node) facts[id] = *answer.node;
+  }
+  return facts.contains(node.id) ? directory::hosts_of(facts).at(node.id) : node.address.host;
 }
 
 std::string version_of(const ReplicaStatus& status) {

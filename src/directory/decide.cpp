@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/object_store.h"
 #include "base/overloaded.h"
+#include "directory/health.h"
 #include "directory/labels.h"
 #include "directory/names.h"
 #include "directory/placement.h"
@@ -159,6 +160,10 @@ Result<Edits> edits_for(const Catalog& catalog, const PutNodes& change) {
   for (const PutNodes::Node& node : change.nodes) {
     if (!node.rack.empty()) TRY(check_text("a rack's name", node.rack));
     if (!node.host.empty()) TRY(check_text("a host's name", node.host));
+    if (node.for_now && catalog.drained.contains(node.id) &&
+        !catalog.drained_for_now.contains(node.id)) {
+      continue;
+    }
     if (node.drained == true && left.erase(node.id) != 0 && left.size() < roster_size) {
       return fail(ErrorCode::unsafe, "fewer than three nodes would be left; add nodes first");
     }
@@ -350,6 +355,12 @@ Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change, std::uin
     edits = with_new_settings(std::move(head));
   }
   Group group = TRY(new_group(catalog, change.dataset, change.roster, least_id, 0));
+  const std::set<NodeId> spares = spares_of(catalog);
+  for (const NodeId node : change.spares) {
+    if (spares.contains(node)) continue;
+    return fail(ErrorCode::unsafe, "node {} has meanwhile been given a replica; run this again",
+                raw(node));
+  }
   group.sensor_class = change.sensor_class;
   edits.emplace_back(PutGroup{std::move(group)});
   return edits;
@@ -365,7 +376,8 @@ Result<Edits> edits_for(const Catalog& catalog, const RemoveGroup& change) {
                 found->dataset);
   }
   Group group = *found;
-  if (std::exchange(group.removed, true)) return Edits();
+  if (std::exchange(group.removed, true))
+    return fail(ErrorCode::unsafe, "someone else has meanwhile removed group {}", raw(group.id));
   Edits edits = with_new_settings(dataset);
   edits.emplace_back(PutGroup{std::move(group)});
   return edits;
@@ -391,6 +403,17 @@ Result<Edits> edits_for(const Catalog& catalog, const ReplaceReplica& change) {
   }
   Group group = *found;
   group.replacement = {change.leaving, change.joining, Group::Replacement::Cause::asked};
+  if (const auto& begun = found->replacement; begun && change.judged_beside &&
+                                              begun != *change.judged_beside &&
+                                              begun != group.replacement) {
+    // The directory's own gives way if it only spreads the copies, or moves the same replica.
+    using enum Group::Replacement::Cause;
+    if (begun->cause == asked || (begun->cause != spread && begun->leaving != change.leaving)) {
+      return fail(ErrorCode::unsafe,
+                  "{} has meanwhile begun to replace node {}; wait until `status` shows it done",
+                  describe_group(group.id), raw(begun->leaving));
+    }
+  }
   return Edits{PutGroup{std::move(group)}};
 }
 

@@ -36,6 +36,10 @@ Result<> apply_edit(const PutNodes& edit, Catalog& catalog) {
     if (!node.host.empty()) catalog.hosts[node.id] = node.host;
     if (node.drained == true) catalog.drained.insert(node.id);
     if (node.drained == false) catalog.drained.erase(node.id);
+    if (!node.drained) continue;
+    ++catalog.drained_version;
+    catalog.drained_for_now.erase(node.id);
+    if (*node.drained && node.for_now) catalog.drained_for_now.insert(node.id);
   }
   return {};
 }

@@ -1,7 +1,9 @@
 #include "directory/node_watch.h"
 
+#include "directory/health.h"
 #include "directory/names.h"
 #include "directory/timing.h"
+#include "directory/topology.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
@@ -14,6 +16,7 @@ void NodeWatch::ask_all(Network& network, const Catalog& catalog) {
   gone_after_ = quiet_interval(catalog) * 5 / 2;  // One answer may be lost.
   for (const auto& [node, rack] : catalog.racks) {
     network.send(peer_of(node), {directory_group, AskStatus{}});
+    ++heard_[node].unanswered;
   }
 }
 
@@ -51,12 +54,30 @@ std::set<NodeId> NodeWatch::running(Now now) const {
   return nodes;
 }
 
+Nodes NodeWatch::gone(const Catalog& catalog, Now now) const {
+  constexpr unsigned unanswered_max = 3;
+  std::set<NodeId> nodes;
+  for (const auto& [node, heard] : heard_) {
+    if (heard.unanswered > unanswered_max && find(node, now) == nullptr) nodes.insert(node);
+  }
+  for (const auto& [id, group] : catalog.groups) {
+    for (const NodeId node : replicas_of(group)) nodes.erase(node);
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
 PutNodes NodeWatch::news_for(const Catalog& catalog, Now now) const {
+  // A node that is down still lends its name to its machine.
+  std::map<NodeId, NodeFacts> facts;
+  for (const auto& [node, heard] : heard_) {
+    if (heard.facts) facts[node] = *heard.facts;
+  }
+  const std::map<NodeId, std::string> hosts = hosts_of(facts);
   PutNodes news;
   for (const auto& [node, rack] : catalog.racks) {
     const Heard* heard = find(node, now);
     if (heard == nullptr || !heard->facts || heard->facts->host.empty()) continue;
-    const std::string& host = heard->facts->host;
+    const std::string& host = hosts.at(node);
     if (host != catalog.host_of(node) && check_text("a host's name", host))
       news.nodes.push_back({node, rack, host});
   }

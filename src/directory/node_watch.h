@@ -18,6 +18,7 @@ class NodeWatch {
     Uptime since = never;  // It has answered without a break from then on.
     Uptime last = long_ago;
     std::optional<NodeFacts> facts;  // A release up to 0.6.0 gives none.
+    unsigned unanswered = 0;         // Rounds of asking, so that a pause here condemns nobody.
   };
 
   void ask_all(Network& network, const Catalog& catalog);
@@ -32,6 +33,9 @@ class NodeWatch {
   // Null unless it is running.
   const Heard* find(NodeId node, Now now) const;
   std::set<NodeId> running(Now now) const;
+
+  // Those that have no replica, and have left several questions unanswered.
+  Nodes gone(const Catalog& catalog, Now now) const;
 
   // The nodes that are on another host than the catalogue says.
   PutNodes news_for(const Catalog& catalog, Now now) const;

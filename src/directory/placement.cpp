@@ -315,6 +315,7 @@ bool is_news(const Catalog& catalog, const PutNodes::Node& node) {
   const auto known = catalog.racks.find(node.id);
   return known == catalog.racks.end() || known->second != node.rack ||
          node.drained == !catalog.drained.contains(node.id) ||
+         (node.drained && !node.for_now && catalog.drained_for_now.contains(node.id)) ||
          (!node.host.empty() && node.host != catalog.host_of(node.id));
 }
 

@@ -71,6 +71,14 @@ Duration last_call_length(const Catalog& catalog) {
   return std::min(timing::status_life, quiet_interval(catalog));
 }
 
+// E1. An instant begins to age up to two of these after it has become stable.
+Duration frontiers_interval(const Dataset* dataset) {
+  if (dataset == nullptr || dataset->groups.size() < 2) return Duration::max();
+  const Duration shortest = std::min(dataset->retention.value_or(Duration::max()),
+                                     dataset->local_retention.value_or(Duration::max()));
+  return std::max<Duration>(shortest / 32, timing::repeat_every);
+}
+
 Edit in_state(Group group, Group::State state) {
   group.state = state;
   return PutGroup{std::move(group)};
@@ -189,6 +197,18 @@ Instant Reconciler::passed_by(const std::string& dataset, const Catalog& catalog
   return passed;
 }
 
+Instant Reconciler::stable_beside(const Dataset& dataset, GroupId group) const {
+  Instant stable = end_of_time;
+  if (dataset.archive) return stable;
+  for (const GroupId id : dataset.groups) {
+    if (id == group) continue;
+    const auto watch = watches_.find(id);
+    if (watch == watches_.end()) return beginning_of_time;
+    stable = std::min(stable, frontier_of(watch->second.status));
+  }
+  return stable;
+}
+
 void Reconciler::hasten(GroupId group) {
   Watch& watch = watches_[group];
   watch.ask_at = long_ago;
@@ -204,7 +224,7 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
   }
   Edits edits;
   if (now.steady >= drop_at_) send_drops(catalog, now);
-  if (now.steady >= place_at_) send_placements(catalog, now);
+  if (now.steady >= place_at_) send_placements(catalog, own, now);
   if (now.steady >= ask_nodes_at_) {
     nodes_.ask_all(network_, catalog);
     ask_nodes_at_ = now.steady + quiet_interval(catalog);
@@ -434,13 +454,15 @@ std::optional<std::uint64_t> Reconciler::size_if_idle(const Catalog& catalog,
 }
 
 // A node that has lost its disk cannot know what it lacks.
-void Reconciler::send_placements(const Catalog& catalog, Now now) {
+void Reconciler::send_placements(const Catalog& catalog, const Config& own, Now now) {
   std::map<NodeId, std::vector<AskStatus::Placed>> placed;
   for (const auto& [id, group] : catalog.groups) {
     if (group.state == Group::State::forming || catalog.is_restoring(group)) continue;
     for (const NodeId node : group.roster) placed[node].push_back({id, catalog.life_of(id)});
   }
-  const Nodes drained(catalog.drained.begin(), catalog.drained.end());
+  const UnusedNodes unused{Nodes(catalog.drained.begin(), catalog.drained.end()),
+                           nodes_.gone(catalog, now), own.recovery ? own.recovery->term : Term{},
+                           catalog.drained_version};
   const std::vector<CrowdedGroups> crowded = count_crowded(catalog, nodes_.running(now));
   const Survival survival = survival_of(catalog, [&](const Group& group, NodeId node) {
     return nodes_.find(node, now) != nullptr && is_working(watches_[group.id].status, node);
@@ -449,7 +471,8 @@ void Reconciler::send_placements(const Catalog& catalog, Now now) {
     network_.send(peer_of(node), {directory_group, AskStatus{.placed = std::move(placed[node]),
                                                              .crowded = crowded,
                                                              .survival = survival,
-                                                             .drained = drained}});
+                                                             .drained = unused.drained,
+                                                             .unused = unused}});
   }
   place_at_ = now.steady + timing::quiet_interval_max;
 }
@@ -550,11 +573,13 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   watch.life = catalog.life_of(group.id);
   // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
   const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;
+  const Instant others_stable = dataset != nullptr ? stable_beside(*dataset, group.id) : Instant();
   for (const NodeId node : replicas) {
     AskStatus telling{.stand_aside = group.replacement && group.replacement->leaving == node &&
                                      group.replacement->cause == Group::Replacement::Cause::asked};
     if (telling.stand_aside) nodes_.unsettle(node, now);
     if (dataset != nullptr) telling.listed = listings_.next_for(node, watch.status, *dataset);
+    if (telling.listed) telling.listed->others_stable = others_stable;
     network_.send(peer_of(node), {group.id, telling, watch.life});
     if (!is_one_of<AskStatus>(request))
       network_.send(peer_of(node), {group.id, request, watch.life});
@@ -577,7 +602,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
                      (dataset == nullptr || !lacks_listing(watch.status, *dataset));
   if (quiet) {
     // A little apart for each group, so that the answers do not all come at once.
-    const Duration interval = quiet_interval(catalog);
+    const Duration interval = std::min(quiet_interval(catalog), frontiers_interval(dataset));
     watch.interval = interval - interval / 1024 * (raw(group.id) % 256);
   } else {
     watch.interval =

@@ -76,7 +76,8 @@ class Reconciler {
   void seek_lost_group(const Catalog& catalog, const Dataset& dataset);
   void seek_replicas(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   void hasten(GroupId group);
-  void send_placements(const Catalog& catalog, Now now);
+  void send_placements(const Catalog& catalog, const Config& own, Now now);
+  Instant stable_beside(const Dataset& dataset, GroupId group) const;
   void send_drops(const Catalog& catalog, Now now);
 
   Network& network_;

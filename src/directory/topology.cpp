@@ -25,6 +25,21 @@ std::string_view site_of(std::string_view rack) {
   return rack.substr(0, slash == rack.npos ? 0 : slash);
 }
 
+std::map<NodeId, std::string> hosts_of(const std::map<NodeId, NodeFacts>& nodes) {
+  std::set<std::string_view> kernels;
+  for (const auto& [node, facts] : nodes) {
+    if (!facts.kernel.empty()) kernels.insert(facts.kernel);
+  }
+  std::map<std::string, std::string> names;
+  std::map<NodeId, std::string> hosts;
+  for (const auto& [node, facts] : nodes) {
+    const std::string machine = facts.kernel + (kernels.size() == 1 ? facts.network : "");
+    hosts[node] =
+        facts.kernel.empty() ? facts.host : names.try_emplace(machine, facts.host).first->second;
+  }
+  return hosts;
+}
+
 Topology::Topology(const Catalog& catalog) {
   for (const Domain domain : all_domains) {
     std::map<std::string_view, std::uint64_t> numbers;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "wire/directory_messages.h"
+#include "wire/group_messages.h"
 
 namespace freezeframe::directory {
 
@@ -16,6 +17,10 @@ std::string_view name_of(Domain domain);
 
 // A rack is labelled SITE/RACK, or has no site.
 std::string_view site_of(std::string_view rack);
+
+// Nodes on one machine get one host, whatever their addresses. Only where all share a kernel, as in
+// a rehearsal, does each network namespace count as a machine.
+std::map<NodeId, std::string> hosts_of(const std::map<NodeId, NodeFacts>& nodes);
 
 // For each Domain, the pairs of nodes that share one. Less is further apart. It compares in that
 // order, so no spread over racks is bought with a shared host.

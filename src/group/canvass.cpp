@@ -16,35 +16,52 @@ constexpr std::size_t silent_max = 1;
 void Canvass::overhear(NodeId from, const Message& message, Now now) {
   const auto* body = std::get_if<GroupMessage>(&message.body);
   const auto* hello = std::get_if<Hello>(body);
+  if (std::get_if<Create>(body) != nullptr && state_.latest() == nullptr) is_disk_current_ = true;
   // Beside a verified majority, nobody need be asked.
-  if (hello != nullptr && hello->intact && !hello->verified && !hello->has_left &&
-      hello->accepted != Term{} && !state_.intact()) {
+  if (hello != nullptr && !hello->verified && !hello->has_left && may_have_forgotten() &&
+      (state_.intact() || (hello->intact && hello->accepted != Term{}))) {
     needed_until_ = now.steady + timing::presence;
-    life_ = message.life;
+    life_ = state_.intact() ? state_.shown_life : message.life;
   }
   if (const auto* status = std::get_if<ReplicaStatus>(body); status != nullptr && is_needed(now))
     on_answer(from, *status);
 }
 
 void Canvass::on_answer(NodeId from, const ReplicaStatus& status) {
-  const CanvassAnswer answer = status.canvassed.value_or(CanvassAnswer{round_});
+  CanvassAnswer answer = status.canvassed.value_or(CanvassAnswer{round_});
   if (answer.canvass != round_ || status.role == ReplicaStatus::Role::failed) return;
-  this_round_[from] = answer;
+  if (answer.drained && !answer.unused) answer.unused = {*answer.drained};
+  this_round_[from] = std::move(answer);
   if (differ(status.life, life_)) return;
   Term& branch = branches_[from];
   branch = std::max(branch, status.branch.value_or(Term{}));
   if (status.config && status.config->recovery)
     branch = std::max(branch, status.config->recovery->term);
+  // R2. This disk may also have forgotten that it was replaced.
+  if (status.config && !contains(status.config->replicas(), state_.self))
+    branch = std::max(branch, status.config->term);
 }
 
-bool Canvass::is_needed(Now now) const { return now.steady < needed_until_ && !state_.intact(); }
+// Every branch of a finished archive has the same records.
+bool Canvass::may_have_forgotten() const {
+  if (!state_.intact()) return true;
+  const Config& accepted = *state_.vote.accepted;
+  return !state_.trusted() && !is_disk_current_ && !accepted.finished() &&
+         !has_name(accepted.names, state_.self, state_.incarnation);
+}
+
+bool Canvass::is_needed(Now now) const {
+  return now.steady < needed_until_ && may_have_forgotten();
+}
 
 Uptime Canvass::on_turn(Now now) {
   if (!is_needed(now)) return never;
   if (now.steady < ask_at_) return ask_at_;
   // They answer with their config, which this replica then passes on to its peers (T6).
+  const Term own = state_.intact() ? state_.accepted_term() : Term{UINT64_MAX};
+  const Term least = std::min(own, least_term_of_peers(now));
   for (const auto& [node, branch] : branches_) {
-    if (branch > least_term_of_peers(now)) peers_.greet(node);
+    if (branch > least) peers_.greet(node);
   }
   if (!is_complete()) {
     RARE_PATH("replica: canvasses the other nodes");
@@ -53,25 +70,39 @@ Uptime Canvass::on_turn(Now now) {
       round_ = Nonce{raw(round_) + 1};
     }
     // Those that have answered may have heard since which nodes are drained.
-    state_.send_to_others(cluster_, AskStatus{.canvass = round_});
+    state_.send_to_others(cluster_.all, AskStatus{.canvass = round_});
   }
   return ask_at_ = now.steady + timing::heartbeat;
 }
 
-// A drained node is given no replica.
+// An empty disk has no list of its own. A node that has only just gone may merely be cut off from
+// the directory, with this one; so it must have been gone when this disk was written too.
+Nodes Canvass::excused_by(const Answers& answers) const {
+  std::vector<const UnusedNodes*> lists;
+  if (cluster_.unused) lists.push_back(&*cluster_.unused);
+  for (const auto& [from, answer] : answers) {
+    if (answer.unused) lists.push_back(&*answer.unused);
+  }
+  if (lists.empty()) return {};
+  const auto age = [](const UnusedNodes* list) { return std::pair(list->branch, list->version); };
+  const auto newest = age(std::ranges::max(lists, {}, age));
+  std::erase_if(lists, [&](const UnusedNodes* list) { return age(list) < newest; });
+  Nodes excused;
+  std::ranges::copy_if(cluster_.all, std::back_inserter(excused), [&](NodeId node) {
+    const bool was_gone =
+        state_.intact() && cluster_.unused && contains(cluster_.unused->gone, node);
+    return std::ranges::all_of(lists, [&](const UnusedNodes* list) {
+      return contains(list->drained, node) || (was_gone && contains(list->gone, node));
+    });
+  });
+  return excused;
+}
+
 Nodes Canvass::silent_in(const Answers& answers) const {
-  const auto is_drained = [&](NodeId node) {
-    bool is_listed = false;
-    for (const auto& [from, answer] : answers) {
-      if (!answer.drained) continue;
-      if (!contains(*answer.drained, node)) return false;
-      is_listed = true;
-    }
-    return is_listed;
-  };
+  const Nodes excused = excused_by(answers);
   Nodes silent;
-  std::ranges::copy_if(cluster_, std::back_inserter(silent), [&](NodeId node) {
-    return node != state_.self && !answers.contains(node) && !is_drained(node);
+  std::ranges::copy_if(cluster_.all, std::back_inserter(silent), [&](NodeId node) {
+    return node != state_.self && !answers.contains(node) && !contains(excused, node);
   });
   return silent;
 }
@@ -97,7 +128,7 @@ Nodes Canvass::unconfirmed() const {
 Term Canvass::latest_branch() const {
   Term latest = state_.vote.origin.branch;
   for (const auto& [node, branch] : branches_) latest = std::max(latest, branch);
-  for (const NodeId node : cluster_) {
+  for (const NodeId node : cluster_.all) {
     if (const Hello* hello = peers_.last_hello(node))
       latest = std::max(latest, hello->branch.value_or(Term{}));
   }
@@ -116,9 +147,10 @@ Term Canvass::least_term_of_peers(Now now) const {
 bool Canvass::is_complete() const { return unconfirmed().size() <= silent_max; }
 
 void Canvass::tell(Report& report) const {
-  if (report.intact) return;
+  if (!may_have_forgotten()) return;
   report.canvassing = !is_complete();
-  report.branch_elsewhere = latest_branch();
+  if (!report.intact || latest_branch() > state_.accepted_term())
+    report.branch_elsewhere = latest_branch();
   // A lost site cannot be upgraded, and a proposer of 0.7.0 heeds only R2.
   const Hello* proposer = peers_.last_hello(report.term.proposer);
   if (report.canvassing || (proposer != nullptr && report.branch_elsewhere > proposer->accepted))
@@ -127,7 +159,7 @@ void Canvass::tell(Report& report) const {
 
 void Canvass::describe(ReplicaStatus& status, Now now) const {
   if (!is_needed(now)) return;
-  if (latest_branch() > least_term_of_peers(now)) {
+  if (latest_branch() > (state_.intact() ? state_.accepted_term() : least_term_of_peers(now))) {
     status.uncanvassed.emplace();
   } else if (!is_complete()) {
     status.uncanvassed = silent_in(this_round_);

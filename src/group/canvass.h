@@ -1,5 +1,5 @@
-// I6. An empty or damaged disk may have taken part in a forced recovery, and forgotten it. So it
-// is no witness that its peers' roster still stands until it has asked the cluster's other nodes.
+// I6. An empty, damaged or old disk may have taken part in a forced recovery, and forgotten it. So
+// it is no witness that its roster still stands until it has asked the cluster's other nodes.
 #pragma once
 
 #include "group/peer_table.h"
@@ -7,11 +7,19 @@
 
 namespace freezeframe::protocol {
 
+struct KnownNodes {
+  Nodes all;
+  std::optional<UnusedNodes> unused;  // As the directory last told this node.
+};
+
 class Canvass {
  public:
-  // `cluster` has every node, and must outlive this.
-  Canvass(const ReplicaState& state, const PeerTable& peers, const Nodes& cluster)
+  // `cluster` must outlive this.
+  Canvass(const ReplicaState& state, const PeerTable& peers, const KnownNodes& cluster)
       : state_(state), peers_(peers), cluster_(cluster), round_{raw(state.incarnation)} {}
+
+  // Its disk has all that its note lists (S5), so it is not an old one.
+  void on_disk_is_current() { is_disk_current_ = true; }
 
   void overhear(NodeId from, const Message& message, Now now);
   Uptime on_turn(Now now);
@@ -24,7 +32,9 @@ class Canvass {
   using Answers = std::map<NodeId, CanvassAnswer>;
 
   void on_answer(NodeId from, const ReplicaStatus& status);
+  bool may_have_forgotten() const;
   bool is_needed(Now now) const;
+  Nodes excused_by(const Answers& answers) const;
   Nodes silent_in(const Answers& answers) const;
   Nodes unconfirmed() const;
   Term latest_branch() const;
@@ -32,8 +42,9 @@ class Canvass {
 
   const ReplicaState& state_;
   const PeerTable& peers_;
-  const Nodes& cluster_;
+  const KnownNodes& cluster_;
 
+  bool is_disk_current_ = false;
   Life life_{};  // Of the peers that wait.
   Uptime needed_until_ = long_ago;
   Uptime ask_at_ = long_ago;

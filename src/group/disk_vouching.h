@@ -19,6 +19,7 @@ struct CrashNote {
   Names witnesses;
   // Its writer's forerunners, and the later incarnations that found it and were never trusted.
   std::vector<Incarnation> covers;
+  bool may_be_forced = false;  // I6. One of those was told to trust disks.
 };
 
 class DiskVouching {

@@ -16,6 +16,7 @@ constexpr Duration ask_every = lasts_in_doubt / 10;
 void Listing::tell(const Listed& told, NodeId teller, Duration now) {
   listed_.sensors = std::max(listed_.sensors, told.sensors);
   if (told.groups.size() >= listed_.groups.size()) listed_.groups = told.groups;
+  listed_.others_stable = told.others_stable;
   until_ = now + lasts;
   teller_ = teller;
   doubted_ = false;

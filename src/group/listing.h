@@ -29,7 +29,7 @@ class Listing {
  private:
   void describe_only(std::uint64_t sensors);
 
-  Listed listed_;
+  Listed listed_{.others_stable = beginning_of_time};
   Duration until_{};
   NodeId teller_{};
   bool doubted_ = false;

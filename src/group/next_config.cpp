@@ -119,6 +119,20 @@ Reports on_branch_of(const Config& base, Reports reports) {
   return reports;
 }
 
+// T9. A process that only hung is still verified in its own eyes, though another has since voted
+// for its node.
+void distrust_the_succeeded(const Config& base, const Names& names, Reports& reports) {
+  for (const auto& [node, incarnation] : names) {
+    const auto found = reports.find(node);
+    if (found == reports.end() || !found->second.accepted) continue;
+    if (has_name(found->second.accepted->names, node, incarnation) &&
+        std::ranges::count(base.names, node, &Name::node) != 0 &&
+        !has_name(base.names, node, incarnation)) {
+      found->second.verified = false;
+    }
+  }
+}
+
 bool are_enough(const Config& base, const Reports& reports, const Voters& voters,
                 bool trust_disks) {
   if (!is_quorum(base, voters, trust_disks)) return false;
@@ -216,6 +230,7 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
   const Config* base = refilled ? &*refilled : highest;
   if (!may_propose(*base, proposer)) return {};
   Reports reports = on_branch_of(*base, all_reports);
+  distrust_the_succeeded(*base, wedge.names, reports);
   Voters voters;
   for (const auto& [node, report] : reports)
     voters.push_back({node, report.verified, report.intact});

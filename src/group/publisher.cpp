@@ -213,8 +213,9 @@ Uptime Publisher::on_turn(bool ask, Awaited awaited, Now now) {
     in_force_ = false;
   }
   if (!state_.has_many_writers || now.steady >= forget_at_) forget_silent_writers(now);
-  if (config_told_ != state_.committed_term()) tell_new_config(now);
-  const Uptime configs_due = send_configs(now);
+  // A forced term may take back the only commit that this replica knew of (I4).
+  if (state_.committed && config_told_ != state_.committed_term()) tell_new_config(now);
+  const Uptime configs_due = state_.committed ? send_configs(now) : never;
   if (row == nullptr) return configs_due;
   const bool comes_into_force =
       !in_force_ && row->entries.size() > entries_told_max && state_.rows.in_force(row->epoch);

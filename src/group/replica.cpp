@@ -12,7 +12,7 @@
 namespace freezeframe::protocol {
 
 Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
-                 RowKey row_key, const std::string& site, const Nodes& cluster, Now now)
+                 RowKey row_key, const std::string& site, const KnownNodes& cluster, Now now)
     : state_{self, group, Incarnation{seed | 1}, network, store, row_key, site},
       proposer_(state_, peers_, silence_, seed),
       canvass_(state_, peers_, cluster),
@@ -46,13 +46,16 @@ std::optional<Pledges> Replica::pledges() const {
   return pledges;
 }
 
-void Replica::carry_on_from(const Pledges& pledges) {
+bool Replica::has_kept(const Pledges& pledges) const {
   const auto is_held = [this](const Pledges::Held& each) {
     return state_.store.held(each.stream).count >= each.count;
   };
-  state_.unbroken = state_.intact() && state_.vote.promised >= pledges.promised &&
-                    state_.accepted_term() >= pledges.accepted &&
-                    std::ranges::all_of(pledges.held, is_held);
+  return state_.intact() && state_.vote.promised >= pledges.promised &&
+         state_.accepted_term() >= pledges.accepted && std::ranges::all_of(pledges.held, is_held);
+}
+
+void Replica::carry_on_from(const Pledges& pledges) {
+  state_.unbroken = has_kept(pledges);
   if (state_.unbroken) RARE_PATH("replica: its disk has lost nothing");
 }
 
@@ -77,6 +80,15 @@ const CrashNote* Replica::recall(CrashNote note) {
   if (note.covers.empty()) note.covers.push_back(note.writer.incarnation);
   if (note.covers.size() >= CrashNote::covers_max) note.covers.erase(note.covers.begin());
   note.covers.push_back(state_.incarnation);
+  if (!note.may_be_forced && has_kept(note.pledges)) canvass_.on_disk_is_current();
+  peers_.show(std::move(note));
+  return &peers_.shown();
+}
+
+const CrashNote* Replica::note_before_force() {
+  CrashNote note = peers_.shown();
+  if (state_.trusted() || note.covers.empty() || std::exchange(note.may_be_forced, true))
+    return nullptr;
   peers_.show(std::move(note));
   return &peers_.shown();
 }

@@ -25,7 +25,7 @@ class Replica final : public Standing {
   // `seed` must differ at each start: the incarnation comes from it. `site` and `cluster`, which
   // has every node, must outlive it.
   Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
-          RowKey row_key, const std::string& site, const Nodes& cluster, Now now);
+          RowKey row_key, const std::string& site, const KnownNodes& cluster, Now now);
 
   // Whether a message of any family may reach this replica, its store or its services.
   bool admits(Peer from, const Message& message, Now now);
@@ -54,6 +54,8 @@ class Replica final : public Standing {
   std::optional<CrashNote> crash_note() const;
   // Gives the note that is to stand until it has its own, or null if that one is not for it.
   const CrashNote* recall(CrashNote note);
+  // I6. The note that must replace that one before it heeds a request to trust disks, if any must.
+  const CrashNote* note_before_force();
 
   // A batch shows that its writer's link is overloaded. So that writer is not to blame if nothing
   // comes of its other streams, in any group.
@@ -122,6 +124,7 @@ class Replica final : public Standing {
   void drop_unlisted(std::vector<SensorId>& claims);
   void on_append(Peer from, Append& append, Now now);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
+  bool has_kept(const Pledges& pledges) const;
   void note_least_grace();
   void plan_survey(Now now);
   void press_for_room(Now now);

@@ -9,11 +9,15 @@ constexpr std::string_view drained_name = "drained";
 
 DrainedFile::DrainedFile(Disk& disk, Workers& workers)
     : folder_{&disk, "nodes"}, workers_(workers) {
-  if (Result<Nodes> stored = folder_.load<Nodes>(drained_name)) nodes_ = std::move(*stored);
+  if (Result<UnusedNodes> stored = folder_.load<UnusedNodes>(drained_name)) {
+    nodes_ = std::move(*stored);
+  } else if (Result<Nodes> bare = folder_.load<Nodes>(drained_name)) {
+    nodes_ = {std::move(*bare)};
+  }
 }
 
-void DrainedFile::keep(Nodes nodes) {
-  const bool is_news = nodes != std::exchange(nodes_, nodes).value_or(Nodes());
+void DrainedFile::keep(UnusedNodes nodes) {
+  const bool is_news = nodes != std::exchange(nodes_, nodes).value_or(UnusedNodes());
   if (!std::exchange(*is_stale_, false) && !is_news) return;
   const auto saved = std::make_shared<Result<>>();
   workers_.run(

@@ -240,6 +240,10 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
   if (may_rest() && rest_.is_news(from, message, now)) wake(now);
   if (auto* append = std::get_if<Append>(&message))
     protocol::guess_sums(append->rows, parts_->replica.state().store);
+  if (const auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
+    if (const protocol::CrashNote* note = parts_->replica.note_before_force())
+      put_crash_note(*note);
+  }
   parts_->replica.on_message(from, std::move(message), now);
 }
 
@@ -369,6 +373,8 @@ Uptime HostedGroup::run_parts(Now now) {
   if (!may_rest()) rest_.wake(now);
   if (!parts_->unsynced_since && !parts_->history->synced())
     parts_->unsynced_since = parts_->replica.state().running;
+  if (host_.has_directory)
+    parts_->history->set_others_stable(parts_->replica.state().listing.last().others_stable);
   parts_->moves.on_turn(now);
   parts_->speed.on_turn(parts_->replica.frontier(), now.steady);
   const protocol::GroupClock& clock = parts_->replica.clock();

@@ -52,8 +52,13 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
   return node;
 }
 
-Node::Node(Host host) : host_(std::move(host)) {}
+Node::Node(Host host) : host_(std::move(host)) { host_.cluster.unused = drained_.nodes(); }
 Node::~Node() = default;
+
+void Node::set_machine(std::string kernel, std::string network) {
+  facts_.kernel = std::move(kernel);
+  facts_.network = std::move(network);
+}
 
 void Node::host(GroupId group, bool dropped, Now now) {
   if (find(group) != nullptr || groups_.size() >= groups_max) return;
@@ -88,6 +93,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
   auto& message = std::get<GroupMessage>(whole.body);
   auto* ask = std::get_if<AskStatus>(&message);
   if (ask != nullptr && ask->stand_aside && is_node(from)) facts_.stands_aside = true;
+  if (ask != nullptr && ask->measures_room) set_free_bytes(host_.disk.free_bytes().value_or(0));
   if (ask != nullptr && ask->placed) {
     if (is_node(from)) on_placement(from, std::move(*ask));
     return;
@@ -127,7 +133,8 @@ void Node::on_placement(Peer from, AskStatus&& told) {
   placed_ = std::move(*told.placed);
   crowded_ = std::move(told.crowded);
   survival_ = told.survival;
-  drained_.keep(std::move(told.drained));
+  drained_.keep(told.unused.value_or(UnusedNodes{told.drained}));
+  host_.cluster.unused = drained_.nodes();
   placement_due_ = long_ago;
   // I7. Every peer that such a replica knows may be gone.
   std::ranges::sort(placed_, {}, &AskStatus::Placed::group);
@@ -143,7 +150,9 @@ void Node::send_status(Peer to, GroupId group, Nonce canvass, Now now) {
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
   if (!is_node(to)) status.listed.reset();
-  status.canvassed = {canvass, process_, canvass != Nonce{} ? drained_.nodes() : std::nullopt};
+  status.canvassed = {canvass, process_};
+  if (const std::optional<UnusedNodes>& unused = drained_.nodes(); unused && canvass != Nonce{})
+    status.canvassed = {canvass, process_, unused->drained, unused};
   if (group == directory_group) {
     status.warnings = warnings_;
     status.node = facts_;

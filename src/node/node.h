@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/host.h"
+#include "group/canvass.h"
 #include "node/boot_memory.h"
 #include "node/drained_file.h"
 #include "node/schedule.h"
@@ -28,7 +29,8 @@ class Node final : public Machine {
     BootMemory* memory = nullptr;  // Without it, every crash counts as a reboot.
     std::string site;
     tier::Host tier;
-    Nodes cluster;  // Every node.
+    protocol::KnownNodes cluster;
+    bool has_directory = false;  // One will tell its replicas of their datasets.
   };
 
   // Opens the groups on the disk, which blocks. `seed` must differ at each start. Clients can work
@@ -63,7 +65,9 @@ class Node final : public Machine {
 
   void set_host(std::string host) { facts_.host = std::move(host); }
   void set_site(std::string site) { host_.site = std::move(site); }
-  void set_cluster(Nodes nodes) { host_.cluster = std::move(nodes); }
+  void set_cluster(Nodes nodes) { host_.cluster.all = std::move(nodes); }
+  void expect_directory() { host_.has_directory = true; }
+  void set_machine(std::string kernel, std::string network);
   void set_free_bytes(std::uint64_t bytes) { facts_.free_bytes = bytes; }
 
   // Of the whole cluster, as the directory last told this node.

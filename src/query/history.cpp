@@ -280,6 +280,7 @@ class StoredHistory final : public History {
   }
 
   void set_awaited(bool awaited) override { awaited_ = awaited; }
+  void set_others_stable(Instant stable) override { others_stable_ = stable; }
 
   Uptime on_turn(Now now) override {
     if (failed_) {
@@ -341,7 +342,7 @@ class StoredHistory final : public History {
     }
     if (thorough || (upkeep_is_due_ && now.steady >= next_tick_)) {
       next_tick_ = now.steady + timing::tick;
-      retention_.count(std::max(store_.below_frontier(), base()), now.steady);
+      retention_.count(std::max(store_.below_frontier(), base()), others_stable_, now.steady);
       const bool copies = copier_.copying() && !copier_.awaits_room(now);
       upkeep_is_due_ = copies || source_.pins_base(now) || !compactor_.start_next(thorough);
     }
@@ -417,6 +418,7 @@ class StoredHistory final : public History {
   bool failed_ = false;
   bool awaited_ = false;
   bool upkeep_is_due_ = false;
+  Instant others_stable_ = end_of_time;
   Uptime tidy_at_ = long_ago;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;

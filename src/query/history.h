@@ -84,6 +84,10 @@ class History : public Store {
   // Whether a live read waits, or has just been answered. Work that can is then put off a little.
   virtual void set_awaited(bool awaited) = 0;
 
+  // E1. How far the dataset's other groups are known to be stable. Until this is called, it has
+  // none.
+  virtual void set_others_stable(Instant stable) = 0;
+
   // As in a Machine. Call `on_turn` last in a turn: it starts the writes.
   virtual void on_message(Peer from, CopyMessage&& message, Now now) = 0;
   virtual Uptime on_turn(Now now) = 0;

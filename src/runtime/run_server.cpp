@@ -187,6 +187,11 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
                         {random_seed(), random_seed()}, loop->now(),
                         {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr,
                         {open_object_store, host}));
+  if (!hooks.host) {
+    MachineName machine = own_machine_at(host);
+    node->set_machine(std::move(machine.kernel), std::move(machine.network));
+  }
+  node->expect_directory();
   node->set_host(std::move(host));
   node->set_cluster(nodes_in(cluster));
   node->set_free_bytes(disk->free_bytes().value_or(0));

@@ -17,6 +17,8 @@ struct PutNodes {
     std::string rack;
     std::string host;             // If empty, it stays as it is.
     std::optional<bool> drained;  // Likewise.
+    // The drain is only to empty it. That neither takes the place of an operator's, nor undoes one.
+    bool for_now = false;
   };
 
   std::vector<Node> nodes;
@@ -106,6 +108,7 @@ struct AddGroup {
   std::uint32_t least_group_id = 0;  // As in a CreateDataset.
   std::string sensor_class{default_class};
   std::optional<Duration> lateness;  // With this, the class is made if there is none of that name.
+  Nodes spares;  // Those of the roster that were chosen as spares, and must still be.
 };
 
 // Takes the place of any replacement under way in that group. The caller has judged it safe.
@@ -113,6 +116,8 @@ struct ReplaceReplica {
   GroupId group{};
   NodeId leaving{};
   NodeId joining{};
+  // The replacement that was under way as it judged. It is refused if another has begun since.
+  std::optional<std::optional<Group::Replacement>> judged_beside;
 };
 
 struct AddHold {

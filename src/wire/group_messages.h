@@ -234,8 +234,8 @@ struct Report {
   Term retired_in;  // The committed term that once dropped the sender from the roster, if any did.
   std::optional<Term> branch;  // I4. Of its data. An earlier release gives none.
   Instant settled = beginning_of_time;
-  // I6. From a disk that is not intact: too few other nodes have answered it yet; and the latest
-  // branch that those have shown.
+  // I6. From a disk that may be empty or old: too few other nodes have answered it yet; and the
+  // latest branch that those have shown.
   bool canvassing = false;
   Term branch_elsewhere;
 };
@@ -305,6 +305,19 @@ struct NodeFacts {
   // An operator has emptied it, and may be about to switch it off. So until it restarts, or is
   // given a replica for another reason, none is moved to it only to spread copies.
   bool stands_aside = false;
+  // These tell one machine under several addresses. A node at a loopback address gives none.
+  std::string kernel;
+  std::string network;  // Its namespace in that kernel.
+};
+
+// I6. Nodes that have no replica and are given none, as the directory's writer knew them.
+struct UnusedNodes {
+  Nodes drained;
+  Nodes gone;  // They have no replica, and have stopped answering.
+  // The later list has the later branch of the directory, or else the higher `drained_version`.
+  Term branch;
+  std::uint64_t version = 0;
+  bool operator==(const UnusedNodes&) const = default;
 };
 
 struct AskStatus {
@@ -320,10 +333,12 @@ struct AskStatus {
   std::vector<CrowdedGroups> crowded;  // With `placed`, for the node's metrics.
   bool stand_aside = false;  // From the directory's writer: an operator is emptying this node.
   std::optional<Survival> survival;  // As `crowded`.
-  Nodes drained;                     // With `placed`.
+  Nodes drained;                     // As in `unused`, which a sender may lack.
   Nonce canvass{};                   // I6. It only comes back with the answer.
   // I7. From the directory's writer, which then wants no answer: the group is on these other nodes.
   Nodes moved_to;
+  std::optional<UnusedNodes> unused;  // With `placed`.
+  bool measures_room = false;         // `NodeFacts::free_bytes` is otherwise up to a second old.
 };
 
 // To the directory's writer, from a replica that has met an id which it was not told of (D1), or
@@ -337,9 +352,10 @@ struct Drop {
 
 // I6. What any node adds to a status.
 struct CanvassAnswer {
-  Nonce canvass{};               // As asked.
-  Nonce process{};               // Drawn at each start of the node.
-  std::optional<Nodes> drained;  // As the directory last told it. An empty disk cannot say.
+  Nonce canvass{};                    // As asked.
+  Nonce process{};                    // Drawn at each start of the node.
+  std::optional<Nodes> drained;       // As the directory last told it. An empty disk cannot say.
+  std::optional<UnusedNodes> unused;  // Likewise.
 };
 
 struct ReplicaStatus {

@@ -22,6 +22,8 @@ struct Listed {
   // The runs reach up to the id `described`. A message has only those that the replica lacks.
   std::uint64_t described = 0;
   std::vector<LayoutRun> layouts;
+  // E1. The least frontier of the dataset's other groups, at least.
+  Instant others_stable = end_of_time;
 };
 
 // The run that has this sensor, or the first if none does.

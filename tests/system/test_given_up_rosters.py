@@ -1,10 +1,10 @@
 """A roster that a forced recovery gave up never answers again, but a power cut is survived."""
 
+import shutil
 import time
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import healthy, kill_nodes, settle, start_nodes, status
 from usage import MakeCluster, digest, record, save, verdict
 
@@ -43,6 +43,27 @@ def test_an_empty_disk_does_not_revive_it(make_cluster: MakeCluster, others_run:
     assert eventually(lambda: digest(cluster, stamp) == answer)
 
 
+@pytest.mark.parametrize("reboots", [True, False], ids=["after a reboot", "beside its note"])
+def test_an_old_disk_does_not_revive_it(make_cluster: MakeCluster, reboots: bool) -> None:
+    cluster = make_cluster(groups=1, spares=2)
+    with cluster.paused(1):
+        image = shutil.copytree(cluster.data_dir(1), cluster.dir / "image")
+    stamp = give_up_0_and_2(cluster)
+    answer = digest(cluster, stamp)
+    kill_nodes(cluster, 3, 4)
+    if reboots:
+        cluster.reset(1)
+    cluster.wipe(1)
+    shutil.copytree(image, cluster.data_dir(1))
+
+    start_nodes(cluster, 1, 0, 2)
+    time.sleep(3)
+    assert digest(cluster, stamp, wait="2s") in (answer, "exit 3", "exit 5")
+    start_nodes(cluster, 3, 4)
+    eventually(lambda: all(is_set_aside(cluster, node) for node in (0, 1, 2)))
+    assert eventually(lambda: digest(cluster, stamp) == answer)
+
+
 def test_the_directory_fences_a_replica_whose_peers_are_gone(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=5)
     give_up_0_and_2(cluster)
@@ -73,6 +94,29 @@ def test_a_power_cut_with_a_dead_disk_needs_no_operator(make_cluster: MakeCluste
     assert digest(cluster, stamp) == answer
 
 
+def test_a_power_cut_beside_nodes_that_had_gone_needs_no_operator(
+        make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=2)
+    answer = digest(cluster, save(cluster, "meter"))
+    cluster("replace", "--after", "2s")
+    kill_nodes(cluster, 3, 4)
+    eventually(lambda: all((cluster.data_dir(node) / "nodes/drained").exists()
+                           for node in range(3)))
+    for node in range(3):
+        cluster.reset(node)
+    start_nodes(cluster, 0, 1, 2)
+    assert digest(cluster, "now") == answer
+
+
+def test_crashed_nodes_need_no_others(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=2)
+    answer = digest(cluster, save(cluster, "meter"))
+    settle(cluster)
+    kill_nodes(cluster, *cluster.nodes)
+    start_nodes(cluster, 0, 1, 2)
+    assert digest(cluster, "now") == answer
+
+
 def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=2)
     stamp = save(cluster, "meter")
@@ -87,7 +131,6 @@ def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeClu
     assert digest(cluster, stamp) == answer
 
 
-@known_bug("an old list of drained nodes makes the directory wait for them", fails_at="== answer")
 def test_a_spare_that_missed_a_drain_needs_no_operator(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=4)
     stamp = save(cluster, "meter")

@@ -1,21 +1,11 @@
 """Bugs in what the groups keep and hold back, which are still open."""
 
 import time
-from collections.abc import Callable
 
-from harness import PATIENCE_S, Cluster, eventually
+from harness import Cluster, eventually
 from known_bugs import known_bug
-from nodes import paused, status
-from usage import EXPIRED, Script, digest, now, record, write
-
-
-@known_bug("an instant goes from unstable straight to expired", fails_at="!= EXPIRED")
-def test_nothing_expires_before_the_whole_dataset_is_stable(cluster: Cluster) -> None:
-    cluster("dataset", "set", "live", "--retention", "6s", "--yes")
-    with paused(cluster, 3, 4):
-        instant = now(1)
-        time.sleep(10)
-        assert digest(cluster, instant, wait="1s") != EXPIRED
+from nodes import paused
+from usage import Script, now, record, write
 
 
 def put_far_in_a_class_of_nodes_3_to_5(trio: Cluster) -> None:
@@ -53,12 +43,3 @@ def test_a_sensors_former_class_holds_no_other(trio: Cluster) -> None:
         Script(trio).send(record("far"))
         time.sleep(3)
         trio("at", now(), "--class", "default", "--wait", "5s")
-
-
-@known_bug("of two replacements at once, one may be dropped", fails_at="accepted &")
-def test_each_replacement_that_is_accepted_is_carried_out(
-        make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(groups=2, spares=3)
-    commands = {node: cluster.spawn("replace", node, "--no-wait") for node in (3, 4)}
-    accepted = {node for node, command in commands.items() if command.wait(PATIENCE_S) == 0}
-    eventually(lambda: not accepted & set(status(cluster)["groups"][1]["members"]), 20)

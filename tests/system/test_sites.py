@@ -108,3 +108,15 @@ def test_recover_goes_on_from_the_smaller_of_two_sites(make_machines: MakeMachin
         cluster("replace", "--after", "never")
         eventually(cluster.apart)
     assert digests(cluster, instant) == [answer] * 3
+
+
+def test_verify_succeeds_after_the_recovery_from_a_lost_site(make_machines: MakeMachines) -> None:
+    cluster = make_machines()
+    cluster.add([(node + 1, f"{'ab'[node % 2]}/hall") for node in range(6)])
+    instant = save(cluster, "relay")
+    answer = digest(cluster, instant)
+    assert digests(cluster, instant) == [answer] * 3
+    kill_nodes(cluster, *(node["id"] for node in status(cluster)["nodes"]
+                          if node["rack"] == "a/hall"))
+    cluster("recover", "--trust-disks", "--yes")
+    eventually(lambda: cluster("verify", instant, answer, expect=None).returncode == 0, 30)

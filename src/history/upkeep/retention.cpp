@@ -38,12 +38,12 @@ void Retention::press(const Settings* latest) {
 
 // An outage is left out, so that the operator's word of it comes before anything is deleted. But a
 // full disk stalls the frontier, and would then never be freed.
-void Retention::count(Instant stable, Uptime now) {
+void Retention::count(Instant stable, Instant others_stable, Uptime now) {
   if (!rules().live || (stable <= stable_ && !pressed_)) return;
   const Uptime before = std::exchange(counted_to_, now);
   if (before >= now - timing::count_step_max) ages_.count += now - before;
   stable_ = stable;
-  ages_.note(stable);
+  ages_.note(pressed_ ? stable : std::min(stable, others_stable));
 }
 
 void Retention::inherit(const Base& base) {

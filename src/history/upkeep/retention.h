@@ -18,7 +18,8 @@ class Retention {
   // may not have committed, so they count only while they are given.
   void press(const Settings* latest);
 
-  void count(Instant stable, Uptime now);
+  // An instant ages only once it is stable in the dataset's other groups too.
+  void count(Instant stable, Instant others_stable, Uptime now);
 
   // A peer's ages take the place of these, since this replica may have been away.
   void inherit(const Base& base);

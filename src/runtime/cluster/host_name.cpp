@@ -5,6 +5,8 @@
 
 #include <array>
 #include <climits>
+#include <filesystem>
+#include <fstream>
 #include <set>
 
 namespace freezeframe {
@@ -40,6 +42,16 @@ std::string own_host_at(const Address& address) {
       hosts.emplace(host.find(':') != std::string::npos, host);
   }
   return hosts.empty() ? name_of_this_machine(written) : hosts.begin()->second;
+}
+
+MachineName own_machine_at(const std::string& host) {
+  const std::optional<SocketAddress> numeric = resolve_numeric({host, 0});
+  if (numeric && numeric->is_loopback()) return {};
+  MachineName machine;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> machine.kernel;
+  std::error_code unreadable;
+  machine.network = std::filesystem::read_symlink("/proc/self/ns/net", unreadable);
+  return machine;
 }
 
 }  // namespace freezeframe

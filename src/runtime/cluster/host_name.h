@@ -10,4 +10,13 @@ namespace freezeframe {
 // name is looked up.
 std::string own_host_at(const Address& address);
 
+// What is the same for each node of this machine, whatever its address.
+struct MachineName {
+  std::string kernel;
+  std::string network;
+};
+
+// Empty for a loopback address, each of which stands for a machine in a rehearsal.
+MachineName own_machine_at(const std::string& host);
+
 }  // namespace freezeframe

@@ -83,6 +83,13 @@ void Dialler::on_refused(Descriptor& socket, const Error& why) {
 void Dialler::find_addresses() {
   const NodeEntry* entry = endpoint_.cluster().find(node_);
   if (entry == nullptr) return addresses_.clear();
+  // A look-up that is under way is of the former name.
+  if (next_look_up_ == never) return;
+  if (std::string written = entry->address.text(); written != address_) {
+    address_ = std::move(written);
+    addresses_.clear();
+    next_look_up_ = long_ago;
+  }
   if (const auto numeric = resolve_numeric(entry->address)) return addresses_.assign(1, *numeric);
   if (endpoint_.now < next_look_up_) return;
   next_look_up_ = never;

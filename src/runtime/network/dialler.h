@@ -35,6 +35,9 @@ class Dialler {
   // What answered was not the node, so begin with its next address.
   void distrust_address() { ++preferred_; }
 
+  // The one that it dials, as the cluster file has it.
+  const std::string& address() const { return address_; }
+
  private:
   void attempt_at(Uptime when);
   void attempt();
@@ -54,6 +57,7 @@ class Dialler {
   Uptime last_attempt_ = long_ago;
   Descriptor first_;
   Descriptor latest_;
+  std::string address_;
   std::vector<SocketAddress> addresses_;
   std::size_t preferred_ = 0;
   std::size_t tried_ = 0;    // In this round.

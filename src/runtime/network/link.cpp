@@ -42,6 +42,9 @@ void Link::check_peer_is_there() {
   unanswered_since_ = std::min(unanswered_since_, now);
   if (now - unanswered_since_ < timing::ack_patience || now < next_check_) return;
   next_check_ = now + timing::check_acks_every;
+  // The machine of a node that hangs goes on acknowledging, even once the node has been moved.
+  if (!endpoint_.self || is_collector(*endpoint_.self)) endpoint_.refresh_cluster();
+  if (has_moved()) return dialler_.start();
   const Delivery delivery = delivery_on(connection_->socket());
   if (!delivery.awaiting_ack || now - delivery.since_last_ack > unanswered_since_) {
     unanswered_since_ = now;
@@ -51,7 +54,16 @@ void Link::check_peer_is_there() {
   }
 }
 
+bool Link::has_moved() const {
+  const NodeEntry* entry = endpoint_.cluster().find(node_);
+  return entry != nullptr && entry->address.text() != address_;
+}
+
 void Link::on_dialled(Result<Descriptor> socket) {
+  if (connection_ && has_moved()) {
+    if (!socket) return;  // It may not have been restarted yet.
+    drop({ErrorCode::failed, "it has another address now"});
+  }
   if (!socket) return drop(socket.error());
   if (connection_) {
     // A machine that was frozen wakes up to both. The old one has messages in it, so it is better.
@@ -61,6 +73,7 @@ void Link::on_dialled(Result<Descriptor> socket) {
   }
   connection_ = std::make_unique<Connection>(endpoint_, std::move(*socket));
   connected_ = endpoint_.now;
+  address_ = dialler_.address();
   unanswered_since_ = endpoint_.now;
   if (endpoint_.tls) connection_->secure(endpoint_.tls->dial());
   connection_->outbox().add(endpoint_.greeting_to(node_));

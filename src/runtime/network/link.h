@@ -28,12 +28,14 @@ class Link {
   Result<> on_greeting(ByteSpan payload);
   Error note_refusal(const Error& cause);
   void check_peer_is_there();
+  bool has_moved() const;
   void drop(const Error& cause);
 
   Endpoint& endpoint_;
   NodeId node_;
   Dialler dialler_;
   std::unique_ptr<Connection> connection_;
+  std::string address_;  // Of that connection, as the cluster file had it.
   FrameReader frames_;
   bool greeted_ = false;
   Identity identity_;  // Under TLS, once it has greeted.

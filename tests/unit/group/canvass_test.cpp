@@ -34,7 +34,7 @@ class AnEmptyDisk : public testing::Test, Network, Store::Listener {
   std::unique_ptr<History> history_ =
       History::open(disk_, workers_, *this, GroupId{}, "group", *this, {}).value();
   const std::string site_;
-  const Nodes cluster_{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}};
+  const KnownNodes cluster_{{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}}};
   Replica replica_{NodeId{0}, GroupId{}, *this, *history_, 1, {}, site_, cluster_, {}};
 };
 

@@ -33,7 +33,7 @@ class LifeOfAReplica : public testing::Test, Network, Store::Listener {
   std::unique_ptr<History> history_ =
       History::open(disk_, workers_, *this, GroupId{}, "group", *this, {}).value();
   const std::string site_;
-  const Nodes cluster_;
+  const KnownNodes cluster_;
   Replica replica_{NodeId{0}, GroupId{}, *this, *history_, 1, {}, site_, cluster_, {}};
 };
 

@@ -1,0 +1,33 @@
+// A forced recovery that loses nothing, and then the return of the roster that it gave up (I6).
+#pragma once
+
+#include "cluster.h"
+
+namespace freezeframe::sim {
+
+class SiteLoss {
+ public:
+  // Takes an image of every node's disk. The cluster has one group, and at least six nodes.
+  explicit SiteLoss(Cluster& cluster);
+
+  // Two replicas go down, and stand-ins take their places. False if no moment was fit for that.
+  bool force_a_recovery();
+
+  // The survivor forgets, and the other two return, while any of the other nodes may be down.
+  void bring_the_site_back();
+
+  // Starts every node.
+  void heal();
+
+ private:
+  const Config& latest() { return cluster_.checker(GroupId{0}).latest(); }
+  bool replicas_are_level();
+  void await_roster(const Nodes& roster);
+
+  Cluster& cluster_;
+  World& world_;
+  std::map<NodeId, std::vector<Drive::Image>> images_;
+  Nodes site_;  // The survivor is last.
+};
+
+}  // namespace freezeframe::sim
