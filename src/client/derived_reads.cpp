@@ -1,6 +1,7 @@
 #include "client/derived_reads.h"
 
 #include "client/referred_classes.h"
+#include "history/reading/page.h"
 #include "reader/summaries.h"
 #include "text/time_text.h"
 
@@ -68,11 +69,17 @@ class PictureDeriver : public std::enable_shared_from_this<PictureDeriver> {
                      // A picture keeps the last record of a sensor that has long been silent, and
                      // none before it.
                      const bool is_old = self->picture_.at - to > self->derivation_->looks_back;
-                     if (!read && !(is_old && read.error().code == ErrorCode::expired))
-                       return self->done_(fail(read.error()));
-                     if (read) self->take(*read, sensors);
-                     self->read_next();
+                     if (!is_old || !is_gone(read)) return self->go_on(sensors, read);
+                     self->reads_.collect_pictured(
+                         self->derivation_, sensors, self->picture_.at, self->options_,
+                         std::bind_front(&PictureDeriver::go_on, self, sensors));
                    });
+  }
+
+  void go_on(const std::vector<SensorId>& sensors, const Result<Records>& read) {
+    if (!read) return done_(fail(read.error()));
+    take(*read, sensors);
+    read_next();
   }
 
   void take(const Records& read, const std::vector<SensorId>& sensors) {
@@ -281,6 +288,23 @@ void DerivedReads::collect(Instant from, Instant to, const ReadOptions& options,
     derivation ? collect(*derivation, (*derivation)->sensors, from, to, options, done)
                : done(fail(derivation.error()));
   });
+}
+
+void DerivedReads::collect_pictured(const DerivationPtr& derivation,
+                                    const std::vector<SensorId>& sensors, Instant at,
+                                    const ReadOptions& options, Reader::Done<Records> done) {
+  if (derivation->references.empty()) return done(Records());
+  reads_.show_at(
+      at, whole_records_of(derivation->with_references(sensors), options),
+      [derivation, done = std::move(done)](const Result<Picture>& picture) {
+        if (!picture) return done(fail(picture.error()));
+        Records by_stamp;
+        by_stamp.append(*picture->records, storage::range_order(*picture->records));
+        Records out;
+        const Result<> added = derive::Deriver(derivation, Instant::min()).add(by_stamp, true, out);
+        added ? done(std::move(out)) : done(fail(added.error()));
+      },
+      true);
 }
 
 void DerivedReads::add_to_picture(const DerivationPtr& derivation, const Picture& whole,

@@ -42,6 +42,11 @@ class DerivedReads {
   void collect(Instant from, Instant to, const ReadOptions& options, Reader::Done<Records> done);
   void collect(const DerivationPtr& derivation, const std::vector<SensorId>& sensors, Instant from,
                Instant to, const ReadOptions& options, Reader::Done<Records> done);
+
+  // From the records of one picture alone, for when those around them are gone.
+  void collect_pictured(const derive::DerivationPtr& derivation,
+                        const std::vector<SensorId>& sensors, Instant at,
+                        const ReadOptions& options, Reader::Done<Records> done);
   Result<> read_range(const DerivationPtr& derivation, const std::vector<SensorId>& sensors,
                       Instant from, Instant to, const ReadOptions& options, const EachPage& each);
   void add_to_picture(const DerivationPtr& derivation, const Picture& whole,

@@ -101,3 +101,14 @@ def test_times_that_jitter_still_give_a_mean(trio: Cluster) -> None:
     import_text(trio, "unit.csv", "time,v\n" + text, "--dataset", "event", "--rate", 1000)
     cells = rows(trio, "summary", *ALL, "--dataset", "event", "--derive", "r = rms(v, 50)")
     assert cells[1]["count"] == 181
+
+
+def test_a_picture_with_both_inputs_keeps_its_value_past_their_retention(trio: Cluster) -> None:
+    save(trio, "tap", 7)
+    last = save(trio, "meter", 7)
+    trio("dataset", "set", "live", "--retention", "2s", "--yes")
+    eventually(lambda: digests(trio, last) == [EXPIRED] * 3)
+    trio("dataset", "set", "live", "--retention", "forever")
+    [meter] = trio.json("at", "now", "--sensors", "meter", "--derive", 'x = v * of("tap", v)',
+                        "--json", "--wait", "60s")["records"]
+    assert meter["values"]["x"] == 49

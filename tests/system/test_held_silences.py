@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from usage import EXPIRED, MS, MakeCluster, Script, digests, now, record, rows, save, shifted
 
 
@@ -84,3 +85,14 @@ def test_a_retired_sensor_keeps_the_gaps_before_its_last_record(trio: Cluster) -
     both = gaps()
     trio("sensors", "relay", "--retire")
     assert gaps() == both[:1]
+
+
+@known_bug("a retirement is a gap only once it has ended", fails_at="== while_retired")
+def test_a_retirement_is_the_same_gap_in_every_span(trio: Cluster) -> None:
+    trio("sensors", "pmu", "--add", "v", "--rate", 1000)
+    save(trio, "pmu")
+    trio("sensors", "pmu", "--retire")
+    while_retired = len(rows(trio, "gaps", "@1", now(0.2)))
+    trio("sensors", "pmu", "--restore")
+    trio("at", now(0.2), "--wait", "60s")
+    assert len(rows(trio, "gaps", "@1", save(trio, "pmu"))) == while_retired

@@ -9,10 +9,15 @@ from gateways import start, stop
 from harness import Cluster, eventually
 from known_bugs import known_bug
 from pmu import RATE
+from site_gateway import Gateway
+from substation import Publisher, breaker, goose
 from test_publish import publishing
 from test_publish_meaning import (ABSENT, NOON, Changing, Estimator, idcodes, load, refusal,
                                   replayed)
-from usage import rows
+from test_substation import STATES, bus
+from usage import picture, rows
+
+__all__ = ["bus"]
 
 
 def load_at(cluster: Cluster, rate: int, count: int, late: int = 0) -> None:
@@ -108,3 +113,26 @@ def test_a_pmu_that_moves_and_changes_at_once_stays_one(trio: Cluster) -> None:
         device.grown, device.grow_at = True, 1
         start(trio, f'slot = "site"\ndevices = ["{device.address}"]')
         assert idcodes(trio) == {"North": 1, "South": 2}
+
+
+def test_a_twin_at_a_pmus_former_address_is_another_pmu(trio: Cluster) -> None:
+    def run(**devices: Changing) -> None:
+        entries = (f'{{ address = "{each.address}", name = "{name}" }}'
+                   for name, each in devices.items())
+        stop(start(trio, f'slot = "site"\ndevices = [{", ".join(entries)}]'))
+
+    with Changing() as first, Changing() as second:
+        run(east=first)
+        run(east=second)
+        run(east=second, west=first)
+    assert sorted(idcodes(trio)) == ["east/North", "east/South", "west/North", "west/South"]
+
+
+def test_a_relays_flags_are_no_stat(isolated: Cluster, bus: Publisher) -> None:
+    frame = goose(NOON * 10**9, 1, breaker(True), 60_000)
+    bus.report = lambda count: [frame] * (count % 400 == 0)
+    Gateway(isolated, STATES + 'tags = { idcode = "9" }')
+    eventually(lambda: picture(isolated, "now"))
+    with publishing(isolated, "--rate", RATE, "--nominal-hz", 50) as address:
+        with contextlib.closing(Estimator(address)) as client:
+            assert next(client.parts())[0].stat == 0

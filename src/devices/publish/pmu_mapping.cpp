@@ -12,6 +12,7 @@
 #include "devices/publish/timing.h"
 #include "formats/c37/data.h"
 #include "formats/csv/stat_word.h"
+#include "formats/recording.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -70,6 +71,12 @@ std::optional<PhasorUnit> phasor_unit_of(const Channel& channel) {
 double within_a_turn(double radians) {
   const bool within = std::abs(radians) <= std::numbers::pi_v<float>;
   return within ? radians : std::remainder(radians, 2 * std::numbers::pi);
+}
+
+// The same flags mean other things in IEC 61850.
+bool has_stat_in_flags(const Sensor& sensor) {
+  const std::string_view protocol = formats::tag_in(sensor.tags, "protocol");
+  return tagged_idcode(sensor) && protocol != "goose" && protocol != "sv";
 }
 
 std::uint16_t stat_of(std::uint32_t flags, bool has_stat) {
@@ -217,7 +224,7 @@ class PmuMapping::Placer {
 };
 
 PmuMapping::PmuMapping(const Sensor& sensor, const Publication& publication)
-    : sensor_(sensor.id), has_stat_(tagged_idcode(sensor).has_value()) {
+    : sensor_(sensor.id), has_stat_(has_stat_in_flags(sensor)) {
   const std::chrono::duration<double> periods(
       sensor.timing.rate > 0 ? std::min(3 / sensor.timing.rate, 1e6) : 1e6);
   slope_span_max_ = std::max(timing::rocof_span_max, std::chrono::round<Duration>(periods));
