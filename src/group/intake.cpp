@@ -19,6 +19,9 @@ constexpr std::size_t unsynced_bytes_max = 32 << 20;
 
 constexpr Duration leap_second = 1s;
 
+// A writer fetches the catalogue each second.
+constexpr Duration settings_heard_within = 3s;
+
 std::size_t memory_of(const Batch& batch) { return batch.body.size() + 2 * sizeof batch; }
 
 Result<> check_alone(const Batch& batch) {
@@ -90,7 +93,8 @@ bool Intake::is_too_far_ahead(const Batch& batch, Instant clock) const {
   if (settings.kind != DatasetKind::live) return false;
   if (batch.seal > clock + settings.max_skew) return true;
   // A record may be `max_skew` ahead of a writer's clock that is as far ahead of this one.
-  const Instant limit = clock + 2 * settings.max_skew;
+  const Instant limit =
+      std::max(clock + 2 * std::max(settings.max_skew, max_skew_), stamps_allowed_);
   return batch.greatest > limit && greatest_own_time(batch) > limit;
 }
 
@@ -193,7 +197,15 @@ void Intake::keep(Batch batch, WriterId writer) {
   }
 }
 
+void Intake::note_max_skew(Instant clock) {
+  if (!state_.committed || clock == beginning_of_time) return;
+  const Duration before = std::exchange(max_skew_, state_.committed->settings.max_skew);
+  if (before > max_skew_)
+    stamps_allowed_ = std::max(stamps_allowed_, clock + settings_heard_within + 2 * before);
+}
+
 Uptime Intake::on_turn(Now now) {
+  note_max_skew(now.wall);
   Uptime next = early_.empty() ? never : resumption_.opens_at(now.steady);
   for (auto kept = early_.begin(); kept != early_.end();) {
     const auto& [batch, writer] = kept->second;

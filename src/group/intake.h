@@ -43,6 +43,7 @@ class Intake {
   Readiness readiness_of(const Batch& batch, Now now) const;
   bool waits_for_writers(const Stream& stream, Uptime now) const;
   Instant greatest_own_time(const Batch& batch) const;
+  void note_max_skew(Instant clock);
   bool is_past_end(const Batch& batch) const;
   Result<> append(const Batch& batch);
   Result<> check_place(const Batch& batch) const;
@@ -55,6 +56,9 @@ class Intake {
   // and so open the next gap.
   std::map<std::pair<StreamId, std::uint64_t>, std::pair<Batch, WriterId>> early_;
   std::size_t early_bytes_ = 0;
+  // P10. Batches that were built before `max_skew` was lowered may be stamped up to this.
+  Instant stamps_allowed_ = beginning_of_time;
+  Duration max_skew_{};  // As of the last turn.
   // By checksum. A batch that waits is looked at on every turn.
   mutable std::map<std::uint64_t, Instant> own_times_;
 };

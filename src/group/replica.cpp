@@ -107,6 +107,7 @@ void Replica::take_leave(Now now, const std::function<void(const CrashNote&)>& b
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
   if (stopped_) return on_message_while_stopped(from, message);
   if (!is_node(from)) on_client_heard(from, now);
+  resumption_.on_awake(next_turn_, now.steady);
   // A node can be a writer too: the directory's is.
   on_client_message(from, message, now);
   if (is_node(from) && node_of(from) != state_.self) on_peer_message(node_of(from), message, now);
@@ -118,10 +119,14 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  [&](Open& open) {
                    publisher_.on_open(from, open, now);
                    drop_unlisted(open.claims);
+                   resumption_.on_open(from, open,
+                                       state_.committed ? &*state_.committed : state_.latest(),
+                                       now.steady);
                    proposer_.on_request(std::move(open), now);
                  },
                  [&](Poll& poll) {
                    publisher_.follow(from, poll.stream, poll.side, now);
+                   resumption_.on_poll(from, poll, now.steady);
                    // A writer whose batches wait here may have no room to send more.
                    if (poll.side || poll.idle || intake_.keeps_next_of(poll.stream))
                      silence_.on_batch(poll.stream, Silence::Sign::alive);
@@ -132,6 +137,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    publisher_.follow(from, now);
                    publisher_.tell_config(from, now);
                    proposer_.on_request(finish, now);
+                   if (finish.withdrawn != Nonce{}) resumption_.forget(from);
                  },
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
                  [&](Create& create) {
@@ -188,7 +194,6 @@ void Replica::on_append(Peer from, Append& append, Now now) {
     publisher_.tell_row(from, stream, now);
   // What an old batch says of its writer's hearing is no news of the present.
   const bool deaf = append.deaf && !is_old(append, now);
-  resumption_.on_out(next_turn_, now.steady);
   const Result<> taken = intake_.offer(std::move(append.batch), append.writer, clock_.vouched(now));
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
@@ -318,6 +323,7 @@ void Replica::on_read(Peer from, const Read& read) {
 
 void Replica::on_disconnect(Peer peer) {
   publisher_.forget(peer);
+  resumption_.forget(peer);
   clock_.on_disconnect(peer);
   if (is_node(peer)) peers_.on_disconnect(node_of(peer));
 }
@@ -325,8 +331,8 @@ void Replica::on_disconnect(Peer peer) {
 void Replica::advance(Now now) {
   if (stopped_) return;
   if (is_back_from_outage(now)) outage_ended_at_ = now.steady;
-  resumption_.on_out(std::min(out_since_, next_turn_), now.steady);
-  resumption_.on_turn(peers_.is_alone(now), now.steady);
+  resumption_.on_out(out_since_, now.steady);
+  resumption_.on_awake(next_turn_, now.steady);
   const Uptime awake_until = std::clamp(now.steady, last_turn_, next_turn_ + timing::turn_slack);
   state_.running += awake_until - std::exchange(last_turn_, now.steady);
   state_.round_trip = peers_.round_trip(now);
@@ -338,6 +344,8 @@ void Replica::advance(Now now) {
   terms_.advance(now);
   clock_.advance(now);
   now = clock_.steadied(now);
+  resumption_.on_turn(peers_.is_alone(now), state_.committed ? &*state_.committed : nullptr,
+                      now.steady);
   note_least_grace();
   plan_survey(now);
   advice_ = delivery_.advance();
@@ -429,6 +437,7 @@ bool Replica::is_back_from_outage(Now now) const {
 
 bool Replica::has_heard_writers(Now now) const {
   return out_since_ == never && !is_back_from_outage(now) &&
+         !resumption_.awaits_a_writer(now.steady) &&
          now.steady >= outage_ended_at_ + timing::writers_heard_after;
 }
 

@@ -98,9 +98,13 @@ constexpr Duration outage = 2 * term_timeout_min;
 // By this long after an outage, a writer has polled, been answered and asked to open.
 constexpr Duration writers_heard_after = 2 * freezeframe::timing::ask_every;
 
-// After an outage this long, the other writers' batches wait for that too. A shorter one may be a
-// stall of a busy machine, which waiting would only make worse.
+// After an outage this long, the other writers' batches wait for that too. Through a shorter one, a
+// replica that was running has heard the writers.
 constexpr Duration long_outage = 250ms;
+
+// They also wait for a writer that has asked for a stream, until it has been silent for as long as
+// a script's grace.
+constexpr Duration entrant_awaited = 100ms;
 
 // The clock stream's step, and how far it moves at once while nobody reads.
 constexpr Duration clock_step = 1ms;
