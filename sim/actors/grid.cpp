@@ -163,7 +163,7 @@ void Grid::add_site(SiteKind kind) {
     const Instant until = idle_from + (random_.one_in(2) ? random_.between(1s, 1300ms) : 0ns);
     for (const SensorId id : sensors) devices_[raw(id)].idles_until = until;
   }
-  if (random_.one_in(8)) options.buffer_bytes = 64 << 10;
+  if (random_.one_in(8)) options.buffer_bytes = (options.slot.empty() ? 16 : 64) << 10;
   if (!options.slot.empty() && !dataset().archive && !random_.one_in(3)) {
     options.spool = "spool";
     if (random_.one_in(8)) options.spool_bytes = 16 << 10;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration catalog_refresh = 30ms;
 constexpr std::size_t offers_at_once = 8;
+constexpr Duration caller_wakes_after = 10ms;
 constexpr std::uint64_t impostors_ticket = 1;
 
 // A gateway that is killed may lose what it was offered for so long before.
@@ -46,7 +47,7 @@ bool is_failing(Cluster& cluster, Process* node) {
 }  // namespace
 
 // One run of a gateway's process.
-class Substation::Station final : public Machine, private Source {
+class Substation::Station final : public Machine, private gateway::CallersQueue {
  public:
   Station(Substation& site, Process& process, std::size_t index, const CatalogPtr& catalog)
       : site_(site),
@@ -63,7 +64,11 @@ class Substation::Station final : public Machine, private Source {
     // The shortest death may fall between two watches.
     if (process.starts() > 1) site.outages_.on_out(index, world_.now(), Outages::Kind::dead);
     REQUIRE(core_.adopt(site.sensors_, process.now()), "a gateway refuses its sensors");
-    core_.add_source(*this);
+    if (has_callers()) {
+      core_.add_source(static_cast<CallersQueue&>(*this));
+    } else {
+      core_.add_source(static_cast<Source&>(*this));
+    }
     if (core_.has_spool()) core_.on_lost_span_told();
     if (!site.replays_) {
       site.forgive_losses(index, core_.status());
@@ -85,7 +90,8 @@ class Substation::Station final : public Machine, private Source {
   }
 
   void arrive(const Key& key, Instant at, bool impostor = false) {
-    arrived_.push_back({key, at, impostor});
+    has_blocked_ = has_blocked_ || (has_callers() && !arrived_.empty() && core_.full());
+    (has_blocked_ || !kept_.empty() ? kept_ : arrived_).push_back({key, at, impostor});
   }
 
   void on_message(Peer from, Message&& message, Now now) override {
@@ -153,7 +159,24 @@ class Substation::Station final : public Machine, private Source {
     });
   }
 
+  // A script's caller is blocked while the script is full, and keeps what comes meanwhile out of
+  // its sight.
+  bool has_callers() const { return site_.options_.slot.empty(); }
+  bool has_blocked_a_caller() const override { return has_blocked_; }
+
+  Duration longest_wait(Instant /*now*/, Duration /*age_max*/) const override {
+    if (arrived_.empty()) return 0ns;
+    return world_.now() - std::ranges::min(arrived_, {}, &Arrived::at).at + 1ns;
+  }
+
+  void hand_on() {
+    RARE_PATH("sim: a caller hands on what it kept");
+    caller_wakes_at_ = end_of_time;
+    std::ranges::copy(std::exchange(kept_, {}), std::back_inserter(arrived_));
+  }
+
   Progress poll(Instant now, Intake& intake) override {
+    if (world_.now() >= caller_wakes_at_) hand_on();
     std::vector<Offer> offers;
     std::deque<Bytes> other_values;
     while (!arrived_.empty() && !intake.full()) {
@@ -175,7 +198,11 @@ class Substation::Station final : public Machine, private Source {
       }
       intake.offer(std::exchange(offers, {}));
     }
-    return {.backlog = !arrived_.empty()};
+    if (arrived_.empty() && std::exchange(has_blocked_, false))
+      caller_wakes_at_ = world_.now() + caller_wakes_after;
+    Progress progress{.backlog = !arrived_.empty()};
+    if (caller_wakes_at_ != end_of_time) progress.due = now + (caller_wakes_at_ - world_.now());
+    return progress;
   }
 
   Substation& site_;
@@ -185,6 +212,9 @@ class Substation::Station final : public Machine, private Source {
   std::uint64_t refused_ = 0;  // These are counted as lost too, and excuse no other.
   gateway::Core core_;
   std::deque<Arrived> arrived_;
+  std::deque<Arrived> kept_;
+  bool has_blocked_ = false;
+  Instant caller_wakes_at_ = end_of_time;
   std::vector<std::pair<Key, Duration>> just_offered_;  // With how long each had waited.
   Uptime refresh_at_ = long_ago;
   Instant last_turn_ = world_.now();
