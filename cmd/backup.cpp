@@ -245,8 +245,10 @@ void finish_moves(const Options& options, const backup::Outcome& outcome) {
   for (const backup::Outcome::Dataset& restored : outcome.datasets) {
     const CatalogPtr catalog = (*admin)->cached();
     const Dataset* dataset = catalog->find(restored.name);
-    if (dataset != nullptr && !dataset->classes.empty())
-      carry_out_moves(options.common, **admin, restored.name, dataset->select({}));
+    if (dataset == nullptr || dataset->classes.empty()) continue;
+    const Result<> moved =
+        carry_out_moves(options.common, **admin, restored.name, dataset->select({}));
+    if (!moved) fmt::print(stderr, "In '{}', {}.\n", restored.name, moved.error().message);
   }
 }
 

@@ -1,36 +1,109 @@
 #include "class_moves.h"
 
+#include <thread>
+
 #include "freezeframe/gateway.h"
+#include "runtime/clock.h"
 #include "stream/opening.h"
 
 namespace freezeframe {
 namespace {
 
-// Those of the sensors whose last move was to another class, and that no stream has where they
-// were.
-std::vector<SensorId> stranded_among(Admin& admin, const std::string& name,
-                                     std::vector<SensorId> ids) {
-  const CatalogPtr catalog = admin.cached();
-  const Dataset& dataset = *catalog->find(name);
-  std::map<GroupId, Nodes> groups;
-  std::erase_if(ids, [&](SensorId id) {
-    const Sensor& sensor = *dataset.find(id);
-    if (sensor.retired || sensor.former_groups.empty() ||
-        dataset.class_of(sensor.former_groups.back()) == dataset.class_of(sensor.group))
-      return true;
-    for (const GroupId group : sensor.former_groups)
-      groups[group] = replicas_of(*catalog->find(group));
-    groups[sensor.group] = replicas_of(*catalog->find(sensor.group));
-    return false;
-  });
-  if (ids.empty()) return ids;
-  for (const auto& [group, status] : admin.ask_replicas(groups, AskStatus{}, timing::answer_wait)) {
-    const ReplicaStatus* best = best_informed(status);
-    if (best == nullptr) continue;
-    std::erase_if(ids, [&](SensorId id) { return claimant_of(*best->config, id) != nullptr; });
+// A script that ends has half a second for its moves, and other writers of its sensors wait.
+constexpr std::size_t adopted_at_once = 2048;
+
+constexpr Duration look_again_after = 50ms;
+
+// The sensors whose records may still go to another class than the catalogue's.
+class Stragglers {
+ public:
+  Stragglers(Admin& admin, const std::string& dataset, const std::vector<SensorId>& ids)
+      : admin_(admin), catalog_(admin.cached()), dataset_(*catalog_->find(dataset)) {
+    for (const SensorId id : ids) {
+      const Sensor& sensor = *dataset_.find(id);
+      const auto is_of_another_class = [&](GroupId group) { return !is_in_class(id, group); };
+      if (!sensor.retired && std::ranges::any_of(sensor.former_groups, is_of_another_class))
+        found_in_[sensor.home()][id] = beginning_of_time;
+    }
   }
-  return ids;
-}
+
+  std::size_t count() const {
+    std::size_t count = 0;
+    for (const auto& [group, sensors] : found_in_) count += sensors.size();
+    return count;
+  }
+
+  // Follows the notes of their moves, as a writer would. Gives some that have no writer.
+  std::vector<SensorId> look() {
+    std::vector<SensorId> unwritten;
+    std::set<GroupId> to_ask;
+    for (const auto& [group, sensors] : found_in_) to_ask.insert(group);
+    std::set<GroupId> answered;
+    while (!to_ask.empty()) {
+      const GroupId group = to_ask.extract(to_ask.begin()).value();
+      answered.erase(group);
+      if (follow_notes(group, to_ask)) answered.insert(group);
+    }
+    std::erase_if(found_in_, [](const auto& each) { return each.second.empty(); });
+    for (const auto& [group, sensors] : found_in_) {
+      obstacle_ = fmt::format("group {} does not answer", raw(group));
+      if (answered.contains(group)) add_unwritten(group, unwritten);
+    }
+    return unwritten;
+  }
+
+  // What one of them was waiting for, at the last look.
+  const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  bool is_in_class(SensorId id, GroupId group) const {
+    return dataset_.class_of(group) == dataset_.class_of(dataset_.find(id)->group);
+  }
+
+  // False if the group does not answer.
+  bool follow_notes(GroupId group, std::set<GroupId>& to_ask) {
+    auto& here = found_in_[group];
+    std::vector<SensorId> ids;
+    ids.reserve(here.size());
+    for (const auto& [id, arrived_after] : here) ids.push_back(id);
+    const std::optional<NotedMoves> moves = admin_.noted_moves(group, ids);
+    if (!moves) return false;
+    for (const auto& [id, move] : *moves) {
+      const auto found = here.find(id);
+      if (found == here.end() || move.after <= found->second) continue;
+      here.erase(found);
+      found_in_[move.group][id] = move.after;
+      to_ask.insert(move.group);
+    }
+    std::erase_if(here, [&](const auto& each) { return is_in_class(each.first, group); });
+    return true;
+  }
+
+  void add_unwritten(GroupId group, std::vector<SensorId>& unwritten) {
+    ClusterStatus status = admin_.ask_replicas({{group, replicas_of(*catalog_->find(group))}},
+                                               AskStatus{}, timing::answer_wait);
+    const ReplicaStatus* best = best_informed(status[group]);
+    if (best == nullptr) return;
+    for (const auto& [id, arrived_after] : found_in_.at(group)) {
+      if (claimant_of(*best->config, id) == nullptr && unwritten.size() < adopted_at_once)
+        unwritten.push_back(id);
+    }
+    const Sensor& first = *dataset_.find(found_in_.at(group).begin()->first);
+    const Stream* writer = claimant_of(*best->config, first.id);
+    obstacle_ = fmt::format("'{}' can move only while groups {} and {} both work", first.name,
+                            raw(group), raw(first.group));
+    if (writer == nullptr) return;
+    obstacle_ += fmt::format(
+        ", and its writer, {}, has not moved it. If that is of release 0.6.0, stop or upgrade it",
+        writer->owner);
+  }
+
+  Admin& admin_;
+  CatalogPtr catalog_;
+  const Dataset& dataset_;
+  std::map<GroupId, std::map<SensorId, Instant>> found_in_;  // With the instant of its arrival.
+  std::string obstacle_;
+};
 
 Result<> adopt_briefly(const std::string& cluster, const std::string& dataset,
                        const std::vector<SensorId>& ids) {
@@ -43,12 +116,25 @@ Result<> adopt_briefly(const std::string& cluster, const std::string& dataset,
 
 }  // namespace
 
-void carry_out_moves(const OperatorOptions& options, Admin& admin, const std::string& dataset,
-                     const std::vector<SensorId>& ids) {
-  const Result<> moved =
-      adopt_briefly(options.cluster, dataset, stranded_among(admin, dataset, ids));
-  if (!moved)
-    fmt::print(stderr, "The move is left to their next writer: {}.\n", moved.error().message);
+Result<> carry_out_moves(const OperatorOptions& options, Admin& admin, const std::string& dataset,
+                         const std::vector<SensorId>& ids) {
+  Stragglers stragglers(admin, dataset, ids);
+  Uptime deadline = steady_now() + Admin::default_patience;
+  Result<> adopted;
+  for (std::size_t left = stragglers.count();;) {
+    const std::vector<SensorId> unwritten = stragglers.look();
+    if (std::exchange(left, stragglers.count()) > stragglers.count())
+      deadline = steady_now() + Admin::default_patience;
+    if (left == 0) return {};
+    if (steady_now() >= deadline) {
+      return fail(ErrorCode::unavailable,
+                  "{} of the sensors may still be written in their old class: {}. The change of "
+                  "class stands, and their writers carry it out once they can; see `status`",
+                  left, adopted ? stragglers.obstacle() : adopted.error().message);
+    }
+    adopted = adopt_briefly(options.cluster, dataset, unwritten);
+    if (unwritten.empty() || !adopted) std::this_thread::sleep_for(look_again_after);
+  }
 }
 
 }  // namespace freezeframe

@@ -5,9 +5,10 @@
 
 namespace freezeframe {
 
-// Only a writer carries out a move, and a later one would save its first records in the old class.
-// So this acts as the writer of any of these sensors that needs one. It warns if it cannot.
-void carry_out_moves(const OperatorOptions& options, Admin& admin, const std::string& dataset,
-                     const std::vector<SensorId>& ids);
+// Returns once the records of these sensors go to the classes that the catalogue gives them. Only a
+// writer carries out a move, so this acts as the writer of any sensor that has none. It fails once
+// no sensor has moved for the usual patience.
+Result<> carry_out_moves(const OperatorOptions& options, Admin& admin, const std::string& dataset,
+                         const std::vector<SensorId>& ids);
 
 }  // namespace freezeframe

@@ -94,7 +94,7 @@ Result<> run(const Options& options) {
   std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(catalog, dataset));
   if (options.sensor_class)
     std::erase_if(moves, [&](const auto& move) { return dataset.class_of(move.to) != resized; });
-  if (!options.dry_run) TRY(admin->move_sensors(options.dataset, moves));
+  if (!options.dry_run) TRY(admin->move_within_classes(options.dataset, moves));
   // This also completes a removal that was interrupted.
   const std::set<NodeId> freed = nodes_to_free(catalog, dataset);
   if (!freed.empty() && !options.dry_run) {

@@ -109,8 +109,8 @@ Result<> run(const Options& options) {
     std::ranges::sort(sorted);
     TRY(admin->await_labels(options.dataset, sorted));
   }
-  if (adding || options.move_to || options.move_to_class)
-    carry_out_moves(options.common, *admin, options.dataset, ids);
+  if ((adding && !options.classes.empty()) || options.move_to || options.move_to_class)
+    TRY(carry_out_moves(options.common, *admin, options.dataset, ids));
   const CatalogPtr catalog = admin->cached();
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
   if (options.rename && dataset.archive && dataset.state != Dataset::State::open) {

@@ -226,6 +226,11 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   return ids;
 }
 
+void Admin::prefer_groups(const std::string& dataset, std::vector<GroupId> groups) {
+  const std::scoped_lock lock(registering_);
+  groups_used_[dataset] = std::move(groups);
+}
+
 Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   const CatalogPtr before = cached();
   const Nodes directory = replicas_of(before->groups.at(directory_group));

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "admin/moves_poll.h"
 #include "admin/timing.h"
 #include "directory/health.h"
 #include "runtime/event_loop.h"
@@ -101,7 +102,18 @@ class Admin {
   // fetch the catalogue, which they do about once a second. It goes by nominal rates.
   Result<std::vector<MoveSensors::Move>> rebalance(const std::string& dataset);
 
-  Result<> move_sensors(const std::string& dataset, std::span<const MoveSensors::Move> moves);
+  Result<> move_sensors(const std::string& dataset, std::span<const MoveSensors::Move> moves,
+                        bool keeps_classes = false);
+
+  // Leaves out those of sensors that have changed class since the moves were planned.
+  Result<> move_within_classes(const std::string& dataset, std::vector<MoveSensors::Move>& moves);
+
+  // The last move out of that group of each of these sensors, which are sorted. Nothing if no
+  // majority answers.
+  std::optional<NotedMoves> noted_moves(GroupId group, std::span<const SensorId> sensors);
+
+  // This writer's next new sensors go to one of these groups, if that has room.
+  void prefer_groups(const std::string& dataset, std::vector<GroupId> groups);
 
   // Starts to replace each replica of `leaving`, by `joining` or else by spares. Fails with
   // `unsafe` if a group could not do without it. Done when no group has a `replacement`.

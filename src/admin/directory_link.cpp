@@ -83,6 +83,16 @@ ClusterStatus DirectoryLink::poll(const std::map<GroupId, Nodes>& replicas,
   return answers;
 }
 
+std::optional<NotedMoves> DirectoryLink::poll_moves(const Group& group,
+                                                    std::span<const SensorId> sensors,
+                                                    Duration wait) {
+  const std::scoped_lock lock(turn_);
+  MovesPoll poll(loop_->network(), group.id, replicas_of(group),
+                 {.request = random_seed(), .sensors = {sensors.begin(), sensors.end()}});
+  const auto done = [&] { return poll.done(); };
+  return run(poll, {}, done, wait) ? std::optional(poll.moves()) : std::nullopt;
+}
+
 std::optional<int> DirectoryLink::process_of(NodeId node) {
   return loop_->call([&] { return loop_->process_of(node); });
 }

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "admin/moves_poll.h"
 #include "directory/directory_client.h"
 #include "directory/health.h"
 #include "runtime/event_loop.h"
@@ -28,6 +29,8 @@ class DirectoryLink final : private Machine {
                                 const std::function<void()>& on_slow);
   ClusterStatus poll(const std::map<GroupId, Nodes>& replicas, const GroupMessage& request,
                      Duration wait);
+  std::optional<NotedMoves> poll_moves(const Group& group, std::span<const SensorId> sensors,
+                                       Duration wait);
   std::optional<int> process_of(NodeId node);
 
   // By what has been fetched, published or not.

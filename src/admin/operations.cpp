@@ -223,14 +223,15 @@ Result<std::vector<MoveSensors::Move>> Admin::rebalance(const std::string& datas
   const CatalogPtr known = cached();
   std::vector<MoveSensors::Move> moves =
       TRY(directory::plan_rebalance(*known, *TRY(known->dataset(dataset))));
-  TRY(move_sensors(dataset, moves));
+  TRY(move_within_classes(dataset, moves));
   return moves;
 }
 
-Result<> Admin::move_sensors(const std::string& dataset, std::span<const MoveSensors::Move> moves) {
+Result<> Admin::move_sensors(const std::string& dataset, std::span<const MoveSensors::Move> moves,
+                             bool keeps_classes) {
   while (!moves.empty()) {
     const auto some = moves.first(std::min(moves_per_request, moves.size()));
-    TRY(change(MoveSensors{dataset, {some.begin(), some.end()}}));
+    TRY(change(MoveSensors{dataset, {some.begin(), some.end()}, keeps_classes}));
     moves = moves.subspan(some.size());
   }
   return {};

@@ -132,7 +132,10 @@ class Gateway::Impl {
 
   Result<> start(const std::string& metrics_address) {
     TRY(thread_.start(metrics_address));
-    if (is_script_ && admin_->stale()) thread_.call([](Core& core, Now) { core.doubt_names(); });
+    if (is_script_) {
+      thread_.call([](Core& core, Now /*now*/) { core.watch_names(); });
+      pass_on_catalog();
+    }
     if (const auto time = time_unless_right(*admin_, [this] { return thread_.wall_clock(); })) {
       thread_.call([&](Core& core, Now now) { core.start_keys_at({*time, now.steady}); });
     }
@@ -142,7 +145,9 @@ class Gateway::Impl {
 
   gateway::CoreThread& thread() { return thread_; }
   CatalogPtr catalog() const { return admin_->cached(); }
-  Result<CatalogPtr> fetch_catalog() { return admin_->catalog(); }
+  Result<CatalogPtr> fetch_catalog() {
+    return keeping_room([this] { return admin_->catalog(); });
+  }
   const Dataset& dataset_in(const CatalogPtr& catalog) const { return *catalog->find(dataset_); }
 
   Result<std::vector<SensorId>> declare(std::vector<SensorSpec> sensors, double rate) {
@@ -153,9 +158,14 @@ class Gateway::Impl {
           spec.sensor_class = class_of_new_;
       }
     }
-    std::vector<SensorId> ids = TRY(admin_->register_sensors(dataset_, sensors, rate));
-    TRY(adopt(ids));
-    return ids;
+    const auto kept =
+        thread_.call([](Core& core, Now /*now*/) { return core.group_for_new_sensors(); });
+    if (kept) admin_->prefer_groups(dataset_, {*kept});
+    return keeping_room([&]() -> Result<std::vector<SensorId>> {
+      std::vector<SensorId> ids = TRY(admin_->register_sensors(dataset_, sensors, rate));
+      TRY(adopt(ids));
+      return ids;
+    });
   }
 
   Result<> adopt(std::span<const SensorId> sensors) {
@@ -165,6 +175,7 @@ class Gateway::Impl {
     }));
     TRY(hire_carriers(sensors));
     return thread_.call([&](Core& core, Now now) {
+      core.set_time(now);
       core.set_catalog(catalog());
       if (std::exchange(has_waited_, false)) adopted_.clear();
       adopted_.insert(sensors.begin(), sensors.end());
@@ -207,6 +218,19 @@ class Gateway::Impl {
     std::set<GroupId> groups;
     std::size_t carriers = 0;
   };
+
+  // P10. A script's caller may have a new sensor's record in hand while it waits for the directory.
+  template <class Ask>
+  std::invoke_result_t<Ask> keeping_room(Ask ask) {
+    if (!is_script_) return ask();
+    const Uptime began_at = thread_.call([](Core& core, Now now) {
+      core.begin_registration(now);
+      return now.steady;
+    });
+    auto answer = ask();
+    thread_.call([&](Core& core, Now now) { core.end_registration(began_at, now); });
+    return answer;
+  }
 
   gateway::Setup setup_of(GatewayOptions options) {
     std::string owner = owner_name(options);
@@ -258,15 +282,22 @@ class Gateway::Impl {
     return !stopping_;
   }
 
+  // Without the directory this is the old catalogue, which shows nothing to be missing.
+  void pass_on_catalog() {
+    const auto tell = admin_->stale() ? &Core::on_directory_silent : &Core::on_catalog_fetched;
+    thread_.call([&](Core& core, Now now) {
+      core.set_time(now);
+      (core.*tell)(catalog());
+    });
+  }
+
   void keep_in_touch() {
     for (copy_.keep(); rest(); copy_.keep()) {
       const Result<CatalogPtr> fetched = admin_->catalog(timing::refresh_wait);
       if (!fetched && fetched.error().code == ErrorCode::not_found) {
         thread_.call([&](Core& core, Now /*now*/) { core.stop(fetched.error()); });
       } else if (fetched) {
-        // Without the directory this is the old catalogue, which shows nothing to be missing.
-        const auto tell = admin_->stale() ? &Core::set_catalog : &Core::on_catalog_fetched;
-        thread_.call([&](Core& core, Now /*now*/) { (core.*tell)(catalog()); });
+        pass_on_catalog();
       }
       send_report(false);
     }

@@ -336,6 +336,7 @@ Result<Edits> edits_for(const Catalog& catalog, const MoveSensors& change) {
     }
     if (group->removed) return fail(ErrorCode::invalid, "group {} was removed", raw(to));
     SensorFacts facts = facts_of(*TRY(sensor_in(dataset, id)));
+    if (change.keeps_classes && dataset.class_of(facts.group) != dataset.class_of(to)) continue;
     if (std::exchange(facts.group, to) == to) continue;
     edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});
   }

@@ -54,6 +54,44 @@ void announce_to(GroupId group, DatasetHead& head) {
       head.settings_version;
 }
 
+// A script that is cut off from the directory can learn only from the group that it writes that its
+// names are old. That is any of these, since a move may be yet to come.
+void announce_to_groups_of(const Sensor& sensor, DatasetHead& head) {
+  for (const GroupId group : sensor.former_groups) announce_to(group, head);
+  announce_to(sensor.group, head);
+}
+
+// A script goes on using a name that its sensor has given up, until another sensor has it.
+std::set<SensorId> former_holders(const Dataset& dataset, const std::set<std::string_view>& names) {
+  std::set<SensorId> holders;
+  for (const LabelChange& change : dataset.label_changes) {
+    if (names.contains(change.before.name)) holders.insert(change.sensor);
+  }
+  return holders;
+}
+
+void announce_reused_names(const Catalog& catalog, const Edits& edits,
+                           std::optional<DatasetHead>& head) {
+  const Dataset* dataset = edits.empty() ? nullptr : catalog.find(dataset_in(edits.front()));
+  if (dataset == nullptr || dataset->archive || dataset->label_changes.empty()) return;
+  std::set<std::string_view> names;
+  for (const Edit& edit : edits) {
+    const auto* put = std::get_if<PutSensor>(&edit);
+    if (put != nullptr && put->facts.name != dataset->find(put->id)->name)
+      names.insert(put->facts.name);
+    if (const auto* added = std::get_if<AddSensors>(&edit)) {
+      for (const SensorFacts& facts : added->sensors) {
+        if (facts.named_after) names.insert(facts.name);
+      }
+    }
+  }
+  if (names.empty()) return;
+  for (const SensorId holder : former_holders(*dataset, names)) {
+    if (!head) ++head.emplace(*dataset).settings_version;
+    announce_to_groups_of(*dataset->find(holder), *head);
+  }
+}
+
 // Of the classes that the sensor is in, or ever was.
 std::set<GroupId> anchors_of(const Dataset& dataset, const Sensor& sensor) {
   std::set<GroupId> anchors;
@@ -129,6 +167,8 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     if (changes_class) announce_to(put->facts.group, *head);
     if (!relabelled) continue;
     announce_to(sensor.home(), *head);
+    if (sensor.name != put->facts.name || sensor.retired != put->facts.retired)
+      announce_to_groups_of(sensor, *head);
     for (const GroupId anchor : class_anchors(dataset)) announce_to(anchor, *head);
     if (sensor.pictured_until != put->facts.pictured_until) {
       head->omissions_version = head->settings_version;
@@ -140,6 +180,7 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
       put->timing->not_before = TRY(last_held(dataset, put->facts.name, sensor.id));
     }
   }
+  announce_reused_names(catalog, edits, head);
   if (head) edits.emplace_back(PutDataset{std::move(*head)});
   return {};
 }

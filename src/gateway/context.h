@@ -11,6 +11,7 @@
 #include "gateway/door/key_maker.h"
 #include "gateway/policy.h"
 #include "gateway/records/parcel.h"
+#include "gateway/registrations.h"
 #include "wire/message.h"
 
 namespace freezeframe::gateway {
@@ -176,6 +177,7 @@ struct Context {
   std::optional<Instant> leap_midnight;
 
   Spool* spool = nullptr;
+  Registrations registrations;
 
   // Records that seem `future`, and their sensors' later ones, until the next turn. The process may
   // have been paused between reading its clock and taking them.

@@ -134,12 +134,12 @@ void Core::set_catalog(CatalogPtr catalog) {
     if (raw(sensor.id) >= places_.size()) return;
     const Place& place = places_[raw(sensor.id)];
     if (place.writer == nullptr) return;
-    if (const Result<> kept = old_names_ ? old_names_->check(before[raw(sensor.id)]) : Result<>();
-        !kept)
-      stop(kept.error());
+    if (old_names_) old_names_->on_change(before[raw(sensor.id)]);
     place.writer->sensors().retime(place.index, sensor.timing);
     plan_move(sensor.id);
   });
+  if (const Result<> kept = old_names_ ? old_names_->check() : Result<>(); !kept)
+    stop(kept.error());
   take_remains();
 }
 
@@ -435,14 +435,14 @@ Uptime Core::on_turn(Now now) {
   for (const Held& early : context_.early) hear(early.offer());
   // Sealing by a clock that was read after the sources would make late what came in between.
   const bool clock_moved = read_clock(now);
-  judge_early();
-  // And work done between the two would make arrivals seem earlier than they were.
-  Uptime next = poll_sources();
-  const bool news = causes_.take_news();
   if (old_names_) {
     if (const Result<> sure = old_names_->review(writers_); !sure) stop(sure.error());
     if (fatal_) old_names_.reset();
   }
+  judge_early();
+  // And work done between the two would make arrivals seem earlier than they were.
+  Uptime next = poll_sources();
+  const bool news = causes_.take_news();
   for (auto& [group, writer] : all_writers_) {
     if (writer->stream().fatal() && !fatal_) fatal_ = writer->stream().fatal();
   }
@@ -452,6 +452,7 @@ Uptime Core::on_turn(Now now) {
     next = std::min(next, writer->judge(news));
   }
   if (!moves_.empty()) advance_moves();
+  next = std::min(next, keep_room_for_new_sensors());
   if (finish_asked_at_ != never && !finishing_) finish_writers();
   const bool guarded = lift_guards();
   if (causes_.has_outcomes() && now.steady >= forget_at_) {
@@ -525,6 +526,8 @@ Uptime Core::poll_sources() {
     bool has_more = true;
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
+      // P10. What is unread may be for any group, so a script does not let go of its sensors.
+      for (auto& [group, writer] : all_writers_) writer->stay_awake();
       next = std::min(next, now + full_poll_after);
     } else {
       const std::uint64_t offered = context_.counts.offered;
@@ -611,6 +614,7 @@ Uptime Core::drain_late() {
   if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
     return never;
   shed();
+  if (old_names_ && context_.judges_nothing) return never;
   // P12: the seal waits until the sources are read.
   if (now > sources_read_at_ && now < sources_read_at_ + late_gives_way_for)
     return now + full_poll_after;

@@ -17,6 +17,9 @@ class Core final : public Machine, private Intake {
   // spool, this blocks while it finds what an earlier run left there.
   Core(Network& network, Setup setup, CatalogPtr catalog, Now now);
 
+  // An idle script takes no turns, so call this before the three that follow.
+  void set_time(Now now) { context_.now = now; }
+
   // A sensor whose `group` has changed is moved there.
   void set_catalog(CatalogPtr catalog);
 
@@ -24,12 +27,25 @@ class Core final : public Machine, private Intake {
   void on_catalog_fetched(CatalogPtr catalog) {
     set_catalog(std::move(catalog));
     ++context_.catalog_fetches;
-    old_names_.reset();
+    if (old_names_) old_names_->on_answer();
     take_remains();
   }
 
-  // For a script whose first catalogue did not come from the directory's writer.
-  void doubt_names() { old_names_.emplace(context_); }
+  // And for the one at hand, when the directory has not answered.
+  void on_directory_silent(CatalogPtr catalog) {
+    set_catalog(std::move(catalog));
+    if (old_names_) old_names_->on_silence();
+  }
+
+  // For a script, whose callers go by names. It must be told how each fetch ends.
+  void watch_names() { old_names_.emplace(context_); }
+
+  // A script's caller waits for the directory, perhaps with a new sensor's record in hand.
+  void begin_registration(Now now);
+  void end_registration(Uptime began_at, Now now);
+
+  // Once that has taken long, the group whose frontier is held for such records.
+  std::optional<GroupId> group_for_new_sensors() const { return group_for_new_sensors_; }
 
   // Takes on sensors of the catalogue. Harmless if repeated.
   Result<> adopt(std::span<const SensorId> sensors, Now now);
@@ -159,11 +175,14 @@ class Core final : public Machine, private Intake {
   Writer::Memory memory() const;
   std::size_t pressure() const;
 
+  // new_sensors.cpp
+  Uptime keep_room_for_new_sensors();
+
   // moves.cpp
   void plan_move(SensorId sensor);
   void advance_moves();
   bool advance(SensorId sensor, Move& move);
-  bool is_too_new(const Writer& from, const Writer& to) const;
+  bool is_too_new(const Writer& from, const GroupWriter& to) const;
   void finish_writers();
   bool lift_guards();
   void hand_over(GroupWriter& from);
@@ -181,6 +200,7 @@ class Core final : public Machine, private Intake {
   std::vector<Polled> sources_;
   PushBack* pushed_back_ = nullptr;  // Of the source that is being polled, if it was lately.
   std::map<SensorId, Move> moves_;
+  std::optional<GroupId> group_for_new_sensors_;
   std::size_t buffer_limit_;
   double late_allowance_ = 0;  // In records.
   Uptime late_paid_at_;

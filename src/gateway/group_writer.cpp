@@ -300,6 +300,7 @@ bool GroupWriter::wants_stream() const {
   if (context_.spool != nullptr && context_.spool->closed()) return false;
   if (!is_quiet()) return true;
   if (finishing_) return false;
+  if (keeps_room_) return true;
   // A successor may have to follow a sensor through other groups before it is back in this one.
   if (group_.stream.opened() ? sealer_.guard().has_value() : visiting_) return true;
   if (!group_.sensors.any_present()) return group_.stream.opened() && awaits_a_sensor_;
@@ -514,9 +515,7 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
       sealer_.guard_seal();
   } else if (sensor.claim == Claim::loading) {
     const Dataset& dataset = *context_.dataset;
-    // One of a pair may have to wait long for the other to leave it the new group.
-    if (sensor.presence == Presence::here && !finishing_ && !context_.policy.shares_slot &&
-        !sensor.moves_first_until &&
+    if (sensor.presence == Presence::here && !finishing_ && !sensor.moves_first_until &&
         dataset.class_of(group_.id) != dataset.class_of(dataset.find(sensor.id)->group))
       sensor.moves_first_until = context_.now.steady + class_change_wait;
     Writer::load(index, tail);
@@ -551,6 +550,13 @@ Instant GroupWriter::keep_for_move(std::uint32_t index, Instant sealed_there) {
 
 void GroupWriter::judge_before_move(std::uint32_t index) {
   if (std::exchange(group_.sensors[index].moves_first_until, {})) group_.waiting.stir(index);
+}
+
+// Each note has all that the sensor's next writer needs, and a batch has a limit.
+bool GroupWriter::has_room_for_a_move() const {
+  constexpr std::size_t moves_per_batch = 1024;
+  return noted_moves_.size() < moves_per_batch ||
+         noted_moves_[noted_moves_.size() - moves_per_batch].batch != group_.drafts.open().number();
 }
 
 void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {

@@ -87,6 +87,9 @@ class GroupWriter final : public Writer {
   void watch() { watching_ = true; }
   void set_awaits_a_sensor(bool awaits) { awaits_a_sensor_ = awaits; }
 
+  // For sensors that are being registered.
+  void keep_room(bool keeps) { keeps_room_ = keeps; }
+
   void spool(Uptime arrived_by);
   void shed(std::size_t bytes);
 
@@ -101,6 +104,7 @@ class GroupWriter final : public Writer {
 
   // Writes the pointer, and keeps the sensor's records from now on. It departs once that is acked.
   void note_move(std::uint32_t index, SensorNote::Move move);
+  bool has_room_for_a_move() const;
   std::vector<Departure> take_departures() { return std::exchange(departures_, {}); }
   Migrant release(const Departure& departure);
   std::vector<Parcel> release(std::set<SensorId> sensors) {
@@ -185,6 +189,7 @@ class GroupWriter final : public Writer {
   std::uint64_t left_in_backlog_ = 0;  // By the last replay.
   Uptime kept_open_until_ = long_ago;
   bool awaits_a_sensor_ = false;
+  bool keeps_room_ = false;
   bool visiting_ = false;
   bool watching_ = false;
   Term watched_term_;

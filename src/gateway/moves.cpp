@@ -36,11 +36,12 @@ bool is_held_up(const Writer& writer, Duration patience, Uptime now) {
 }  // namespace
 
 // P10. A group of a slow class joins its dataset with every instant sealed. Until the lateness has
-// passed, a record that its old group would take could be late there.
-bool Core::is_too_new(const Writer& from, const Writer& to) const {
+// passed, a record that its old group would take could be late there. Beside a writer that seals
+// the present at once, no wait would help.
+bool Core::is_too_new(const Writer& from, const GroupWriter& to) const {
   const Dataset& dataset = *context_.dataset;
   return dataset.class_of(from.group()) == dataset.class_of(to.group()) && to.stream().is_open() &&
-         !to.stream().has_company() &&
+         !to.sealer().has_quick_company() &&
          to.drafts().seal() > std::max(from.drafts().seal() + seals_apart_max,
                                        context_.clock - to.stream().lateness());
 }
@@ -181,7 +182,7 @@ bool Core::advance(SensorId sensor, Move& move) {
     return false;
   // The new seal stands still until the note is acked, which then may be never.
   // With no other to make way for, it also waits for a fresh ack.
-  if (is_held_up(*from.writer, context_.grace() / 2, now) ||
+  if (is_held_up(*from.writer, context_.grace() / 2, now) || !from.live().has_room_for_a_move() ||
       (!context_.policy.shares_slot && from.writer->acked_at() <= ready_at)) {
     move.ready_at = ready_at;
     return false;

@@ -1,37 +1,75 @@
 #include "gateway/old_names.h"
 
 namespace freezeframe::gateway {
+namespace {
 
-Result<> OldNames::review(const std::map<GroupId, GroupWriter>& writers) {
-  constexpr Duration wait_max = 3s;  // Its streams hold the frontier meanwhile.
-  bool is_behind = false;
-  for (const auto& [group, writer] : writers) {
-    if (!writer.stream().opened() || confirmed_.contains(group)) continue;
-    if (writer.stream().writer()->config()->settings.labels_version >
-        context_.dataset->settings_version) {
-      is_behind = true;
-    } else {
-      confirmed_.insert(group);
-    }
+// Its streams hold the frontier meanwhile.
+constexpr Duration catalog_awaited_max = 3s;
+
+// A script fetches the catalogue each second.
+constexpr Duration names_last = 1s;
+constexpr Duration out_of_touch_after = 2 * names_last;
+
+}  // namespace
+
+void OldNames::on_answer() {
+  answered_at_ = context_.now.steady;
+  directory_is_silent_ = is_cut_off_ = false;
+  if (waits_since_ != never && ++answers_in_wait_ == 1) context_.log({Event::Kind::catalog_needed});
+}
+
+bool OldNames::may_have_missed_news(const GroupWriter& writer) const {
+  const Uptime now = context_.now.steady;
+  const MainStream& stream = writer.stream();
+  if (now < answered_at_ + names_last || !stream.is_open()) return false;
+  return now >= std::max(writer.acked_at(), stream.asked_at()) + names_last ||
+         (writer.doubts_names() && stream.writer()->lacks_config());
+}
+
+Result<> OldNames::review(std::map<GroupId, GroupWriter>& writers) {
+  std::uint64_t shown = 0;
+  for (auto& [group, writer] : writers) {
+    writer.doubt_names(may_have_missed_news(writer));
+    is_cut_off_ = is_cut_off_ || writer.doubts_names();
+    if (writer.stream().opened())
+      shown = std::max(shown, writer.stream().writer()->config()->settings.labels_version);
   }
-  if (is_behind && !context_.judges_nothing) context_.log({Event::Kind::catalog_needed});
+  // The first answer may have been on its way already.
+  if (answers_in_wait_ >= 2) version_lost_ = version_awaited_;
+  const bool is_behind = shown > std::max(context_.dataset->settings_version, version_lost_);
+  if (is_behind && std::exchange(version_awaited_, shown) != shown) {
+    answers_in_wait_ = 0;
+    context_.log({Event::Kind::catalog_needed});
+  }
   context_.judges_nothing = is_behind;
+  if (is_behind) {
+    for (auto& [group, writer] : writers) writer.doubt_names(true);
+  }
   waits_since_ = is_behind ? std::min(waits_since_, context_.now.steady) : never;
-  if (waits_since_ > context_.now.steady - wait_max) return {};
+  if (!directory_is_silent_ || waits_since_ > context_.now.steady - catalog_awaited_max) return {};
   return fail(ErrorCode::unavailable,
               "the directory does not answer, and sensors' names or tags have changed since the "
               "catalogue at hand");
 }
 
-Result<> OldNames::check(const Sensor& before) const {
-  const Sensor* named = context_.dataset->find(before.name);
-  const bool stands =
-      (named == nullptr || named->id == before.id) && !context_.dataset->find(before.id)->retired;
-  if (stands || confirmed_.contains(before.home())) return {};
+void OldNames::on_change(const Sensor& before) {
+  const Sensor& after = *context_.dataset->find(before.id);
+  if (after.name != before.name) given_up_[before.name] = before.id;
+  if (after.retired && !before.retired) retired_ = before.name;
+}
+
+Result<> OldNames::check() {
+  std::optional<std::string> lost = std::exchange(retired_, {});
+  std::erase_if(given_up_, [&](const auto& each) {
+    const Sensor* holder = context_.dataset->find(each.first);
+    if (holder != nullptr && holder->id != each.second) lost = each.first;
+    return holder != nullptr;
+  });
+  if (!lost || (!is_cut_off_ && context_.now.steady < answered_at_ + out_of_touch_after)) return {};
   return fail(ErrorCode::unavailable,
-              "this writer started from an old catalogue, whose '{}' has since been retired or "
+              "this writer went by an old catalogue, whose '{}' has since been retired or "
               "replaced; start it again",
-              before.name);
+              *lost);
 }
 
 }  // namespace freezeframe::gateway

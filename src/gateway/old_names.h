@@ -1,6 +1,7 @@
-// A script finds its sensors by name, and in an old catalogue a name may be another sensor's. So
-// one that starts without the directory's word judges no record of a group until that group, or a
-// newer catalogue, has shown that its names stand.
+// A script finds its sensors by name, and in an old catalogue a name may be another sensor's. So it
+// judges no record while a group shows that names have changed since its catalogue, or while it
+// hears neither that group nor the directory. And it stops if one of its names changed hands while
+// it was out of touch.
 #pragma once
 
 #include "gateway/group_writer.h"
@@ -12,16 +13,31 @@ class OldNames {
   explicit OldNames(Context& context) : context_(context) {}
   ~OldNames() { context_.judges_nothing = false; }
 
-  // Call it in each turn, before any judging. It fails once it has waited too long.
-  Result<> review(const std::map<GroupId, GroupWriter>& writers);
+  // The directory has given or confirmed the present catalogue; or it was asked in vain.
+  void on_answer();
+  void on_silence() { directory_is_silent_ = true; }
 
-  // Fails unless the present catalogue bears out a sensor that was taken on as `before`.
-  Result<> check(const Sensor& before) const;
+  // Call it in each turn, before any judging. It fails once it has waited too long.
+  Result<> review(std::map<GroupId, GroupWriter>& writers);
+
+  // For a new catalogue, call the first with each sensor taken on that has changed, as it was
+  // `before`. The second then fails unless the catalogue bears out the names that were used.
+  void on_change(const Sensor& before);
+  Result<> check();
 
  private:
+  bool may_have_missed_news(const GroupWriter& writer) const;
+
   Context& context_;
-  std::set<GroupId> confirmed_;
+  std::map<std::string, SensorId> given_up_;  // Each still means that sensor, until another has it.
+  std::optional<std::string> retired_;
+  Uptime answered_at_ = long_ago;
+  bool directory_is_silent_ = false;
+  bool is_cut_off_ = false;  // From a group too.
   Uptime waits_since_ = never;
+  std::uint64_t version_awaited_ = 0;
+  int answers_in_wait_ = 0;
+  std::uint64_t version_lost_ = 0;  // A group shows it, and the directory has none so late.
 };
 
 }  // namespace freezeframe::gateway

@@ -38,6 +38,17 @@ class Writer {
   void wake() { active_at_ = context_.now.steady; }
   void finish() { finishing_ = true; }
 
+  void stay_awake() {
+    if (!is_idle()) wake();
+  }
+
+  // Meanwhile its records wait in the backlog, since a batch cannot be taken back.
+  void doubt_names(bool doubts) {
+    doubts_names_ = doubts;
+    flowing_ = flowing_ && !doubts;
+  }
+  bool doubts_names() const { return doubts_names_; }
+
   // The sensor is claimed again, if it was denied and that has run out.
   void review_denial(std::uint32_t index) { group_.claims.is_denied(index); }
 
@@ -107,6 +118,7 @@ class Writer {
   void ask_for_stream();
   void on_tails(const Tails& tails);
 
+  bool doubts_names_ = false;
   Uptime active_at_;
   Uptime acked_at_ = long_ago;
 };

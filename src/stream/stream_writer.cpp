@@ -89,8 +89,12 @@ Uptime StreamWriter::on_turn(Now now) {
 
 bool StreamWriter::has_request() const {
   if (state_ == State::opening || !wanted_.empty()) return true;
+  return may_finish() || lacks_config();
+}
+
+bool StreamWriter::lacks_config() const {
   const Epoch* epoch = rows_.latest_epoch();
-  return may_finish() || (epoch != nullptr && epoch->term > config_->term);
+  return epoch != nullptr && epoch->term > config_->term;
 }
 
 // Such a stream may send no batch for long. Its replicas must still know where to find its writer.

@@ -50,6 +50,9 @@ class StreamWriter {
 
   bool is_deaf(Uptime now) const { return heard_at_ < spoke_at_ && now >= spoke_at_ + deaf_after; }
 
+  // It has seen rows of a later term than its config's. The stream must be open.
+  bool lacks_config() const;
+
   State state() const { return state_; }
 
   // The latest committed config heard of, or null. Never null while open or closed.

@@ -100,6 +100,7 @@ struct MoveSensors {
 
   std::string dataset;
   std::vector<Move> moves;
+  bool keeps_classes = false;  // A move that would change its sensor's class is left out.
 };
 
 struct AddGroup {

@@ -5,11 +5,11 @@ import subprocess
 import threading
 import time
 
+import pytest
 from harness import PATIENCE_S, Cluster
-from known_bugs import known_bug
 from nodes import dead, paused
 from python_package import freezeframe as ff
-from usage import Script, now, place, record
+from usage import Script, now, picture, place, record
 
 
 def test_python_appends_a_sensors_first_record_while_its_group_is_down(cluster: Cluster) -> None:
@@ -35,7 +35,6 @@ def test_write_reads_on_behind_a_backfill_while_the_nodes_are_silent(trio: Clust
         assert not feed.is_alive()
 
 
-@known_bug("a new sensor's on-time record is late while the directory is down", fails_at="answer()")
 def test_a_new_sensors_record_is_saved_through_an_outage_of_the_directory(cluster: Cluster) -> None:
     cluster("dataset", "create", "first")
     cluster("dataset", "create", "west", "--lateness", "500ms")  # On nodes 3 to 5.
@@ -45,3 +44,34 @@ def test_a_new_sensors_record_is_saved_through_an_outage_of_the_directory(cluste
         script.send(record("new", time=now()))
         time.sleep(2)
     assert script.answer()["status"] == "saved"
+
+
+def test_a_new_sensors_record_stops_no_picture_in_an_outage_of_the_directory(
+        cluster: Cluster) -> None:
+    cluster("dataset", "create", "first")
+    cluster("dataset", "create", "west", "--lateness", "500ms")
+    script = Script(cluster, "--dataset", "west")
+    script.save("known")
+    with paused(cluster, 0, 1):
+        script.send(record("new", time=now()))
+        assert len(picture(cluster, now(0.5), "--dataset", "west")) == 1
+    assert script.answer()["status"] == "late"
+
+
+@pytest.mark.parametrize("has_written", [True, False])
+def test_python_saves_a_new_sensors_record_through_an_outage_of_the_directory(
+        cluster: Cluster, has_written: bool) -> None:
+    cluster("dataset", "create", "first")
+    cluster("dataset", "create", "west", "--lateness", "2s")
+    writer = ff.connect(cluster.file).writer(dataset="west")
+    if has_written:
+        assert writer.append("known", {"v": 1}).status == "saved"
+    receipts = []
+    appending = threading.Thread(
+        target=lambda: receipts.append(writer.append("new", {"v": 1}, time=now())))
+    with paused(cluster, 0, 1):
+        time.sleep(0.5)
+        appending.start()
+        time.sleep(3)
+    appending.join()
+    assert receipts[0].status == "saved"

@@ -83,13 +83,10 @@ def test_a_change_of_class_changes_no_answer_and_outlives_a_restore(
 
 
 def test_a_sensor_with_no_writer_has_its_next_record_in_its_new_class(trio: Cluster) -> None:
-    def is_moved_at_once() -> bool:
-        trio("sensors", name := f"breaker{now()}", "--add", "v", *SLOW)
-        trio("sensors", name, "--move-to-class", "default")
-        return name in shown(trio, save(trio, name), *QUICK)
-
     set_slow(trio, "10ms")
-    eventually(is_moved_at_once)  # The command gives up on groups that stall for half a second.
+    trio("sensors", "breaker", "--add", "v", *SLOW)
+    trio("sensors", "breaker", "--move-to-class", "default")
+    assert shown(trio, save(trio, "breaker", 1), *QUICK) == {"breaker": 1}
 
 
 def test_a_gateway_names_a_slow_device_and_lowers_the_lateness_once_it_has_moved(

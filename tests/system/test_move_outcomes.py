@@ -1,11 +1,12 @@
 """A command that moves sensors sees the move through or says that it could not."""
 
-from harness import Cluster
-from known_bugs import known_bug
-from usage import Script, picture
+import time
+
+from harness import PATIENCE_S, Cluster
+from nodes import paused
+from usage import Script, group_of, now, picture, record, save, write
 
 
-@known_bug("the command succeeds before a running writer has made the move", fails_at="[stamp]")
 def test_a_change_of_class_has_been_carried_out_when_its_command_succeeds(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")
     script = Script(trio)
@@ -17,3 +18,52 @@ def test_a_change_of_class_has_been_carried_out_when_its_command_succeeds(trio: 
         assert moving.returncode == 0, moving.communicate()
         stamp = script.save("wind")
         assert [row["stamp"] for row in picture(trio, stamp, "--class", name)] == [stamp]
+
+
+def add_stranded_sensor(cluster: Cluster) -> None:
+    """Its group is on nodes 3 to 5, apart from the directory."""
+    cluster("dataset", "create", "first")
+    cluster("dataset", "create", "west")
+    cluster("dataset", "set", "west", "--class", "slow", "--lateness", "50ms")
+    cluster("sensors", "wind", "--add", "v", "--dataset", "west")
+
+
+def test_it_waits_for_a_group_that_stalls(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")  # On nodes 0 to 2.
+    cluster("sensors", "wind", "--add", "v", "--class", "slow")
+    with paused(cluster, 4, 5):
+        moving = cluster.spawn("sensors", "wind", "--move-to", 1)
+        time.sleep(1.5)
+    assert moving.wait(PATIENCE_S) == 0, moving.communicate()
+    assert picture(cluster, save(cluster, "wind"), "--class", "default")
+
+
+def test_it_says_that_a_group_is_down(cluster: Cluster) -> None:
+    add_stranded_sensor(cluster)
+    with paused(cluster, 4, 5):
+        done = cluster("sensors", "wind", "--move-to-class", "slow", "--dataset", "west", expect=5)
+    assert "old class: group" in done.stderr and "does not answer" in done.stderr
+
+
+def test_more_sensors_than_one_script_moves_go_there_and_back(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")
+    records = [record(f"m/{n}") for n in range(5000)]
+    write(trio, *records)
+    for name in "slow", "default":
+        trio("sensors", "m/*", "--move-to-class", name)
+        assert {answer["status"] for answer in write(trio, *records)} == {"saved"}
+        assert len(picture(trio, "now", "--class", name)) == len(records)
+
+
+def test_two_scripts_do_not_lead_each_other_into_a_group_that_is_too_new(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "10m")
+    cluster("sensors", "one", "two", "--add", "v", "--class", "slow")
+    new_group = group_of(cluster, "one") + 1
+    time.sleep(1)
+    taken = now()
+    time.sleep(1)
+    cluster("rebalance", "--class", "slow", "--add-groups", 1)
+    cluster("sensors", "one", "two", "--move-to", new_group)
+    Script(cluster).save("one", time=taken)
+    for _ in range(3):
+        save(cluster, "two", time=taken)

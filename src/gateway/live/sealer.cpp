@@ -48,6 +48,9 @@ Instant limit_by_rivals(GroupState& group) {
                   oldest - lead_over_rivals);
 }
 
+// After an outage of both, the directory needs a stream and its log before it answers.
+constexpr Duration directory_follows_within = 2s;
+
 // By then a source has taken on the sensors of every device that answers.
 constexpr Duration sources_start_within = 5s;
 
@@ -101,9 +104,8 @@ Instant Sealer::safe_through(std::uint32_t index, Duration lateness_max) const {
 Duration Sealer::lateness() const {
   const MainStream& stream = group_.stream;
   if (group_.had_recent || !stream.is_open()) return stream.lateness();
-  const bool yields =
-      (group_.had_old && stream.writer()->is_awaited() && stream.has_company()) ||
-      (group_.had_untimed && company_.is_quick(context_, *stream.writer()->config()));
+  const bool yields = (group_.had_old && stream.writer()->is_awaited() && stream.has_company()) ||
+                      (group_.had_untimed && has_quick_company());
   return yields ? 0ns : stream.lateness();
 }
 
@@ -128,9 +130,28 @@ void Sealer::watch_backfill() {
 }
 
 void Sealer::on_acked() {
+  if (!is_being_acked()) resumed_at_ = context_.now.steady;
   acked_at_ = context_.now.steady;
   if (held_until_ == never)
     held_until_ = acked_at_ + std::clamp(lateness(), handed_on_within_min, handed_on_within_max);
+}
+
+bool Sealer::is_being_acked() const {
+  return context_.now.steady < std::max(acked_at_, group_.stream.asked_at()) + 2 * context_.grace();
+}
+
+// The directory's outage must stop no picture, so a reader that waits comes first. But a group that
+// was out too may share the directory's nodes, and be back a little sooner.
+Instant Sealer::limit_by_registrations() {
+  const Uptime now = context_.now.steady;
+  const Instant since = context_.registrations.waiting_since(now);
+  if (since == end_of_time) return end_of_time;
+  const Instant limit = since - group_.stream.lateness();
+  const Instant awaited = group_.stream.writer()->awaited();
+  if (awaited != end_of_time && awaited > limit && is_being_acked() &&
+      now >= resumed_at_ + directory_follows_within)
+    passed_registration_ = since;
+  return since == passed_registration_ ? end_of_time : limit;
 }
 
 Instant Sealer::furthest_seal() {
@@ -138,7 +159,8 @@ Instant Sealer::furthest_seal() {
   if (hands_over() || !context_.clock_confirmed || context_.judges_nothing) return seal();
   if (may_be_starting(context_, context_.grace()) && any_released(group_.sensors)) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
-  const Instant limit = std::min(group_.waiting.seal_limit(), limit_by_rivals(group_));
+  const Instant limit =
+      std::min({group_.waiting.seal_limit(), limit_by_rivals(group_), limit_by_registrations()});
   // Just past the floor, so that two groups with one floor do not wait for each other.
   const Instant guarded = guard_ ? *guard_ + 1ns : end_of_time;
   return std::max(seal(), std::min({reached, context_.clock, limit, pin_, guarded}));

@@ -28,6 +28,11 @@ class Sealer {
   // before this. None counts as on time that takes longer than `lateness_max`.
   Instant safe_through(std::uint32_t index, Duration lateness_max) const;
 
+  // Whether another writer of the group seals the present at once. The stream must be open.
+  bool has_quick_company() const {
+    return company_.is_quick(context_, *group_.stream.writer()->config());
+  }
+
   // The sensor that is keeping the seal furthest back, and why.
   std::optional<LaggardReport> laggard() const;
 
@@ -53,6 +58,8 @@ class Sealer {
   Duration lateness() const;
   bool hands_over() const;
   void watch_backfill();
+  bool is_being_acked() const;
+  Instant limit_by_registrations();
   Instant least_reported();
   Instant furthest_seal();
   Pacer::State pace(bool prompt);
@@ -73,6 +80,8 @@ class Sealer {
   Uptime guard_ends_at_;
   Uptime cut_at_ = long_ago;
   Uptime acked_at_ = long_ago;
+  Uptime resumed_at_ = long_ago;               // The first ack after an outage.
+  Instant passed_registration_ = end_of_time;  // Its `waiting_since`.
   Uptime held_until_ = long_ago;  // For a script's caller. While its group is silent, `never`.
   std::uint32_t tend_next_ = 0;
   int writers_ = 1;  // That hold the frontier.

@@ -76,6 +76,15 @@ TEST_F(Classes, RebalancingKeepsEachSensorInItsClass) {
   EXPECT_EQ(moves.size(), 55);
 }
 
+TEST_F(Classes, ARebalanceUndoesNoChangeOfClassThatCameAfterItsPlan) {
+  ASSERT_TRUE(change(in_class("", make_specs("a", 2, 50))));
+  ASSERT_TRUE(change(MoveSensors{"live", {{SensorId{0}, GroupId{2}}}}));
+  ASSERT_TRUE(
+      change(MoveSensors{"live", {{SensorId{0}, GroupId{1}}, {SensorId{1}, GroupId{1}}}, true}));
+  EXPECT_EQ(live().sensors[0].group, GroupId{2});
+  EXPECT_EQ(live().sensors[1].group, GroupId{1});
+}
+
 TEST_F(Classes, RegisteringMovesASensorOnlyIfItNamesAnotherClass) {
   ASSERT_TRUE(change(in_class("", make_specs("a", 1, 50))));
   ASSERT_TRUE(change(in_class("slow", make_specs("a", 1, 50))));

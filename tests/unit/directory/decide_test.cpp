@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "catalog_rig.h"
+#include "directory/labels.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -134,7 +135,7 @@ TEST_F(Decide, ANewGroupConcernsOnlyTheAnchorButAHoldConcernsAll) {
   EXPECT_FALSE(settings_agree(other, settings_for(live(), GroupId{1})));
 }
 
-TEST_F(Decide, ANewNameOrTagConcernsOnlyTheSensorsHomeGroup) {
+TEST_F(Decide, ANewTagConcernsOnlyTheSensorsHomeGroupAndANewNameItsWritersToo) {
   const SensorSpec spec{"a", {{"x", field_of(ChannelType::float64)}}};
   ASSERT_TRUE(change(RegisterSensors{"live", {spec}}));
   const GroupId home = live().sensors.front().home();
@@ -148,10 +149,17 @@ TEST_F(Decide, ANewNameOrTagConcernsOnlyTheSensorsHomeGroup) {
     });
     return told;
   };
+  EXPECT_EQ(groups_told(RenameSensor{"live", SensorId{0}, "c"}), std::vector{home});
+  EXPECT_EQ(groups_told(RenameSensor{"live", SensorId{0}, "a"}), std::vector{home});
   EXPECT_THAT(groups_told(MoveSensors{"live", {{SensorId{0}, other}}}), IsEmpty());
   EXPECT_EQ(groups_told(RegisterSensors{"live", {{"a", spec.channels, {{"bay", "7"}}}}}),
             std::vector{home});
-  EXPECT_EQ(groups_told(RenameSensor{"live", SensorId{0}, "b"}), std::vector{home});
+  EXPECT_EQ(groups_told(RenameSensor{"live", SensorId{0}, "b"}), live().groups);
+  EXPECT_THAT(groups_told(RegisterSensors{"live", {{"fresh", spec.channels}}}), IsEmpty());
+  const Config aware{.settings = settings_for(live(), home)};
+  ASSERT_TRUE(
+      apply_entry({.edits{fix_labels(live(), home, {.config = aware}, {}).value()}}, catalog));
+  EXPECT_EQ(groups_told(RegisterSensors{"live", {spec}}), live().groups);
 }
 
 TEST_F(Decide, AnEntryThatNamesWhatIsNotThereIsAnError) {

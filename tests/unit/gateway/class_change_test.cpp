@@ -10,7 +10,8 @@ namespace {
 class ClassChange : public testing::TestWithParam<std::tuple<std::uint32_t, std::string>> {
  protected:
   Station& add_writer() {
-    return rig.add_gateway({sensor}, {.slot = std::get<1>(GetParam())}, false);
+    const std::string& slot = std::get<1>(GetParam());
+    return rig.add_gateway({sensor}, {.slot = slot, .standby = slot == "paired"}, false);
   }
 
   Rig rig{{.groups = 2, .lateness = 10ms, .slow = 300ms}};
@@ -59,8 +60,25 @@ TEST_P(ClassChange, TheOldGroupKnowsTheLastStampThatItWasGiven) {
   EXPECT_EQ(moves[0].last, rig.stored(from).stamp.back());
 }
 
+TEST(PairThatStartsTogether, HasItsFirstRecordsInTheNewClass) {
+  for (const std::uint32_t from : {0U, 1U}) {
+    Rig rig({.groups = 2, .lateness = 10ms, .slow = 300ms});
+    const SensorId sensor = rig.add_sensor(from, {.rate = 1000});
+    rig.move_sensor(sensor, 1 - from);
+    Station& one = rig.add_gateway({sensor}, {.slot = "north", .standby = true}, false);
+    Station& other = rig.add_gateway({sensor}, {.slot = "north", .standby = true}, false);
+    rig.run_rounds(500, [&](std::uint64_t seq) {
+      for (Station* each : {&one, &other}) each->send({sensor, seq, rig.now()});
+    });
+    rig.run_for(500ms);
+    EXPECT_EQ(rig.stored(from).size(), 0U);
+    EXPECT_EQ(rig.stored(1 - from).size(), 500U);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(EachWayAndWriter, ClassChange,
-                         testing::Combine(testing::Values(0U, 1U), testing::Values("", "north")));
+                         testing::Combine(testing::Values(0U, 1U),
+                                          testing::Values("", "north", "paired")));
 
 }  // namespace
 }  // namespace freezeframe::gateway

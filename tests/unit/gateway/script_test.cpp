@@ -119,6 +119,21 @@ TEST(IdleScript, IsWaitedForBesideRisingSensorsAndYetLetsGoOfItsOwn) {
   EXPECT_EQ(script.write({relay, 3, rig.now() - 100ms}).verdict, Verdict::saved);
 }
 
+TEST(ScriptThatIsFull, DoesNotTakeItselfForIdleInAGroupWhoseRecordsAreUnread) {
+  Rig rig({.groups = 2});
+  const SensorId busy = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(1);
+  Station& script = rig.add_gateway({busy, relay}, {.buffer_bytes = 16 << 10});
+  script.write({relay, 1});
+  rig.pause_group(0, true);
+  for (std::uint64_t seq = 1; !script.core().full(); ++seq, rig.run_for(Rig::tick))
+    script.send({busy, seq, rig.now()});
+  const std::uint64_t ticket = script.send({relay, 2, rig.now()});
+  rig.run_for(1500ms);
+  rig.pause_group(0, false);
+  EXPECT_EQ(name_of(script.answer(ticket).verdict), "saved");
+}
+
 TEST(IdleScript, ThatGivesNoTimesHoldsNoFrontier) {
   Rig rig({.lateness = 500ms});
   const SensorId relay = rig.add_sensor(0);

@@ -1,0 +1,19 @@
+# A running script that was cut off kept its old names
+
+**Who found it.** An independent test of the fix for scripts that start from an old catalogue.
+
+**How it showed.** A script's site was cut off. The operator renamed `feeder`, and gave that name to a new sensor. The script's next record for `feeder` was saved in the former sensor once the cut ended.
+
+**Cause.** Only a script whose first fetch had failed compared its catalogue with its groups. Three more ways led to the same end:
+
+- A rename was announced only to the sensor's first group, which its writer has left if it has moved.
+- Giving a free name to a new sensor was announced to no group, though a script goes on using a name until then.
+- A group with no other client keeps a silent stream open. The script put the record in a batch during the cut, and that batch was delivered afterwards. We had assumed that the stream would be closed, and three new cases of the test showed otherwise.
+
+**Fix.** Every script judges nothing while a group shows later names than its catalogue, and nothing for a group when it has heard neither that group nor the directory for a second. It stops, with exit 5, if one of its names changed hands while it was out of touch. The directory announces a rename, a retirement and the reuse of a name to every group of the sensor.
+
+**Cost.** After a change of names or tags, a script's seals wait for one fetch of the catalogue. If it can reach the group but not the directory, it stops after 3 s, even if the change concerns other sensors. Each turn of a script looks at each of its groups once more.
+
+**Test.** `test_old_names.py`.
+
+**What is left.** A script that is cut off together with a majority of its group sees just what it would in an outage of the directory, in which it must go on. A name cannot leave a sensor then, unless that has moved from another group. But a name that was already free can be given away.
