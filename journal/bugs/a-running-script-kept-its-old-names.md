@@ -10,10 +10,8 @@
 - Giving a free name to a new sensor was announced to no group, though a script goes on using a name until then.
 - A group with no other client keeps a silent stream open. The script put the record in a batch during the cut, and that batch was delivered afterwards. We had assumed that the stream would be closed, and three new cases of the test showed otherwise.
 
-**Fix.** Every script judges nothing while a group shows later names than its catalogue, and nothing for a group when it has heard neither that group nor the directory for a second. It stops, with exit 5, if one of its names changed hands while it was out of touch. The directory announces a rename, a retirement and the reuse of a name to every group of the sensor.
+**Fix.** Every script judges nothing while a group shows later names than its catalogue, and nothing for a group when it has heard neither that group nor the directory for a second. It stops, with exit 5, if one of its names changed hands while it was out of touch. The directory announces a rename, a retirement and the reuse of a name to every group of the sensor. A script that is cut off together with its group could hear of nothing, so a name is given away only if the group of its former holder answers.
 
-**Cost.** After a change of names or tags, a script's seals wait for one fetch of the catalogue. If it can reach the group but not the directory, it stops after 3 s, even if the change concerns other sensors. Each turn of a script looks at each of its groups once more.
+**Cost.** After a change of names or tags, a script's seals wait for one fetch of the catalogue. If it can reach the group but not the directory, it stops after 3 s, even if the change concerns other sensors. A freed name cannot be used again while that group is down. Each turn of a script looks at each of its groups once more.
 
 **Test.** `test_old_names.py`.
-
-**What is left.** A script that is cut off together with a majority of its group sees just what it would in an outage of the directory, in which it must go on. A name cannot leave a sensor then, unless that has moved from another group. But a name that was already free can be given away.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "gateway/gateway_core.h"
 #include "stream/opening.h"
 

@@ -198,7 +198,8 @@ Result<> Editor::check_tied_groups(Request& request, const Edits& edits) {
   return fail(ErrorCode::unavailable,
               "nothing was changed: the labels of a sensor that changes class, or once did, need "
               "each of its "
-              "classes, and {} does not answer; see `freezeframe status`",
+              "classes, and a name that is used again needs the group of the sensor that had it. "
+              "But {} does not answer; see `freezeframe status`",
               describe_group(*silent));
 }
 

@@ -61,35 +61,30 @@ void announce_to_groups_of(const Sensor& sensor, DatasetHead& head) {
   announce_to(sensor.group, head);
 }
 
-// A script goes on using a name that its sensor has given up, until another sensor has it.
-std::set<SensorId> former_holders(const Dataset& dataset, const std::set<std::string_view>& names) {
-  std::set<SensorId> holders;
-  for (const LabelChange& change : dataset.label_changes) {
-    if (names.contains(change.before.name)) holders.insert(change.sensor);
-  }
-  return holders;
-}
-
-void announce_reused_names(const Catalog& catalog, const Edits& edits,
-                           std::optional<DatasetHead>& head) {
+// The sensors that once had a name which these edits give to another. A script may still be writing
+// each by that name.
+std::vector<const Sensor*> former_holders(const Catalog& catalog, const Edits& edits) {
   const Dataset* dataset = edits.empty() ? nullptr : catalog.find(dataset_in(edits.front()));
-  if (dataset == nullptr || dataset->archive || dataset->label_changes.empty()) return;
-  std::set<std::string_view> names;
+  if (dataset == nullptr || dataset->archive || dataset->label_changes.empty()) return {};
+  std::unordered_map<std::string_view, std::optional<SensorId>> takers;
   for (const Edit& edit : edits) {
     const auto* put = std::get_if<PutSensor>(&edit);
     if (put != nullptr && put->facts.name != dataset->find(put->id)->name)
-      names.insert(put->facts.name);
+      takers.emplace(put->facts.name, put->id);
     if (const auto* added = std::get_if<AddSensors>(&edit)) {
       for (const SensorFacts& facts : added->sensors) {
-        if (facts.named_after) names.insert(facts.name);
+        if (facts.named_after) takers.emplace(facts.name, std::nullopt);
       }
     }
   }
-  if (names.empty()) return;
-  for (const SensorId holder : former_holders(*dataset, names)) {
-    if (!head) ++head.emplace(*dataset).settings_version;
-    announce_to_groups_of(*dataset->find(holder), *head);
+  std::vector<const Sensor*> holders;
+  if (takers.empty()) return holders;
+  for (const LabelChange& change : dataset->label_changes) {
+    const auto taker = takers.find(change.before.name);
+    if (taker != takers.end() && taker->second != change.sensor)
+      holders.push_back(dataset->find(change.sensor));
   }
+  return holders;
 }
 
 // Of the classes that the sensor is in, or ever was.
@@ -121,6 +116,7 @@ std::optional<Instant> bound_of_classes(const Dataset& dataset, const LabelChang
 
 std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits) {
   std::set<GroupId> tied;
+  for (const Sensor* holder : former_holders(catalog, edits)) tied.insert(holder->group);
   std::optional<std::set<SensorId>> unfixed;
   for (const Edit& edit : edits) {
     const auto* put = std::get_if<PutSensor>(&edit);
@@ -180,7 +176,10 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
       put->timing->not_before = TRY(last_held(dataset, put->facts.name, sensor.id));
     }
   }
-  announce_reused_names(catalog, edits, head);
+  for (const Sensor* holder : former_holders(catalog, edits)) {
+    if (!head) ++head.emplace(*catalog.find(dataset_in(edits.front()))).settings_version;
+    announce_to_groups_of(*holder, *head);
+  }
   if (head) edits.emplace_back(PutDataset{std::move(*head)});
   return {};
 }

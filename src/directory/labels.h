@@ -31,6 +31,7 @@ std::vector<GroupId> class_anchors(const Dataset& dataset);
 
 // The groups that must hear of those changes of labels which concern several classes. The readers
 // of each such class would wait for all of these, so the edits are made only while all are at work.
+// So must the group be of a sensor whose former name is given away, which tells its writer.
 std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits);
 
 // For applying those edits. The first comes before the sensor changes.

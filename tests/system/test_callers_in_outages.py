@@ -6,9 +6,12 @@ import threading
 import time
 
 import pytest
-from harness import PATIENCE_S, Cluster
+from gateways import MakeDevice, wait_for_frames
+from harness import PATIENCE_S, Cluster, eventually
+from known_bugs import known_bug
 from nodes import dead, paused
 from python_package import freezeframe as ff
+from site_gateway import Gateway, late_log
 from usage import Script, now, picture, place, record
 
 
@@ -75,3 +78,19 @@ def test_python_saves_a_new_sensors_record_through_an_outage_of_the_directory(
         time.sleep(3)
     appending.join()
     assert receipts[0].status == "saved"
+
+
+@known_bug("a new device's frames are late while the directory is down", fails_at="late_log")
+def test_a_new_devices_frames_are_saved_through_an_outage_of_the_directory(
+        trio: Cluster, make_device: MakeDevice) -> None:
+    known = f'[[devices]]\naddress = "{make_device().address}"\nname = "known"\n'
+    trio("dataset", "set", "live", "--lateness", "500ms")
+    gateway = Gateway(trio, known)
+    new = make_device()
+    with paused(trio, 0, 1):
+        gateway.ask_to_reload(known + f'[[devices]]\naddress = "{new.address}"\nname = "new"\n')
+        wait_for_frames(new)
+        time.sleep(2)
+    eventually(lambda: gateway.log().count("sensor_admitted") == 2)
+    gateway.stop()
+    assert not late_log(trio)

@@ -45,6 +45,15 @@ def test_a_record_does_not_go_to_the_former_holder_of_its_name(isolated: Cluster
     assert {row["values"]["v"] for row in saved} == {1}
 
 
+def test_a_name_is_not_given_away_while_its_writer_could_not_be_told(cluster: Cluster) -> None:
+    place(cluster, "feeder", 1)
+    cluster("sensors", "feeder", "--rename", "feeder-old")
+    with paused(cluster, 4, 5):  # They may as well be cut off, with a script that is writing.
+        assert "group 1 does not" in cluster("sensors", "feeder", "--add", "v", expect=5).stderr
+        cluster("sensors", "other", "--add", "v")
+    cluster("sensors", "feeder", "--add", "v")
+
+
 def test_a_script_goes_on_by_a_name_that_nobody_has_while_the_directory_is_down(
         cluster: Cluster) -> None:
     place(cluster, "feeder", 1)

@@ -1,6 +1,7 @@
 // On a full machine every message is slow and dear. A backlog must shrink all the same.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -190,6 +191,13 @@ TEST_F(CatchingUp, AGatewayThatIsSlowerToRestartThanItsGraceLosesNoRecord) {
   EXPECT_EQ(slow.count(Verdict::saved) + slow.count(Verdict::late), last * sensors_each);
   rig.run_for(200ms);
   EXPECT_EQ(rig.verdict_in_group({sensors[0][0], 1, 200}), Verdict::late);
+}
+
+// On a full machine a restart takes so long, though the gateway had nearly kept up. One that is
+// starved for as long is no different to the replicas.
+TEST_F(CatchingUp, AGatewayThatIsSlowToRestartHasNoRecordLate) {
+  const ExpectedToFail known_issue("count(Verdict::saved)");
+  expect_all_saved_after(300, 800);
 }
 
 TEST_F(CatchingUp, AGatewayWhoseGraceCoversItsRestartHasNoRecordLate) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "node/hosted_group.h"
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -58,6 +59,18 @@ TEST_P(ClassChange, TheOldGroupKnowsTheLastStampThatItWasGiven) {
   ASSERT_EQ(moves.size(), 1U);
   EXPECT_GT(moves[0].last, moves[0].after);
   EXPECT_EQ(moves[0].last, rig.stored(from).stamp.back());
+}
+
+TEST(MoveToASlowerClass, GivesItsLatenessToARecordFromJustBefore) {
+  Rig rig({.groups = 2, .lateness = 10ms, .slow = 1s});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor});
+  rig.run_for(2s);
+  rig.move_sensor(sensor, 1);
+  rig.run_for(100ms);
+  const Answer answer = writer.write({sensor, 1, rig.now() - 500ms});
+  const ExpectedToFail known("answer.verdict");
+  EXPECT_EQ(name_of(answer.verdict), "saved");
 }
 
 TEST(PairThatStartsTogether, HasItsFirstRecordsInTheNewClass) {

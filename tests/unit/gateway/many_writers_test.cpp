@@ -1,6 +1,7 @@
 // A group with a gateway in each of a dozen substations.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -112,6 +113,14 @@ TEST_F(ManyWriters, WithoutThePromiseARecordMayComeBeforeItsPeriodIsUp) {
   start(false);
   rig.run_for(11ms);
   EXPECT_EQ(station->write({sensor, seq + 1, rig.now()}).verdict, Verdict::saved);
+}
+
+TEST_F(ManyWriters, APromptRecordIsSavedThoughItBreaksThePromise) {
+  start();
+  rig.run_for(11ms);
+  const Answer answer = station->write({sensor, seq + 1, rig.now()});
+  const ExpectedToFail known("answer.verdict");
+  EXPECT_EQ(name_of(answer.verdict), "saved");
 }
 
 TEST_F(ManyWriters, ASensorWhoseTimesWanderIsNotSealedAhead) {
