@@ -172,8 +172,7 @@ Result<> prune(const Options& options) {
 }
 
 Result<> back_up(const Options& options) {
-  if (std::ranges::any_of(std::array{options.folder, options.checked, options.pruned},
-                          backup::is_url))
+  if (std::ranges::any_of(std::array{options.folder, options.pruned}, backup::is_url))
     return fail(ErrorCode::usage,
                 "this takes a folder. For an object store, see `dataset set --tier`");
   if (!options.pruned.empty()) return prune(options);
@@ -220,7 +219,7 @@ Action define_backup(CLI::App& app) {
     return modes.emplace_back(mode);
   };
   add_mode("--to", options->folder, "A new folder, or the last backup's");
-  add_mode("--check", options->checked, "Only read a backup through, with no cluster");
+  add_mode("--check", options->checked, "Only read a backup or a tier through, with no cluster");
   add_mode("--list", options->listed,
            "Only list the datasets and earlier copies of a backup, or of a tier's URL");
   CLI::Option* pruning =

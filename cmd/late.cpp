@@ -1,3 +1,4 @@
+#include "frontend/late_notice.h"
 #include "reading.h"
 
 namespace freezeframe::late_command {
@@ -6,6 +7,8 @@ namespace {
 Result<> print_rejected(Reading& reading, bool every_reason) {
   std::vector<Instant> span = TRY(reading.open());
   if (span.empty()) span = {beginning_of_time, end_of_time - Duration(1)};
+  const std::string notice = lost_entries_notice(reading.reader(), span[0]);
+  if (!notice.empty()) fmt::print(stderr, "{}\n", notice);
   if (!reading.raw()) return reading.output().rejected(span[0], span[1], every_reason);
   RawStream output;
   const EachRejected print = [&](const Records& records, auto) { return output.add(records); };

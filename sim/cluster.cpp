@@ -94,8 +94,10 @@ tier::Host Cluster::tier_host_of(Process& node) {
     return !node.drive().halted();
   };
   const std::string host = host_of(*node.node());
-  return {[=, this](const std::string&) { return bucket_.connect(host, is_alive); }, host,
-          TierChecker::timing};
+  return {[=, this](const std::string&) { return bucket_.connect(host, is_alive); },
+          host,
+          TierChecker::timing,
+          {host, ++tier_runs_}};
 }
 
 void Cluster::keep_making_cuts() {

@@ -56,12 +56,6 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
   }
   if (plan.settings.kind == DatasetKind::live && plan.groups > 1 && random.one_in(2))
     plan.class_lateness = random.pick<Duration>({2ms, 30ms, 80ms});
-  if (theme == Theme::many_writers) {
-    // Each check takes as long as the history, and each writer adds both turns and history.
-    plan.spot_check_odds *= 16;
-    // In tiny chunks a copy goes at 256 kB/s, which is less than these writers add.
-    plan.shape.chunk_bytes = std::max<std::size_t>(plan.shape.chunk_bytes, 8 << 10);
-  }
   return plan;
 }
 

@@ -195,6 +195,8 @@ struct EventHold {
   std::string why;
   std::uint32_t trigger = 0;  // The id of the one that made it, if any,
   std::uint32_t firings = 0;  // and how many of its firings are logged for it.
+  // A restore's hold also keeps the rollups from here up to `to`.
+  std::optional<Instant> rollups_from;
 };
 
 // Instants in (after, through] whose faults a trigger may not have found, or may not have held.
@@ -309,6 +311,8 @@ struct DatasetHead {
   std::optional<Duration>
       rollup;  // The step of the totals that outlive the records. None if empty.
   std::optional<Duration> rollup_retention;  // For ever if empty.
+  // It was restored from a copy that lacked a part of the late log up to here.
+  Instant late_log_lost_through = beginning_of_time;
 
   std::uint64_t labels_version(GroupId group) const;
 

@@ -277,6 +277,8 @@ class Store:
         options = options.with_aliases(_aliases(aliases))
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
+        if notice := source.reader.lost_entries_notice(first):
+            warnings.warn(notice, stacklevel=3)
         return read_rejected(source, (first, last), options, long)
 
     @_following_the_name

@@ -9,6 +9,7 @@
 #include <optional>
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "freezeframe/time.h"
 
 namespace freezeframe {
 
@@ -26,6 +27,12 @@ class ObjectStore {
     std::uint64_t size = 0;  // Not zero.
   };
 
+  // By the store's own clock.
+  struct Dates {
+    Instant written;
+    Instant now;
+  };
+
   virtual ~ObjectStore() = default;
 
   // It gives less than the range only at the end of the object.
@@ -38,6 +45,9 @@ class ObjectStore {
   // The least `count` keys past `after` that begin with `folder`, which is empty or ends in '/'.
   virtual Result<std::vector<std::string>> list(const std::string& folder, const std::string& after,
                                                 std::size_t count) = 0;
+  virtual Result<Dates> dates_of(const std::string& /*key*/) {
+    return fail(ErrorCode::unavailable, "it gives no dates");
+  }
 };
 
 // It does not block. If the URL is of no use, every call to the store says why.

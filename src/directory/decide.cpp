@@ -539,7 +539,10 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
                     .labels_version = dataset.labels_version(group),
                     .majority_frontier = dataset.majority_frontier,
                     .omissions_version = dataset.omissions_version};
-  for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
+  for (const EventHold& hold : dataset.holds) {
+    settings.holds.push_back({hold.from, hold.to});
+    if (hold.rollups_from) settings.rollup_holds.push_back({*hold.rollups_from, hold.to});
+  }
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   for (const auto& [after, through] : dataset.lost) settings.lost.push_back({after, through});
   if (dataset.retention) settings.unchecked_from = unchecked_from(dataset);

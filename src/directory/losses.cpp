@@ -34,6 +34,8 @@ bool keep_all_of(const Settings& lost, DatasetHead& dataset) {
     if (std::ranges::any_of(dataset.holds, is_same)) continue;
     dataset.holds.push_back(
         {++dataset.holds_made, hold.from, hold.to, "the directory had lost it"});
+    const auto rollups = std::ranges::find(lost.rollup_holds, hold.to, &Hold::to);
+    if (rollups != lost.rollup_holds.end()) dataset.holds.back().rollups_from = rollups->from;
     more = true;
   }
   return more;

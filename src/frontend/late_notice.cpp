@@ -3,6 +3,7 @@
 #include "base/fail.h"
 #include "frontend/gap_notice.h"
 #include "frontend/sources.h"
+#include "text/time_text.h"
 
 namespace freezeframe {
 namespace {
@@ -33,6 +34,17 @@ LateNotice find_late_notice(Reader& reader, std::span<const Instant> instants,
   Result<std::vector<std::string>> names =
       names_with_late(reader, instants, sources_of(reader, instants.back(), options));
   return names ? LateNotice{std::move(*names)} : LateNotice{.why_not = names.error()};
+}
+
+// An entry is listed by its own time, which may be long before it was logged.
+std::string lost_entries_notice(const Reader& reader, Instant from) {
+  const std::shared_ptr<const Dataset> dataset = reader.dataset();
+  Instant through = dataset->late_log_lost_through;
+  for (const LostSpan& span : dataset->lost) through = std::max(through, span.through);
+  if (from >= through) return {};
+  return fmt::format(
+      "the dataset was restored without a part of its late log, so entries up to {} may be missing",
+      format_instant(through));
 }
 
 }  // namespace freezeframe

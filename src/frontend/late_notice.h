@@ -18,4 +18,7 @@ struct LateNotice {
 LateNotice find_late_notice(Reader& reader, std::span<const Instant> instants,
                             const ReadOptions& options);
 
+// For a listing of the late log after `from`. Empty unless a restore may have lost entries of it.
+std::string lost_entries_notice(const Reader& reader, Instant from);
+
 }  // namespace freezeframe

@@ -46,7 +46,8 @@ std::vector<FileRef> Base::all_roots() const {
 }
 
 bool Base::keeps(const FileRef& file) const {
-  if (file.is_rollup()) return file.to > rollups.horizon;
+  if (file.is_rollup())
+    return file.to > rollups.horizon || !common(rollups.held, {span_of(file)}).empty();
   if (file.is_late()) {
     return std::ranges::any_of(late.files,
                                [&](const LateRef& each) { return each.file.name == file.name; });

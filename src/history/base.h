@@ -72,10 +72,14 @@ struct Rollups {
   std::vector<FileRef> roots;           // Oldest first.
   Spans covered;                        // They have the totals of every record of these.
   Instant through = beginning_of_time;  // The next are made from here on.
-  Instant horizon = beginning_of_time;  // Files that end by this have expired.
+  Instant horizon = beginning_of_time;  // Files that end by this have expired, unless held.
   std::uint64_t bytes = 0;
+  Spans held;  // Before the horizon.
+  // Those before this may be of 0.7.0, which left out the good values of a partly bad record.
+  Instant whole_from = end_of_time;
 
-  Spans kept() const { return {{horizon, end_of_time}}; }
+  Spans kept() const { return either(held, {{horizon, end_of_time}}); }
+  Spans coarse() const { return common(covered, {{beginning_of_time, whole_from}}); }
 };
 
 struct Base {

@@ -47,6 +47,8 @@ ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Work
   for (const RecoveredEntry& found : recovered.entries) {
     if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
       note_moves(*batch);
+    } else if (const auto* end = std::get_if<EndEntry>(&found.entry)) {
+      if (!log.damaged()) noted_final_ = std::max(noted_final_, end->final_through);
     } else if (const auto* saved = std::get_if<CheckpointEntry>(&found.entry)) {
       if (checkpoints_.empty() || saved->at > checkpoints_.back().at) {
         checkpoints_.push_back({saved->at, nullptr, found.place});
@@ -64,7 +66,7 @@ ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Work
 }
 
 Instant ReplicaStore::whole_through(const Config* committed) const {
-  const Instant known = log.damaged() ? settled : std::max(settled, edge->at);
+  const Instant known = log.damaged() ? settled : std::max({settled, edge->at, noted_final_});
   if (committed == nullptr || committed->forgotten > base->at() || index.weight() == 0)
     return known;
   for (const auto& [stream, state] : index.streams()) {
@@ -376,6 +378,15 @@ void ReplicaStore::save_checkpoint() {
   weight_in_checkpoint_ = weight_in_edge_;
   checkpoints_.push_back({edge->at, nullptr, log.append(edge->entry())});
   checkpoint_size_ = checkpoints_.back().place.size;
+}
+
+void ReplicaStore::note_what_is_final() {
+  const Instant known =
+      std::max(noted_final_, checkpoints_.empty() ? base->at() : checkpoints_.back().at);
+  const Instant then = std::exchange(final_at_last_call_, below_frontier());
+  if (then <= known || index.weight_between(known, then) == 0) return;
+  noted_final_ = below_frontier();
+  log.append(EndEntry{.final_through = noted_final_});
 }
 
 void ReplicaStore::describe_log(Base& next) const {

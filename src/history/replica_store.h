@@ -47,6 +47,7 @@ class ReplicaStore {
   // adoption; and ever.
   Spans let_go;
   Spans ever_let_go;
+  Instant peers_rollups_whole_from = end_of_time;  // The earliest that a peer has told of.
   Instant settled;
   // As the protocol last gave it. A peer's base raises `settled` but proves nothing about our own
   // batches, which may lie past an end that we have not heard of.
@@ -70,13 +71,18 @@ class ReplicaStore {
   }
 
   // Every record up to here is held and final. After a restart that is more than `settled`, as the
-  // log's checkpoints show, and the cuts of a committed config if one is given.
+  // log's checkpoints and notes show, and the cuts of a committed config if one is given.
   Instant whole_through(const Config* committed) const;
 
   // The batch is the next of its stream. Fails, and stores nothing, if it does not decode.
   Result<> append(const Batch& batch, std::shared_ptr<const BatchView> view = nullptr);
   void discard(const EndEntry& entry);
   void forget(StreamId stream);
+
+  // P3. A peer would answer a summary of these differently.
+  Spans outdated_rollups() const {
+    return common(base->rollups.coarse(), {{peers_rollups_whole_from, end_of_time}});
+  }
 
   // Batches have moved in the log.
   void forget_places() { sections_ = {}; }
@@ -125,6 +131,11 @@ class ReplicaStore {
   // Appends the edge to the log, if the last checkpoint there is far enough back.
   void save_checkpoint();
 
+  // Notes the frontier in the log, if records have been final since the last call with no
+  // checkpoint to say so. After a restart nobody else may be able to, and a merge would have to
+  // drop them.
+  void note_what_is_final();
+
   // Fills in which part of this replica's log a base with these streams would still need.
   void describe_log(Base& next) const;
 
@@ -168,6 +179,8 @@ class ReplicaStore {
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::size_t checkpoint_size_ = 0;
+  Instant noted_final_ = beginning_of_time;
+  Instant final_at_last_call_ = beginning_of_time;
   bool edge_job_ = false;
   bool tails_job_ = false;
 };

@@ -48,6 +48,7 @@ constexpr Duration pin_rest = 10 * tick;
 
 // Counting asks rather than time means that a pause of our own is not blamed on the peer.
 constexpr Duration retry_download_after = 100ms;
+constexpr Duration retry_download_after_max = 2s;
 constexpr unsigned unanswered_max = 10;
 constexpr unsigned waits_for_a_base_max = 30;  // Another peer's pin may hold it first.
 static_assert(pin_rest < unanswered_max * retry_download_after / 2,

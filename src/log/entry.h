@@ -47,6 +47,8 @@ struct EndEntry {
   StreamId stream{};
   Prefix end;
   bool rewinds = false;  // Only those before this entry are, and others may take their numbers.
+  // In one that ends no stream: the entries before it have every record up to here, and no other.
+  Instant final_through = beginning_of_time;
 };
 
 // The snapshot at an instant, in brief. It is a fact about the group, true on any replica.

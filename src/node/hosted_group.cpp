@@ -133,7 +133,7 @@ struct HostedGroup::Parts {
       replica.recall_ceiling(*recalled);
     if (group != directory_group) return;
     directory.emplace(host.id, host.network, replica, *history, host.random());
-    if (host.tier.open) cuts.emplace(host.tier, workers);
+    if (host.tier.open) cuts.emplace(host.tier, host.id, workers);
   }
 
   std::unique_ptr<LifeMarker> copies;  // The store's network.
@@ -299,6 +299,9 @@ std::span<const SharedBytes> HostedGroup::directory_entries() const {
 
 void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {
   if (parts_ && parts_->directory) parts_->directory->on_group_message(from, group, message, now);
+  const auto* status = std::get_if<ReplicaStatus>(&message);
+  if (parts_ && parts_->cuts && status != nullptr && status->tier)
+    parts_->cuts->on_status(from, group, *status->tier);
 }
 
 void HostedGroup::on_message(Peer from, Message&& message, Now now) {

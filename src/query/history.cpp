@@ -159,6 +159,7 @@ class StoredHistory final : public History {
   void learn(const Settings& settings, const Nodes& peers) override {
     retention_.set(settings);
     copier_.set_peers(peers);
+    peers_ = peers;
     tier_.learn(settings);
   }
 
@@ -259,7 +260,7 @@ class StoredHistory final : public History {
 
   Usage usage() const override {
     Usage usage{store_.log.stored_bytes() + store_.base->tree_bytes + store_.base->late.bytes() +
-                    store_.base->rollups.bytes,
+                    store_.base->rollups.bytes + compactor_.bytes_set_aside(),
                 free_bytes_,
                 store_.log.written_bytes(),
                 copier_.trouble(),
@@ -276,7 +277,10 @@ class StoredHistory final : public History {
   void on_message(Peer from, CopyMessage&& message, Now now) override {
     if (failed_) return;
     if (const auto* ask = std::get_if<AskChunk>(&message)) source_.on_ask(from, *ask, now);
-    if (const auto* chunk = std::get_if<FileChunk>(&message)) copier_.on_chunk(from, *chunk, now);
+    const auto* chunk = std::get_if<FileChunk>(&message);
+    if (chunk != nullptr && !chunk->facts) copier_.on_chunk(from, *chunk, now);
+    if (chunk != nullptr && chunk->facts && is_node(from))
+      on_facts(node_of(from), *chunk->facts, now);
   }
 
   void set_awaited(bool awaited) override { awaited_ = awaited; }
@@ -317,14 +321,33 @@ class StoredHistory final : public History {
         reserve_bytes_ >> 20);
   }
 
+  void send_facts(NodeId to, bool asks) {
+    const PeerFacts facts{asks, tier_.keeper_run(), store_.base->rollups.whole_from};
+    send_(peer_of(to), FileChunk{.serial = unasked_serial, .facts = facts});
+  }
+
+  void on_facts(NodeId from, const PeerFacts& facts, Now now) {
+    if (!contains(peers_, from)) return;
+    if (facts.asks) send_facts(from, false);
+    if (facts.keeper_run) tier_.on_sponsor(from, *facts.keeper_run);
+    copier_.on_peers_rollups(from, facts.rollups_whole_from, now);
+  }
+
   Uptime keep_up(Now now) {
     const bool thorough = now.steady >= next_slow_tick_;
     if (thorough) {
       next_slow_tick_ = now.steady + timing::slow_tick;
       store_.reader.shrink();
+      if (tier_.wants_a_sponsor() || !store_.base->rollups.coarse().empty()) {
+        for (const NodeId peer : peers_) send_facts(peer, true);
+      }
       const bool short_of_room = room() != Room::plenty;
       store_.log.keep_spares(!short_of_room && !is_finished());
       if (short_of_room) cleaner_.start(free_bytes_);
+      if (lane_ == Lane::log && !is_full()) {
+        store_.note_what_is_final();
+        store_.log.flush(lane_);
+      }
       // The directory or an open archive may write nothing more for days. This entry ends no
       // stream.
       if (lane_ == Lane::archive && !is_full() && !is_finished() && store_.log.lacks_witness()) {
@@ -344,7 +367,8 @@ class StoredHistory final : public History {
       next_tick_ = now.steady + timing::tick;
       retention_.count(std::max(store_.below_frontier(), base()), others_stable_, now.steady);
       const bool copies = copier_.copying() && !copier_.awaits_room(now);
-      upkeep_is_due_ = copies || source_.pins_base(now) || !compactor_.start_next(thorough);
+      upkeep_is_due_ =
+          copies || source_.pins_base(now) || !compactor_.start_next(thorough, free_bytes_);
     }
     // While batches come, one of their turns will do.
     if (upkeep_is_due_) return std::min(next_tick_ + timing::tick, next_slow_tick_);
@@ -414,6 +438,7 @@ class StoredHistory final : public History {
   Queries queries_;
 
   Lane lane_;
+  Nodes peers_;
   Remembered remembered_;
   bool failed_ = false;
   bool awaited_ = false;

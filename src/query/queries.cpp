@@ -333,6 +333,11 @@ Result<Sources> Queries::gather(const SummaryQuery& query) const {
   } else if (rolled_to < query.to) {
     TRY(check_kept(rolled_to, query.to));
   }
+  if (!store_.base->keeps(query.from, query.to) &&
+      !common(store_.outdated_rollups(), {{query.from, query.to}}).empty()) {
+    return fail(ErrorCode::unavailable,
+                "this replica made its rollups of that span under 0.7.0, and is fetching a peer's");
+  }
   const Instant from = std::max(query.from, store_.base->at());
   if (from >= query.to) return store_.sources_of({});
   return store_.sources_of(store_.index.overlapping(from, query.to));

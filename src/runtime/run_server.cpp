@@ -58,6 +58,13 @@ std::vector<std::string> folders_set_aside(Disk& disk) {
   return names;
 }
 
+tier::Run this_run(const NodeEntry& self, const std::filesystem::path& folder) {
+  std::error_code ignored;  // The folder has been opened.
+  return {fmt::format("{} in {}", self.address.text(),
+                      std::filesystem::canonical(folder, ignored).native()),
+          random_seed()};
+}
+
 Nodes nodes_in(const ClusterFile& cluster) {
   Nodes nodes;
   std::ranges::transform(cluster.nodes, std::back_inserter(nodes), &NodeEntry::id);
@@ -186,7 +193,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
                         {random_seed(), random_seed()}, loop->now(),
                         {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr,
-                        {open_object_store, host}));
+                        {.open = open_object_store, .name = host, .run = this_run(*self, folder)}));
   if (!hooks.host) {
     MachineName machine = own_machine_at(host);
     node->set_machine(std::move(machine.kernel), std::move(machine.network));

@@ -90,15 +90,26 @@ Result<> Cutter::check_branch(const Cuts& cuts) const {
   return fail(ErrorCode::unsafe, "a forced recovery has given up this directory");
 }
 
-Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term branch) {
+Result<bool> Cutter::renew_tenure(const DatasetHead& head, const Sponsors& sponsors, Now now) {
+  const GroupId anchor = head.groups.empty() ? directory_group : head.groups.front();
+  Sponsors of_anchor = sponsors;
+  std::erase_if(of_anchor, [=](const auto& each) { return each.first.first != anchor; });
+  const auto has_older_peers = [&]() -> Result<bool> { return !TRY(tenure_.has_keepers(anchor)); };
+  return tenure_.renew(of_anchor, has_older_peers, now.steady);
+}
+
+Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term branch,
+                     const Sponsors& sponsors) {
   branch_ = branch;
   if (now.steady < rests_until_) return {};
-  if (dataset.head.state == Dataset::State::dropped) return tend_dropped(dataset.head, now);
+  if (dataset.head.state == Dataset::State::dropped)
+    return tend_dropped(dataset.head, sponsors, now);
   if (dataset.head.restoring != 0) return {};
   TRY(read_cuts(dataset.head));
   TRY(check_branch(cuts_.latest()));
   if (!checked_) TRY(check_conditional_writes(*store_));
   checked_ = true;
+  if (!TRY(renew_tenure(dataset.head, sponsors, now))) return {};
   // An earlier cut's trouble must not keep a new one from being made.
   Result<> audited;
   if (now.steady >= audit_due_) {
@@ -221,7 +232,7 @@ Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& datase
   return pieces;
 }
 
-Result<> Cutter::tend_dropped(const DatasetHead& head, Now now) {
+Result<> Cutter::tend_dropped(const DatasetHead& head, const Sponsors& sponsors, Now now) {
   TRY(cuts_.refresh());
   TRY(check_branch(cuts_.latest()));
   const Duration count = count_to(now.steady);
@@ -238,6 +249,7 @@ Result<> Cutter::tend_dropped(const DatasetHead& head, Now now) {
     rests_until_ = now.steady + timing_.grace / saves_per_grace;
     return {};
   }
+  if (!cuts_.latest().purge_at && !TRY(renew_tenure(head, sponsors, now))) return {};
   if (cuts_.latest().count < cuts_.latest().purge_at.value_or(Duration::max())) {
     TRY(cuts_.change([&](Cuts& next) -> Result<> {
       TRY(check_branch(next));

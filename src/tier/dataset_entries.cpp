@@ -14,7 +14,8 @@ using directory::PutDataset;
 Cut under_rules_of(const DatasetHead& head, Cut cut) {
   cut.retention = head.retention;
   cut.holds.clear();
-  for (const EventHold& hold : head.holds) cut.holds.push_back({hold.from, hold.to});
+  for (const EventHold& hold : head.holds)
+    cut.holds.push_back({hold.rollups_from.value_or(hold.from), hold.to});
   cut.rollups_last = directory::rollups_last(head);
   return cut;
 }

@@ -6,7 +6,8 @@ namespace freezeframe::tier {
 
 class DirectoryTier::Cutters {
  public:
-  explicit Cutters(const Host& host) : open_(host.open), timing_(host.timing) {}
+  Cutters(const Host& host, NodeId node)
+      : open_(host.open), timing_(host.timing), node_(node), run_(host.run) {}
 
   struct Outcome {
     bool has_tiers = false;
@@ -15,7 +16,8 @@ class DirectoryTier::Cutters {
   };
 
   // Blocks.
-  Outcome run(const std::vector<SharedBytes>& news, Term branch, Now now) {
+  Outcome run(const std::vector<SharedBytes>& news, Term branch, const Sponsors& sponsors,
+              Now now) {
     for (const SharedBytes& entry : news) datasets_.take(entry);
     std::erase_if(cutters_, [this](const auto& each) {
       return datasets_.all().at(each.first.first).tiered_by != each.first.second;
@@ -25,9 +27,10 @@ class DirectoryTier::Cutters {
       const std::string& url = dataset.head.tier;
       if (url.empty() || datasets_.is_restoring()) continue;
       const std::pair stay(life, dataset.tiered_by);
-      if (!cutters_.contains(stay)) cutters_.try_emplace(stay, open_(url), life, timing_);
+      if (!cutters_.contains(stay))
+        cutters_.try_emplace(stay, open_(url), life, timing_, node_, run_);
       Cutter& cutter = cutters_.at(stay);
-      const Result<> done = cutter.run(dataset, now, branch);
+      const Result<> done = cutter.run(dataset, now, branch, sponsors);
       outcome.has_more |= done && cutter.is_purging();
       const std::string why = done ? cutter.flaw() : done.error().message;
       // The tier of a dropped dataset may well be gone.
@@ -41,13 +44,19 @@ class DirectoryTier::Cutters {
  private:
   const OpenStore open_;
   const Timing timing_;
+  const NodeId node_;
+  const Run run_;
   TieredDatasets datasets_;
   // By life and `tiered_by`: what one remembers is of no use once its dataset has left the tier.
   std::map<std::pair<Life, std::size_t>, Cutter> cutters_;
 };
 
-DirectoryTier::DirectoryTier(const Host& host, Workers& workers)
-    : host_(host), jobs_(workers), cutters_(std::make_shared<Cutters>(host)) {}
+DirectoryTier::DirectoryTier(const Host& host, NodeId node, Workers& workers)
+    : host_(host), jobs_(workers), cutters_(std::make_shared<Cutters>(host, node)) {}
+
+void DirectoryTier::on_status(NodeId from, GroupId group, const TierStatus& status) {
+  if (status.keeper_run) sponsors_[{group, from}] = *status.keeper_run;
+}
 
 Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch,
                               Now now) {
@@ -60,7 +69,7 @@ Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_w
   jobs_.run(
       Lane::tier_cuts,
       [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), branch,
-       now] { return cutters->run(news, branch, now); },
+       sponsors = sponsors_, now] { return cutters->run(news, branch, sponsors, now); },
       [this](Cutters::Outcome outcome) {
         busy_ = false;
         has_tiers_ = outcome.has_tiers;

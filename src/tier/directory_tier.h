@@ -10,7 +10,9 @@ namespace freezeframe::tier {
 
 class DirectoryTier {
  public:
-  DirectoryTier(const Host& host, Workers& workers);
+  DirectoryTier(const Host& host, NodeId node, Workers& workers);
+
+  void on_status(NodeId from, GroupId group, const TierStatus& status);
 
   // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
   Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch, Now now);
@@ -24,6 +26,7 @@ class DirectoryTier {
   const Host& host_;
   storage::Jobs jobs_;
   std::shared_ptr<Cutters> cutters_;  // Only the job touches it.
+  Sponsors sponsors_;
   std::size_t entries_taken_ = 0;
   bool has_tiers_ = false;
   std::optional<TierStatus> trouble_;

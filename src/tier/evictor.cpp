@@ -77,7 +77,7 @@ class Evictor::Walk {
   Result<bool> evict(const FileRef& file) {
     GroupObjects& objects = round_.objects;
     if (!may_evict() || objects.manifest().awaits_reading(file.name) ||
-        !objects.manifest().kept.covers_span_of(file) || !budget_.allows_more()) {
+        !always_kept_.covers_span_of(file) || !budget_.allows_more()) {
       return false;
     }
     budget_.spend_a_request();
@@ -92,7 +92,7 @@ class Evictor::Walk {
  private:
   // A replica with no claim may be unable to read the tier, and could then copy from nobody.
   bool may_evict() const {
-    return uses_tier_ && round_.witness() == Witness::another_host &&
+    return uses_tier_ && round_.is_keeper && round_.witness() == Witness::another_host &&
            round_.objects.manifest().has_claims_of(round_.in.replicas);
   }
 
@@ -142,7 +142,7 @@ class Evictor::Walk {
 
   // O8. A file that was never old enough to evict has only been lost, and a peer may have it.
   void note_what_is_let_go(const FileRef& absent) {
-    const Need& kept = round_.objects.manifest().kept;
+    const Need& kept = always_kept_;
     if (!uses_tier_ || absent.is_late() || absent.is_rollup() ||
         absent.to > std::max(round_.in.evict_through, round_.evictable_through) ||
         (!absent.has_children() && kept.covers(absent)))
@@ -194,6 +194,7 @@ class Evictor::Walk {
   Round& round_;
   Uploader& uploader_;
   const bool uses_tier_;
+  const Need always_kept_ = round_.objects.manifest().always_kept();
   Budget budget_;
   bool beneath_stored_ = false;
   bool saw_everything_ = true;

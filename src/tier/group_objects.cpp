@@ -47,6 +47,9 @@ Result<bool> GroupObjects::has_whole(const FileRef& file, Witness least, const S
   if (!found || !file.has_children()) return found.has_value();
   // A dataset that has left its tier and returned has no sources, where the children may be.
   if (sources_.empty() && has_borrowed(file)) return false;
+  // O8. Its receipt may be older than the deletion of its children.
+  if (!common(common(kept, {span_of(file)}), manifest().returned.spans_beside(file)).empty())
+    return false;
   const Result<Receipt>& receipt = found->receipt;
   return receipt && without(common(kept, {span_of(file)}), receipt->upload.spans).empty();
 }

@@ -65,7 +65,7 @@ void GroupTier::attach(Note note) {
     for (const TierSettings::Source& source : note_.sources)
       homes.push_back({source.life, source.group});
     files_ = std::make_shared<TierFiles>(note_.url, store, std::move(homes), seat_.host->cache);
-    worker_ = std::make_shared<Worker>(note_, store_.folder, group_, store, files_);
+    worker_ = std::make_shared<Worker>(seat_, note_, store_.folder, group_, store, files_);
   }
   store_.remote = files_;
   store_.in_tier = {note_.url};
@@ -93,6 +93,11 @@ void GroupTier::suspect(const FileRef& file) {
   if (suspects_.size() < suspects_max &&
       std::ranges::count(suspects_, file.name, &FileRef::name) == 0)
     suspects_.push_back(file);
+}
+
+void GroupTier::on_sponsor(NodeId peer, std::uint64_t run) {
+  if (std::exchange(sponsors_[{group_, peer}], run) != run && wants_a_sponsor())
+    next_round_ = long_ago;
 }
 
 std::optional<TierStatus> GroupTier::status() const {
@@ -193,6 +198,7 @@ void GroupTier::start_round(Now now) {
                   .reserve_bytes = store_.shape.reserve_bytes,
                   .suspects = suspects_,
                   .captures = captures_,
+                  .sponsors = sponsors_,
                   .now = now.steady});
   round_began_ = now.steady;
   next_round_ = now.steady + seat_.host->timing.round_pause;
@@ -239,6 +245,10 @@ void GroupTier::take_offer(const RoundOutcome& outcome, const RoundInputs& input
   const bool is_well = !outcome.failure && outcome.status.trouble.empty();
   std::vector<FileRef>& offered = store_.in_tier.files;
   offered = inputs.evicts && is_well ? stored_ : std::vector<FileRef>();
+  // O2. Whatever a newcomer is to keep on its disk, it has before it counts as a copy.
+  std::erase_if(offered, [&](const FileRef& file) {
+    return file.is_late() || file.is_rollup() || file.to > inputs.evict_through;
+  });
   for (const auto& [name, file] : evicted_) offered.push_back(file);
 }
 
@@ -273,6 +283,7 @@ void GroupTier::take_status(RoundOutcome outcome, const RoundInputs& inputs) {
         "group is stalled or the directory's nodes cannot reach it",
         whole_seconds(overdue));
   }
+  if (slowness_.empty()) slowness_ = std::move(outcome.remark);
   surveyed_adoptions_ = inputs.adoptions;
   status_ = std::move(next);
 }

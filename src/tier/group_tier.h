@@ -26,6 +26,11 @@ class GroupTier {
   void on_read_failed(const FileRef& file);
   std::optional<TierStatus> status() const;
 
+  // O9.
+  std::optional<std::uint64_t> keeper_run() const { return status_.keeper_run; }
+  bool wants_a_sponsor() const { return worker_ && !keeper_run(); }
+  void on_sponsor(NodeId peer, std::uint64_t run);
+
   // Call it before the base can rise in this turn.
   Uptime on_turn(Now now, bool copying) {
     return worker_ || !settings_.url.empty() ? tend(now, copying) : never;
@@ -61,6 +66,7 @@ class GroupTier {
   std::optional<Uptime> round_began_;
   Uptime next_round_ = long_ago;
 
+  Sponsors sponsors_;
   TierStatus status_;
   std::string slowness_;
   std::uint64_t surveyed_adoptions_ = 0;

@@ -3,6 +3,7 @@
 
 #include "base/object_store.h"
 #include "tier/chunk_cache.h"
+#include "tier/tenure.h"
 #include "tier/timing.h"
 
 namespace freezeframe::tier {
@@ -11,6 +12,7 @@ struct Host {
   OpenStore open;
   std::string name;  // Of the machine.
   Timing timing;
+  Run run;
   std::shared_ptr<ChunkCache> cache = std::make_shared<ChunkCache>();
 };
 

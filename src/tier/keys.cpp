@@ -34,6 +34,8 @@ std::uint64_t order_of(Instant instant) {
 std::string folder_of(Life life) { return fmt::format("{:016x}/", raw(life)); }
 std::string cuts_of(Life life) { return folder_of(life) + "cuts/"; }
 std::string catalogue_of(Life life) { return folder_of(life) + "catalogue/"; }
+std::string keepers_of(Life life) { return folder_of(life) + "keepers/"; }
+std::string copies_of(Life life) { return folder_of(life) + "kept-for-copies/"; }
 std::string mark_of(Life life) { return fmt::format("{}{:016x}", lives_folder, raw(life)); }
 
 std::optional<Life> life_in_mark(std::string_view key) {
@@ -42,6 +44,16 @@ std::optional<Life> life_in_mark(std::string_view key) {
 }
 
 std::string Home::folder() const { return fmt::format("{}group-{}/", folder_of(life), raw(group)); }
+
+std::string Home::keepers() const { return fmt::format("{}of-{}/", keepers_of(life), raw(group)); }
+
+std::string Home::keeper(NodeId node) const {
+  return fmt::format("{}node-{}", keepers(), raw(node));
+}
+
+std::string Home::copy_mark(std::uint64_t pin) const {
+  return fmt::format("{}{}-{:016x}", copies_of(life), raw(group), pin);
+}
 
 std::string Home::files(FileKind kind) const {
   return folder() + std::array{"history/", "late/", "rollups/"}.at(raw(kind));

@@ -21,6 +21,9 @@ struct Home {
   // Their keys are in order of their last instants.
   std::string files(FileKind kind) const;
   std::string key_of(const FileRef& file) const;
+  std::string keepers() const;
+  std::string keeper(NodeId node) const;
+  std::string copy_mark(std::uint64_t pin) const;
 };
 
 // It is written before anything else, and never removed.
@@ -29,6 +32,8 @@ constexpr std::string_view tier_marker = "freezeframe-tier";
 std::string folder_of(Life life);
 std::string cuts_of(Life life);
 std::string catalogue_of(Life life);
+std::string keepers_of(Life life);
+std::string copies_of(Life life);
 // An empty object for each life, so that a restore need not list everything.
 constexpr std::string_view lives_folder = "datasets/";
 std::string mark_of(Life life);

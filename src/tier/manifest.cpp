@@ -26,6 +26,13 @@ void shrink(Need& kept, Need needed) {
 
 }  // namespace
 
+Manifest::Pin Manifest::Pin::of(std::uint64_t id, const Base& base) {
+  Pin pin{id, common(base.kept, {{beginning_of_time, base.at()}}), base.late.refs()};
+  if (!base.rollups.roots.empty())
+    pin.rollups = common(base.rollups.kept(), {{beginning_of_time, base.rollups.through}});
+  return pin;
+}
+
 Need Manifest::Pin::need() const {
   Need need{.spans = spans, .rollups = rollups};
   std::ranges::transform(late_files, std::back_inserter(need.late_files), &FileRef::name);
@@ -71,6 +78,18 @@ Need Manifest::pinned() const {
   return need;
 }
 
+Need Manifest::always_kept() const {
+  return {without(kept.spans, returned.spans), kept.late_after, kept.late_files,
+          without(kept.rollups, returned.rollups)};
+}
+
+void Manifest::take_back(const Need& need) {
+  const Need gained{.spans = without(need.spans, kept.spans),
+                    .rollups = without(need.rollups, kept.rollups)};
+  returned.add(gained);
+  kept.add(gained);
+}
+
 void Manifest::put(Claim claim) {
   kept.add({.late_files = claim.need.late_files});
   const auto own = std::ranges::find(claims, claim.node, &Claim::node);
@@ -87,6 +106,8 @@ void Manifest::narrow(const Nodes& replicas, Term latest) {
   for (const Snapshot& snapshot : snapshots) needed.add(snapshot.need);
   const Need before = kept;
   shrink(kept, std::move(needed));
+  returned.spans = common(returned.spans, kept.spans);
+  returned.rollups = common(returned.rollups, kept.rollups);
   if (roster_changed || kept != before) term = latest;
 }
 

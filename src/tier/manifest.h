@@ -1,5 +1,5 @@
 // What a group's replicas tell each other through the tier, and what the directory tells them.
-// These are stored as they are. docs/tier.md has the rules, O1 to O6.
+// These are stored as they are. docs/tier.md has the rules, O1 to O9.
 #pragma once
 
 #include <set>
@@ -91,7 +91,9 @@ struct Manifest {
     std::vector<FileRef> late_files;
     std::optional<Piece> snapshot;  // Until the restored group runs.
     std::vector<Hold> rollups;
+    std::string copy_at;  // O9. It is for a copy of a replica's disk, which runs in this place.
 
+    static Pin of(std::uint64_t id, const storage::Base& base);  // Of all its files.
     Need need() const;
     void narrow_to(const Need& kept);
   };
@@ -100,7 +102,7 @@ struct Manifest {
   std::vector<Upload> uploads;
   std::vector<Snapshot> snapshots;  // By `through`.
   std::vector<Pin> pins;
-  // Anything else may be deleted. It never gains a span.
+  // Anything else may be deleted.
   Need kept = Need::everything();
   Term term;                        // The latest whose replicas have been heard.
   Instant cut = beginning_of_time;  // The latest that a replica has seen.
@@ -108,7 +110,8 @@ struct Manifest {
   Instant closed_before = beginning_of_time;
   // O5. This group's own pin at its source. Those files may be nowhere else in the tier.
   std::optional<Pin> borrowed;
-  Term branch;  // O7. The latest that a replica has shown.
+  Term branch;    // O7. The latest that a replica has shown.
+  Need returned;  // O8. The part of `kept` that was once let go.
 
   const Claim* claim_of(NodeId node) const;
   bool has_claims_of(const Nodes& replicas) const;
@@ -116,11 +119,14 @@ struct Manifest {
   bool awaits_reading(FileName file) const;
   std::set<Piece> pieces() const;
   Need pinned() const;
+  // Only here does a receipt show that no deletion is on its way.
+  Need always_kept() const;
 
   // Whether a forced recovery has given that branch up.
   bool is_past(const std::optional<Term>& other) const { return other && *other < branch; }
 
   void put(Claim claim);
+  void take_back(const Need& need);
   // Lets go of what nobody needs, if all the replicas of this term have said what they do.
   void narrow(const Nodes& replicas, Term latest);
   // Returns false if something that it needs may have been deleted.

@@ -18,8 +18,10 @@ Base Need::part_of(Base base) const {
   base.kept = common(base.kept, either(spans, {{base.at(), end_of_time}}));
   if (!spans.empty()) base.horizon = std::max(base.horizon, std::min(spans.back().from, base.at()));
   if (!rollups.empty()) {
+    const Spans both = common(base.rollups.kept(), rollups);
     base.rollups.horizon =
         std::max(base.rollups.horizon, std::min(rollups.back().from, base.rollups.through));
+    base.rollups.held = common(both, {{beginning_of_time, base.rollups.horizon}});
   }
   base.rollups.covered = common(base.rollups.covered, base.rollups.kept());
   return base;

@@ -70,10 +70,8 @@ Result<PinnedSnapshot> pin_snapshot(const std::shared_ptr<ObjectStore>& store, c
                                     const Piece& snapshot, std::uint64_t pin) {
   Chain<Manifest> manifests(store, home.manifests());
   PinnedSnapshot pinned{.head = TRY(load_piece<SnapshotHead>(*store, home.snapshots(), snapshot))};
-  const storage::Base& base = pinned.head.base;
-  Manifest::Pin wanted{pin, storage::common(base.kept, {{beginning_of_time, base.at()}}),
-                       base.late.refs(), snapshot};
-  if (!base.rollups.roots.empty()) wanted.rollups = {{base.rollups.horizon, base.rollups.through}};
+  Manifest::Pin wanted = Manifest::Pin::of(pin, pinned.head.base);
+  wanted.snapshot = snapshot;
   const auto put_pin = [&](Manifest& next) -> Result<> {
     pinned.listed = TRY(find_snapshot(next, home, snapshot));
     pinned.newest = next.snapshots.back().through;

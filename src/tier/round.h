@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tier/group_objects.h"
+#include "tier/tenure.h"
 #include "tier/timing.h"
 
 namespace freezeframe::tier {
@@ -24,6 +25,7 @@ struct RoundInputs {
   std::uint64_t reserve_bytes = 0;
   std::vector<FileRef> suspects;  // Each was absent when a read of it failed.
   std::vector<std::shared_ptr<const Capture>> captures;
+  Sponsors sponsors;
   Uptime now;
 };
 
@@ -31,6 +33,7 @@ struct RoundOutcome {
   TierStatus status;
   std::optional<Error> failure;  // It ended early.
   std::string obstacle;          // It is trouble if it lasts.
+  std::string remark;            // It is shown if nothing worse is.
   bool has_more = false;         // The next round should follow at once.
   // O2. Files that are in the tier with all that the base keeps beneath them; and those that are
   // nowhere else, as far as this replica goes.
@@ -73,6 +76,10 @@ class Round {
   GroupObjects& objects;
   RoundOutcome out;
   Instant evictable_through = beginning_of_time;  // As the replica's note has it.
+  bool is_keeper = false;  // O9. Otherwise it changes nothing in the tier but its own pin.
+  Need offered;            // O8. A snapshot of this replica may name no more than this.
+
+  bool is_the_deleter() const { return !in.replicas.empty() && in.replicas.front() == in.node; }
 
   // The best that the group's replicas can do.
   Witness witness() const;

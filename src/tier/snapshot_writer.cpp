@@ -143,9 +143,8 @@ Result<bool> SnapshotWriter::write_log(Round& round, const Capture& capture) {
 
 Result<> SnapshotWriter::write(Round& round, Uploader& uploader, const Capture& capture) {
   GroupObjects& objects = round.objects;
-  // A span that the tier has let go may come back, from a replica that was away or by a forced
-  // recovery. That stays on the nodes alone, and must not stop the snapshots.
-  const Need& kept = objects.manifest().kept;
+  // O8. A span that the tier has yet to take back must not stop the snapshots.
+  const Need& kept = round.offered;
   const storage::Base base = kept.part_of(*capture.base);
   Need need = Need::of(base, kept.late_after);
   need.spans = storage::common(need.spans, kept.spans);

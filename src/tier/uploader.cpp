@@ -32,7 +32,7 @@ class Uploader::Walk {
   // Returns whether the file is stored.
   Result<bool> visit(const FileRef& file) {
     if (own_.has_stored(file) || !round_.in.base->keeps(file)) return true;
-    // The tier has let its span go, so it stays on the nodes.
+    // The tier has let its span go, and has yet to take it back.
     if (!manifest().kept.covers(file)) return true;
     const bool stored = budget_.allows_more() && TRY(look_at(file));
     if (!stored && !file.is_late() && !file.is_rollup() &&
@@ -104,6 +104,10 @@ Result<> Uploader::run(Round& round) {
   const Base& base = *round.in.base;
   const std::pair under(round.in.adoptions, round.witness());
   if (std::exchange(stored_under_, under) != under) stored_.clear();
+  const Need before = std::exchange(returned_, round.objects.manifest().returned);
+  if (!without(returned_.spans, before.spans).empty() ||
+      !without(returned_.rollups, before.rollups).empty())
+    stored_.clear();
   std::erase_if(stored_, [&](const auto& each) { return !base.keeps(each.second); });
 
   TRY(read_back(round));
@@ -126,7 +130,7 @@ Result<> Uploader::run(Round& round) {
 }
 
 void Uploader::report(Round& round) const {
-  const Need& kept = round.objects.manifest().kept;
+  const Need kept = round.objects.manifest().always_kept();
   const Spans only_here = without(round.in.base->kept, kept.spans);
   for (const auto& [name, file] : stored_) {
     if (round.witness() == Witness::another_host && kept.covers_span_of(file) &&

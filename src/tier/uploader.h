@@ -36,6 +36,7 @@ class Uploader {
 
   std::map<FileName, FileRef> stored_;  // The topmost.
   std::pair<std::uint64_t, Witness> stored_under_;
+  Need returned_;  // As the manifest had it in the last round.
   // Since when files have been seen to wait: for an upload, and for a reading.
   std::map<FileName, Uptime> unlisted_;
   std::map<FileName, Uptime> unread_;

@@ -1,5 +1,7 @@
 #include "tier/worker.h"
 
+#include "tier/copy_pins.h"
+
 namespace freezeframe::tier {
 namespace {
 
@@ -20,12 +22,14 @@ bool has_evicted(Round& round) {
 
 }  // namespace
 
-Worker::Worker(Note note, storage::Folder folder, GroupId group,
+Worker::Worker(Seat seat, Note note, storage::Folder folder, GroupId group,
                const std::shared_ptr<ObjectStore>& store, std::shared_ptr<TierFiles> files)
     : note_(std::move(note)),
       folder_(std::move(folder)),
       files_(std::move(files)),
-      objects_(store, {note_.life, group}, note_.sources) {}
+      objects_(store, {note_.life, group}, note_.sources),
+      place_(seat.host->run.place),
+      tenure_(store, objects_.home, seat.node, seat.host->run, seat.host->timing) {}
 
 RoundOutcome Worker::run(const RoundInputs& inputs) {
   Round round(inputs, objects_);
@@ -36,16 +40,40 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
     evictor_.survey(round, uploader_);  // An operator may leave a tier that never worked.
     return std::move(round.out);
   }
-  files_->note_manifest(objects_.manifest().kept);
+  files_->note_manifest(objects_.manifest().always_kept());
 
-  const std::array<std::function<Result<>()>, 6> tasks{
+  Result<> done = renew_tenure(round);
+  if (done && round.is_keeper) work_as_a_keeper(round);
+  if (done && !round.is_keeper) done = work_in_doubt(round);
+  if (!done) round.out.failure = done.error();
+  if (round.out.failure) evictor_.survey(round, uploader_);
+  look_for_obstacles(round);
+  round.out.status.restorable_to = objects_.manifest().cut;
+  round.out.status.keeper_run = tenure_.run_if_keeper();
+  return std::move(round.out);
+}
+
+// It still fetches its files back, so that it can leave the tier.
+Result<> Worker::work_in_doubt(Round& round) {
+  round.note_trouble(tenure_.doubt());
+  uploader_ = {};
+  TRY(auditor_.run(round, uploader_, files_));
+  TRY(evictor_.run(round, uploader_));
+  if (tenure_.doubt().empty() || round.in.replicas.empty()) return {};
+  return pin_for_a_copy(round, place_);
+}
+
+void Worker::work_as_a_keeper(Round& round) {
+  const std::array<std::function<Result<>()>, 8> tasks{
       [&] { return claim(round); },
+      [&] { return returned_.run(round); },
       [&] { return uploader_.run(round); },
       [&] { return snapshots_.run(round, uploader_); },
       [&] { return auditor_.run(round, uploader_, files_); },
       [&] { return evict(round); },
+      [&] { return review_pins_of_copies(round, place_); },
       [&]() -> Result<> {
-        if (inputs.replicas.empty() || inputs.replicas.front() != inputs.node) return {};
+        if (!round.is_the_deleter()) return {};
         round.out.has_more |=
             TRY(deleter_.step(*objects_.store, objects_.home, objects_.manifests));
         return {};
@@ -57,10 +85,6 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
     // A full tier still lets what it has be evicted, and deleted.
     if (&task == tasks.data() || done.error().code != ErrorCode::no_space) break;
   }
-  if (round.out.failure) evictor_.survey(round, uploader_);
-  look_for_obstacles(round);
-  round.out.status.restorable_to = objects_.manifest().cut;
-  return std::move(round.out);
 }
 
 // An empty folder where a mount should be must not be taken for a new tier.
@@ -91,7 +115,7 @@ void Worker::forget_what_is_stored() {
   snapshots_ = SnapshotWriter(objects_);
 }
 
-Result<> Worker::claim(Round& round) {
+Result<> Worker::renew_tenure(Round& round) {
   if (objects_.manifest().is_past(round.in.branch)) {
     return fail(
         ErrorCode::unsafe,
@@ -104,6 +128,19 @@ Result<> Worker::claim(Round& round) {
     TRY(folder_.save(note_name, note_));
     checked_ = true;
   }
+  const auto has_older_peers = [&]() -> Result<bool> {
+    for (const NodeId node : round.in.replicas) {
+      if (objects_.manifest().claim_of(node) != nullptr &&
+          !TRY(tenure_.keeper_of(objects_.home.group, node)))
+        return true;
+    }
+    return false;
+  };
+  round.is_keeper = TRY(tenure_.renew(round.in.sponsors, has_older_peers, round.in.now));
+  return {};
+}
+
+Result<> Worker::claim(Round& round) {
   const Instant late_after = objects_.manifest().kept.late_after;
   Need need = Need::of(*round.in.base, late_after);
   for (const auto& capture : round.in.captures) need.add(Need::of(*capture->base, late_after));

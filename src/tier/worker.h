@@ -5,6 +5,8 @@
 #include "tier/auditor.h"
 #include "tier/deleter.h"
 #include "tier/evictor.h"
+#include "tier/host.h"
+#include "tier/returned_spans.h"
 #include "tier/snapshot_writer.h"
 
 namespace freezeframe::tier {
@@ -23,7 +25,7 @@ struct Note {
 
 class Worker {
  public:
-  Worker(Note note, storage::Folder folder, GroupId group,
+  Worker(Seat seat, Note note, storage::Folder folder, GroupId group,
          const std::shared_ptr<ObjectStore>& store, std::shared_ptr<TierFiles> files);
 
   // Blocks. One runs at a time.
@@ -31,6 +33,9 @@ class Worker {
 
  private:
   Result<> read_manifest(Round& round);
+  Result<> renew_tenure(Round& round);
+  void work_as_a_keeper(Round& round);
+  Result<> work_in_doubt(Round& round);
   Result<> claim(Round& round);
   Result<> tend_pin(Round& round);
   Result<> evict(Round& round);
@@ -41,9 +46,12 @@ class Worker {
   const storage::Folder folder_;
   const std::shared_ptr<TierFiles> files_;
   GroupObjects objects_;
+  const std::string place_;
+  Tenure tenure_;
   bool checked_ = false;
   Uptime pin_due_ = long_ago;
   std::pair<std::string, Uptime> lost_manifest_{"", long_ago};  // It is reported until then.
+  ReturnedSpans returned_;
   Uploader uploader_;
   SnapshotWriter snapshots_{objects_};
   Evictor evictor_;

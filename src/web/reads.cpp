@@ -82,6 +82,8 @@ Result<> serve_late(Call& call) {
   if (!call.query.has("t0") && !call.query.has("t1")) ends.clear();
   Read read = TRY(call.take_read(Shape::rejected_rows, ends));
   if (ends.empty()) read.instants = {beginning_of_time, end_of_time - 1ns};
+  if (!lost_entries_notice(*read.reader, read.instants[0]).empty())
+    call.response.headers.emplace_back("Freezeframe-Entries-May-Be-Lost", "true");
   return output_of(read, call.response, is_long)
       .rejected(read.instants[0], read.instants[1], every_reason);
 }

@@ -15,6 +15,8 @@ enum class FileName : std::uint64_t {};
 // Asks for whatever the peer's base is now. The answer gives its name, for the chunks after it.
 constexpr FileName current_base{0};
 
+constexpr std::uint8_t chunks_at_once_max = 8;
+
 struct AskChunk {
   std::uint64_t serial = 0;  // Repeated in the answer.
   FileName file{};
@@ -22,17 +24,29 @@ struct AskChunk {
   Instant base = beginning_of_time;  // The asker can use none that is beneath this.
   bool can_wait = false;             // It knows of `FileChunk::rising`.
   bool needs_no_batches =
-      false;  // It will fetch nothing above the base, so that need not stay put.
-  Bytes ref;  // The FileRef, by which the peer can find the file in its tier.
+      false;                // It will fetch nothing above the base, so that need not stay put.
+  Bytes ref;                // The FileRef, by which the peer can find the file in its tier.
+  std::uint8_t chunks = 1;  // It would take so many in one answer.
 };
+
+// What a replica asks its peers while it is in doubt, and what they answer.
+struct PeerFacts {
+  bool asks = false;
+  std::optional<std::uint64_t> keeper_run;   // As in a TierStatus.
+  Instant rollups_whole_from = end_of_time;  // As in its base.
+};
+
+// No AskChunk has this serial, so release 0.7.0 ignores such a chunk with no warning.
+constexpr std::uint64_t unasked_serial = UINT64_MAX;
 
 struct FileChunk {
   std::uint64_t serial = 0;
   FileName file{};
   std::uint64_t offset = 0;
   std::uint64_t file_size = 0;
-  SharedBytes bytes;    // Empty if the peer has no such file.
-  bool rising = false;  // There are none yet, as the base is being raised. Ask again.
+  SharedBytes bytes;               // Empty if the peer has no such file.
+  bool rising = false;             // There are none yet, as the base is being raised. Ask again.
+  std::optional<PeerFacts> facts;  // Only with `unasked_serial`, and in place of all the rest.
 };
 
 struct SeedFile {

@@ -90,6 +90,7 @@ struct Settings {
       rollup;  // The step of the totals that outlive the records. None if empty.
   std::optional<Duration> rollup_retention;  // For ever if empty.
   Instant unchecked_from = end_of_time;  // E1. A trigger may yet need the instants from here on.
+  std::vector<Hold> rollup_holds;        // The rollups of these outlive `rollup_retention`.
 };
 
 struct Stream {

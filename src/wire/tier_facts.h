@@ -41,6 +41,7 @@ struct TierStatus {
   // Since this replica started:
   std::uint64_t uploaded_bytes = 0;
   std::uint64_t evicted_bytes = 0;
+  std::optional<std::uint64_t> keeper_run;  // O9. Set if it may change the tier.
 };
 
 }  // namespace freezeframe

@@ -1,5 +1,7 @@
 """An earlier copy that has lost a file is mended, or is shown not to be whole."""
 
+import os
+import shutil
 import struct
 from pathlib import Path
 
@@ -110,3 +112,18 @@ def test_a_prune_frees_a_disk_that_is_quite_full(trio: Cluster, tmp_path: Path) 
         trio("backup", "--prune", disk / "vault", "--copy", 1, "--yes")
         assert trio.json("backup", "--check", disk / "vault", "--json")["earlier"] == []
         assert (disk / "vault/manifest.twin").exists()
+
+
+def test_a_prune_needs_no_room_beside_a_copy_by_hard_links(trio: Cluster, tmp_path: Path) -> None:
+    with small_disks({(disk := tmp_path / "disk"): 8}):
+        make_archive(trio, "event", 1, 2)
+        back_up(trio, disk / "vault")
+        trio("dataset", "drop", "event", "--yes")
+        back_up(trio, disk / "vault")
+        shutil.copytree(disk / "vault", disk / "linked", copy_function=os.link)
+        fill(disk, 0)
+        for folder in disk / "vault", disk / "linked":
+            assert trio.json("backup", "--check", folder, "--json")["earlier"]
+            trio("backup", "--prune", folder, "--copy", 1, "--yes")
+            assert trio.json("backup", "--check", folder, "--json")["earlier"] == []
+        assert shutil.disk_usage(disk).free > 0

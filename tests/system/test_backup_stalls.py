@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy
 from clocks import own_clock
 from harness import Cluster, eventually, pause_process
+from nodes import dead, settle
 from python_package import freezeframe as ff
 from usage import MakeCluster, Script, loaded, now, picture, place, records_stored, rows, save
 
@@ -70,6 +71,30 @@ def test_a_group_that_has_gone_far_past_a_stalled_one_is_backed_up(
     assert picture(restored, stamp) == before
     assert records_stored(restored) == 60_001
     save(restored, "relay", 8)
+
+
+def test_a_dataset_is_backed_up_long_after_a_group_has_lost_its_majority(
+        cluster: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster("replace", "--after", "never")
+    place(cluster, "bulk", 0, ",".join(channels := [f"c{i}" for i in range(100)]))
+    place(cluster, "relay", 1)
+    before = picture(cluster, stamp := save(cluster, "relay", 7))
+    cluster("verify", stamp, "--wait", "60s")
+    with dead(cluster, 4, 5):
+        with ff.connect(cluster.file).writer() as writer:
+            for _ in range(60):
+                writer.append_many("bulk", {name: numpy.random.random(1000) for name in channels})
+                writer.flush()
+        assert "'live' was stalled" in cluster("backup", "--to", tmp_path / "vault").stderr
+
+    restored = make_cluster(groups=1)
+    restored("restore", "--from", tmp_path / "vault")
+    assert picture(restored, stamp) == picture(restored, now()) == before
+    save(restored, "relay", 8)
+    settle(cluster)
+    cluster("backup", "--to", tmp_path / "vault")
+    restored("restore", "--from", tmp_path / "vault", "--dataset", "live", "--as", "whole")
+    assert len(picture(restored, now(), "--dataset", "whole")) == 2
 
 
 def test_a_copy_by_hard_links_has_a_lock_of_its_own(trio: Cluster, tmp_path: Path) -> None:

@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 from clocks import HOUR, Clock, own_clock
 from harness import PATIENCE_S, Cluster, eventually
-from known_bugs import known_bug
 from nodes import start_nodes
-from object_stores import Folder
+from object_stores import Folder, MakeStore, Minio
 from test_backup_earlier_copies import await_expiry, make_archive, names, vault
 from tiers import Site, await_cut, listing, site
 from usage import (SECOND, MakeCluster, archived, nanos, now, picture, record, rows, save, verdict,
@@ -71,6 +70,26 @@ def test_the_lost_span_does_not_go_by_the_clock_of_the_command(site: Site) -> No
     assert "clock" in refused.stderr and names(new) == ["live"]
 
 
+@pytest.mark.parametrize("make_store, error_s", [(Folder, -8), (Folder, HOUR), (Minio, 600)])
+def test_the_tiers_clock_shows_that_all_the_others_are_wrong(
+        site: Site, make_store: MakeStore, error_s: int) -> None:
+    old = site.tiered(store := site.own(make_store(site.path / "store")))
+    await_cut(old, store, save(old, "breaker", 0))
+    with store.down():
+        time.sleep(9 if error_s < 0 else 0)
+        opened = save(old, "breaker", 1)
+        old("at", opened, "--wait", "60s")
+        old.close()
+
+    store.env.update(Clock(site.path, error_s).env)
+    new = site.cluster(store)
+    done = new("restore", "--from", store.url, expect=0 if error_s < 0 else 8)
+    if error_s < 0:
+        assert "lost" in new("at", opened, "--wait", "60s", expect=None).stderr
+    else:
+        assert "the tier's says" in done.stderr
+
+
 def test_a_step_of_the_nodes_clocks_does_not_make_the_future_lost(site: Site) -> None:
     cluster = site.tiered(store := site.folder())
     clocks = [own_clock(cluster, node) for node in (0, 1)]
@@ -111,7 +130,6 @@ def test_changes_that_are_made_during_a_backup_are_not_half_restored(
     assert new(*summary).stdout == totals
 
 
-@known_bug("restored rollups expire, though the records are held", fails_at="assert not within")
 def test_restored_rollups_do_not_expire(trio: Cluster, vault: Path) -> None:
     trio("dataset", "set", "live", "--rollup", "10ms", "--rollup-retention", "8s", "--retention",
          "1s", "--yes")
@@ -122,6 +140,9 @@ def test_restored_rollups_do_not_expire(trio: Cluster, vault: Path) -> None:
     trio("restore", "--from", vault, "--dataset", "live", "--as", "copy")
     summary = "summary", f"@{start}", f"@{start + SECOND}", "--points", 1, "--dataset", "copy"
     assert not within(15, lambda: trio(*summary, expect=4))
+    trio(*summary)
+    trio("hold", "drop", 1, "--dataset", "copy")
+    eventually(lambda: trio(*summary, expect=4))
 
 
 def test_a_restore_takes_no_id_of_a_group_that_the_directory_has_lost(
@@ -153,6 +174,19 @@ def heir_of_a_lost_cluster(site: Site, store: Folder) -> tuple[Cluster, str]:
     new("restore", "--from", store.url)
     await_cut(new, store, stamp := save(new, "relay", 2))
     return new, stamp
+
+
+def test_a_dropped_dataset_does_not_give_way_to_an_old_drill(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, save(cluster, "relay", 1))
+    (drill := site.cluster(store))("restore", "--from", store.url)
+    await_cut(drill, store, now(), 2)
+    assert "late log" in drill("late").stderr and not drill("late", now(), now()).stderr
+    drill.close()
+    await_cut(cluster, store, save(cluster, "relay", 2))
+    cluster("dataset", "drop", "live", "--yes")
+    eventually(lambda: listing(cluster, store)["earlier"])
+    assert "live@" in cluster("restore", "--from", store.url, "--dataset", "live", expect=2).stderr
 
 
 def test_an_ancestor_is_not_taken_for_a_dataset_whose_cuts_are_lost(site: Site) -> None:

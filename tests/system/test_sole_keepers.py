@@ -48,9 +48,7 @@ def test_a_move_for_spread_keeps_it(make_machines: MakeMachines) -> None:
     assert answer in digests(cluster, instant)
 
 
-def test_a_move_for_spread_keeps_one_of_each_replica(make_machines: MakeMachines) -> None:
-    cluster = make_machines()
-    cluster.add([(1, "a"), (2, "b"), (3, "b")])
+def leave_a_span_to_two(cluster: Cluster) -> list[tuple[str, str]]:
     first = leave_a_span_to(cluster, 2)
     # Node 2 misses the second span altogether, and node 1 only its expiry.
     cluster.kill(2, signal.SIGTERM)
@@ -70,6 +68,13 @@ def test_a_move_for_spread_keeps_one_of_each_replica(make_machines: MakeMachines
     settle(cluster, 0, 1, 2)
     for instant, answer in first, second:
         assert sorted(digests(cluster, instant)) == sorted([answer, EXPIRED, EXPIRED])
+    return [first, second]
+
+
+def test_a_move_for_spread_keeps_one_of_each_replica(make_machines: MakeMachines) -> None:
+    cluster = make_machines()
+    cluster.add([(1, "a"), (2, "b"), (3, "b")])
+    first, second = leave_a_span_to_two(cluster)
     cluster.add([(4, "c")])
     cluster("replace", "--after", "1s")
     eventually(lambda: cluster.apart("rack"))
@@ -128,3 +133,14 @@ def test_a_backup_copies_it(trio: Cluster, make_cluster: MakeCluster, tmp_path: 
     new = make_cluster(groups=1)
     new("restore", "--from", tmp_path / "vault")
     assert digests(new, instant) == [answer] * 3
+
+
+def test_a_backup_copies_one_of_each_replica(trio: Cluster, tmp_path: Path) -> None:
+    spans = leave_a_span_to_two(trio)
+    for _ in "first", "again":
+        trio("backup", "--to", vault := tmp_path / "vault")
+    [copy] = trio.json("backup", "--check", vault, "--json")["earlier"]
+    trio("restore", "--from", vault, "--dataset", "live", "--as", "a")
+    trio("restore", "--from", vault, "--dataset", "live", "--copy", copy["copy"], "--as", "b")
+    for instant, answer in spans:
+        assert answer in [digest(trio, instant, "--dataset", name) for name in "ab"]

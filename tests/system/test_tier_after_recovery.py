@@ -6,14 +6,16 @@ import signal
 import pytest
 from harness import Cluster, Program, eventually
 from nodes import kill_nodes, settle, start_nodes
+from object_stores import Folder
+from test_tier_cuts import remove
 from test_tier_restore import restore
-from tiers import Site, await_cut, await_eviction, fill, listing, site
+from tiers import Site, answers, await_cut, await_eviction, fill, listing, site
 from usage import EXPIRED, digests, now, picture, save
 
 __all__ = ["site"]
 
 
-def split_off(site: Site, cluster: Cluster) -> Cluster:
+def split_off(site: Site, cluster: Cluster, store: Folder) -> Cluster:
     """Nodes 0 and 1 go on, out of everyone's reach but the tier's. Their places are left empty."""
     kill_nodes(cluster, 2, 0, 1)
     away = Cluster(site.path / "away")
@@ -22,8 +24,14 @@ def split_off(site: Site, cluster: Cluster) -> Cluster:
     for node in 0, 1:
         shutil.move(cluster.data_dir(node), away.data_dir(node))
     shutil.copytree(cluster.data_dir(2), away.data_dir(2))
+    # They stand for nodes that have not moved, so the tier must not take them for a copy.
+    of_node_2 = {path: path.read_bytes() for path in store.path.glob("*/keepers/*/node-2")}
+    remove(store, "*/keepers")
     start_nodes(away, 0, 1, 2)
-    eventually(lambda: save(away, "relay", -1))
+    await_cut(away, store, eventually(lambda: save(away, "relay", -1)))
+    away.kill(2)
+    for path, keeper in of_node_2.items():
+        path.write_bytes(keeper)
     return away
 
 
@@ -32,12 +40,12 @@ def test_the_cuts_are_those_of_the_recovered_history(site: Site, runs_on: bool) 
     cluster = site.cluster(store := site.folder())
     cluster("dataset", "set", "live", "--tier", store.url, "--retention", "2s", "--yes")
     await_cut(cluster, store, save(cluster, "relay", 0))
-    away = split_off(site, cluster)
+    away = split_off(site, cluster, store)
     try:
         if not runs_on:
             for _ in range(3):  # So that the tier lets go of what node 2 still keeps.
                 await_cut(cluster, store, now())
-            kill_nodes(away, 0, 1, 2)
+            kill_nodes(away, 0, 1)
         start_nodes(cluster, 0, 1, 2)
         eventually(lambda: cluster("recover", "--trust-disks"))
         cluster("dataset", "set", "live", "--retention", "forever")
@@ -72,3 +80,27 @@ def test_a_span_that_comes_back_without_its_objects_has_expired(
     await_cut(cluster, store, now(5))
     eventually(lambda: digests(cluster, written.early) == [EXPIRED] * 3)
     cluster("backup", "--to", site.path / "vault")
+
+
+def test_a_span_that_comes_back_with_its_files_is_uploaded_again(site: Site) -> None:
+    cluster = site.cluster(store := site.folder())
+    cluster("dataset", "set", "live", "--tier", store.url, "--retention", "61s", "--yes")
+    written = fill(cluster, 200)  # So that an index is among them.
+    before = answers(cluster, written)
+    await_cut(cluster, store, written.end)
+    cluster.kill(2, signal.SIGTERM)
+    shutil.copytree(cluster.data_dir(2), old_disk := site.path / "old-disk")
+    start_nodes(cluster, 2)
+    eventually(lambda: not store.files(), 240)
+    kill_nodes(cluster, 0, 1, 2)
+    for node in 0, 1, 2:
+        cluster.wipe(node)
+    old_disk.rename(cluster.data_dir(2))
+    start_nodes(cluster, 0, 1, 2)
+    eventually(lambda: cluster("recover", "--trust-disks"))
+    cluster("dataset", "set", "live", "--retention", "forever")
+    for _ in range(2):
+        await_cut(cluster, store, now())
+    cluster.close()
+    restore(new := site.cluster(store), store)
+    assert answers(new, written) == before

@@ -5,7 +5,6 @@ import time
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import kill_nodes, settle
 from object_stores import Folder, Minio
 from test_tier_restore import restore
@@ -136,7 +135,6 @@ def test_the_object_of_a_rollup_is_uploaded_again(site: Site) -> None:
     eventually(lost.exists)
 
 
-@known_bug("a drain ends while the tier has the only copy", fails_at="assert local_blocks")
 def test_a_drain_waits_for_the_newcomers_local_retention(site: Site) -> None:
     cluster = site.tiered(store := site.own(Minio(site.path / "store")), local="1h", spares=1)
     await_cut(cluster, store, fill(cluster).end)
@@ -145,13 +143,17 @@ def test_a_drain_waits_for_the_newcomers_local_retention(site: Site) -> None:
         assert local_blocks(cluster, 3)
 
 
-@known_bug("a cut is listed though it lacks an evicted block", fails_at="expect=7")
-def test_a_cut_that_has_lost_a_block_is_not_listed(site: Site) -> None:
+@pytest.mark.parametrize("harm", ["missing", "damaged"])
+def test_a_cut_that_has_lost_a_block_is_not_listed(site: Site, harm: str) -> None:
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, fill(cluster).end)
     kill_nodes(cluster, *cluster.nodes)
-    store.files()[0].unlink()
-    cluster("backup", "--list", store.url, expect=7)
+    cluster("backup", "--check", store.url)
+    sound = (block := store.files()[0]).read_bytes()
+    block.unlink() if harm == "missing" else block.write_bytes(bytes([sound[0] ^ 1]) + sound[1:])
+    for command in "--list", "--check":
+        assert f"{block.name} is {harm}" in cluster("backup", command, store.url, expect=7).stderr
+    assert block.name in site.cluster(store)("restore", "--from", store.url).stderr
 
 
 def test_a_salvage_has_the_sensors_that_came_after_the_last_cut(site: Site) -> None:

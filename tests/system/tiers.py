@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 import pytest
+from disks import small_disks
 from harness import Cluster, eventually
 from nodes import page
 from object_stores import Folder, S3Server, Store
@@ -37,10 +38,14 @@ class Site:
     def folder(self, name: str = "tier") -> Folder:
         return Folder(self.path / name)
 
-    def cluster(self, store: Store, groups: int = 1, spares: int = 0) -> Machines:
+    def cluster(self, store: Store, groups: int = 1, spares: int = 0,
+                disk_megabytes: int = 0) -> Machines:
         """Its nodes are on different hosts. It can reach the store, but has no tier yet."""
         self._clusters += 1
         cluster = Machines(self.path / f"cluster-{self._clusters}")
+        if disk_megabytes:
+            self._stack.enter_context(small_disks(
+                {cluster.data_dir(node): disk_megabytes for node in range(3 * groups + spares)}))
         self._stack.callback(cluster.close)
         cluster.env.update(store.env)
         cluster.add([(host + 1, f"rack-{host % 3}") for host in range(3 * groups + spares)], spares)

@@ -8,6 +8,7 @@
 #include "admin/backup/earlier_copies.h"
 #include "admin/backup/inventory.h"
 #include "admin/backup/live_cut.h"
+#include "admin/backup/lone_spans.h"
 #include "admin/backup/mending.h"
 #include "admin/timing.h"
 #include "runtime/clock.h"
@@ -215,8 +216,15 @@ class Backup {
     const auto last = std::ranges::find(last_.datasets, dataset.name, &DatasetCut::name);
     const bool is_same = last != last_.datasets.end() && last_.find(dataset.groups.front());
     const DatasetCut none{dataset.name, beginning_of_time};
-    cuts_[dataset.groups.front()] =
-        TRY(backup::copy_live(dataset, copiers, is_same ? *last : none));
+    const DatasetCut& before = is_same ? *last : none;
+    DatasetCut cut = TRY(backup::copy_live(dataset, copiers, before));
+    std::vector<FurtherCopy>& further = further_[dataset.life];
+    // A replica that is copied alone cannot show what a stalled group has acknowledged.
+    if (!cut.stalled_with_revision)
+      further = TRY(copy_lone_spans(dataset, copiers, folder_, last_));
+    // The checks of the catalogue go by this copy, so it must be the latest.
+    if (!further.empty()) cut = TRY(backup::copy_live(dataset, copiers, before));
+    cuts_[dataset.groups.front()] = std::move(cut);
     return {};
   }
 
@@ -307,6 +315,22 @@ class Backup {
     return {};
   }
 
+  Result<> keep_further_copies(const Catalog& catalog, Manifest& manifest) {
+    for (const auto& [name, dataset] : catalog.datasets) {
+      if (!is_wanted(dataset)) continue;
+      for (const FurtherCopy& further : further_[dataset.life]) {
+        EarlierCopy copy{.number = ++manifest.copies_numbered,
+                         .cut = further.cut,
+                         .entry_count = manifest.entry_count,
+                         .kept_since = manifest.taken_at,
+                         .spans = {{beginning_of_time, end_of_time}}};
+        for (const GroupCopy& group : further.groups) TRY(add_part(folder_, group, copy));
+        manifest.earlier.push_back(std::move(copy));
+      }
+    }
+    return {};
+  }
+
   Result<Outcome> commit(const Catalog& catalog) {
     Manifest manifest{.cluster = admin_.cluster().id,
                       .taken_at = started_,
@@ -335,6 +359,7 @@ class Backup {
     TRY(check_same_life());
     for (const GroupCopy& group : manifest.groups) TRY(folder_.keep_twice(group.id, group.base));
     TRY(keep_earlier_copies(folder_, last_, TRY(contents_of(last_)).catalog, manifest));
+    TRY(keep_further_copies(catalog, manifest));
     const std::vector<std::string> flaws = TRY(mend_earlier_copies(folder_, manifest, copiers_));
     Outcome outcome = outcome_of(folder_, manifest, TRY(contents_of(manifest)).catalog);
     TRY(folder_.commit(manifest));
@@ -355,6 +380,7 @@ class Backup {
   const Instant started_ = wall_now();
   Uptime labels_due_ = never;
   std::map<GroupId, GroupCopier> copiers_;
+  std::map<Life, std::vector<FurtherCopy>> further_;
   std::map<Life, Error> failures_;
   std::map<Life, Error> moved_;         // Likewise, but only until the next pass.
   std::map<GroupId, DatasetCut> cuts_;  // By anchor, since a name may pass to another dataset.

@@ -7,6 +7,7 @@
 #include "admin/releases.h"
 #include "base/version.h"
 #include "node/hosted_group.h"
+#include "runtime/clock.h"
 #include "runtime/files/data_folder.h"
 #include "runtime/files/whole_file.h"
 #include "tier/keys.h"
@@ -24,6 +25,14 @@ constexpr std::string_view twin_name = "manifest.twin";
 
 // It is the lock, and tells a backup from a folder of someone else's files.
 constexpr std::string_view mark_name = "freezeframe-backup";
+
+// A prune that finds no room for a manifest leaves empty files, which need none: `pruned-ID.N` for
+// each copy, and then `pruned-ID`, without which those do not count.
+constexpr std::string_view pruned_prefix = "pruned-";
+
+std::string mark_of_pruned(const std::string& prune, const EarlierCopy& copy) {
+  return fmt::format("{}.{}", prune, copy.number);
+}
 
 bool has_other_files(const fs::path& path) {
   std::error_code ignored;
@@ -84,8 +93,15 @@ Result<std::unique_ptr<BackupFolder>> BackupFolder::open(const fs::path& path, U
 
 Result<std::optional<Manifest>> BackupFolder::manifest() const {
   std::optional<Manifest> found = TRY(load_manifest(manifest_name));
-  if (found) return found;
-  return load_manifest(twin_name);
+  if (!found) found = TRY(load_manifest(twin_name));
+  const std::vector<std::string> names = TRY(disk_->list(""));
+  for (const std::string& prune : names) {
+    if (!found || !prune.starts_with(pruned_prefix)) continue;
+    std::erase_if(found->earlier, [&](const EarlierCopy& copy) {
+      return std::ranges::binary_search(names, mark_of_pruned(prune, copy));
+    });
+  }
+  return found;
 }
 
 Result<> BackupFolder::check_twin() const {
@@ -117,16 +133,20 @@ Result<> BackupFolder::commit(Manifest manifest) {
   manifest.release = release_version();
   const storage::Folder top{disk_.get(), "."};
   TRY(top.save(manifest_name, manifest));
-  return top.save(twin_name, manifest);
+  TRY(top.save(twin_name, manifest));
+  const std::vector<std::string> names = TRY(disk_->list(""));
+  for (const std::string& name : names) {
+    if (name.starts_with(pruned_prefix)) TRY(disk_->remove(name));
+  }
+  return {};
 }
 
-// The twin gives up its room, while the manifest stands.
-Result<> BackupFolder::commit_less(const Manifest& manifest) {
-  Result<> done = commit(manifest);
-  if (done || done.error().code != ErrorCode::no_space || !TRY(load_manifest(manifest_name)))
-    return done;
-  TRY(disk_->remove(std::string(twin_name)));
-  return commit(manifest);
+Result<> BackupFolder::mark_as_pruned(const std::vector<EarlierCopy>& copies) {
+  const std::string prune = fmt::format("{}{:016x}", pruned_prefix, random_seed());
+  for (const EarlierCopy& copy : copies) TRY(disk_->create(mark_of_pruned(prune, copy)));
+  TRY(disk_->sync_folder("."));
+  TRY(disk_->create(prune));
+  return disk_->sync_folder(".");
 }
 
 Result<> BackupFolder::drop_groups(const std::function<bool(GroupId)>& is_wanted) {

@@ -30,8 +30,8 @@ class BackupFolder {
 
   // Makes this the backup. It deletes nothing.
   Result<> commit(Manifest manifest);
-  // The same for a manifest that is no larger than the present one, even if the disk is full.
-  Result<> commit_less(const Manifest& manifest);
+  // Needs no room. From then on `manifest` leaves these out.
+  Result<> mark_as_pruned(const std::vector<EarlierCopy>& copies);
 
   // Deletes the folders of groups that are not wanted.
   Result<> drop_groups(const std::function<bool(GroupId)>& is_wanted);

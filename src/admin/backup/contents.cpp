@@ -172,8 +172,12 @@ Outcome outcome_of(const BackupFolder& folder, const Manifest& manifest, const C
   for (const GroupCopy& group : manifest.groups) outcome.bytes += group.bytes;
   for (const DatasetCut& cut : manifest.datasets) {
     const auto records = count_records(folder, manifest, *catalog.find(cut.name), cut.at);
-    outcome.datasets.push_back(
-        {cut.name, cut.at, records, {}, cut.stalled_with_revision, cut.saved_through});
+    outcome.datasets.push_back({cut.name,
+                                cut.at,
+                                records,
+                                {},
+                                cut.stalled_with_revision,
+                                cut.rest_is_lost ? std::nullopt : cut.saved_through});
   }
   for (const LeftBehind& each : manifest.left_behind) {
     outcome.warnings.push_back(fmt::format(
@@ -184,7 +188,7 @@ Outcome outcome_of(const BackupFolder& folder, const Manifest& manifest, const C
 }
 
 Result<Outcome> list(const std::filesystem::path& folder) {
-  if (is_url(folder.native())) return TRY(TierContents::open(folder)).list();
+  if (is_url(folder.native())) return TRY(TierContents::open(folder)).list(false);
   const Contents contents = TRY(Contents::open(folder));
   Outcome outcome = outcome_of(*contents.folder, contents.manifest, contents.catalog);
   const Inventory inventory(*contents.folder, contents.manifest);
@@ -197,6 +201,7 @@ Result<Outcome> list(const std::filesystem::path& folder) {
 }
 
 Result<Outcome> check(const std::filesystem::path& folder) {
+  if (is_url(folder.native())) return TRY(TierContents::open(folder)).list(true);
   const Contents contents = TRY(Contents::open(folder));
   Outcome outcome = outcome_of(*contents.folder, contents.manifest, contents.catalog);
   TRY(contents.folder->check_twin());

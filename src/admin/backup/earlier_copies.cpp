@@ -41,6 +41,12 @@ Result<EarlierCopy::Part> store_part(BackupFolder& folder, const GroupCopy& grou
   return EarlierCopy::Part{group.id, piece};
 }
 
+Result<> add_part(BackupFolder& folder, const GroupCopy& group, EarlierCopy& copy) {
+  copy.parts.push_back(TRY(store_part(folder, group)));
+  copy.spans = storage::common(copy.spans, spans_of(folder, group, copy.cut.reach()));
+  return {};
+}
+
 // Within one life of a cluster no group's id is used twice, so a name need not be compared.
 Result<> keep_earlier_copies(BackupFolder& folder, const Manifest& last,
                              const Catalog& last_catalog, Manifest& next) {
@@ -64,10 +70,7 @@ Result<> keep_earlier_copies(BackupFolder& folder, const Manifest& last,
                      .dropped = next.find(groups.front()->id) == nullptr,
                      .spans = {{beginning_of_time, end_of_time}},
                      .records = count_records(folder, last, dataset, cut.at)};
-    for (const GroupCopy* group : groups) {
-      copy.parts.push_back(TRY(store_part(folder, *group)));
-      copy.spans = storage::common(copy.spans, spans_of(folder, *group, cut.reach()));
-    }
+    for (const GroupCopy* group : groups) TRY(add_part(folder, *group, copy));
     next.earlier.push_back(std::move(copy));
   }
   return {};
@@ -86,8 +89,15 @@ Result<Outcome> prune(const std::filesystem::path& folder, const Pruning& prunin
     (takes(pruning, copy, now) ? pruned : manifest.earlier).push_back(std::move(copy));
   if (!pruned.empty()) {
     TRY(confirm(pruned));
-    TRY(contents.folder->commit_less(manifest));
+    const auto commit = [&]() -> Result<bool> {
+      const Result<> done = contents.folder->commit(manifest);
+      if (done || done.error().code == ErrorCode::no_space) return done.has_value();
+      return fail(done.error());
+    };
+    const bool had_room = TRY(commit());
+    if (!had_room) TRY(contents.folder->mark_as_pruned(pruned));
     bytes = TRY(Inventory(*contents.folder, manifest).delete_the_rest());
+    if (!had_room) TRY(commit());
   }
   Outcome outcome = outcome_of(*contents.folder, manifest, contents.catalog);
   outcome.changed = std::move(pruned);

@@ -7,6 +7,8 @@
 namespace freezeframe::backup {
 
 Result<EarlierCopy::Part> store_part(BackupFolder& folder, const GroupCopy& group);
+// The same, as a part of that copy, whose spans it narrows to the group's.
+Result<> add_part(BackupFolder& folder, const GroupCopy& group, EarlierCopy& copy);
 
 // Gives `next` the earlier copies of `last`, and then one for each dataset of which `last` may have
 // something that `next` lacks.

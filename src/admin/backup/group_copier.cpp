@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/backup/mending.h"
 #include "admin/timing.h"
 #include "directory/health.h"
 #include "runtime/clock.h"
@@ -62,7 +63,12 @@ GroupStatus GroupCopier::survey() {
       verified[roster_[i]] = std::move(*status);
   }
   yardstick_ = Yardstick(verified, roster_.size());
-  return verified;
+  return last_survey_ = verified;
+}
+
+void GroupCopier::use_only(NodeId node) {
+  roster_ = {node};
+  copy_.source = node;
 }
 
 GroupStatus GroupCopier::choose_source(Duration slack) {
@@ -223,7 +229,9 @@ Result<> GroupCopier::copy_base(NodeId node) {
   if (!encoded) return moved_on(node);
   storage::Base base = TRY(deserialize<storage::Base>(*encoded));
   // Beneath an index, only what its base kept was copied.
-  if (base_ && !storage::without(base.kept, base_->kept).empty()) complete_.clear();
+  if (base_ && (!storage::without(base.kept, base_->kept).empty() ||
+                !storage::without(base.rollups.kept(), base_->rollups.kept()).empty()))
+    complete_.clear();
   std::set<FileName> seen;
   const auto take = [&](const storage::FileRef& file) {
     seen.insert(file.name);
@@ -348,8 +356,10 @@ Result<> GroupCopier::take_digest(Instant at) {
   return {};
 }
 
+Result<> GroupCopier::rewind_to(Instant at) { return rewind_picture(folder_, copy_, at); }
+
 Result<> GroupCopier::check_keeps_last(Instant at) {
-  if (last_ == nullptr || !last_->digest) return {};
+  if (last_ == nullptr || !last_->digest || at == beginning_of_time) return {};
   const std::optional<DigestSum> digest = TRY(digest_at(at));
   if (digest && digest != last_->digest) return lacks_records(copy_.id);
   return {};

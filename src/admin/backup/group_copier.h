@@ -16,6 +16,10 @@ class GroupCopier {
 
   // Asks the whole roster, and from then on takes no copy that has less than a majority shows.
   GroupStatus survey();
+  const GroupStatus& last_survey() const { return last_survey_; }
+
+  // From then on it copies that replica, whatever that lacks.
+  void use_only(NodeId node);
 
   // The same, and turns to the replica with the highest frontier, if that is over `slack` ahead of
   // the present one's: one that is full or cut off stays verified.
@@ -39,6 +43,7 @@ class GroupCopier {
   Result<Instant> last_stamp() const;  // No saved record of the copy has a later one.
 
   Result<> take_digest(Instant at);
+  Result<> rewind_to(Instant at);  // As `rewind_picture`.
 
   // Fails with `unsafe` unless the group still has all that the last backup had at its instant.
   Result<> check_keeps_last(Instant at);
@@ -77,6 +82,7 @@ class GroupCopier {
   const GroupCopy* last_;
   GroupCopy copy_;
   Yardstick yardstick_{{}, roster_.size()};
+  GroupStatus last_survey_;
   Instant revised_to_ = beginning_of_time;
   bool has_all_acked_ = false;
   Instant added_from_ = end_of_time;

@@ -21,7 +21,8 @@ class Inventory::Lister {
     const storage::Base base = TRY(folder_.load<storage::Base>(group_, copy.base));
     std::set<FileName> whole;
     const auto add_file = [&](const storage::FileRef& file) {
-      if (file.level > 0 && base.keeps(file.from, file.to)) whole.insert(file.name);
+      if (file.has_children() && storage::covers(base.kept_beside(file), span_of(file)))
+        whole.insert(file.name);
       return add(file);
     };
     TRY(folder_.walk(group_, base, add_file, complete_));

@@ -83,20 +83,34 @@ Result<bool> follow(const Copiers& copiers, Instant start, Duration patience) {
   }
 }
 
-Result<Instant> take_as_it_is(const Dataset& dataset, const Copiers& copiers) {
+// Returns whether they all get past the highest base. Blocks cannot be cut at an earlier instant.
+Result<bool> reach_the_bases(const Copiers& copiers) {
   for (int round = 0; round < rounds_max; ++round) {
     const Instant wanted = highest_base(copiers);
     Copiers behind = copiers;
     std::erase_if(behind, [&](const GroupCopier* each) { return whole_to(each) >= wanted; });
-    if (behind.empty()) return least(copiers, whole_to);
+    if (behind.empty()) return true;
     std::this_thread::sleep_for(timing::agreement_pause);
     TRY(for_each(behind, [](GroupCopier& copier) { return copier.catch_up(false); }));
   }
-  const GroupCopy& last = std::ranges::min(copiers, {}, whole_to)->copy();
+  return false;
+}
+
+// The other groups' blocks have records whose causes may be missing, so a restore must not show
+// them. That must not take the place of a backup that can show some.
+Result<> lose_the_rest(const Copiers& copiers, const DatasetCut& last, DatasetCut& cut) {
+  cut.saved_through = std::max(
+      {highest_base(copiers), last.reach(), whole_to(std::ranges::max(copiers, {}, whole_to))});
+  cut.rest_is_lost = true;
+  if (last.rest_is_lost || last.reach() <= cut.at) {
+    Result<> done = for_each(copiers, [&](GroupCopier& each) { return each.rewind_to(cut.at); });
+    if (done || done.error().code == ErrorCode::no_space) return done;
+  }
+  const GroupCopy& stalled = std::ranges::min(copiers, {}, whole_to)->copy();
   return fail(ErrorCode::unstable,
               "{} is stable only up to {}, and the other groups of '{}' cannot be copied as they "
               "were then. The last backup stands; see `freezeframe status`",
-              describe_group(last.id), format_instant(last.whole_to), dataset.name);
+              describe_group(stalled.id), format_instant(stalled.whole_to), cut.name);
 }
 
 Result<Instant> last_stamp(const Copiers& copiers) {
@@ -130,11 +144,14 @@ Result<std::optional<Instant>> copy_past_stall(const Copiers& copiers, Instant s
 }
 
 Result<DatasetCut> cut_stalled(const Dataset& dataset, const Copiers& copiers, Instant start,
-                               Instant last) {
-  const std::optional<Instant> through = TRY(copy_past_stall(copiers, start, last));
-  const Instant at = through ? least(copiers, whole_to) : TRY(take_as_it_is(dataset, copiers));
-  return DatasetCut{dataset.name, at, std::min(at, least(copiers, revised_to)),
-                    through > at ? through : std::nullopt};
+                               const DatasetCut& last) {
+  const std::optional<Instant> through = TRY(copy_past_stall(copiers, start, last.reach()));
+  const bool can_be_cut = through || TRY(reach_the_bases(copiers));
+  const Instant at = least(copiers, whole_to);
+  DatasetCut cut{dataset.name, at, std::min(at, least(copiers, revised_to)),
+                 through > at ? through : std::nullopt};
+  if (!can_be_cut) TRY(lose_the_rest(copiers, last, cut));
+  return cut;
 }
 
 }  // namespace
@@ -146,8 +163,8 @@ Result<DatasetCut> copy_live(const Dataset& dataset, const Copiers& copiers,
   const bool whole =
       TRY(follow(copiers, start, timing::frontier_patience + dataset.longest_lateness()));
   DatasetCut cut = whole ? DatasetCut{dataset.name, least(copiers, revised_to)}
-                         : TRY(cut_stalled(dataset, copiers, start, last.reach()));
-  if (cut.at < last.at || cut.reach() < last.reach()) {
+                         : TRY(cut_stalled(dataset, copiers, start, last));
+  if (cut.at < last.at || (cut.reach() < last.reach() && !last.rest_is_lost)) {
     return fail(ErrorCode::unsafe,
                 "'{}' is stable only up to {}, and the backup there reaches {}; see `freezeframe "
                 "status`, or give another folder",

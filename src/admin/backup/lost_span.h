@@ -11,4 +11,17 @@ namespace freezeframe::backup {
 // if that instant is so far past the time which the nodes keep that they would long reject records.
 Result<Instant> latest_present(const ClusterStatus& status, Instant own, Instant uploaded_through);
 
+// What the tier's own clock says, which owes nothing to this cluster's.
+struct TiersTime {
+  Instant own;
+  // The instant of the last snapshot, plus the age of its object. The old cluster's clocks would by
+  // now be past this.
+  Instant old_clusters;
+  Uptime told_at;
+};
+
+// The same, or a little later if the tier shows it to be slow. Fails with `unsafe` if both of the
+// tier's times are far from it, on the same side.
+Result<Instant> checked_against(const TiersTime& tier, Instant present, Uptime told_at);
+
 }  // namespace freezeframe::backup

@@ -40,7 +40,7 @@ struct DatasetCut {
   std::optional<Instant> stalled_with_revision;
   // Set if it also has the records that were saved past a stalled frontier, up to this stamp.
   std::optional<Instant> saved_through;
-  bool rest_is_lost = false;  // Some of its records past `at` were in a file that is gone.
+  bool rest_is_lost = false;  // Some of its records past `at` are missing, so none is shown.
 
   // A restore leaves out later records, which some groups have and others lack.
   Instant reach() const { return saved_through.value_or(at); }

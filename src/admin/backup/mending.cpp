@@ -86,23 +86,6 @@ Spans spans_elsewhere(const BackupFolder& folder, const Manifest& manifest, cons
   return spans;
 }
 
-// P5. Pictures after the lost span start from the base, and must have no record of that span: its
-// cause may have been in the missing file.
-Result<> rewind_picture(BackupFolder& folder, GroupCopy& copy, Instant at) {
-  if (copy.base_at <= at) return {};
-  storage::Base base = TRY(folder.load<storage::Base>(copy.id, copy.base));
-  storage::Tree tree(folder.of(copy.id), std::make_shared<const storage::Base>(base));
-  storage::Checkpoint rewound{base.at(), base.checkpoint.digest};
-  TRY(tree.with_block_at(at, [&](storage::Block& block) -> Result<> {
-    rewound.latest = storage::Latest(TRY(block.picture(at, {})));
-    return {};
-  }));
-  base.checkpoint = rewound.entry();
-  base.sensor_tails.cut_back(at, {}, rewound.latest.rows());
-  copy.base = TRY(folder.put(copy.id, serialize(base)));
-  return {};
-}
-
 Result<EarlierCopy> remainder_of(BackupFolder& folder, EarlierCopy copy,
                                  std::vector<Remainder>& parts) {
   const Instant whole_to = std::ranges::min(parts, {}, &Remainder::whole_to).whole_to;
@@ -124,6 +107,21 @@ Result<EarlierCopy> remainder_of(BackupFolder& folder, EarlierCopy copy,
 }
 
 }  // namespace
+
+Result<> rewind_picture(BackupFolder& folder, GroupCopy& copy, Instant at) {
+  if (copy.base_at <= at) return {};
+  storage::Base base = TRY(folder.load<storage::Base>(copy.id, copy.base));
+  storage::Tree tree(folder.of(copy.id), std::make_shared<const storage::Base>(base));
+  storage::Checkpoint rewound{base.at(), base.checkpoint.digest};
+  TRY(tree.with_block_at(at, [&](storage::Block& block) -> Result<> {
+    rewound.latest = storage::Latest(TRY(block.picture(at, {})));
+    return {};
+  }));
+  base.checkpoint = rewound.entry();
+  base.sensor_tails.cut_back(at, {}, rewound.latest.rows());
+  copy.base = TRY(folder.put(copy.id, serialize(base)));
+  return {};
+}
 
 Result<std::vector<std::string>> mend_earlier_copies(BackupFolder& folder, Manifest& manifest,
                                                      std::map<GroupId, GroupCopier>& copiers) {

@@ -11,4 +11,8 @@ namespace freezeframe::backup {
 Result<std::vector<std::string>> mend_earlier_copies(BackupFolder& folder, Manifest& manifest,
                                                      std::map<GroupId, GroupCopier>& copiers);
 
+// P5. Pictures after the lost span start from the base, and must have no record of that span: its
+// cause may have been in what is missing.
+Result<> rewind_picture(BackupFolder& folder, GroupCopy& copy, Instant at);
+
 }  // namespace freezeframe::backup

@@ -126,12 +126,13 @@ class Restore {
  public:
   // Given a name, it restores the backup's only dataset under that, beside the cluster's others.
   Restore(Admin& admin, NodeCalls& calls, Contents backup, std::string beside = {},
-          bool loses = false)
+          bool loses = false, std::optional<TiersTime> tiers_time = {})
       : admin_(admin),
         calls_(calls),
         backup_(std::move(backup)),
         beside_(std::move(beside)),
-        loses_(loses) {}
+        loses_(loses),
+        tiers_time_(tiers_time) {}
 
   // The directory may have an entry of it.
   bool has_begun() const { return has_begun_; }
@@ -242,6 +243,8 @@ class Restore {
     TRY(check_upgraded_to({0, inherits ? 8 : 7}, status));
     if (loses_)
       time_ = TRY(latest_present(status, own_clock, backup_.uploaded_through - dataset.max_skew));
+    if (loses_ && tiers_time_)
+      lead_ = TRY(checked_against(*tiers_time_, time_, time_told_)) - time_;
     TRY(choose_rosters(*present, status));
     ClusterStatus replaced = status;
     std::erase_if(replaced, [&](const auto& each) {
@@ -269,8 +272,9 @@ class Restore {
 
   Result<> mark_lost_span(Outcome::Dataset& restored) {
     DatasetHead head = catalog_.datasets.at(beside_);
-    restored.lost_through = time_ + (steady_now() - time_told_) + head.max_skew;
-    lost_span_ends_ = steady_now() + std::min(head.max_skew, lead_max) + timing::answer_wait;
+    restored.lost_through = time_ + (steady_now() - time_told_) + lead_ + head.max_skew;
+    lost_span_ends_ =
+        steady_now() + lead_ + std::min(head.max_skew, lead_max) + timing::answer_wait;
     head.lost.push_back({restored.at, *restored.lost_through});
     ++head.settings_version;
     return directory::apply_entry({.edits{directory::PutDataset{std::move(head)}}}, catalog_);
@@ -470,6 +474,8 @@ class Restore {
   Contents backup_;
   const std::string beside_;
   const bool loses_;  // The instants from the cut to the present become `lost`.
+  const std::optional<TiersTime> tiers_time_;
+  Duration lead_{};  // Of the old cluster's clocks.
   bool has_begun_ = false;
   Instant time_;  // The present, as of `time_told_`.
   Uptime time_told_;
@@ -539,7 +545,7 @@ Result<Outcome> restore_tier(const std::string& cluster_file, const std::string&
     Contents contents = TRY(tier.take(point, choice.salvage));
     const TierSource source = contents.source;
     Restore restore(*links.admin, *links.calls, std::move(contents), name_for(point),
-                    !choice.salvage);
+                    !choice.salvage, tier.time(point, source));
     Result<Outcome> one = restore.run();
     if (!one && !restore.has_begun()) tier.give_back(source);
     if (!one) return one;

@@ -10,6 +10,7 @@ struct Holdings {
   Instant horizon = end_of_time;
   Instant whole_from = beginning_of_time;  // The latest horizon.
   storage::Spans kept;
+  storage::Spans rollups;
   std::uint64_t rollups_kept_under = UINT64_MAX;  // The earliest version of the settings.
 };
 
@@ -21,6 +22,7 @@ Result<Holdings> holdings_of(const Contents& backup, const std::string& name) {
     all.horizon = std::min(all.horizon, base.horizon);
     all.whole_from = std::max(all.whole_from, base.horizon);
     all.kept = storage::either(all.kept, base.kept);
+    all.rollups = storage::either(all.rollups, base.rollups.covered);
     if (base.ages && !base.rollups.roots.empty())
       all.rollups_kept_under = std::min(all.rollups_kept_under, base.ages->settings_version);
   }
@@ -41,8 +43,8 @@ storage::Spans spans_to_hold(const DatasetHead& dataset, const DatasetCut& cut,
   return spans;
 }
 
-// The catalogue is taken after the files, so it may have shortened the rollups' life since. No hold
-// keeps those, so that change is taken back.
+// The catalogue is taken after the files, so it may have shortened the rollups' life since, or
+// turned them off, which no hold withstands. That change is taken back.
 void keep_rollups(const Contents& backup, const Dataset& copied, std::uint64_t since_version,
                   DatasetHead& head) {
   const std::span entries =
@@ -69,6 +71,7 @@ Result<DatasetHead> settings_that_keep(const Contents& backup, DatasetHead head,
   if (head.archive || cut.reach() == beginning_of_time) return head;
   const Holdings holdings = TRY(holdings_of(backup, restored.name));
   keep_rollups(backup, *backup.catalog.find(restored.name), holdings.rollups_kept_under, head);
+  if (cut.rest_is_lost) head.late_log_lost_through = cut.reach();
   if (cut.rest_is_lost && cut.at < cut.reach()) {
     head.lost.push_back({cut.at, cut.reach()});
     std::ranges::sort(head.lost, {}, &LostSpan::after);
@@ -77,11 +80,18 @@ Result<DatasetHead> settings_that_keep(const Contents& backup, DatasetHead head,
   // 0.7.0 logged a trigger's progress only at its firings, so what had expired since is no miss.
   for (Trigger& trigger : head.triggers)
     trigger.noted_through = std::max(trigger.noted_through, std::min(holdings.whole_from, cut.at));
-  if (!head.retention) return head;
+  const bool rollups_expire = head.rollup && head.rollup_retention && !holdings.rollups.empty();
+  if (!head.retention && !rollups_expire) return head;
+  const std::size_t first = head.holds.size();
   // An old backup would otherwise expire as soon as it was restored.
   for (const Hold& span : spans_to_hold(head, cut, holdings)) {
     restored.holds.push_back(++head.holds_made);
     head.holds.push_back({head.holds_made, span.from, span.to, "restored from a backup"});
+  }
+  if (head.rollup) {
+    EventHold& recent = head.holds[first];
+    recent.rollups_from =
+        storage::either(holdings.rollups, {{recent.from, recent.to}}).front().from;
   }
   return head;
 }

@@ -81,11 +81,14 @@ Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, Lif
   return cut_for_salvage(store, life, newest_of(cuts).catalogue, warnings);
 }
 
-Result<> check_cut(const std::shared_ptr<ObjectStore>& store, Life life, const tier::Cut& cut) {
-  TRY(tier::read_catalogue(*store, life, cut));
-  return in_parallel(cut.parts.size(), tier_threads_max, [&](std::size_t nth) {
+Result<Checked> check_cut(const std::shared_ptr<ObjectStore>& store, Life life,
+                          const tier::Cut& cut, const Effort& effort) {
+  Contents scratch;
+  const Dataset& dataset = *TRY(read_entries(*store, life, cut, scratch));
+  TRY(in_parallel(cut.parts.size(), tier_threads_max, [&](std::size_t nth) {
     return tier::check_snapshot(store, life, cut.parts[nth]);
-  });
+  }));
+  return check_objects(*store, life, dataset, cut, effort);
 }
 
 // The bases are kept in memory, and the pieces of log are fetched when they are wanted.
@@ -141,6 +144,7 @@ Result<TierContents> TierContents::open(const std::string& url) {
     // One that cannot be read must not keep the others from being restored.
     Contents scratch;
     const auto dataset = read_entries(*contents.store_, life, newest_of(found.cuts), scratch);
+    if (dataset) found.made_at = scratch.entries.front().time.value_or(beginning_of_time);
     if (!dataset || (*dataset)->lost.empty()) continue;
     std::ranges::transform((*dataset)->tier_sources, std::back_inserter(found.sources),
                            &TierSource::life);
@@ -150,9 +154,9 @@ Result<TierContents> TierContents::open(const std::string& url) {
   return contents;
 }
 
-// One that had stopped by the time that another was restored from it gives way to that. So does one
-// that was dropped, to any that is left. But a copy that runs beside its original is not preferred
-// to it.
+// One that had stopped by the time that another was restored from it gives way to that. One that
+// was dropped gives way to any that began after it, and to an original that has outlived it. Any
+// others have run side by side.
 std::vector<Life> TierContents::meant_by(const std::string& name) const {
   std::vector<Life> lives;
   const auto reach_of = [this](Life life) { return newest_of(datasets_.at(life).cuts).at; };
@@ -166,10 +170,15 @@ std::vector<Life> TierContents::meant_by(const std::string& name) const {
       return std::ranges::count(heir.sources, life) > 0 && reach_of(life) <= heir.restored_at;
     });
   });
-  const auto was_dropped = [this](Life life) { return !datasets_.at(life).cuts.latest; };
-  if (!lives.empty() && std::ranges::all_of(lives, was_dropped))
-    return {std::ranges::max(lives, {}, reach_of)};
-  std::erase_if(lives, was_dropped);
+  std::erase_if(lives, [&, all = lives](Life life) {
+    const Found& own = datasets_.at(life);
+    return !own.cuts.latest && std::ranges::any_of(all, [&](Life other) {
+      const Found& next = datasets_.at(other);
+      return reach_of(other) > reach_of(life) &&
+             (std::ranges::count(own.sources, other) > 0 ||
+              std::max(next.made_at, next.restored_at) >= reach_of(life));
+    });
+  });
   return lives;
 }
 
@@ -180,26 +189,37 @@ std::string TierContents::label_of(Life life) const {
 
 // Gives the cut's instant. A running dataset lets each cut go soon after it has made the next, and
 // then it is seeing to its own pieces.
-Result<Instant> TierContents::check(Life life, std::optional<std::uint32_t> copy) const {
+Result<Instant> TierContents::check(Life life, std::optional<std::uint32_t> copy,
+                                    const Effort& effort, Checked& seen) const {
   tier::Cut cut = *find_cut(datasets_.at(life).cuts, copy);
+  std::string last_flaw;
   for (int attempt = 0; attempt < attempts_max; ++attempt) {
-    const Result<> checked = check_cut(store_, life, cut);
+    const Result<Checked> checked = check_cut(store_, life, cut, effort);
+    seen = checked.value_or(Checked{.saw_every_byte = false});
     if (checked) break;
     tier::Chain<tier::Cuts> cuts(store_, tier::cuts_of(life));
     TRY(cuts.refresh());
     const tier::Cut* present = find_cut(cuts.latest(), copy);
     if (present == nullptr) break;
-    if (present->at == cut.at) return fail(checked.error());
+    if (present->at == cut.at ||
+        std::exchange(last_flaw, checked.error().message) == checked.error().message)
+      return fail(checked.error());
     cut = *present;
   }
   return cut.at;
 }
 
-Result<Outcome> TierContents::list() const {
+Result<Outcome> TierContents::list(bool thorough) const {
   Outcome outcome{.failure = unreadable_};
+  std::size_t count = 0;
+  for (const auto& [life, found] : datasets_) count += 1 + found.cuts.earlier.size();
+  bool saw_every_byte = true;
   const auto reach_of = [&](Life life,
                             std::optional<std::uint32_t> copy) -> Result<std::optional<Instant>> {
-    const Result<Instant> at = check(life, copy);
+    Checked seen;
+    const Result<Instant> at = check(life, copy, thorough ? Effort() : Effort::brief(count), seen);
+    saw_every_byte = saw_every_byte && (!at || seen.saw_every_byte);
+    if (thorough) outcome.bytes += seen.bytes;
     if (at) return *at;
     if (!tier::is_a_loss(at.error()))
       return fail(at.error().code, "the tier {}: {}", url_, at.error().message);
@@ -223,6 +243,11 @@ Result<Outcome> TierContents::list() const {
                                  .dropped = !cuts.latest && &earlier == &cuts.earlier.back(),
                                  .spans = {{beginning_of_time, earlier.cut.at}}});
     }
+  }
+  if (!saw_every_byte) {
+    outcome.warnings.push_back(fmt::format(
+        "Only a part of the history was read. `freezeframe backup --check {}` reads all of it.",
+        url_));
   }
   return outcome;
 }
@@ -303,8 +328,30 @@ Result<> TierContents::fill(Contents& contents, const Point& point, bool salvage
   }));
   for (const tier::PinnedSnapshot& each : snapshots)
     contents.uploaded_through = std::max(contents.uploaded_through, each.newest);
+  const Result<Checked> checked = check_objects(*store_, point.life, dataset, cut, Effort::brief());
+  if (!checked && tier::is_a_loss(checked.error())) {
+    contents.warnings.push_back(
+        fmt::format("Some reads of '{}' will fail until it is put back: {}.", point.name,
+                    checked.error().message));
+  }
   contents.folder = folder_over(store_, point.life, snapshots, contents.manifest.groups);
   return {};
+}
+
+std::optional<TiersTime> TierContents::time(const Point& point, const TierSource& source) const {
+  constexpr std::size_t groups_max = 8;
+  std::optional<TiersTime> latest;
+  for (std::size_t nth = 0; nth < std::min(source.groups.size(), groups_max); ++nth) {
+    const tier::Home home{point.life, source.groups[nth]};
+    const Snapshots all = snapshots_of(store_, home).value_or(Snapshots());
+    if (all.empty()) continue;
+    const auto dates = store_->dates_of(tier::key_of(home.snapshots(), all.back().head));
+    if (!dates) continue;
+    TiersTime time{dates->now, all.back().through + (dates->now - dates->written), steady_now()};
+    if (latest) time.old_clusters = std::max(time.old_clusters, latest->old_clusters);
+    latest = time;
+  }
+  return latest;
 }
 
 void TierContents::give_back(const TierSource& source) const {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "admin/backup/contents.h"
+#include "admin/backup/lost_span.h"
+#include "admin/backup/tier_objects.h"
 #include "tier/restore_points.h"
 
 namespace freezeframe::backup {
@@ -18,11 +20,14 @@ class TierContents {
 
   static Result<TierContents> open(const std::string& url);
 
-  // It reads all that a restore would, and leaves out each cut that has lost a piece.
-  Result<Outcome> list() const;
+  // It leaves out each cut that has lost an object. Unless `thorough`, it reads only some of a long
+  // history.
+  Result<Outcome> list(bool thorough) const;
   Result<std::vector<Point>> choose(const Choice& choice) const;
   // Pins the files, and leaves them where they are.
   Result<Contents> take(const Point& point, bool salvage);
+  // Empty if the store gives no dates.
+  std::optional<TiersTime> time(const Point& point, const TierSource& source) const;
   // For a restore that has failed before the cluster knew of its pins.
   void give_back(const TierSource& source) const;
 
@@ -31,13 +36,15 @@ class TierContents {
     tier::Cuts cuts;
     std::vector<Life> sources;                // It was restored from the first of these,
     Instant restored_at = beginning_of_time;  // and began again here.
+    Instant made_at = beginning_of_time;      // By its first entry, which a restore repeats.
   };
 
   // Its name; and its life too, if that is needed to choose it.
   std::string label_of(Life life) const;
   std::vector<Life> meant_by(const std::string& name) const;
   Result<Point> point_for(const std::string& name, std::optional<std::uint32_t> copy) const;
-  Result<Instant> check(Life life, std::optional<std::uint32_t> copy) const;
+  Result<Instant> check(Life life, std::optional<std::uint32_t> copy, const Effort& effort,
+                        Checked& seen) const;
   Result<> fill(Contents& contents, const Point& point, bool salvage);
 
   std::string url_;

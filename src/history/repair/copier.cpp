@@ -40,7 +40,16 @@ bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileNa
   return all_here;
 }
 
-Duration less_polite(Duration pause) { return pause == timing::chunk_pause ? pause / 4 : 0ns; }
+constexpr unsigned rounds_with_pauses = 2;
+
+Duration pause_in(unsigned round) {
+  return round < rounds_with_pauses ? timing::chunk_pause / (1 << 2 * round) : 0ns;
+}
+
+// With no pause left to give up, a copy is bound by its round trips.
+std::uint8_t chunks_in(unsigned round) {
+  return round < rounds_with_pauses ? 1 : chunks_at_once_max;
+}
 
 Result<> check_room(const Folder& folder, std::uint64_t bytes) {
   if (TRY(folder.disk->free_bytes()) >= bytes) return {};
@@ -66,7 +75,7 @@ void Copier::catch_up(NodeId from, Instant whole_through) {
   begin({.peer = from,
          .purpose = Purpose::catch_up,
          .whole_through = whole_through,
-         .pause = catch_up_pause_});
+         .round = catch_up_round_});
 }
 
 void Copier::fill(NodeId from, Spans wanted, Instant peer_through) {
@@ -100,7 +109,7 @@ void Copier::on_installed() {
     peers_asked_ = 0;
     repair_pause_ = damaged_.empty() ? timing::repair_pause
                                      : std::min(2 * repair_pause_, timing::repair_pause_max);
-    if (copy_->purpose == Purpose::catch_up) catch_up_pause_ = less_polite(copy_->pause);
+    if (copy_->purpose == Purpose::catch_up) catch_up_round_ = copy_->round + 1;
     copy_.reset();
     missing_with_.clear();
   }
@@ -120,14 +129,27 @@ std::string Copier::trouble() const {
                      store_.tree_folder.path_of(file_name(damaged_.front().name)));
 }
 
+void Copier::on_peers_rollups(NodeId peer, Instant whole_from, Now now) {
+  rollups_whole_from_[peer] = whole_from;
+  store_.peers_rollups_whole_from = end_of_time;
+  for (const auto& [node, from] : rollups_whole_from_) {
+    if (contains(peers_, node))
+      store_.peers_rollups_whole_from = std::min(store_.peers_rollups_whole_from, from);
+  }
+  if (whole_from > store_.peers_rollups_whole_from || store_.outdated_rollups().empty() || copy_ ||
+      download_ || job_ || now.steady < next_rollups_)
+    return;
+  next_rollups_ = now.steady + timing::room_pause;
+  begin({peer, Purpose::repair});
+}
+
 void Copier::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   if (download_) download_->on_chunk(from, chunk, now);
 }
 
 Uptime Copier::on_turn(Now now) {
   if (copy_) last_copying_at_ = now.steady;
-  if (now.steady > last_copying_at_ + timing::polite_again_after)
-    catch_up_pause_ = timing::chunk_pause;
+  if (now.steady > last_copying_at_ + timing::polite_again_after) catch_up_round_ = 0;
   if (std::exchange(out_of_room_, false)) wait_for_room(now);
   if (copy_ && awaits_room(now)) return room_at_;
   while (!job_) {
@@ -137,6 +159,9 @@ Uptime Copier::on_turn(Now now) {
     if (std::optional<AskChunk> ask = download_->on_turn(now)) {
       ask->base = least_useful_base();
       ask->can_wait = true;
+      // A link that is slow already would only take longer over each answer.
+      if (copy_ && download_->patience() == timing::retry_download_after)
+        ask->chunks = chunks_in(copy_->round);
       ask->needs_no_batches = copy_ && copy_->purpose != Purpose::catch_up;
       serial_ = download_->next_serial();
       send_(peer_of(download_->peer()), *ask);
@@ -149,7 +174,7 @@ Uptime Copier::on_turn(Now now) {
 }
 
 void Copier::download(NodeId peer, const FileRef& file, Duration pause) {
-  download_.emplace(peer, file.name, file.size, serial_++, pause, serialize(file));
+  download_.emplace(peer, file.name, file.size, serial_++, pause, serialize(file), patience_);
 }
 
 void Copier::start_copy_step(Now now) {
@@ -157,14 +182,15 @@ void Copier::start_copy_step(Now now) {
   if (compactor_.busy() || copy_->adopting) return;
   if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
                         now.steady - timing::offer_life > copy_->offered)) {
-    download(copy_->peer, {.name = current_base, .size = base_size_max}, copy_->pause);
+    download(copy_->peer, {.name = current_base, .size = base_size_max}, pause_in(copy_->round));
   } else if (!copy_->lacking.empty()) {
     copy_->offer_outdated = true;
     const FileRef& file = copy_->lacking.back();
     const auto chunks = static_cast<std::int64_t>(file.size / store_.shape.chunk_bytes + 1);
+    const Duration pause = pause_in(copy_->round);
     const Duration gaining =
-        file.is_late() ? copy_->pause : (file.to - file.from) / chunks / lead_over_ingest;
-    download(copy_->peer, file, std::min(copy_->pause, gaining));
+        file.is_late() ? pause : (file.to - file.from) / chunks / lead_over_ingest;
+    download(copy_->peer, file, std::min(pause, gaining));
   } else if (!copy_->plan) {
     plan_a_merge();
   } else {
@@ -198,6 +224,7 @@ void Copier::start_repair_step(Now now) {
 void Copier::finish_download(Now now) {
   Download done = *std::exchange(download_, std::nullopt);
   const bool complete = done.state() == Download::State::complete;
+  patience_ = complete ? done.patience() : timing::retry_download_after;
   if (copy_ && done.state() == Download::State::silent) return stop_copy();
   if (!complete) return on_file(fail({ErrorCode::not_found, {}}));
   if (!copy_) return save(damaged_.front(), done.take());
@@ -219,7 +246,7 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   offer->horizon = std::max(offer->horizon, own.horizon);
   offer->kept = common(offer->kept, either(either(own.kept, retention_.holds()), copy_->wanted));
   // The copy must gain on the ingest, however fast that is, so each further round is less polite.
-  if (copy_->offer_outdated) copy_->pause = less_polite(copy_->pause);
+  if (copy_->offer_outdated) ++copy_->round;
   const TieredFiles tiered = std::exchange(offer->in_tier, {});
   copy_->in_tier = tiered.url == store_.in_tier.url ? tiered.files : std::vector<FileRef>();
   // O8. Otherwise replicas could pass such a span round for ever.
@@ -433,6 +460,9 @@ void Copier::wait_for_room(Now now) {
 
 void Copier::stop_copy() {
   RARE_PATH("the copy of a base is given up");
+  // Its files may have expired at the peer faster than they were fetched.
+  if (copy_ && copy_->purpose == Purpose::catch_up)
+    catch_up_round_ = std::max(catch_up_round_, copy_->round);
   copy_.reset();
   // A listener is never called inside a call to the store.
   store_.jobs.run(

@@ -34,6 +34,9 @@ class Copier {
   void repair(const FileRef& file, bool in_tier = false);
   std::string trouble() const;
 
+  // Takes the peer's rollups if they are whole where this replica's are coarse.
+  void on_peers_rollups(NodeId peer, Instant whole_from, Now now);
+
   void on_chunk(Peer from, const FileChunk& chunk, Now now);
   Uptime on_turn(Now now);
 
@@ -57,7 +60,7 @@ class Copier {
     std::vector<FileRef> added;                    // For a repair.
     std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
     Spans complete_without;  // Beneath those, the files of these spans were not looked for.
-    Duration pause = timing::chunk_pause;
+    unsigned round = 0;      // Each is less polite than the last.
     unsigned setbacks = 0;
     bool adopting = false;
   };
@@ -93,7 +96,7 @@ class Copier {
   std::optional<Copy> copy_;
   std::map<NodeId, Spans> missing_with_;  // What a repair from each peer would leave missing.
   // A catch-up that soon follows another is a further round of it, and is less polite still.
-  Duration catch_up_pause_ = timing::chunk_pause;
+  unsigned catch_up_round_ = 0;
   Uptime last_copying_at_ = long_ago;
   bool out_of_room_ = false;
   Uptime room_at_ = long_ago;
@@ -104,8 +107,11 @@ class Copier {
   Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;
   Uptime next_copy_ = long_ago;  // For a repair.
+  std::map<NodeId, Instant> rollups_whole_from_;
+  Uptime next_rollups_ = long_ago;
 
   std::optional<Download> download_;
+  Duration patience_ = timing::retry_download_after;
   std::uint64_t serial_ = 0;
   std::uint64_t task_ =
       0;  // Changes when a copy starts, so that an earlier job's result is dropped.

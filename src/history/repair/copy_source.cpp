@@ -22,6 +22,10 @@ Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::siz
   return FileChunk{ask.serial, ask.file, ask.offset, size, SharedBytes(std::move(bytes))};
 }
 
+std::size_t bytes_for(const AskChunk& ask, const HistoryShape& shape) {
+  return shape.chunk_bytes * std::clamp<std::size_t>(ask.chunks, 1, chunks_at_once_max);
+}
+
 // A `backup` up to 0.6.0, which gives no `ref`, would keep a base that lists rollups without their
 // files, in place of a backup that can be restored.
 bool would_leave_files_out(Peer asker, const AskChunk& ask, const Base& base) {
@@ -60,7 +64,7 @@ void CopySource::serve(Peer to, const AskChunk& ask, const Folder& folder, Lane 
   ++reads;
   store_.jobs.run(
       lane,
-      [folder, ask, size_max = store_.shape.chunk_bytes] {
+      [folder, ask, size_max = bytes_for(ask, store_.shape)] {
         return read_chunk(folder, ask, size_max);
       },
       [this, to, ask, folder, &reads](Result<FileChunk> chunk) {
@@ -90,8 +94,9 @@ void CopySource::on_turn() {
 void CopySource::send_base(Peer to, const AskChunk& ask) {
   const ByteSpan rest =
       ByteSpan(offer_).subspan(std::min<std::uint64_t>(ask.offset, offer_.size()));
-  send_(to, FileChunk{ask.serial, offer_name_, ask.offset, offer_.size(),
-                      SharedBytes(rest.first(std::min(rest.size(), store_.shape.chunk_bytes)))});
+  send_(to,
+        FileChunk{ask.serial, offer_name_, ask.offset, offer_.size(),
+                  SharedBytes(rest.first(std::min(rest.size(), bytes_for(ask, store_.shape))))});
 }
 
 }  // namespace freezeframe::storage

@@ -1,6 +1,6 @@
 #include "history/repair/download.h"
 
-#include "history/timing.h"
+#include <algorithm>
 
 namespace freezeframe::storage {
 
@@ -24,16 +24,20 @@ void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   ask_.file = chunk.file;
   ask_.offset = bytes_.size();
   unanswered_ = 0;
-  due_ = std::max(now.steady, due_ - timing::retry_download_after + pause_);
+  due_ = std::max(now.steady, due_ - patience_ + pause_);
+  // On a slow link, each ask that is repeated too soon brings a copy that delays the next chunk.
+  patience_ = std::clamp(2 * (now.steady - first_asked_at_), timing::retry_download_after,
+                         timing::retry_download_after_max);
 }
 
 std::optional<AskChunk> Download::on_turn(Now now) {
   if (state_ != State::running || now.steady < due_) return {};
+  if (unanswered_ == 0) first_asked_at_ = now.steady;
   if (unanswered_++ == timing::unanswered_max) {
     state_ = State::silent;
     return {};
   }
-  due_ = now.steady + timing::retry_download_after;
+  due_ = now.steady + patience_;
   return ask_;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/host.h"
+#include "history/timing.h"
 #include "wire/copy_messages.h"
 
 namespace freezeframe::storage {
@@ -13,12 +14,13 @@ class Download {
   enum class State { running, complete, missing, silent };
 
   // Serials start at `serial`, and must not have been used by an earlier download.
-  // Asks are at least `pause` apart.
+  // Asks are at least `pause` apart. `patience` is the last download's.
   Download(NodeId peer, FileName file, std::uint64_t size_max, std::uint64_t serial, Duration pause,
-           Bytes ref = {})
+           Bytes ref = {}, Duration patience = timing::retry_download_after)
       : peer_(peer),
         size_max_(size_max),
         pause_(pause),
+        patience_(patience),
         ask_{.serial = serial, .file = file, .ref = std::move(ref)} {}
 
   void on_chunk(Peer from, const FileChunk& chunk, Now now);
@@ -27,6 +29,8 @@ class Download {
   std::optional<AskChunk> on_turn(Now now);
   Uptime due() const { return due_; }
 
+  // How long it waits for a chunk before it asks again.
+  Duration patience() const { return patience_; }
   NodeId peer() const { return peer_; }
   State state() const { return state_; }
   std::uint64_t next_serial() const { return ask_.serial + 1; }
@@ -36,6 +40,8 @@ class Download {
   NodeId peer_;
   std::uint64_t size_max_;
   Duration pause_;
+  Duration patience_;
+  Uptime first_asked_at_ = long_ago;
   AskChunk ask_;
   State state_ = State::running;
   Bytes bytes_;

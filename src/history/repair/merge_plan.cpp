@@ -52,8 +52,12 @@ class Planner {
   bool takes_peers_rollups() const {
     const Instant through = peers_.rollups.through;
     if (goal_.rises && through > own_.rollups.through) return true;
-    return std::ranges::any_of(goal_.damaged, &FileRef::is_rollup) && through >= own_.horizon &&
-           through <= own_.at();
+    const Spans own = common(own_.rollups.covered, peers_.rollups.kept());
+    const bool are_better =
+        !common(own_.rollups.coarse(), {{peers_.rollups.whole_from, end_of_time}}).empty() &&
+        without(common(own, {{beginning_of_time, through}}), peers_.rollups.covered).empty();
+    return (are_better || std::ranges::any_of(goal_.damaged, &FileRef::is_rollup)) &&
+           through >= own_.horizon && through <= own_.at();
   }
 
   Result<> check_that_entries_stay() const {

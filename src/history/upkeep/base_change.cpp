@@ -30,14 +30,28 @@ void note_bounds(const ChangeInputs& inputs, const std::vector<FileRef>& roots, 
   if (bounds) cache.add(newest.name, std::move(*bounds));
 }
 
+Result<> too_full() { return fail(ErrorCode::no_space, "the disk is too full to rewrite the log"); }
+
 // The last of the room is for the step that will free the disk.
+Result<bool> has_room_to_spare(const ChangeInputs& inputs) {
+  return TRY(inputs.sources.tree.folder().disk->free_bytes()) >= inputs.shape.reserve_bytes / 4;
+}
+
 Result<> check_room(const ChangeInputs& inputs) {
   const Tree& tree = inputs.sources.tree;
   if (inputs.step.horizon > tree.base().horizon || inputs.step.for_rollups ||
-      TRY(tree.folder().disk->free_bytes()) >= inputs.shape.reserve_bytes / 4) {
+      TRY(has_room_to_spare(inputs))) {
     return {};
   }
-  return fail(ErrorCode::no_space, "the disk is too full to rewrite the log");
+  return too_full();
+}
+
+// A block that leaves no room to save the base would stop the replica.
+Result<> give_back_if_too_large(const Tree& tree, const FileRef& block) {
+  const std::uint64_t free_bytes = TRY(tree.folder().disk->free_bytes());
+  if (free_bytes > 4 * block.size || free_bytes > serialize(tree.base()).size()) return {};
+  TRY(remove_all(tree.folder(), {block}));
+  return too_full();
 }
 
 Result<> change_late_log(ChangeInputs& inputs, BaseChange& change) {
@@ -132,7 +146,9 @@ Result<> index_roots(Tree& tree, const HistoryShape& shape, const FileCache<Bloc
       continue;
     const Result<FileRef> index = write_index(tree, children, shape.slice_records, &known);
     change.damaged = tree.damaged();
-    if (!index) return change.damaged ? Result<>() : fail(index.error());
+    if (!index && !change.damaged && index.error().code != ErrorCode::no_space)
+      return fail(index.error());
+    if (!index) return {};
     change.base.tree_bytes += index->size;
     roots[first] = *index;
     roots.erase(roots.begin() + first + 1, roots.begin() + first + fanout);
@@ -160,11 +176,12 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
                   [&](const BatchRef& batch) { return batch.reach > change.checkpoint.at; });
     if (!inputs.has_revisions) TRY(block.add_rejected(inputs.rejections, reader));
     change.base.roots.push_back(TRY(block.save(tree.folder())));
+    TRY(give_back_if_too_large(tree, change.base.roots.back()));
     change.base.tree_bytes += change.base.roots.back().size;
     const FileName written = change.base.roots.back().name;
     FileCache<BlockTotals>& totals = inputs.sources.caches->block_totals;
     totals.add(written, block.take_totals());
-    TRY(index_roots(tree, inputs.shape, totals, change));
+    if (TRY(has_room_to_spare(inputs))) TRY(index_roots(tree, inputs.shape, totals, change));
     totals.keep_only([&](FileName name) { return is_root(change.base.roots, name); });
     note_bounds(inputs, change.base.roots, written, block.take_bounds());
   } else {

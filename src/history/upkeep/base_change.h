@@ -47,7 +47,8 @@ struct BaseChange {
   bool postponed = false;        // Nothing can be done until the damaged file is repaired.
 };
 
-// Puts an index over each full set of roots of one level. A damaged child only postpones that.
+// Puts an index over each full set of roots of one level. A damaged child or a full disk only
+// postpones that.
 Result<> index_roots(Tree& tree, const HistoryShape& shape, const FileCache<BlockTotals>& known,
                      BaseChange& change);
 

@@ -39,6 +39,7 @@ Compactor::Compactor(ReplicaStore& store, Retention& retention, std::function<vo
 void Compactor::configure(const Config& config) {
   const Settings& settings = config.settings;
   configured_ = true;
+  is_live_ = settings.kind == DatasetKind::live;
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
   retention_.note_absences(config);
@@ -62,11 +63,18 @@ std::optional<BaseStep> Compactor::plan(Instant limit) const {
   const std::optional<BaseStep> expiry =
       expiry_awaits_tier_ && is_tier_down() ? std::nullopt : plan_expiry(limit);
   if (expiry) return expiry;
-  // Rewriting comes first, but neither may keep the other waiting by failing again and again.
+  // Rewriting comes first, unless the disk needs the room. Neither may keep the other waiting by
+  // failing again and again.
   const std::optional<BaseStep> rewrite = plan_rewrite(limit);
-  if (rewrite && (trouble_.empty() || rolled_last_)) return rewrite;
+  if (rewrite && (trouble_.empty() ? !retention_.is_pressed() : rolled_last_)) return rewrite;
   const std::optional<BaseStep> rollup = plan_rollup(limit);
   return rollup ? rollup : rewrite;
+}
+
+// Each such block frees the log that it is made from, and so makes room for the next.
+std::optional<Instant> Compactor::end_of_a_block_that_fits() const {
+  return store_.index.cut(store_.base->at(),
+                          std::min<std::uint64_t>(shape_.block_bytes, free_bytes_ / 2 + 1), true);
 }
 
 FormerRollup Compactor::next_rollups() const {
@@ -81,7 +89,9 @@ std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   const Instant stable = std::max(store_.below_frontier(), base.at());
   const Instant horizon = std::min(retention_.rollup_expiry(stable), base.rollups.through);
   const auto step = [&](Duration every, Instant through) {
-    return BaseStep{base.at(), false, base.horizon, RollupStep{every, through, horizon}};
+    return BaseStep{
+        base.at(), false, base.horizon,
+        RollupStep{every, through, horizon, false, retention_.held_rollups(), rollup_reach_}};
   };
   if (retention_.rollup_expiry(stable) == end_of_time && base.rollups.through > beginning_of_time)
     return BaseStep{base.at(), false, base.horizon,
@@ -90,21 +100,28 @@ std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   const std::optional<Duration> every =
       retention_.rollup() ? std::optional(next.step) : std::nullopt;
   if (horizon >= base.rollups.horizon + (every ? retention_.stride() : 1ns)) return step({}, {});
+  if (!without(base.rollups.held, either(retention_.held_rollups(), {{horizon, end_of_time}}))
+           .empty())
+    return step({}, {});
 
   if (!every || (expiry_awaits_tier_ && is_tier_down())) return {};
   const Instant from = base.rollups.through;
   if (from < base.horizon) return step(*every, base.horizon);
   const Instant expiry = retention_.expiry(stable);
   if (expiry <= from || expiry < base.horizon + retention_.stride()) return {};
-  const Duration span = leaf_span(*every);
+  // With no room for the blocks of a whole leaf, each block gets a leaf at once. The totals are the
+  // same.
+  const Duration span = is_cramped() || rollup_reach_.value_or(Duration::max()) < leaf_span(*every)
+                            ? 1ns
+                            : leaf_span(*every);
   const Instant goal = std::min(round_up(std::min(expiry, next.due_through), span),
                                 round_down(std::max(limit, base.at()), span));
   if (goal <= from) return {};
   if (const Instant ready = round_down(base.at(), span); ready > from)
     return step(*every, std::min(goal, ready));
   // They are made only from blocks.
-  const std::optional<Instant> block_end = store_.index.cut(base.at(), shape_.block_bytes, true);
-  return BaseStep{std::min(block_end.value_or(goal), goal), true, base.horizon, {}, true};
+  return BaseStep{
+      std::min(end_of_a_block_that_fits().value_or(goal), goal), true, base.horizon, {}, true};
 }
 
 std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
@@ -129,8 +146,7 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   const auto hold = std::ranges::upper_bound(holds, base.at(), {}, &Hold::to);
   if (hold != holds.end() && hold->from <= base.at()) {
     RARE_PATH("a hold is rewritten as it expires");
-    const Instant block_end =
-        store_.index.cut(base.at(), shape_.block_bytes, true).value_or(end_of_time);
+    const Instant block_end = end_of_a_block_that_fits().value_or(end_of_time);
     return BaseStep{std::min({block_end, hold->to, expiry}), true, expiry};
   }
   Instant to = hold != holds.end() ? std::min(hold->from, expiry) : expiry;
@@ -204,13 +220,15 @@ bool Compactor::needs_saving_again() const {
          store_.base_has_false_moves();
 }
 
-bool Compactor::start_next(bool thorough) {
+bool Compactor::start_next(bool thorough, std::uint64_t free_bytes) {
+  free_bytes_ = free_bytes;
   if (busy_) return false;
   // A replica with no room to catch up never has a current config. It knows no frontier either, so
   // it can only let go of what is beneath its base.
   if ((!configured_ && !retention_.is_pressed()) || (!trouble_.empty() && !thorough)) return true;
   const Base& base = *store_.base;
   fit_shape();
+  if (thorough && is_live_) elbow_room_.tend(shape_, free_bytes);
   // An idle side stream seals only when it is asked to. Meanwhile only the disk's need of room is a
   // reason to take a shorter step than the other replicas will.
   std::optional<BaseStep> step = plan(store_.below_frontier());
@@ -246,6 +264,8 @@ void Compactor::build(const BaseStep& step) {
                       has_revisions_,
                       store_.frontier != end_of_time};
   inputs.sources.after.reset();
+  // Each slice repeats the picture, and such a block must be no larger than its log.
+  if (is_cramped() && retention_.is_pressed()) inputs.shape.slice_records = shape_.block_bytes;
   if (step.to > base.at()) inputs.rejections = store_.index.with_rejections(step.to);
   if (!store_.sensor_tails->others.empty())
     inputs.expiring = store_.index.overlapping(beginning_of_time, step.to);
@@ -254,12 +274,14 @@ void Compactor::build(const BaseStep& step) {
     first_stamp = std::min(first_stamp, batch.stamps.least);
   busy_ = true;
   began_under_ = retention_.version();
-  rolled_last_ = step.rollup.has_value();
+  rolled_last_ = step.rollup || step.for_rollups;
   const Folder files = inputs.sources.tree.folder();
   run_on_files(
       store_.jobs, files, [inputs = std::move(inputs)]() mutable { return make_change(inputs); },
-      [this, first_stamp](Result<BaseChange> change) {
-        if (!change) return stop(change.error());
+      [this, first_stamp, step](Result<BaseChange> change) {
+        if (!change) return stop(change.error(), step);
+        if (step.rollup && rollup_reach_ && (*rollup_reach_ *= 2) > timing::rollup_file_span_max)
+          rollup_reach_.reset();
         if (change->damaged) on_damaged_(*change->damaged);
         if (change->postponed) {
           expiry_awaits_tier_ = is_tier_down();
@@ -367,12 +389,19 @@ void Compactor::tidy(std::vector<FileRef> expired) {
 }
 
 // With no room to rewrite, the log simply stays as it is, and still serves.
-void Compactor::stop(const Error& error) {
+void Compactor::stop(const Error& error, const BaseStep& step) {
   if (error.code != ErrorCode::no_space) {
     busy_ = false;
     return store_.on_failed(error);
   }
   RARE_PATH("compactor finds the disk full");
+  if (step.rollup || step.for_rollups || step.horizon > store_.base->horizon) elbow_room_.give_up();
+  if (step.rollup) {
+    const Duration every = step.rollup->every;
+    rollup_reach_ = std::max(
+        std::min(rollup_reach_.value_or(Duration::max()), leaf_span(std::max(every, 1ns))) / 8,
+        every);
+  }
   rest(error.message);
 }
 

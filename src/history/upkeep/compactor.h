@@ -4,6 +4,7 @@
 
 #include "history/replica_store.h"
 #include "history/upkeep/base_change.h"
+#include "history/upkeep/elbow_room.h"
 #include "history/upkeep/retention.h"
 
 namespace freezeframe::storage {
@@ -18,7 +19,7 @@ class Compactor {
 
   // Starts the change that is due, if any. With `thorough` it also looks for segments to free.
   // Returns whether there is nothing to do for now.
-  bool start_next(bool thorough);
+  bool start_next(bool thorough, std::uint64_t free_bytes);
 
   // A peer can adopt only a base that is not beneath its own. A quiet group's may never get there
   // by itself, so this raises it to the present frontier.
@@ -43,6 +44,8 @@ class Compactor {
   Instant revision_wanted() const { return revision_wanted_; }  // As in a Store.
   const std::string& trouble() const { return trouble_; }
 
+  std::uint64_t bytes_set_aside() const { return elbow_room_.bytes(); }
+
   // How many bytes a second the latest blocks have added. Zero until there is one.
   double growth() const;
 
@@ -63,6 +66,8 @@ class Compactor {
   FormerRollup next_rollups() const;
   std::optional<BaseStep> plan_rollup(Instant limit) const;
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
+  bool is_cramped() const { return free_bytes_ < 4 * shape_.block_bytes; }
+  std::optional<Instant> end_of_a_block_that_fits() const;
   std::size_t log_budget() const;
   bool is_tier_down() const { return store_.remote && store_.remote->outage(); }
   void fit_shape();
@@ -72,7 +77,7 @@ class Compactor {
   void build(const BaseStep& step);
   void commit(BaseChange change, bool adopted);
   void tidy(std::vector<FileRef> expired);
-  void stop(const Error& error);
+  void stop(const Error& error, const BaseStep& step);
   void rest(std::string trouble);  // Until the next thorough look.
 
   ReplicaStore& store_;
@@ -87,6 +92,11 @@ class Compactor {
   bool has_revisions_ = false;
   Instant revision_wanted_ = end_of_time;
   std::uint64_t began_under_ = 0;
+  std::uint64_t free_bytes_ = UINT64_MAX;
+  ElbowRoom elbow_room_{store_};
+  // Once a step of the rollups has found no room, the next covers only so long a span.
+  std::optional<Duration> rollup_reach_;
+  bool is_live_ = false;
   Instant wanted_by_peer_ = beginning_of_time;
   Instant peers_base_ = beginning_of_time;
   std::deque<Rewrite> rewrites_;     // As many as make an index.

@@ -17,7 +17,8 @@ Retention::Rules Retention::rules_of(const Settings& settings) {
           merged(settings.holds),
           settings.rollup,
           settings.rollup_retention,
-          settings.unchecked_from};
+          settings.unchecked_from,
+          merged(settings.rollup_holds)};
 }
 
 void Retention::set(const Settings& settings) {
@@ -79,6 +80,11 @@ Instant Retention::expiry(Instant stable) const {
 Instant Retention::rollup_expiry(Instant stable) const {
   if (rules().live && !rollup() && !is_outdated()) return end_of_time;
   return expiry_after(rules().rollup_span, stable);
+}
+
+Spans Retention::held_rollups() const {
+  if (is_outdated()) return {{beginning_of_time, end_of_time}};
+  return rollup() ? rules().rollup_holds : Spans();
 }
 
 Spans Retention::spans_in_force(const Base& peers) const {

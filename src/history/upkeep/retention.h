@@ -31,6 +31,7 @@ class Retention {
   Instant expiry(Instant stable) const;
   // The same for rollups. It is plus infinity if none are wanted.
   Instant rollup_expiry(Instant stable) const;
+  Spans held_rollups() const;
   const std::optional<Duration>& rollup() const { return rules().rollup; }
   // Everything up to this has been stable for so long.
   Instant older_than(Duration age) const { return ages_.older_than(age); }
@@ -66,6 +67,7 @@ class Retention {
     std::optional<Duration> rollup;
     std::optional<Duration> rollup_span;
     Instant unchecked_from = end_of_time;
+    Spans rollup_holds;
   };
 
   Instant unchecked_from() const;

@@ -193,11 +193,12 @@ Result<> write_parent(Tree& tree, std::span<const FileRef> children, std::uint8_
 
 Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, Rollups& rollups) {
   if (rollups.through == beginning_of_time) rollups.horizon = beginning_of_time;
+  rollups.whole_from = std::min(rollups.whole_from, rollups.through);
   // Before the horizon only holds are left. Each takes a step of its own.
   const Spans kept = common(tree.base().kept, {{rollups.through, step.through}});
   rollups.through = kept.empty() ? step.through : kept.front().from;
   if (kept.empty()) return {};
-  const auto [start, end] = kept.front();
+  auto [start, end] = kept.front();
   CHECK(end <= tree.base().at(), "P3: a rollup is of all the records of its span");
   const Duration span = leaf_span(step.every);
   LeafWriter writer(tree, step.every, picture);
@@ -208,6 +209,7 @@ Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, 
     const Instant first = TRY(first_stamp_in(tree, {from, end}));
     if (first == end_of_time) break;
     RARE_PATH("records are rolled up");
+    if (step.reach) end = std::min(end, round_up(first + *step.reach, step.every));
     rollups.through = std::min(round_up(first, span), end);
     TRY(writer.write({std::max(from, round_up(first, span) - span), rollups.through}, rollups));
   }
@@ -216,18 +218,21 @@ Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, 
 }
 
 // What lies beneath a damaged file is left to the next sweep.
-std::vector<FileRef> let_go(Tree tree, Instant horizon, Rollups& rollups) {
-  const auto is_kept = [=](const FileRef& ref) { return ref.to > horizon; };
+std::vector<FileRef> let_go(Tree tree, const RollupStep& step, Rollups& rollups) {
+  const Spans kept = common(rollups.kept(), either(step.held, {{step.horizon, end_of_time}}));
+  const Spans gone = without(rollups.kept(), kept);
+  const auto is_kept = [&](const FileRef& ref) { return !common(kept, {span_of(ref)}).empty(); };
+  const auto loses = [&](const FileRef& ref) { return !common(gone, {span_of(ref)}).empty(); };
   std::vector<FileRef> expired;
   for (const FileRef& root : rollups.roots) {
-    const auto met = tree.list({root}, [=](const FileRef& ref) { return ref.from < horizon; });
-    std::ranges::remove_copy_if(met.value_or(std::vector{root}), std::back_inserter(expired),
-                                is_kept);
+    std::ranges::remove_copy_if(tree.list({root}, loses).value_or(std::vector{root}),
+                                std::back_inserter(expired), is_kept);
   }
   for (const FileRef& ref : expired) rollups.bytes -= std::min(rollups.bytes, ref.size);
   std::erase_if(rollups.roots, std::not_fn(is_kept));
-  rollups.covered = common(rollups.covered, {{horizon, end_of_time}});
-  rollups.horizon = horizon;
+  rollups.covered = common(rollups.covered, kept);
+  rollups.horizon = std::max(rollups.horizon, step.horizon);
+  rollups.held = common(kept, {{beginning_of_time, rollups.horizon}});
   return expired;
 }
 
@@ -264,8 +269,7 @@ Result<> index_rollups(Tree& tree, Duration every, Rollups& rollups) {
 Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const Records& picture,
                                      Rollups& rollups) {
   if (step.every > 0ns) TRY(add_leaves(tree, step, picture, rollups));
-  std::vector<FileRef> expired;
-  if (step.horizon > rollups.horizon) expired = let_go(tree, step.horizon, rollups);
+  std::vector<FileRef> expired = let_go(tree, step, rollups);
   if (step.ends_them) {
     rollups.through = beginning_of_time;
     rollups.covered.clear();

@@ -11,7 +11,9 @@ struct RollupStep {
   Duration every{};  // Zero if none are to be made.
   Instant through;   // The end of a leaf, at or beneath the base. It may stop at an earlier one.
   Instant horizon;
-  bool ends_them = false;  // They have been turned off, and any later ones start afresh.
+  bool ends_them = false;         // They have been turned off, and any later ones start afresh.
+  Spans held;                     // These stay, though the horizon passes them.
+  std::optional<Duration> reach;  // It stops so long after its first record, even within a leaf.
 };
 
 // Sixty steps, or fewer if they would pass a minute. Records outlive their retention by up to this.

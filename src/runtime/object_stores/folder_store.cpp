@@ -41,6 +41,12 @@ Result<> write_draft(const fs::path& path, ByteSpan bytes) {
   return {};
 }
 
+Result<Instant> date_of(const fs::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return fail_errno("read", path.native());
+  return Instant(std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec));
+}
+
 class FolderStore final : public ObjectStore {
  public:
   explicit FolderStore(fs::path top) : top_(std::move(top)) {}
@@ -94,7 +100,21 @@ class FolderStore final : public ObjectStore {
     return keys;
   }
 
+  // A file server dates a new file by its own clock.
+  Result<Dates> dates_of(const std::string& key) override {
+    const Instant written = TRY(date_of(top_ / key));
+    const std::string draft = draft_of(top_ / key);
+    const Result<> made = write_draft(draft, {});
+    const Result<Instant> now = made ? date_of(draft) : fail(made.error());
+    ::unlink(draft.c_str());
+    return Dates{written, TRY(now)};
+  }
+
  private:
+  static std::string draft_of(const fs::path& path) {
+    return fmt::format("{}.draft-{:016x}", path.native(), random_seed());
+  }
+
   Result<> check_mounted() const {
     const bool was_marked = was_marked_;
     if (::access((top_ / tier::tier_marker).c_str(), F_OK) == 0) {
@@ -110,7 +130,7 @@ class FolderStore final : public ObjectStore {
   Result<bool> put(const std::string& key, ByteSpan bytes, bool may_replace) const {
     TRY(check_mounted());
     const fs::path path = top_ / key;
-    const std::string draft = fmt::format("{}.draft-{:016x}", path.native(), random_seed());
+    const std::string draft = draft_of(path);
     Result<> done = write_draft(draft, bytes);
     // Another node may have removed the folder, which was empty, just after it was made.
     if (!done && done.error().code == ErrorCode::not_found) done = write_draft(draft, bytes);

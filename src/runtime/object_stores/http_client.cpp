@@ -150,7 +150,9 @@ class HttpClient::Line {
       }
       if (parser.get().result_int() / 100 == 1) continue;
       keeps_alive_ = written && parser.keep_alive();
-      return HttpAnswer{parser.get().result_int(), std::move(parser.get().body())};
+      return HttpAnswer{parser.get().result_int(), std::move(parser.get().body()),
+                        std::string(parser.get()[http::field::date]),
+                        std::string(parser.get()[http::field::last_modified])};
     }
     return fail(ErrorCode::unavailable, "it gives only interim answers");
   }

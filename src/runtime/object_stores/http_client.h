@@ -29,6 +29,8 @@ struct HttpRequest {
 struct HttpAnswer {
   unsigned status = 0;
   Bytes body;
+  std::string date;
+  std::string last_modified;
 };
 
 // Calls block, and any thread may make them. No redirection is followed.

@@ -1,6 +1,7 @@
 #include "runtime/object_stores/open_store.h"
 
 #include "runtime/object_stores/folder_store.h"
+#include "runtime/object_stores/impatient_store.h"
 #include "runtime/object_stores/s3_store.h"
 
 namespace freezeframe {
@@ -28,7 +29,8 @@ class NoStore final : public ObjectStore {
 std::shared_ptr<ObjectStore> open_object_store(const std::string& url) {
   const Result<StoreUrl> parsed = StoreUrl::parse(url);
   if (!parsed) return std::make_shared<NoStore>(parsed.error());
-  if (parsed->bucket.empty()) return runtime::open_folder_store(parsed->path);
+  if (parsed->bucket.empty())
+    return runtime::impatient(runtime::open_folder_store(parsed->path), parsed->path);
   return runtime::open_s3_store(*parsed, runtime::process_environment);
 }
 

@@ -1,5 +1,7 @@
 #include "runtime/object_stores/s3_store.h"
 
+#include <absl/time/time.h>
+
 #include <thread>
 
 #include "runtime/clock.h"
@@ -31,6 +33,13 @@ Result<HttpAnswer> as_an_outage(Result<HttpAnswer> answer) {
   if (!answer && answer.error().code == ErrorCode::damaged)
     answer.error().code = ErrorCode::unavailable;
   return answer;
+}
+
+Result<Instant> parse_http_date(const std::string& text) {
+  absl::Time time;
+  if (!absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", text, &time, nullptr))
+    return fail(ErrorCode::unavailable, "the server gives no dates");
+  return Instant(Duration(absl::ToUnixNanos(time)));
 }
 
 class S3Store final : public ObjectStore {
@@ -99,6 +108,12 @@ class S3Store final : public ObjectStore {
     }
     keys.resize(std::min(keys.size(), count));
     return keys;
+  }
+
+  Result<Dates> dates_of(const std::string& key) override {
+    const HttpAnswer answer = TRY(send(request_for("GET", key)));
+    TRY(check(answer));
+    return Dates{TRY(parse_http_date(answer.last_modified)), TRY(parse_http_date(answer.date))};
   }
 
  private:

@@ -10,6 +10,11 @@ constexpr Duration silence_max = 5s;
 // So is one that moves less than 100 kB a second, which is a fiftieth of a busy group's history.
 constexpr Duration per_byte_max = 10us;
 
+// A mount shows no progress within a call, so it gets longer; and a second for each megabyte
+// written.
+constexpr Duration mount_silence_max = 20s;
+constexpr Duration mount_per_byte_max = 1us;
+
 // S3 asks that an error of its own be tried again. The pause doubles each time.
 constexpr int attempts_max = 4;
 constexpr Duration first_pause = 50ms;

@@ -33,5 +33,29 @@ TEST(CatchUp, IsLessPoliteIfItSoonFollowsAnother) {
   EXPECT_EQ(pace_of_a_copy(), polite);
 }
 
+TEST(CatchUp, EndsOverALinkOnWhichEachChunkTakesLong) {
+  Traffic traffic(1, DatasetKind::live);
+  Rig source(NodeId{0});
+  Rig copy(NodeId{1});
+  source.configure(traffic.config);
+  copy.configure(traffic.config);
+  traffic.grow(200);
+  traffic.feed(source);
+  source.run(2s);
+
+  // The link carries one answer at a time, and drops none.
+  for (copy->copy_base(source.node); copy->copying();) {
+    copy.run(300ms);
+    for (auto& [to, ask] : std::exchange(copy.sent, {})) {
+      source->on_message(peer_of(copy.node), std::move(ask), source.now);
+      source.run();
+    }
+    if (source.sent.empty()) continue;
+    copy->on_message(peer_of(source.node), std::move(source.sent.front().second), copy.now);
+    source.sent.erase(source.sent.begin());
+  }
+  EXPECT_EQ(copy->base(), source->base());
+}
+
 }  // namespace
 }  // namespace freezeframe::storage

@@ -122,6 +122,22 @@ struct Merge : testing::Test {
   Instant end;
 };
 
+TEST_F(Merge, ARestartedReplicaKeepsItsLogPastTheLastCheckpoint) {
+  rig.shape.checkpoint_bytes = 1 << 20;
+  rig.restart();
+  rig.configure(keeping(std::nullopt, 1));
+  live(rig, 200ms);
+  rig.run(3s);
+  rig.restart();
+  first.configure(keeping(1s, 2));
+  live(first, 3s);
+  for (Rig* each : {&first, &rig}) each->configure(keeping(std::nullopt, 3));
+  rig->copy_base(first.node);  // No config has the cuts of its streams any more.
+  rig.run_with({&first}, 2s);
+  ASSERT_EQ(rig->base(), first->base());
+  EXPECT_TRUE(rig.ask(DigestQuery{event}));
+}
+
 TEST_F(Merge, EveryIndexIsWrittenAgainFromTheBlocks) {
   live_apart(2s, 2s);
   for (const FileRef& file : files_of(rig)) {

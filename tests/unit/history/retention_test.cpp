@@ -4,7 +4,6 @@
 #include "base/codec.h"
 #include "history/tree.h"
 #include "log/twin_file.h"
-#include "support/expected_to_fail.h"
 #include "unit/history/traffic.h"
 
 namespace freezeframe::storage::retention_test {
@@ -176,25 +175,30 @@ TEST_F(NoRoomForABlock, DroppingAnOlderHoldFreesIt) {
   expect_freed();
 }
 
-TEST_F(NoRoomForABlock, TheLastOfTheRoomIsUsedForRollups) {
-  rig.shape.block_bytes = 64 * ballast;
+struct TheLastOfTheRoom : NoRoomForABlock, testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(TheLastOfTheRoom, IsUsedForRollups) {
+  const auto [block, room] = GetParam();
+  rig.shape.block_bytes = block * ballast;
   rig.shape.log_bytes = 400 * ballast;
   rig.shape.reserve_bytes = 1024 * ballast;
   rig.restart();
   rig.configure(keeping(std::nullopt));
   live(rig, 60s, 100);
-  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + 250 * ballast);
+  rig.disk.set_capacity(capacity - *rig.disk.free_bytes() + room * ballast);
   Config config = keeping(100ms, {}, 2);
   config.settings.rollup = 200ms;
   rig.configure(config);
   rig->press(&config.settings);
   rig.run(10s);
   EXPECT_FALSE(rig.failure);
-  EXPECT_GT(rig->horizon(), start + 10s) << rig->usage().trouble;
+  EXPECT_GT(rig->horizon(), start + 30s) << rig->usage().trouble;
 }
 
+INSTANTIATE_TEST_SUITE_P(BlocksAndRoom, TheLastOfTheRoom,
+                         testing::Combine(testing::Values(1, 4, 64), testing::Values(4, 250)));
+
 TEST_F(NoRoomForABlock, ExpiredLogBehindAHeldPartIsFreed) {
-  const ExpectedToFail open("free_bytes()");
   rig.shape.block_bytes = 4 * ballast;
   rig.shape.log_bytes = 100 * ballast;
   rig.restart();

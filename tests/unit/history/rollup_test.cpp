@@ -159,6 +159,45 @@ TEST_P(Rollup, KeepsItsOwnStepAndGoesByItsOwnRetention) {
   EXPECT_EQ(rollups_of(rig).bytes, 0);
 }
 
+TEST_P(Rollup, StaysWhileItIsHeldThoughLaterOnesExpire) {
+  settings.rollup_retention = 100ms;
+  settings.rollup_holds = {{start + 20ms, start + 150ms}};
+  reconfigure();
+  live(40);
+  const SummaryQuery held{start + 20ms, start + 150ms, 13};
+  expect_same(rig, held);
+  EXPECT_TRUE(has_expired(SummaryQuery{start + 200ms, start + 210ms}));
+  const std::uint64_t bytes = rollups_of(rig).bytes;
+  settings.rollup_holds.clear();
+  reconfigure();
+  rig.run(1s);
+  EXPECT_TRUE(has_expired(held));
+  EXPECT_LT(rollups_of(rig).bytes, bytes);
+}
+
+TEST_P(Rollup, OfAnEarlierReleaseGivesWayToAPeers) {
+  Rig other(NodeId{1});
+  other.configure(traffic.config);
+  live(30, {&other});
+  other.run(1s);
+  rig.run(1s);
+  rig.stop();
+  const Folder folder = folder_of(rig);
+  const TwinFile file(folder, base_name);
+  const Bytes bytes = file.recover().value();
+  Base base = codec::Reader(bytes).next<Base>();
+  base.rollups.whole_from = end_of_time;
+  ASSERT_TRUE(file.save(serialize(base)));
+  rig.restart();
+  traffic.settle(rig);
+  const SummaryQuery query{start, start + 50ms};
+  rig.run_with({&other}, 4ms);
+  EXPECT_FALSE(rig.ask(query));
+  rig.run_with({&other}, 5s);
+  EXPECT_TRUE(rollups_of(rig).coarse().empty());
+  expect_same(rig, query);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Rollup, testing::Range<std::uint64_t>(1, 4));
 
 TEST(RolledAngles, HaveTheirMeansInEitherUnitWithinAFullTurn) {

@@ -1,7 +1,6 @@
 // When objects may go: claims, the grace, pins, and a purge that is killed at each of its steps.
 #include <gmock/gmock.h>
 
-#include "support/expected_to_fail.h"
 #include "tier/cutter.h"
 #include "tier/pieces.h"
 #include "tier/restore_points.h"
@@ -194,21 +193,21 @@ TEST_F(DeletionTest, ADirectoryThatWasGivenUpNeitherCutsNorPurges) {
   EXPECT_EQ(bucket.objects.size(), objects);
 }
 
-TEST_F(DeletionTest, ACopyOfAClustersDisksDeletesNothingThatTheOriginalKeeps) {
-  const ExpectedToFail known("blocks()");
+TEST_F(DeletionTest, ACopyOfTheDirectoryNeitherCutsNorPurges) {
   settle(-5, 0s);
-  settle(4, 1s);  // The copy has the same life and the same nodes.
+  ASSERT_TRUE(store->create(home.keeper({}), {}));
+  snapshot(-5);
+  const std::size_t objects = bucket.objects.size();
+  for (const NodeId node : replicas) {
+    Cutter copy(store, home.life, {}, node, {"elsewhere", 1});
+    head.state = Dataset::State::open;
+    ASSERT_TRUE(run(copy, 0s));
+    head.state = Dataset::State::dropped;
+    for (const int weeks : {1, 2, 3}) ASSERT_TRUE(run(copy, weeks * grace));
+    EXPECT_EQ(bucket.objects.size(), objects);
+    EXPECT_THAT(copy.flaw(), testing::HasSubstr("may be a copy"));
+  }
   EXPECT_EQ(blocks(), 10);
-}
-
-TEST_F(DeletionTest, ASpanThatComesBackToTheNodesIsKeptByTheTierAgain) {
-  const ExpectedToFail known("covers");
-  settle(4, 0s);
-  change([](Manifest& next) {
-    for (const NodeId node : replicas) next.put({node, "host", need_from(0)});
-    next.narrow(replicas, {});
-  });
-  EXPECT_TRUE(manifests.latest().kept.covers({FileName{1}, 0, second(1), second(2)}));
 }
 
 TEST_F(DeletionTest, AGroupKeepsTheSnapshotsThatASlowerClassHasYetToReach) {

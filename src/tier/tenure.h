@@ -1,0 +1,70 @@
+// O9. A copy of a cluster's disks has the original's identity. This decides which of the two is a
+// keeper, and so may change their tier.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/object_store.h"
+#include "tier/keys.h"
+#include "tier/timing.h"
+
+namespace freezeframe::tier {
+
+// One process of one node.
+struct Run {
+  std::string place;  // Its address and its data folder.
+  std::uint64_t id = 0;
+};
+
+// The runs of this cluster that have told this node, over the network, that they are keepers.
+using Sponsors = std::map<std::pair<GroupId, NodeId>, std::uint64_t>;
+
+// Stored as it is, for each replica.
+struct Keeper {
+  Run run;
+  bool is_sure = false;                 // Otherwise it waits to see if the last run is still alive.
+  std::optional<std::uint64_t> ousted;  // That run began in this place while this one was alive.
+};
+
+// Every call that gives a Result blocks.
+class Tenure {
+ public:
+  Tenure(std::shared_ptr<ObjectStore> store, const Home& home, NodeId node, Run run,
+         const Timing& timing)
+      : store_(std::move(store)), home_(home), node_(node), run_(std::move(run)), timing_(timing) {}
+
+  // Whether it has peers of 0.7.0, which sponsor nobody.
+  using HasOlderPeers = std::function<Result<bool>()>;
+
+  // Returns whether this run is a keeper now. Call it before each round of changes.
+  Result<bool> renew(const Sponsors& sponsors, const HasOlderPeers& has_older_peers, Uptime now);
+
+  std::optional<std::uint64_t> run_if_keeper() const {
+    return is_keeper_ ? std::optional(run_.id) : std::nullopt;
+  }
+  // Why it is none, once that has lasted for longer than a restart explains.
+  const std::string& doubt() const { return doubt_; }
+
+  Result<std::optional<Keeper>> keeper_of(GroupId group, NodeId node) const;
+  Result<bool> has_keepers(GroupId group) const;
+
+ private:
+  Result<bool> decide(const std::optional<Keeper>& last, const Sponsors& sponsors,
+                      const HasOlderPeers& has_older_peers, Uptime now);
+  Result<bool> is_sponsored(const Sponsors& sponsors) const;
+  Result<bool> sign(bool is_sure, std::optional<std::uint64_t> ousted = {});
+
+  const std::shared_ptr<ObjectStore> store_;
+  const Home home_;
+  const NodeId node_;
+  const Run run_;
+  const Timing timing_;
+  bool is_keeper_ = false;
+  bool was_ousted_ = false;
+  std::optional<Uptime> signed_at_;
+  std::optional<Uptime> in_doubt_since_;
+  std::string doubt_;
+};
+
+}  // namespace freezeframe::tier

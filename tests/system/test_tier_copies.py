@@ -1,0 +1,102 @@
+"""A copy of a cluster's disks has the original's identity, and must not harm their tier."""
+
+import contextlib
+import shutil
+from collections.abc import Iterator
+
+from harness import Cluster, Program, eventually
+from nodes import kill_nodes, settle, start_nodes
+from object_stores import Folder
+from test_tier_cuts import remove
+from test_tier_restore import restore
+from tiers import Site, answers, await_cut, await_eviction, fill, listing, site, troubles
+from usage import EXPIRED, digests, now, picture, save
+
+__all__ = ["site"]
+
+
+@contextlib.contextmanager
+def copy_of(site: Site, cluster: Cluster) -> Iterator[Cluster]:
+    """It runs on other ports. The original is left stopped."""
+    kill_nodes(cluster, *cluster.nodes)
+    copy = Cluster(shutil.copytree(cluster.dir, site.path / "copy"))
+    copy.file.write_text(cluster.file.read_text().replace(":74", ":76"))
+    try:
+        start_nodes(copy, *cluster.nodes)
+        yield copy
+    finally:
+        Program.close(copy)
+
+
+def cut_of(cluster: Cluster, store: Folder) -> str:
+    [dataset] = listing(cluster, store)["datasets"]
+    return str(dataset["at"])
+
+
+def test_a_copy_neither_deletes_nor_stores_anything(site: Site) -> None:
+    cluster = site.tiered(store := site.folder(), spares=1)
+    written = fill(cluster)
+    before = answers(cluster, written)
+    await_eviction(cluster, 0, 1, 2)
+    await_cut(cluster, store, written.end)
+    with copy_of(site, cluster) as copy:
+        cut, objects = cut_of(cluster, store), set(store.path.glob("*/group-0/[hs]*/**/*"))
+        eventually(lambda: save(copy, "relay", -1))
+        eventually(lambda: copy("replace", 0))
+        eventually(lambda: copy("dataset", "set", "live", "--retention", "1s", "--yes"))
+        eventually(lambda: digests(copy, written.end) == [EXPIRED] * 3)
+        eventually(lambda: "may be a copy" in copy.log(3))
+        copy("dataset", "drop", "live", "--yes")
+        assert set(store.path.glob("*/group-0/[hs]*/**/*")) == objects
+        assert cut_of(cluster, store) == cut
+        start_nodes(cluster, *cluster.nodes)
+        settle(cluster)
+        await_cut(cluster, store, stamp := save(cluster, "relay", 1))
+    assert answers(cluster, written) == before
+    restore(cluster, store, "--dataset", "live", "--as", "back")
+    [relay] = picture(cluster, stamp, "--dataset", "back", "--sensors", "relay")
+    assert relay["values"]["v"] == 1
+
+
+def test_the_original_deletes_nothing_that_a_copy_has_evicted(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    # With any less, the log is not rewritten.
+    cluster("dataset", "create", "brief", "--retention", "61s", "--tier", store.url,
+            "--local-retention", "0s")
+    written = fill(cluster, dataset="brief")
+    before = answers(cluster, written, "--dataset", "brief")
+    await_eviction(cluster)
+    with copy_of(site, cluster) as copy:
+        eventually(lambda: copy("dataset", "set", "brief", "--retention", "forever"))
+        eventually(lambda: list(store.path.glob("*/kept-for-copies/*")))
+        start_nodes(cluster, *cluster.nodes)
+        eventually(lambda: "a copy of this cluster's disks" in troubles(cluster))
+        eventually(lambda: cluster("at", written.end, "--dataset", "brief", expect=4), 240)
+        for _ in range(3):
+            await_cut(cluster, store, now(), 2)
+        assert answers(copy, written, "--dataset", "brief") == before
+    remove(store, "*/kept-for-copies")
+    eventually(lambda: not store.files() and not troubles(cluster))
+
+
+def test_a_cluster_that_has_moved_goes_on_once_the_operator_says_so(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, now())
+    with copy_of(site, cluster) as moved:
+        eventually(lambda: "/keepers/ in the tier" in troubles(moved))
+        remove(store, "*/keepers")
+        await_cut(moved, store, now())
+        eventually(lambda: not troubles(moved))
+
+
+def test_nodes_that_move_one_at_a_time_need_no_operator(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, now())
+    for node in cluster.nodes:
+        cluster.kill(node)
+        cluster.data_dir(node).symlink_to(cluster.data_dir(node).rename(site.path / f"new-{node}"))
+        start_nodes(cluster, node)
+        [keeper] = store.path.glob(f"*/keepers/of-0/node-{node}")
+        eventually(lambda: f"new-{node}".encode() in keeper.read_bytes())
+        settle(cluster)
+    await_cut(cluster, store, now())
