@@ -73,6 +73,7 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   TRY(self->open_admin());
   if (const Result<> usable = check_spool(own.spool); !usable)
     log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
+  self->trace_ = std::make_unique<RunTrace>(cluster_file, self->former_->waiting_folders().back());
   self->feed_ = TRY(Feed::open({}, {timing::measuring_time, queued_bytes_max}));
   self->feed_->listen_to(own.devices, own.taps);
   if (self->former_->left_no_spool()) {
@@ -81,7 +82,7 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
                {"vouches_from", format_instant(wall_now())},
                {"why", "it found no spool, so it cannot tell what any earlier run left unsent"}});
   }
-  self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_);
+  self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_, self->trace_.get());
   self->doubts_ = std::make_unique<DoubtedValues>(self->former_->waiting_folders(), *self->feed_);
   self->opened_ = steady_now();
   self->keeper_ =
@@ -131,7 +132,7 @@ Result<> DeviceGateway::connect() {
   const CatalogPtr known = TRY(find_catalog());
   TRY(known->check_not_restoring());
   if (!by_old_catalog_) TRY(known->dataset(settings_.dataset));
-  bool spool_is_gone = former_->spool_was_removed();
+  bool spool_is_gone = former_->spool_was_removed() || (former_->left_no_spool() && trace_->expects_a_spool());
   if (const Dataset* dataset = known->find(settings_.dataset)) {
     const std::set<std::string> names = former_->gateways();
     const SensorChooser chooser(*dataset, settings_, names);
@@ -491,6 +492,8 @@ DeviceGateway::Totals DeviceGateway::finish() {
       totals.missing_frames += tap.missing;
     }
   });
+  // Only a run that has reached the cluster has reported what earlier ones may have lost.
+  if (connected_ != never) trace_->close(totals.kept > 0);
   return totals;
 }
 

@@ -72,6 +72,7 @@ class DeviceGateway {
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Feed> feed_;
   std::unique_ptr<FormerRuns> former_;
+  std::unique_ptr<RunTrace> trace_;
   SensorDelays delays_;
   std::unique_ptr<WaitingFiles> files_;  // The keeper's, while it runs.
   bool storing_fails_ = false;           // Likewise.

@@ -140,6 +140,8 @@ void Feed::close() {
 // Reads every link that was readable when the sweep began. False if it has to go on next time.
 bool Feed::sweep(const Intake* intake) {
   const Uptime began = steady_now();
+  if (const Uptime last = std::exchange(read_at_, began); last < began - timing::held_up_from)
+    state_.router.note_held_up(began - last, host_.clock.now());
   if (host_.readable.empty()) {
     sweep_began_ = host_.clock.now();
     for (std::size_t covered = 0; covered < state_.devices.size(); covered += devices_per_wait) {

@@ -85,6 +85,7 @@ class Feed : public Source {
   Instant sweep_began_;
   Instant offered_through_ = beginning_of_time;
   Instant polled_from_ = end_of_time;
+  Uptime read_at_ = never;
   Uptime tick_at_ = long_ago;
   Uptime plan_at_ = long_ago;
   bool closing_ = false;

@@ -132,6 +132,11 @@ void Router::take_off(Route& route, std::size_t bytes) {
   news_ = news_ || !route.current;
 }
 
+void Router::note_held_up(Duration length, Instant until) {
+  held_up_for_ = length;
+  held_up_until_ = SensorTime{retimed(until).time_since_epoch()};
+}
+
 void Router::begin(Intake* intake, Instant now) {
   intake_ = intake;
   now_ = now;
@@ -172,7 +177,8 @@ void Router::on_seen(std::size_t count) {
 std::uint8_t* Router::add(Route& route, Reading reading) {
   const Instant came = retimed(reading.arrival);
   route.check_time(reading.time);
-  route.delay.add(reading.time, came);
+  // Frames by TCP seem to come only as they are read, and some have waited at their sender.
+  route.delay.add(reading.time + (reading.time < held_up_until_ ? held_up_for_ : 0s), came);
   if (route.state == Route::State::admitted && route.queue.empty() && came <= horizon_) [[likely]] {
     return offer(route, reading);
   }

@@ -124,6 +124,9 @@ class Router {
   // What the gateway's clock showed at that arrival.
   Instant retimed(Instant arrival) const { return clock_.retimed(arrival); }
 
+  // Nothing was read for `length`, up to that arrival.
+  void note_held_up(Duration length, Instant until);
+
   // ---- One turn ----
 
   // With no intake, every record waits.
@@ -169,6 +172,8 @@ class Router {
   std::size_t queued_bytes_ = 0;
   std::size_t queued_bytes_max_;
   bool news_ = false;
+  Duration held_up_for_{};
+  SensorTime held_up_until_ = SensorTime::min();
 
   Intake* intake_ = nullptr;
   Instant now_;

@@ -97,6 +97,9 @@ constexpr Duration catching_up_max = 10s;
 // After a pause every socket is full, and a gateway that read them in one turn would seem silent.
 constexpr Duration reading_time_max = poll_period;
 
+// A gateway that reads nothing for this long was held up. Its frames' delays then say little.
+constexpr Duration held_up_from = 250ms;
+
 // --- former_runs.cpp
 
 // A stop during an outage takes a second or two.

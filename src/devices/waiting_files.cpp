@@ -96,10 +96,11 @@ bool is_in_use(const std::filesystem::path& path) {
 
 }  // namespace
 
-WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed)
+WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed, RunTrace* trace)
     : folders_(folders),
       folder_(folders.back()),
       feed_(feed),
+      trace_(trace),
       stated_(statement_of(feed.now(), feed.both_clocks(), false)),
       marker_(folders, feed.both_clocks()),
       losses_(feed.clock().now()),
@@ -107,6 +108,7 @@ WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Fe
       own_(folder_, extension),
       samples_(folder_, samples_extension) {
   marker_.add_to_lost_span(held_.lost_from());
+  if (trace_ != nullptr) marker_.add_to_lost_span(trace_->unmarked_from());
   take_up_files();
   feed_.visit([this](Feed::State& state) { losses_.look(state); });
   std::ignore = state();  // Each `store` tries again, and tells.
@@ -364,7 +366,9 @@ Result<> WaitingFiles::state() {
   held_.list_in(statement, now);
   const std::lock_guard lock(marker_mutex_);
   if (spool_safe_through_.load() > span_given_at_) marker_.on_span_handed_over();
-  return marker_.state(std::move(statement), now);
+  TRY(marker_.state(std::move(statement), now));
+  if (trace_ != nullptr) trace_->on_marked();
+  return {};
 }
 
 void WaitingFiles::close() {

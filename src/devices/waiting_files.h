@@ -14,6 +14,7 @@
 #include "devices/held_files.h"
 #include "devices/loss_log.h"
 #include "devices/run_marker.h"
+#include "devices/run_trace.h"
 #include "gateway/spool/safety.h"
 
 namespace freezeframe::devices {
@@ -21,7 +22,7 @@ namespace freezeframe::devices {
 class WaitingFiles {
  public:
   // Puts on `feed` what runs that have ended left in `folders`. It writes in the last of them.
-  WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed);
+  WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed, RunTrace* trace = nullptr);
 
   // The folders within `spool` that have such a file which no gateway has taken up.
   static std::vector<std::filesystem::path> unused_folders(const std::filesystem::path& spool);
@@ -70,6 +71,7 @@ class WaitingFiles {
   std::vector<std::filesystem::path> folders_;
   std::filesystem::path folder_;
   Feed& feed_;
+  RunTrace* trace_;
   gateway::Statement stated_;  // Less its files.
   std::mutex marker_mutex_;
   RunMarker marker_;

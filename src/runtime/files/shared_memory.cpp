@@ -113,19 +113,23 @@ void remove_orphans(const fs::path& folder) {
 
 }  // namespace
 
-Result<std::unique_ptr<BootMemory>> open_boot_memory(const fs::path& data_folder,
-                                                     const fs::path& root) {
+Result<fs::path> boot_folder_of(const fs::path& owned_by, const fs::path& root) {
   std::error_code error;
-  const std::string owner = fs::canonical(data_folder, error);
-  if (error) return fail(ErrorCode::failed, "{}: {}", data_folder.native(), error.message());
+  const std::string owner = fs::canonical(owned_by, error);
+  if (error) return fail(ErrorCode::failed, "{}: {}", owned_by.native(), error.message());
   const fs::path of_user = root / fmt::format("freezeframe-notes-{}", geteuid());
   TRY(make_private_folder(of_user));
   remove_orphans(of_user);
-  const fs::path folder =
+  fs::path folder =
       of_user / fmt::format("{:016x}", checksum(Bytes(owner.begin(), owner.end())));
   TRY(make_private_folder(folder));
   fs::create_directory_symlink(owner, folder / owner_name, error);
-  return std::make_unique<SharedMemory>(folder);
+  return folder;
+}
+
+Result<std::unique_ptr<BootMemory>> open_boot_memory(const fs::path& data_folder,
+                                                     const fs::path& root) {
+  return std::make_unique<SharedMemory>(TRY(boot_folder_of(data_folder, root)));
 }
 
 }  // namespace freezeframe

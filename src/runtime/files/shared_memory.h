@@ -9,8 +9,11 @@
 
 namespace freezeframe {
 
-// For the node that has locked this data folder. It also removes what this user's nodes have left
-// for folders that are gone.
+// A private folder that lasts until a reboot, or until the file or folder `owned_by` is gone.
+Result<std::filesystem::path> boot_folder_of(const std::filesystem::path& owned_by,
+                                             const std::filesystem::path& root = "/dev/shm");
+
+// For the node that has locked this data folder.
 Result<std::unique_ptr<BootMemory>> open_boot_memory(
     const std::filesystem::path& data_folder, const std::filesystem::path& root = "/dev/shm");
 
