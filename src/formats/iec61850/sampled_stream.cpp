@@ -54,7 +54,9 @@ std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edit
 void SampledStream::take(const Sample& sample, Arrival arrival) {
   if (sample.refreshed != refreshed_) follow_clock(sample, arrival);
   doubts_rate_ = doubts_rate_ || arrival.at > last_taken_ + restart_min;
+  if (doubts_rate_) watch_for_stall(sample, arrival);
   last_taken_ = arrival.at;
+  last_count_ = sample.count;
   own_rate_ = sample.rate;
   own_rate_unit_ = sample.rate_unit;
   if (const std::uint32_t seen = finder_.take({sample.count, arrival.at}); seen != 0) [[unlikely]]
@@ -67,6 +69,20 @@ void SampledStream::take(const Sample& sample, Arrival arrival) {
   if (is_running) return;
   if (!rate_was_seen_ && !described) rate_ = stated_rate();
   if (rate_ != 0 && frames >= first_samples && may_go_by_rate()) release_held();
+}
+
+// Without a global clock its second may begin anywhere, and a refrTm gives that anyway.
+bool SampledStream::may_be_held_up(std::uint8_t synch) const {
+  return synch == 2 && !lead_ && !port->options.is_capture;
+}
+
+void SampledStream::watch_for_stall(const Sample& sample, Arrival arrival) {
+  if (!described || rate_ == 0) return;
+  const auto rate = std::int64_t{rate_};
+  const std::int64_t steps = (sample.count + rate + rate / 2 - last_count_) % rate - rate / 2;
+  if (steps == 1 && arrival.at > last_taken_ + restart_min && may_be_held_up(sample.synch))
+    stall_.suspect(arrival);
+  stall_.watch(arrival, Duration(1s) * steps / rate);
 }
 
 // Only a refrTm that has just changed tells the time, since some units seldom or never renew it.
@@ -93,6 +109,7 @@ bool SampledStream::believes_stated_lead() const {
 }
 
 void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
+  if (seen == rate_ && stall_.is_suspected()) return;
   if (seen != rate_ && unproven_ > 0)
     sink->on_mistimed(unproven_, unproven_from_ - delay_max,
                       arrival.time() + lead_.value_or(0s) + delay_max);
@@ -108,6 +125,7 @@ void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
 // count to show it. Live samples would then be late, so they wait only if their arrivals belie it.
 bool SampledStream::may_go_by_rate() {
   if (!doubts_rate_ || held_.empty() || held_bytes_ >= held_bytes_max / 2) return true;
+  if (stall_.is_suspected()) return false;
   const Held& last = held_.back();
   if (last.arrival.at - held_.front().arrival.at > proof_wait_max) {
     if (port->options.is_capture) guess_rate();
@@ -262,6 +280,7 @@ void SampledStream::give(const Held& sample, ByteSpan data) {
   Arrival by_its_clock = sample.arrival;
   if (sample.synch == 2) by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
   SensorTime time = time_of(sample.count, by_its_clock);
+  if (may_be_held_up(sample.synch)) time = stall_.place(time, sample.arrival, Duration(1s) / rate_);
   const std::uint32_t leap = port->leap.place(time, sample.arrival.lead);
   const std::uint64_t hash =
       checksum(data, static_cast<std::uint64_t>(time.time_since_epoch().count()) + leap);

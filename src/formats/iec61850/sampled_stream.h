@@ -5,6 +5,7 @@
 #include <array>
 
 #include "formats/iec61850/sample_rate.h"
+#include "formats/iec61850/stall.h"
 #include "formats/iec61850/stream.h"
 
 namespace freezeframe::formats::iec61850 {
@@ -82,6 +83,8 @@ class SampledStream final : public Stream {
   void release_held();
   void drop_held();
   void forget_held();
+  bool may_be_held_up(std::uint8_t synch) const;
+  void watch_for_stall(const Sample& sample, Arrival arrival);
   SensorTime time_of(std::uint32_t count, Arrival arrival);
   void give(const Held& sample, ByteSpan data);
 
@@ -92,6 +95,8 @@ class SampledStream final : public Stream {
   std::uint32_t own_rate_unit_ = 0;
   RateFinder finder_;
   Duration delay_{};  // Of the last sample.
+  Stall stall_;
+  std::uint32_t last_count_ = 0;
   Instant last_taken_ = beginning_of_time;
   bool doubts_rate_ = true;  // As at its start, and after a silence in which it may have been set.
   Instant doubted_until_ = beginning_of_time;

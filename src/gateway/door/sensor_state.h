@@ -61,6 +61,9 @@ struct SensorState {
   Uptime distrusted_at = long_ago;  // When its times last failed to rise.
   Uptime noted_at = long_ago;
 
+  // How much later the other of a pair put its tracked clock's times, when this one took over.
+  Duration others_lead{};
+
   // From the group that it moved here from. Its stamps here are above `arrived_after`.
   Instant arrived_after = beginning_of_time;
   std::optional<SensorTail> carried;

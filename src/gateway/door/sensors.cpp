@@ -11,6 +11,9 @@ using Presence = SensorState::Presence;
 
 constexpr std::size_t search_step = 128;
 
+// A writer notes its line only now and then, and has refined it since.
+constexpr Duration line_error_max = 2ms;
+
 // A spell is 34 ms. Watching a clock costs ten records' work once it has left the cache. So each
 // doubling of a group's sensors past a few doubles it, up to half a second.
 constexpr unsigned spell_bits_min = 25;
@@ -185,13 +188,41 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
   if (is_untimed(offer.flags)) return std::min(stamp, context_.clock);
   if ((offer.flags & flag::leap_second) != 0) return end_of_leap_second(stamp);
   const bool corrected = (offer.flags & flag::corrected) != 0;
-  if (corrected && !lifted) return stamp;
+  if (corrected && !lifted)
+    return stamp < eased_until_ ? ease_from_the_other(index, offer, stamp) : stamp;
   const ClockTracker& clock = clocks_[index];
   if (!corrected && !(is_tracked(index, offer) && clock.corrects())) return instant_of(offer.time);
   offer.flags |= flag::corrected;
   const Instant base = nearest_stampable(clock.base_of(offer.time, ClockClaim(offer.flags)));
   if ((offer.flags & unjudged) == 0) mark_if_before_due(index, offer, base, stamp);
   return base;
+}
+
+void Sensors::note_former_line(std::uint32_t index, const ClockLine& line) {
+  const ClockTracker& clock = clocks_[index];
+  const SensorTime now{context_.clock.time_since_epoch()};
+  const Duration lead = context_.clock + line.at(now) - clock.base_of(now, {});
+  const bool is_a_path = clock.corrects() && lead > 0ns && lead <= 2 * context_.limits.correction_max;
+  states_[index].others_lead = is_a_path ? lead + std::min(lead, line_error_max) : 0ns;
+}
+
+Duration Sensors::take_over_at(Instant floor) {
+  Duration most{};
+  for (const SensorState& state : states_) most = std::max(most, state.others_lead);
+  taken_over_at_ = floor;
+  eased_until_ = most > 0ns ? std::min(floor + most, context_.clock) : beginning_of_time;
+  return most;
+}
+
+// A correction includes the path to its gateway. So what was still on its way to the other may be
+// beneath that one's seal by this one's correction. Such records start from the other's correction,
+// and their base times rise at half the pace until they meet this one's.
+Instant Sensors::ease_from_the_other(std::uint32_t index, const Offer& offer, Instant base) const {
+  const Duration lead = states_[index].others_lead;
+  const Instant own = clocks_[index].base_of(offer.time, ClockClaim(offer.flags));
+  if (std::chrono::abs(own - base) > lead || own + lead <= taken_over_at_) return base;
+  const Instant eased = taken_over_at_ + (own + lead - taken_over_at_ + 1ns) / 2;
+  return std::max(base, std::min(eased, eased_until_));
 }
 
 void Sensors::mark_if_before_due(std::uint32_t index, Offer& offer, Instant base,

@@ -192,6 +192,12 @@ class Sensors {
     return base;
   }
 
+  // The sensor's last writer corrected its clock by this line.
+  void note_former_line(std::uint32_t index, const ClockLine& line);
+
+  // Once all those are noted. Gives the most by which `base_again` may now raise a base time.
+  Duration take_over_at(Instant floor);
+
   // True if the key is the next, and `base`, which is above the seal, can be its stamp as it is.
   [[gnu::always_inline]] bool save(std::uint32_t index, const Key& key, Instant base) {
     Hot& hot = hot_[index];
@@ -242,8 +248,11 @@ class Sensors {
   void note_rate(double rate);
   Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
   Instant work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const;
+  Instant ease_from_the_other(std::uint32_t index, const Offer& offer, Instant base) const;
 
   Context& context_;
+  Instant taken_over_at_ = beginning_of_time;
+  Instant eased_until_ = beginning_of_time;
   std::vector<Hot> hot_;
   std::vector<SensorId> ids_;
   std::vector<Instant> reported_;

@@ -21,6 +21,7 @@ Inheritance inheritance_in(const std::optional<Bytes>& clock) {
 
 void inherit_correction(Sensors& sensors, std::uint32_t index, const Inheritance& left) {
   if (!left.correction) return;
+  sensors.note_former_line(index, left.correction->line);
   sensors.clock(index).inherit(*left.correction);
   sensors.hot(index).trusted = false;
 }

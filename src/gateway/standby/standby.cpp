@@ -148,6 +148,25 @@ void Standby::end() {
   took_over_at_ = context_.now.steady;
   takeover_.end(took_over_at_);
   group_.backlog.mark_overheard();
+  take_back_tracked();
+}
+
+// By the other's corrections, the frontier may not have passed some that are in the late lane.
+void Standby::take_back_tracked() {
+  const Instant floor = group_.drafts.seal();
+  const Duration lead = group_.sensors.take_over_at(floor);
+  if (lead == 0ns) return;
+  const auto raise = [&](Parcel& parcel) {
+    if (parcel.greatest_base <= floor - lead) return false;
+    parcel.greatest_base = std::max(parcel.greatest_base, floor + lead);
+    parcel.drained = std::min(parcel.drained, floor);
+    return true;
+  };
+  group_.backlog.take_if([&](Parcel& parcel) {
+    if (parcel.greatest_base < floor + lead) raise(parcel);
+    return false;
+  });
+  group_.backlog.push_front(late_.take_if(raise));
 }
 
 // Until the nodes have confirmed its clock, it cannot say since when it has heard. So it goes last,

@@ -13,7 +13,7 @@ namespace freezeframe::gateway {
 
 class Standby {
  public:
-  Standby(GroupState& group, const FrontierWatch& watch, const LateLane& late)
+  Standby(GroupState& group, const FrontierWatch& watch, LateLane& late)
       : context_(group.context), group_(group), watch_(watch), late_(late) {}
 
   // Call it on each message while standing by. False if that was so already.
@@ -46,12 +46,13 @@ class Standby {
   bool has_unwritten_record(const Parcel& parcel);
   void review_misses();
   void listen();
+  void take_back_tracked();
   bool lacks_a_sensor() const;
 
   Context& context_;
   GroupState& group_;
   const FrontierWatch& watch_;
-  const LateLane& late_;
+  LateLane& late_;
   bool stood_by_ = false;
   Uptime adopted_at_ = context_.now.steady;
   std::optional<Uptime> hearing_since_;

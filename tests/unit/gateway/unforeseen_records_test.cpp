@@ -63,8 +63,9 @@ TEST(NearerOneOfAPair, SavesTheTrackedFramesThatWereOnTheirWayToTheOther) {
   });
   far.kill();
   rig.run_rounds(2000, send_near);
-  const ExpectedToFail known("near.count");
   EXPECT_EQ(near.count(Verdict::late), 0U);
+  for (std::uint64_t seq = 1900; seq < 2200; ++seq)
+    EXPECT_EQ(rig.verdict_in_group({pmu, 1, seq}), Verdict::saved) << seq;
 }
 
 TEST(PairThatIsRestartedInAnOutage, SavesWhatEachHeardWhileTheOtherWasDown) {
