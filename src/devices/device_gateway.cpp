@@ -82,7 +82,8 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
                {"vouches_from", format_instant(wall_now())},
                {"why", "it found no spool, so it cannot tell what any earlier run left unsent"}});
   }
-  self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_, self->trace_.get());
+  self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_,
+                                                self->trace_.get());
   self->doubts_ = std::make_unique<DoubtedValues>(self->former_->waiting_folders(), *self->feed_);
   self->opened_ = steady_now();
   self->keeper_ =
@@ -132,7 +133,8 @@ Result<> DeviceGateway::connect() {
   const CatalogPtr known = TRY(find_catalog());
   TRY(known->check_not_restoring());
   if (!by_old_catalog_) TRY(known->dataset(settings_.dataset));
-  bool spool_is_gone = former_->spool_was_removed() || (former_->left_no_spool() && trace_->expects_a_spool());
+  bool spool_is_gone =
+      former_->spool_was_removed() || (former_->left_no_spool() && trace_->expects_a_spool());
   if (const Dataset* dataset = known->find(settings_.dataset)) {
     const std::set<std::string> names = former_->gateways();
     const SensorChooser chooser(*dataset, settings_, names);

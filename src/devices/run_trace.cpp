@@ -26,7 +26,8 @@ RunTrace::RunTrace(const fs::path& cluster_file, const fs::path& folder) {
   std::ignore = replace_whole_file(running_, "");
 
   Bytes began(sizeof(Instant));
-  if (const std::string text = read_whole_file(unmarked_).value_or(""); text.size() == began.size()) {
+  if (const std::string text = read_whole_file(unmarked_).value_or("");
+      text.size() == began.size()) {
     unmarked_from_ =
         std::clamp(load<Instant>(formats::as_bytes(text).data()), Instant{}, wall_now());
     return;

@@ -96,7 +96,8 @@ bool is_in_use(const std::filesystem::path& path) {
 
 }  // namespace
 
-WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed, RunTrace* trace)
+WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed,
+                           RunTrace* trace)
     : folders_(folders),
       folder_(folders.back()),
       feed_(feed),

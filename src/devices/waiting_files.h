@@ -22,7 +22,8 @@ namespace freezeframe::devices {
 class WaitingFiles {
  public:
   // Puts on `feed` what runs that have ended left in `folders`. It writes in the last of them.
-  WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed, RunTrace* trace = nullptr);
+  WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed,
+               RunTrace* trace = nullptr);
 
   // The folders within `spool` that have such a file which no gateway has taken up.
   static std::vector<std::filesystem::path> unused_folders(const std::filesystem::path& spool);

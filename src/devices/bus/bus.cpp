@@ -79,27 +79,39 @@ void Bus::listen_to(const std::vector<TapSettings>& wanted, Rings& rings) {
   decoder_.describe_again();
 }
 
-// A block of each in turn, so that the two copies of a redundant network stay close together.
+Tap* Bus::tap_with_oldest_block() {
+  Tap* found = nullptr;
+  Instant oldest = end_of_time;
+  for (Tap& tap : taps_) {
+    if (!tap.ring || !tap.ring->has_block()) continue;
+    if (const Instant from = tap.ring->unread_from().value_or(beginning_of_time); from < oldest) {
+      found = &tap;
+      oldest = from;
+    }
+  }
+  return found;
+}
+
+// In the order of arrival, so that the two copies of a redundant network stay close together.
 bool Bus::read(const std::function<bool()>& must_stop) {
   if (taps_.empty()) return true;
   const Duration lead = clock_.setting().gateways_lead;
   const Duration wall_lead = clock_.wall_lead();
-  for (bool more = true; std::exchange(more, false);) {
-    for (Tap& tap : taps_) {
-      Instant now = beginning_of_time;
-      const auto take = [&](ByteSpan bytes, Instant stamp) {
-        const formats::LinkFrame frame =
-            formats::open_link(formats::ethernet_link, bytes).value_or(formats::LinkFrame());
-        if (frame.type != raw(tap.settings.protocol)) return;
-        if (now == beginning_of_time) now = clock_.now();
-        ++tap.frames;
-        // If the wall clock has stepped since, the arrival is still held to what is possible.
-        tap.last_arrival = std::clamp(stamp - wall_lead, read_through_ - timing::handover_max, now);
-        decoder_.take(frame, {tap.last_arrival, lead}, tap.port);
-      };
-      more = (tap.ring && tap.ring->read_block(take)) || more;
-    }
-    if (more && must_stop()) return false;
+  while (Tap* const next = tap_with_oldest_block()) {
+    Tap& tap = *next;
+    Instant now = beginning_of_time;
+    const auto take = [&](ByteSpan bytes, Instant stamp) {
+      const formats::LinkFrame frame =
+          formats::open_link(formats::ethernet_link, bytes).value_or(formats::LinkFrame());
+      if (frame.type != raw(tap.settings.protocol)) return;
+      if (now == beginning_of_time) now = clock_.now();
+      ++tap.frames;
+      // If the wall clock has stepped since, the arrival is still held to what is possible.
+      tap.last_arrival = std::clamp(stamp - wall_lead, read_through_ - timing::handover_max, now);
+      decoder_.take(frame, {tap.last_arrival, lead}, tap.port);
+    };
+    tap.ring->read_block(take);
+    if (must_stop()) return false;
   }
   return true;
 }

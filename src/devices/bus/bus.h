@@ -125,6 +125,7 @@ class Bus {
   std::set<std::string> unheard;  // The labels of publishers that only an earlier run heard.
 
  private:
+  Tap* tap_with_oldest_block();
   static void look_after(Tap& tap, Instant now);
   void end_streams(const std::function<bool(const HeardStream&)>& has_ended);
   bool has_successor(const HeardStream& heard) const;

@@ -29,12 +29,14 @@ class PacketRing {
   // Call it now and then, since an interface may come late, or be made again.
   Result<> attach(const std::string& interface);
 
-  // Gives `each` the frames of the next block, with when they came by the wall clock. False if
-  // there is none.
+  bool has_block() const {
+    return (__atomic_load_n(&next_block().block_status, __ATOMIC_ACQUIRE) & TP_STATUS_USER) != 0;
+  }
+
+  // Gives `each` the frames of that block, with when they came by the wall clock.
   template <class Each>
-  bool read_block(Each each) {
+  void read_block(Each each) {
     tpacket_hdr_v1& head = next_block();
-    if ((__atomic_load_n(&head.block_status, __ATOMIC_ACQUIRE) & TP_STATUS_USER) == 0) return false;
     const std::uint8_t* at = memory_ + next_ * block_size_ + head.offset_to_first_pkt;
     for (std::uint32_t left = head.num_pkts; left > 0; --left) {
       const auto& packet = *reinterpret_cast<const tpacket3_hdr*>(at);
@@ -45,7 +47,6 @@ class PacketRing {
     head.num_pkts = 0;
     __atomic_store_n(&head.block_status, TP_STATUS_KERNEL, __ATOMIC_RELEASE);
     next_ = (next_ + 1) % blocks;
-    return true;
   }
 
   // If frames are still to be read, an instant of the wall clock before the first of them came.

@@ -1,5 +1,6 @@
 // Samples that their path has held up for over half a second are nearest to another second than
-// their own. But a unit with a global clock counts on without a break, and they then come in a rush.
+// their own. But a unit with a global clock counts on without a break, and they then come in a
+// rush.
 #pragma once
 
 #include <cstdint>
@@ -14,14 +15,15 @@ class Stall {
   // The count goes on after a silence. So that was a stall, or whole seconds were lost.
   void suspect(Arrival arrival) { suspected_ = {arrival.at}; }
 
-  // Takes each sample that comes meanwhile, and how far it is past the last, until their pace has shown which.
+  // Takes each sample that comes meanwhile, and how far it is past the last, until their pace has
+  // shown which.
   bool is_suspected() const { return suspected_.has_value(); }
   void watch(Arrival arrival, Duration step);
 
   // Gives a sample's time, from the one that is nearest to its arrival.
   SensorTime place(SensorTime nearest, Arrival arrival, Duration period) {
     const bool leaps = last_time_ && nearest > *last_time_ + std::chrono::milliseconds(500);
-    if (!leaps) lag_.reset();
+    if (!leaps && lag_ && arrival.at > lag_->fell_at) lag_.reset();
     last_time_ = leaps ? place_after_leap(nearest, *last_time_, arrival, period) : nearest;
     last_arrival_ = arrival;
     return *last_time_;
@@ -38,7 +40,8 @@ class Stall {
     Instant fell_at;
   };
 
-  SensorTime place_after_leap(SensorTime nearest, SensorTime last, Arrival arrival, Duration period);
+  SensorTime place_after_leap(SensorTime nearest, SensorTime last, Arrival arrival,
+                              Duration period);
 
   std::optional<Suspected> suspected_;
   std::optional<Lag> lag_;  // While the stream catches up.

@@ -202,7 +202,8 @@ void Sensors::note_former_line(std::uint32_t index, const ClockLine& line) {
   const ClockTracker& clock = clocks_[index];
   const SensorTime now{context_.clock.time_since_epoch()};
   const Duration lead = context_.clock + line.at(now) - clock.base_of(now, {});
-  const bool is_a_path = clock.corrects() && lead > 0ns && lead <= 2 * context_.limits.correction_max;
+  const bool is_a_path =
+      clock.corrects() && lead > 0ns && lead <= 2 * context_.limits.correction_max;
   states_[index].others_lead = is_a_path ? lead + std::min(lead, line_error_max) : 0ns;
 }
 

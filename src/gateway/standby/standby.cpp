@@ -22,6 +22,12 @@ constexpr Duration review_every = 100ms;
 // Beyond a sensor's period. Only some arrivals are noted, and they may come in bursts.
 constexpr Duration silent_after = 200ms;
 
+bool is_leftover(const Parcel& parcel) { return parcel.arrival.origin == Origin::recovered; }
+
+bool is_dated(const Parcel& parcel) {
+  return parcel.left_at != end_of_time && parcel.left_drained != beginning_of_time;
+}
+
 }  // namespace
 
 // Sources that have offered nothing yet may be waiting for the gateway to be ready.
@@ -151,6 +157,25 @@ void Standby::end() {
   take_back_tracked();
 }
 
+bool Standby::has_leftovers() const {
+  return !group_.backlog.empty() && is_leftover(group_.backlog.front());
+}
+
+void Standby::plan_turn() {
+  if (!context_.policy.shares_slot || std::exchange(had_turn_, true)) return;
+  const Duration lateness = group_.stream.lateness();
+  const Instant floor = group_.drafts.seal();
+  if (!has_leftovers() || !is_dated(group_.backlog.front()) ||
+      floor + lateness >= context_.clock_at(hearing_since()))
+    return;
+  RARE_PATH("gateway: one of a pair takes a turn for its leftovers");
+  turn_ends_at_ = floor + 1ns;
+  for (const Parcel& parcel : group_.backlog.parcels()) {
+    if (!is_leftover(parcel)) break;
+    if (is_dated(parcel)) turn_ends_at_ = std::max(turn_ends_at_, parcel.left_drained - lateness);
+  }
+}
+
 // By the other's corrections, the frontier may not have passed some that are in the late lane.
 void Standby::take_back_tracked() {
   const Instant floor = group_.drafts.seal();
@@ -173,6 +198,8 @@ void Standby::take_back_tracked() {
 // and waits for the whole grace.
 Instant Standby::hears_from() const {
   if (!context_.clock_confirmed) return end_of_time;
+  if (!had_turn_ && has_leftovers() && is_dated(group_.backlog.front()))
+    return group_.backlog.front().left_drained - group_.stream.lateness();
   return context_.clock_at(hearing_since()) + group_.stream.lateness() + start_slack;
 }
 

@@ -120,8 +120,7 @@ Result<fs::path> boot_folder_of(const fs::path& owned_by, const fs::path& root) 
   const fs::path of_user = root / fmt::format("freezeframe-notes-{}", geteuid());
   TRY(make_private_folder(of_user));
   remove_orphans(of_user);
-  fs::path folder =
-      of_user / fmt::format("{:016x}", checksum(Bytes(owner.begin(), owner.end())));
+  fs::path folder = of_user / fmt::format("{:016x}", checksum(Bytes(owner.begin(), owner.end())));
   TRY(make_private_folder(folder));
   fs::create_directory_symlink(owner, folder / owner_name, error);
   return folder;
