@@ -132,6 +132,7 @@ std::vector<Admission::Request> Admission::decide(const Catalog& catalog, const 
     return {};
   }
   SensorChooser chooser(dataset, settings_, names_);
+  for (const SensorId sensor : adopted_) chooser.note_recorded(sensor);
   for (const Seen& seen : routes) {
     const Sensor* sensor = seen.state == State::admitted ? dataset.find(seen.sensor) : nullptr;
     if (sensor != nullptr) chooser.reserve(sensor->name, seen.route->pmu.device, seen.current);

@@ -189,6 +189,18 @@ bool SensorChooser::has_word_on_another(const PmuFacts& pmu, const Sensor& senso
   });
 }
 
+// That device is still at its address, under another name. So no other PMU is this sensor's.
+bool SensorChooser::was_left_by_its_device(const Sensor& sensor) const {
+  const auto device = devices_.find(device_of(sensor));
+  return device != devices_.end() && !device->second->name.empty() &&
+         !is_named_after(sensor.name, device->second->name);
+}
+
+bool SensorChooser::has_just_ended(const Sensor& sensor) const {
+  const auto holder = holders_.find(sensor.name);
+  return recorded_.contains(sensor.id) && (holder == holders_.end() || !holder->second.current);
+}
+
 // A tag that a sensor lacks, as those of earlier versions do, is no reason to leave it.
 SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
@@ -210,7 +222,7 @@ SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sen
     const bool named = !device->second->name.empty() && sensor.name == pmu.spec.name;
     if (named || !has_word_on_another(pmu, sensor)) return Match::operators_word;
   }
-  if (own) return Match::gateway;
+  if (own) return was_left_by_its_device(sensor) ? Match::nothing : Match::gateway;
   if (same_address(origin, origin_of(pmu.spec.tags)))
     return is_shared(sensor) ? Match::shared : Match::address;
   return gateway.empty() ? Match::unknown_gateway : Match::nothing;
@@ -301,7 +313,10 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     choice.known = &sensor;
   };
   bool same_retired = false;
-  bool last_retired = false;
+  bool all_retired = false;  // Only then is a PMU that has changed not meant to be recorded.
+  const auto was_its_sensor = [&](const Sensor& sensor) {
+    return has_same_id(pmu.spec, sensor.tags) && match_of(sensor) >= Match::shared;
+  };
   for (std::size_t number = 1;; ++number) {
     choice.spec.name = c37::numbered_name(pmu.spec.name, number);
     const Sensor* sensor = dataset_.find(choice.spec.name);
@@ -311,15 +326,13 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
       const SensorSpec& other = planned->second;
       if (!continues(pmu.spec, other.channels, other.tags, other.timing)) continue;
       if (is_of_bus(pmu.device) && origin_of(other.tags) != origin_of(pmu.spec.tags)) continue;
-      same_retired = last_retired = false;
+      same_retired = all_retired = false;
       break;
     }
     if (match_of(*sensor) == Match::nothing) continue;
     if (!sensor->retired) consider(*sensor, Match::unknown_gateway);
-    const std::string device = device_of(*sensor);
     same_retired = same_retired || continues(pmu.spec, *sensor);
-    if (has_same_id(pmu.spec, sensor->tags) && (device.empty() || device == pmu.device))
-      last_retired = sensor->retired;
+    all_retired = all_retired || (sensor->retired && was_its_sensor(*sensor));
   }
   // A sensor keeps its PMU under whatever name it has been given since, unless the settings give a
   // name that it has never had.
@@ -329,6 +342,10 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
     const Sensor& sensor = *each->second;
+    if (was_its_sensor(sensor) && !continues(pmu.spec, sensor)) {
+      all_retired = false;
+      same_retired = same_retired && !has_just_ended(sensor);
+    }
     const bool is_its_own = is_own(sensor) && device_of(sensor) == pmu.device;
     const auto is_its_name = [&](const std::string& name) { return was_named_after(sensor, name); };
     if (names.empty() ||
@@ -346,7 +363,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   if (choice.known == nullptr && moved != nullptr)
     choice.spec.tags.push_back({std::string(follows_tag), std::to_string(raw(moved->id))});
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
-  choice.retired = choice.known == nullptr && (same_retired || last_retired);
+  choice.retired = choice.known == nullptr && (same_retired || all_retired);
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&
                       !tag_in(choice.known->tags, gateway_tag).empty();
   choice.foreign = best == Match::address || best == Match::unknown_gateway;

@@ -59,6 +59,9 @@ class SensorChooser {
   // Notes that a route of this device writes the sensor. A `current` one shares it with no other.
   void reserve(const std::string& name, const std::string& device, bool current);
 
+  // Notes that the gateway was recording the sensor until now.
+  void note_recorded(SensorId sensor) { recorded_.insert(sensor); }
+
   // The one that it is known to have, or null.
   const Sensor* sensor_of(const PmuFacts& pmu) const;
 
@@ -92,6 +95,8 @@ class SensorChooser {
   Choice find_by_either_frame(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
+  bool was_left_by_its_device(const Sensor& sensor) const;
+  bool has_just_ended(const Sensor& sensor) const;
   bool is_shared(const Sensor& sensor) const;
   void note_sharers(Choice& choice) const;
   bool has_former_name(const Sensor& sensor) const;
@@ -107,6 +112,7 @@ class SensorChooser {
   std::map<std::string, SensorSpec> planned_;  // Those that are not in the catalogue.
   std::multimap<SensorId, std::string_view> former_names_;
   std::map<std::string, Holder> holders_;
+  std::set<SensorId> recorded_;
 };
 
 }  // namespace freezeframe::devices

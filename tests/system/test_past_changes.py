@@ -7,7 +7,7 @@ from harness import Cluster, eventually
 from nodes import paused
 from site_gateway import Gateway, late_log
 from substation import Publisher, breaker, goose
-from test_substation import STATES, bus
+from test_substation import SAMPLES, STATES, bus
 from test_substation_captures import times
 from test_substation_meaning import states
 from usage import SECOND, picture
@@ -37,3 +37,13 @@ def test_a_run_within_an_outage_logs_only_the_changes_that_no_run_heard(
     eventually(lambda: not list(gateway.folder.rglob("*.waiting")))
     assert gateway.stop()["kept"] == 0
     assert changed + 2 * SECOND not in times(late_log(isolated))
+
+
+def test_a_relay_that_the_next_run_does_not_list_is_not_good_for_ever(
+        isolated: Cluster, bus: Publisher) -> None:
+    gateway = Gateway(isolated, 'slot = "bay"\n' + STATES)
+    bus.send(goose(0, 1, breaker(False), 4000))
+    eventually(lambda: picture(isolated, "now"))
+    gateway.stop()
+    Gateway(isolated, 'slot = "bay"\n' + SAMPLES)
+    eventually(lambda: "bad_data" in picture(isolated, "now")[0]["flags"], 30)

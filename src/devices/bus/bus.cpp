@@ -253,11 +253,17 @@ std::vector<MisreadSpan> Bus::take_misread_spans() {
   return all;
 }
 
-Tap* Bus::goose_tap() {
-  const auto tap = std::ranges::find_if(taps_, [](const Tap& each) {
-    return each.listed && each.settings.protocol == Protocol::goose;
-  });
-  return tap != taps_.end() ? &*tap : nullptr;
+Tap& Bus::goose_tap() {
+  Tap* found = nullptr;
+  for (Tap& tap : taps_) {
+    if (tap.settings.protocol != Protocol::goose) continue;
+    if (tap.listed) return tap;
+    found = &tap;
+  }
+  return found != nullptr ? *found
+                          : taps_.emplace_back(Tap{.settings = {.protocol = Protocol::goose},
+                                                   .listed = false,
+                                                   .port = {.number = taps_.size()}});
 }
 
 std::vector<HeardStream*> Bus::streams() const {

@@ -119,7 +119,7 @@ class Bus {
   std::vector<HeardStream*> streams() const;
   std::vector<MisreadSpan> take_misread_spans();
 
-  Tap* goose_tap();  // The first, or null.
+  Tap& goose_tap();  // The first that is listed, or else one that hears nothing.
   iec61850::Arrival now() const { return {clock_.now(), clock_.setting().gateways_lead}; }
 
   std::set<std::string> unheard;  // The labels of publishers that only an earlier run heard.

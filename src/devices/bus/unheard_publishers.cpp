@@ -26,7 +26,8 @@ void leave(RoutePtr& route, Router& router) {
 // An operator need not hear of one that is left out on purpose, or that goes on in another sensor.
 bool is_missed(const Sensor& sensor, const Tap& tap, const Bus& bus) {
   const std::string& name = sensor.installation.station;
-  return tag_in(sensor.tags, "simulated").empty() && tap.settings.options.wants(name) &&
+  return tap.listed && tag_in(sensor.tags, "simulated").empty() &&
+         tap.settings.options.wants(name) &&
          std::ranges::none_of(
              bus.streams(), [&](const HeardStream* heard) { return heard->stream.name() == name; });
 }
@@ -51,7 +52,7 @@ void UnheardPublishers::step(const Catalog& catalog) {
   if (steady_now() < step_at_ || catalog.find(dataset_) == nullptr) return;
   const Dataset& dataset = *catalog.find(dataset_);
   step_at_ = steady_now() + timing::look_after_taps_every;
-  if (unheard_.empty() &&
+  if (std::exchange(has_looked_, true) && unheard_.empty() &&
       std::ranges::count(settings_.taps, iec61850::Protocol::goose, &TapSettings::protocol) == 0)
     return;
   const auto own = SensorChooser(dataset, settings_, names_).own_sensors_from("goose://");
@@ -72,7 +73,6 @@ void UnheardPublishers::step(const Catalog& catalog) {
 }
 
 void UnheardPublishers::survey(std::span<const Sensor* const> own, Feed::State& state) {
-  Tap* tap = state.bus.goose_tap();
   std::set<SensorId> heard;
   std::set<std::string_view> undecided;  // By origin.
   for (const HeardStream* stream : state.bus.streams()) {
@@ -84,14 +84,14 @@ void UnheardPublishers::survey(std::span<const Sensor* const> own, Feed::State& 
   std::map<SensorId, Unheard> before = std::exchange(unheard_, {});
   std::set<std::string> missed;
   for (const Sensor* sensor : own) {
-    if (tap == nullptr || heard.contains(sensor->id) || undecided.contains(origin_of(sensor->tags)))
-      continue;
+    if (heard.contains(sensor->id) || undecided.contains(origin_of(sensor->tags))) continue;
     unheard_.insert(before.extract(sensor->id));
     const Unheard& each =
         unheard_.try_emplace(sensor->id, Unheard{steady_now() + lifetime_of(*sensor)})
             .first->second;
-    if (each.patience == 0s || !is_missed(*sensor, *tap, state.bus)) continue;
-    const std::string label = tap->settings.label() + "/" + sensor->installation.station;
+    const Tap& tap = state.bus.goose_tap();
+    if (each.patience == 0s || !is_missed(*sensor, tap, state.bus)) continue;
+    const std::string label = tap.settings.label() + "/" + sensor->installation.station;
     if (missed.insert(label).second && !state.bus.unheard.contains(label))
       log_event(Level::warning, "device_trouble",
                 {{"device", label}, {"why", std::string(fallen_silent)}});
@@ -122,7 +122,7 @@ void UnheardPublishers::take(const Records& last, const Dataset& dataset, Feed::
     SensorSpec spec{sensor.name, sensor.schema->channels};
     formats::take_facts(spec, sensor);
     spec.timing = sensor.timing;
-    Tap& tap = *state.bus.goose_tap();
+    Tap& tap = state.bus.goose_tap();
     each.route = state.router.add_route({std::move(spec), tap.settings.label()}, tap.losses);
     tap.stand_ins.push_back(each.route);
   }

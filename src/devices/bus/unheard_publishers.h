@@ -38,6 +38,7 @@ class UnheardPublishers {
   const GatewaySettings& settings_;
   const std::set<std::string> names_;
   Feed& feed_;
+  bool has_looked_ = false;  // An earlier run may have listed GOOSE, though this one does not.
   Uptime step_at_ = long_ago;
   std::map<SensorId, Unheard> unheard_;
   std::vector<SensorId> asked_;

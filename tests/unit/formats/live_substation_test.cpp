@@ -45,6 +45,7 @@ class LiveSubstation : public testing::Test {
       if (copies > 0) expected.emplace_back(start + number * period, false);
       for (int copy = 0; copy < copies; ++copy) {
         ++samples.frames;
+        port.leap.follow(now.time(), now.lead);
         samples.take({.count = static_cast<std::uint32_t>(number % rate), .synch = 2, .data = data},
                      now);
       }
