@@ -1,5 +1,7 @@
 """Frames of IEC 61850, built apart from the program's own code, and ways to deliver them."""
 
+import ctypes
+import functools
 import math
 import socket
 import struct
@@ -39,6 +41,12 @@ def counts_at(count: int, channels: int = 8) -> list[int]:
 def sample(count: int, name: str = "MU", revision: int = 1, synch: int = 2, quality: int = 0,
            values: Sequence[int] = (), padded: bool = False) -> bytes:
     """`quality` is that of the second channel."""
+    return _sample(count, name, revision, synch, quality, tuple(values), padded)
+
+
+@functools.lru_cache(1 << 15)
+def _sample(count: int, name: str, revision: int, synch: int, quality: int,
+            values: tuple[int, ...], padded: bool) -> bytes:
     data = b"".join(struct.pack(">iI", value, quality * (place == 1))
                     for place, value in enumerate(values or counts_at(count)))
     parts = {0x80: name.encode(), 0x82: struct.pack(">H", count), 0x83: struct.pack(">I", revision),
@@ -46,6 +54,7 @@ def sample(count: int, name: str = "MU", revision: int = 1, synch: int = 2, qual
     return field(0x30, b"".join(field(tag, value, padded) for tag, value in parts.items()))
 
 
+@functools.lru_cache(1 << 15)
 def sampled(*samples: bytes, **link: Any) -> bytes:
     body = field(0x80, bytes([len(samples)])) + field(0xA2, b"".join(samples))
     return ethernet(SV, field(0x60, body), **link)
@@ -126,6 +135,8 @@ class Publisher:
         self._socket.close()
 
     def _run(self) -> None:
+        # Python's own would give up the interpreter's lock at each frame, for up to 5 ms.
+        send = ctypes.PyDLL(None).send
         done = time.time_ns() * self.RATE // SECOND
         while not self._closed:
             time.sleep(0.002)
@@ -133,6 +144,7 @@ class Publisher:
             for number in range(done, due):
                 if report := self.report:
                     for frame in report(number % self.RATE):
-                        self.send(frame)
+                        size = ctypes.c_size_t(len(frame))
+                        assert send(self._socket.fileno(), frame, size, 0) == len(frame)
                     self.sent += 1
             done = due

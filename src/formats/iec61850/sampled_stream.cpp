@@ -71,16 +71,14 @@ void SampledStream::take(const Sample& sample, Arrival arrival) {
   if (rate_ != 0 && frames >= first_samples && may_go_by_rate()) release_held();
 }
 
-// Without a global clock its second may begin anywhere, and a refrTm gives that anyway.
-bool SampledStream::may_be_held_up(std::uint8_t synch) const {
-  return synch == 2 && !lead_ && !port->options.is_capture;
-}
+// A refrTm gives the second anyway, and a capture's arrivals are by no steady clock.
+bool SampledStream::may_be_held_up() const { return !lead_ && !port->options.is_capture; }
 
 void SampledStream::watch_for_stall(const Sample& sample, Arrival arrival) {
   if (!described || rate_ == 0) return;
   const auto rate = std::int64_t{rate_};
   const std::int64_t steps = (sample.count + rate + rate / 2 - last_count_) % rate - rate / 2;
-  if (steps == 1 && arrival.at > last_taken_ + restart_min && may_be_held_up(sample.synch))
+  if (steps == 1 && arrival.at > last_taken_ + restart_min && may_be_held_up())
     stall_.suspect(arrival);
   stall_.watch(arrival, Duration(1s) * steps / rate);
 }
@@ -280,7 +278,7 @@ void SampledStream::give(const Held& sample, ByteSpan data) {
   Arrival by_its_clock = sample.arrival;
   if (sample.synch == 2) by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
   SensorTime time = time_of(sample.count, by_its_clock);
-  if (may_be_held_up(sample.synch)) time = stall_.place(time, sample.arrival, Duration(1s) / rate_);
+  if (may_be_held_up()) time = stall_.place(time, sample.arrival, Duration(1s) / rate_);
   const std::uint32_t leap = port->leap.place(time, sample.arrival.lead);
   const std::uint64_t hash =
       checksum(data, static_cast<std::uint64_t>(time.time_since_epoch().count()) + leap);

@@ -83,7 +83,7 @@ class SampledStream final : public Stream {
   void release_held();
   void drop_held();
   void forget_held();
-  bool may_be_held_up(std::uint8_t synch) const;
+  bool may_be_held_up() const;
   void watch_for_stall(const Sample& sample, Arrival arrival);
   SensorTime time_of(std::uint32_t count, Arrival arrival);
   void give(const Held& sample, ByteSpan data);

@@ -1,5 +1,5 @@
 // Samples that their path has held up for over half a second are nearest to another second than
-// their own. But a unit with a global clock counts on without a break, and they then come in a
+// their own. But their unit counts on without a break, and they then come in a
 // rush.
 #pragma once
 
