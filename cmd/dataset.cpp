@@ -316,6 +316,17 @@ Result<> confirm_rollups(const Options& options, const DatasetOptions& settings,
                   next.rollup ? " that are older than " + format_duration(kept) : ""));
 }
 
+// A class cannot be dropped, so none is made for settings that would then be refused.
+Result<> check_with_class(const Options& options, DatasetOptions settings, Admin& admin) {
+  Catalog catalog = *TRY(admin.catalog(Admin::default_patience));
+  settings.sensor_class = *options.sensor_class;
+  if (!TRY(catalog.dataset(options.name))->lateness_of_class(settings.sensor_class))
+    catalog.datasets.at(options.name)
+        .classes.push_back({settings.sensor_class, *settings.lateness});
+  TRY(directory::decide(catalog, SetDataset{options.name, std::move(settings)}));
+  return {};
+}
+
 Result<> set(const Options& options) {
   if (!options.lateness && !options.max_skew && !options.retention && !options.frontier &&
       !options.tier && !options.local_retention && !options.rollup && !options.rollup_retention) {
@@ -331,6 +342,7 @@ Result<> set(const Options& options) {
   if (!options.yes && (settings.rollup || settings.rollup_retention))
     TRY(confirm_rollups(options, settings, *admin));
   if (options.sensor_class) {
+    TRY(check_with_class(options, settings, *admin));
     const Duration lateness = *std::exchange(settings.lateness, std::nullopt);
     TRY(admin->set_class(options.name, {*options.sensor_class, lateness}, options.groups));
   }

@@ -59,3 +59,12 @@ def test_rollups_answer_for_a_name_that_is_also_a_pattern(trio: Cluster) -> None
     trio("dataset", "set", "live", "--retention", "1s", "--yes")
     eventually(lambda: digests(trio, f"@{end + SECOND}") == [EXPIRED] * 3)
     assert trio(*read).stdout == before
+
+
+def test_a_refused_rollup_leaves_no_class(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--rollup", "1s")
+    before = trio("dataset", "list").stdout
+    for step in "none", "7s":
+        assert trio("dataset", "set", "live", "--class", "slow", "--lateness", "2s", "--rollup",
+                    step, expect=None).returncode != 0
+    assert trio("dataset", "list").stdout == before

@@ -1,6 +1,8 @@
 """The cluster holds the span around each firing of a trigger, by itself."""
 
 import json
+import shutil
+from pathlib import Path
 
 from harness import Cluster, eventually
 from triggering import add, await_firings, listed, pulse
@@ -119,3 +121,23 @@ def test_a_hold_with_nothing_before_has_the_record_that_fired(trio: Cluster) -> 
     await_firings(trio, [stamp := save(trio, "a", 7)])
     [hold] = listed(trio)["holds"]
     assert [each["stamp"] for each in rows(trio, "range", hold["from"], hold["to"])] == [stamp]
+
+
+def test_a_firing_that_the_directory_has_lost_is_found_again(trio: Cluster) -> None:
+    def has_saved_its_place(node: Path) -> bool:
+        return any(each.read_text() > stamp for each in node.glob("trigger-*[0-9]"))
+
+    save(trio, "a", 0)
+    add(trio, "v > 5", "100ms", "100ms")
+    trio.down()
+    nodes = [trio.dir / f"node-{n}" for n in range(3)]
+    copies = [shutil.copytree(node / "directory", f"{node}.copy") for node in nodes]
+    trio.up()
+    await_firings(trio, [stamp := save(trio, "a", 7)])
+    eventually(lambda: all(map(has_saved_its_place, nodes)))
+    trio.down()
+    for node, copy in zip(nodes, copies):
+        shutil.rmtree(node / "directory")
+        shutil.move(copy, node / "directory")
+    trio.up()
+    await_firings(trio, [stamp])

@@ -1,5 +1,7 @@
 #include "frontend/triggers/watcher.h"
 
+#include <sstream>
+
 #include "base/fail.h"
 #include "client/event_walk.h"
 #include "directory/triggers.h"
@@ -72,10 +74,7 @@ void Watcher::run(const std::stop_token& stop) {
 Result<> Watcher::take_turn() {
   TRY(connection_->open());
   TRY(fetch());
-  if (!walk_) {
-    const Result<Instant> saved = parse_instant(read_whole_file(file_).value_or(""));
-    start_at(std::max(logged_->noted_through, saved.value_or(beginning_of_time)));
-  }
+  if (!walk_) start_at(std::max(logged_->noted_through, saved_position()));
   // The other nodes have gone on meanwhile.
   if (logged_->noted_through > walk_->position() + timing::stretch_min)
     start_at(logged_->noted_through);
@@ -90,6 +89,18 @@ Result<> Watcher::take_turn() {
   }
   if (bursts_.empty()) TRY(tell_progress());
   return checked;
+}
+
+// The file also has the last firing that was told. If the directory has lost that, it is found
+// again.
+Instant Watcher::saved_position() {
+  std::string position;
+  std::string told;
+  std::istringstream(read_whole_file(file_).value_or("")) >> position >> told;
+  const Instant last = parse_instant(told).value_or(beginning_of_time);
+  if (last > logged_->noted_through) return beginning_of_time;
+  last_told_ = last;
+  return parse_instant(position).value_or(beginning_of_time);
 }
 
 Result<> Watcher::fetch() {
@@ -240,7 +251,9 @@ Result<> Watcher::tell_progress() {
   if (steady_now() >= save_at_) {
     save_at_ = steady_now() + timing::save_every;
     // Without the file, a restart only checks more again.
-    std::ignore = replace_whole_file(file_, format_instant(walk_->position()));
+    const Instant told = std::max(std::min(last_told_, logged_->noted_through), Instant());
+    std::ignore =
+        replace_whole_file(file_, format_instant(walk_->position()) + " " + format_instant(told));
   }
   return {};
 }

@@ -58,6 +58,7 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   Result<> take_turn();
+  Instant saved_position();
   Result<> fetch();
   void start_at(Instant position);
   Result<> check_more(Instant stable);
