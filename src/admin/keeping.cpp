@@ -140,12 +140,18 @@ Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& optio
   std::string url = options.tier.value_or(dataset.tier);
   if (!url.empty()) url = TRY(StoreUrl::parse(url)).text();
   DatasetOptions whole = options;
-  if (!dataset.tier.empty() && url != dataset.tier) {
+  const bool leaves = !dataset.tier.empty() && url != dataset.tier;
+  if (leaves) {
     TRY(prepare_to_leave_tier(*this, dataset));
     if (!url.empty() && !whole.local_retention)
       whole.local_retention.emplace(dataset.local_retention);
   }
-  TRY(set_options(name, whole));
+  if (Result<> done = set_options(name, whole); !done) {
+    const Dataset* present = cached()->find(name);
+    if (leaves && dataset.local_retention && present != nullptr && present->tier == dataset.tier)
+      TRY(stay_with_tier(*this, dataset));
+    return done;
+  }
   return url.empty() ? Result<>() : try_tier(name);
 }
 

@@ -76,9 +76,14 @@ Result<> prepare_to_leave_tier(Admin& admin, const DatasetHead& dataset) {
   options.local_retention.emplace();
   TRY(admin.set_options(dataset.name, options));
   Result<> checked = check_nodes_have_all(admin, dataset);
-  options.local_retention.emplace(dataset.local_retention);
-  if (!checked) TRY(admin.set_options(dataset.name, options));
+  if (!checked) TRY(stay_with_tier(admin, dataset));
   return checked;
+}
+
+Result<> stay_with_tier(Admin& admin, const DatasetHead& before) {
+  DatasetOptions options;
+  options.local_retention.emplace(before.local_retention);
+  return admin.set_options(before.name, options);
 }
 
 Result<std::string> await_tier(Admin& admin, const std::string& dataset) {

@@ -8,7 +8,9 @@ namespace freezeframe {
 namespace {
 
 Result<> write(Disk& disk, GroupId group, const Seed& seed, std::uint64_t reserve_bytes) {
-  if (TRY(disk.free_bytes()) < reserve_bytes) return fail(ErrorCode::no_space, "the disk is full");
+  // The datasets that are in use must not run short of room for the sake of this one.
+  if (TRY(disk.free_bytes()) < 2 * reserve_bytes)
+    return fail(ErrorCode::no_space, "the disk is full");
   storage::Folder folder{&disk, folder_of(group)};
   std::string name(storage::base_name);
   if (seed.file.kind == SeedFile::Kind::log) {

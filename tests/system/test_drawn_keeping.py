@@ -115,8 +115,6 @@ class Trial:
         command = "restore", "--from", source, "--dataset", name, "--as", heir
         if not self.interrupt(*command):
             again = self.cluster(*command, expect=None)
-            if "someone else" in again.stderr:  # An entry of the first was still on its way.
-                again = self.cluster(*command, expect=None)
             assert again.returncode == 0 or "has sensors here" in again.stderr
         time.sleep(1)  # It may not have waited out the span that it has lost.
         self.datasets[heir] = Dataset(list(self.datasets[name].probes),

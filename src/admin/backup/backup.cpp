@@ -65,6 +65,7 @@ class Backup {
     TRY(check_same_life());
     last_ = TRY(contents_of(last_)).manifest;
     for (const GroupCopy& group : last_.groups) TRY(folder_.keep_twice(group.id, group.base));
+    TRY(folder_.renew_twin());
     const Inventory kept(folder_, last_);
     TRY(folder_.drop_groups([&](GroupId id) { return kept.has(id) || catalog->find(id); }));
     while (true) {

@@ -141,6 +141,16 @@ Result<> BackupFolder::commit(Manifest manifest) {
   return {};
 }
 
+Result<> BackupFolder::renew_twin() {
+  const storage::Folder top{disk_.get(), "."};
+  if (!TRY(load_manifest(manifest_name))) return {};
+  const Bytes bytes = TRY(top.read(manifest_name));
+  if (top.read(twin_name).value_or(Bytes()) == bytes) return {};
+  Result<> renewed = top.replace(twin_name, bytes);
+  if (renewed || renewed.error().code != ErrorCode::no_space) return renewed;
+  return disk_->remove(std::string(twin_name));
+}
+
 Result<> BackupFolder::mark_as_pruned(const std::vector<EarlierCopy>& copies) {
   const std::string prune = fmt::format("{}{:016x}", pruned_prefix, random_seed());
   for (const EarlierCopy& copy : copies) TRY(disk_->create(mark_of_pruned(prune, copy)));

@@ -30,6 +30,8 @@ class BackupFolder {
 
   // Makes this the backup. It deletes nothing.
   Result<> commit(Manifest manifest);
+  // A command that was killed may have left the twin behind the manifest. Call it before deleting.
+  Result<> renew_twin();
   // Needs no room. From then on `manifest` leaves these out.
   Result<> mark_as_pruned(const std::vector<EarlierCopy>& copies);
 

@@ -81,6 +81,7 @@ Result<Outcome> prune(const std::filesystem::path& folder, const Pruning& prunin
                       const Confirm& confirm) {
   Contents contents = TRY(Contents::open(folder, BackupFolder::Use::prune));
   Manifest& manifest = contents.manifest;
+  TRY(contents.folder->renew_twin());
   std::uint64_t bytes = TRY(Inventory(*contents.folder, manifest).delete_the_rest());
   TRY(check_known(manifest, pruning.choice));
   std::vector<EarlierCopy> pruned;

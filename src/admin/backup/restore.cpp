@@ -17,6 +17,7 @@
 #include "directory/decide.h"
 #include "directory/placement.h"
 #include "group/absences.h"
+#include "history/shape.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::backup {
@@ -223,11 +224,18 @@ class Restore {
     return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version});
   }
 
-  Result<> free_the_name(const Catalog& present) {
+  // The first entry of a restore that was killed may yet arrive, and take the name first.
+  Result<> take_the_name(const Catalog& present) {
     TRY(check_name_is_free(present, beside_));
-    if (present.find(beside_) == nullptr) return {};
-    const Entry entry{.edits{drop_of(*TRY(directory::dataset_to_drop(present, beside_)))}};
-    return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version});
+    if (present.find(beside_) != nullptr) {
+      const Entry entry{.edits{drop_of(*TRY(directory::dataset_to_drop(present, beside_)))}};
+      TRY(admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version}));
+    }
+    renumber_.offset = std::max(directory::next_group_id(*admin_.cached()), free_group_id_) -
+                       raw(rosters_.begin()->first);
+    Result<> begun = replay(backup_.entries.front());
+    has_begun_ = begun || begun.error().code != ErrorCode::unsafe;
+    return begun;
   }
 
   // Its first entry has all its groups, so that nobody else takes their ids meanwhile.
@@ -251,7 +259,6 @@ class Restore {
       return present->find(each.first) == nullptr || present->find(each.first)->dataset != beside_;
     });
     TRY(check_none_hides_sensors(*present, replaced));
-    TRY(at_one_version(&Restore::free_the_name));
 
     std::vector<Entry>& entries = backup_.entries;
     entries.erase(entries.begin(),
@@ -265,8 +272,8 @@ class Restore {
     directory::Edits& first = entries.front().edits;
     for (const auto& [id, roster] : rosters_)
       first.insert(first.begin(), directory::PutGroup{{id, dataset.name}});
-    renumber_.offset = std::max(directory::next_group_id(*admin_.cached()), free_group_id_) -
-                       raw(rosters_.begin()->first);
+    TRY(at_one_version(&Restore::take_the_name));
+    entries.erase(entries.begin());
     return {};
   }
 
@@ -288,7 +295,8 @@ class Restore {
   Result<> choose_rosters(const Catalog& present, const ClusterStatus& status) {
     const std::set<NodeId> running = admin_.running(directory::nodes_of(present));
     GroupStatus releases;
-    for (const NodeId node : running) releases[node] = TRY(calls_.status(node, directory_group));
+    for (const NodeId node : running)
+      releases[node] = TRY(calls_.status(node, directory_group, AskStatus{.measures_room = true}));
     // An earlier release cannot start from a log that has sheets.
     TRY(check_upgraded_to({0, 7}, {{directory_group, releases}}));
     free_group_id_ =
@@ -313,6 +321,25 @@ class Restore {
     const std::vector<Nodes> rosters =
         directory::choose_rosters(staying, running, groups.size(), in_use);
     for (std::size_t i = 0; i < groups.size(); ++i) rosters_[groups[i]] = rosters[i];
+    // The files of an interrupted restore are about to go. The nodes still keep some room back.
+    const Dataset* namesake = present.find(beside_);
+    if (present.restoring != 0 || (namesake != nullptr && namesake->restoring != 0)) return {};
+    return check_room(releases);
+  }
+
+  Result<> check_room(const GroupStatus& nodes) const {
+    if (!backup_.folder->has_history_files()) return {};
+    std::map<NodeId, std::uint64_t> needed;
+    for (const GroupCopy& group : backup_.manifest.groups) {
+      for (const NodeId node : rosters_.at(group.id))
+        needed.try_emplace(node, 2 * HistoryShape().reserve_bytes).first->second += group.bytes;
+    }
+    for (const auto& [node, bytes] : needed) {
+      const std::optional<NodeFacts>& facts = nodes.at(node).node;
+      if (!facts || facts->free_bytes >= bytes) continue;
+      return fail(ErrorCode::unsafe, "{} has {} MB free, and the restore needs {} MB there",
+                  name_of(node), facts->free_bytes >> 20, (bytes >> 20) + 1);
+    }
     return {};
   }
 
