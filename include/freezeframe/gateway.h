@@ -156,6 +156,9 @@ class Gateway {
   // be late. Fails with `denied`, naming the other writer, if a sensor just adopted has one.
   Result<> wait_until_ready();
 
+  // The same for these sensors alone, whatever becomes of any other or of its group.
+  Result<> wait_until_ready(std::span<const SensorId> sensors);
+
   // The latest fetched, with every sensor taken on. Never waits.
   CatalogPtr catalog() const;
 
@@ -165,7 +168,7 @@ class Gateway {
   // A key that no record has had. Never waits.
   Key next_key(SensorId sensor);
 
-  // The token of a record of this dataset, whichever gateway takes it. Never waits.
+  // The token of whichever record of this dataset has the key, in any gateway. Never waits.
   Token token(Key key) const;
 
   // Copies and queues records; each gets a verdict later. Waits while the buffer is full, and fails

@@ -43,7 +43,14 @@ struct Verdicts {
 
   std::size_t size() const { return records.size(); }
   Token token(std::size_t row) const {
-    return Token::of_record(records[row].key, group, records.stamp[row], life);
+    const Record record = records[row];
+    Token token = Token::of_record(record.key, group, record.stamp.instant, life);
+    if (verdicts[row] == Verdict::saved) token.logical = record.stamp.logical;
+    if (verdicts[row] == Verdict::conflict) {
+      token.instant = beginning_of_time;
+      token.content = Token::content_of(record.time, record.flags, record.values);
+    }
+    return token;
   }
 };
 

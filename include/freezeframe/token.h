@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,16 @@ struct Token {
   GroupId group{};         // The sensor's group when the record was appended, or an earlier one.
   Instant instant;  // Of a read. For a record, a hint: it is not stamped or rejected before this.
   std::uint16_t life = 0;  // Stands for its dataset's, unless it is 0.
+  // Stands for the record's time and values, unless it is 0. If its key proves to have a record
+  // with others, this one was a `conflict`, and so its effects are rejected.
+  std::uint64_t content = 0;
+  // Only from the verdict `saved`: the record's stamp is `instant` and this. Its effects ask
+  // nobody.
+  std::optional<std::uint32_t> logical;
+
+  static constexpr std::uint64_t content_max = (std::uint64_t{1} << 46) - 1;
+  static std::uint64_t content_of(SensorTime time, std::uint32_t flags,
+                                  std::span<const std::uint8_t> values);
 
   static constexpr std::uint16_t mark_of(Life life) {
     return life == Life{} ? 0 : static_cast<std::uint16_t>(raw(life) >> 1 | 0x8000);
@@ -28,7 +39,11 @@ struct Token {
   }
   static Token of_read(Instant at) { return {std::nullopt, GroupId{}, at}; }
 
-  bool operator==(const Token&) const = default;
+  // The text of a saved record's token leaves its group out.
+  bool operator==(const Token& other) const {
+    return key == other.key && instant == other.instant && life == other.life &&
+           content == other.content && (group == other.group || (logical && other.logical));
+  }
 };
 
 // Letters, digits and hyphens, with a checksum against slips in copying.

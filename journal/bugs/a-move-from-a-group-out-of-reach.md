@@ -12,7 +12,7 @@ so a lone gateway now also waits for a fresh ack, once the new group is ready.
 
 **Cost.** A move waits out such a spell, and takes one batch longer.
 
-**What remains.** A lone gateway that loses the old group in the round trip of the note itself still holds the new group until it hears the old one
+**What remained,** until [the gateway could ask around](a-cut-in-a-move-stopped-the-new-group.md). A lone gateway that loses the old group in the round trip of the note itself still holds the new group until it hears the old one
 (`CutOffInAMove.AGatewayThatHasJustNotedOneHoldsTheNewGroupOnlyForItsGrace`). It cannot tell that from an outage of the old group, in which a seal that went on would make the sensor's records late.
 Restarting the gateway where it can reach both ends it, and one of a pair makes way for the other.
 A later note could call the move off, but a gateway that died between the two would leave its successor a move beneath the new group's seal, and so late records.

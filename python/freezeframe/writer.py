@@ -30,7 +30,10 @@ class Receipt:
 
     @property
     def token(self) -> str:
-        """Names the record to any writer of the dataset, in any process."""
+        """Names the record to any writer of the dataset, in any process.
+
+        Once the record is saved, the token says so, and its effects wait for no other group.
+        """
         return self._receipt.token
 
     @property
@@ -191,9 +194,9 @@ class Writer:
     ) -> None:
         declared = self._native.declare(names, channels, dict(tags or {}), rate, dict(units or {}),
                                         scales or {})
-        if waits:
-            self._native.wait_until_ready()
         ids = as_array(declared, np.uint32)
+        if waits:
+            self._native.wait_until_ready(ids)
         dtype = dtype_of(channels)
         self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))
 
@@ -217,9 +220,10 @@ class Writer:
             dataset = self._native.dataset()
             found = {name: dataset.find(name) for name in found}
         if known := {name: entry for name, entry in found.items() if entry is not None}:
-            self._native.adopt(np.array([entry[0] for entry in known.values()], np.uint32))
+            ids = np.array([entry[0] for entry in known.values()], np.uint32)
+            self._native.adopt(ids)
             if waits:
-                self._native.wait_until_ready()
+                self._native.wait_until_ready(ids)
             self._sensors.update((name, (e[0], dtype_of(e[1]))) for name, e in known.items())
         if new := [name for name, entry in found.items() if entry is None]:
             self._declare(new, [_implied_channel(name, value) for name, value in values.items()],

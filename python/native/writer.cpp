@@ -1,3 +1,4 @@
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -15,9 +16,14 @@ struct Outcome {
   std::string why;
 };
 
+struct Awaited : Outcome {
+  std::atomic<bool> is_saved = false;
+  Token of_verdict;  // Anyone may read it once that is set.
+};
+
 struct Receipt {
   Token token;
-  std::shared_ptr<Outcome> outcome;
+  std::shared_ptr<Awaited> outcome;
 };
 
 std::vector<Token> parse_tokens(const std::vector<std::string>& texts) {
@@ -68,8 +74,9 @@ class Writer {
     without_gil([&] { return gateway_->adopt(ids.span()); });
   }
 
-  void wait_until_ready() {
-    without_gil([&] { return gateway_->wait_until_ready(); });
+  void wait_until_ready(const py::buffer& sensors) {
+    const Items<SensorId> ids(sensors);
+    without_gil([&] { return gateway_->wait_until_ready(ids.span()); });
   }
 
   Receipt append(std::uint32_t sensor, std::optional<std::int64_t> time, const std::string& values,
@@ -78,7 +85,7 @@ class Writer {
     Offer offer = offer_of(SensorId{sensor}, time,
                            {reinterpret_cast<const std::uint8_t*>(values.data()), values.size()});
     offer.causes = tokens;
-    Receipt receipt{.outcome = std::make_shared<Outcome>()};
+    Receipt receipt{.outcome = std::make_shared<Awaited>()};
     {
       const std::lock_guard lock(mutex_);
       offer.ticket = first_awaited_ + awaited_.size();
@@ -122,11 +129,16 @@ class Writer {
 
   // The status, the stamp and the reason for a rejection, once there is a verdict.
   auto await(const Receipt& receipt) {
-    const auto so_far = [&] {
+    const auto so_far = [&]() -> Outcome {
       const std::lock_guard lock(mutex_);
       return *receipt.outcome;
     };
-    if (so_far().status.empty()) without_gil([&] { return gateway_->flush(); });
+    // Another record may be all that lacks a verdict.
+    const auto flush_for_it = [&] {
+      const Result<> flushed = gateway_->flush();
+      return so_far().status.empty() ? flushed : Result<>();
+    };
+    if (so_far().status.empty()) without_gil(flush_for_it);
     const Outcome outcome = so_far();
     if (outcome.status.empty()) raise({ErrorCode::unavailable, "the record has no verdict"});
     return std::tuple(outcome.status, outcome.stamp, outcome.why);
@@ -186,15 +198,18 @@ class Writer {
       }
       // Most receipts are dropped unread.
       if (const auto outcome = take_awaited(verdicts.tickets[row]); outcome.use_count() > 1) {
-        *outcome = {name_of(verdicts.verdicts[row]), nanos(verdicts.records.stamp[row]),
-                    saved ? "" : gateway_->explain(verdicts, row)};
+        outcome->of_verdict = verdicts.token(row);
+        outcome->is_saved = saved;
+        static_cast<Outcome&>(*outcome) = {name_of(verdicts.verdicts[row]),
+                                           nanos(verdicts.records.stamp[row]),
+                                           saved ? "" : gateway_->explain(verdicts, row)};
       }
     }
   }
 
-  std::shared_ptr<Outcome> take_awaited(std::uint64_t ticket) {
+  std::shared_ptr<Awaited> take_awaited(std::uint64_t ticket) {
     if (ticket < first_awaited_) return nullptr;
-    std::shared_ptr<Outcome> outcome = std::move(awaited_.at(ticket - first_awaited_));
+    std::shared_ptr<Awaited> outcome = std::move(awaited_.at(ticket - first_awaited_));
     for (; !awaited_.empty() && !awaited_.front(); ++first_awaited_) awaited_.pop_front();
     return outcome;
   }
@@ -202,7 +217,7 @@ class Writer {
   std::string dataset_;
   std::unordered_map<std::uint32_t, PlainValues> packers_;  // The GIL guards it.
   std::mutex mutex_;
-  std::deque<std::shared_ptr<Outcome>> awaited_;  // By ticket. Null once it has its verdict.
+  std::deque<std::shared_ptr<Awaited>> awaited_;  // By ticket. Null once it has its verdict.
   std::uint64_t first_awaited_ = 1;
   std::uint64_t rejected_ = 0;
   std::vector<std::string> reasons_;
@@ -213,7 +228,7 @@ class Writer {
 
 void bind_writer(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def_property_readonly("token", [](const Receipt& receipt) {
-    return format_token(receipt.token);
+    return format_token(receipt.outcome->is_saved ? receipt.outcome->of_verdict : receipt.token);
   });
   py::class_<Writer>(module, "Writer")
       .def(py::init<const std::string&, const std::string&, const std::string&>())

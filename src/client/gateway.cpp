@@ -184,15 +184,17 @@ class Gateway::Impl {
   }
 
   // A script with nothing to write would go idle meanwhile, and want no stream.
-  Result<> wait_until_ready() {
+  Result<> wait_until_ready(std::optional<std::span<const SensorId>> only = {}) {
     const auto wake = [](Core& core, Now now) { core.wake(now); };
     const std::vector<SensorId> sensors = thread_.call([&](Core& core, Now now) {
       wake(core, now);
+      if (only) return std::vector(only->begin(), only->end());
       has_waited_ = true;
       return std::vector(adopted_.begin(), adopted_.end());
     });
     const auto is_ready = [&](Core& core) -> std::optional<Result<>> {
       if (const std::optional<Error> denial = core.denial(sensors)) return fail(*denial);
+      if (only) return core.is_ready_for(sensors) ? std::optional(Result<>{}) : std::nullopt;
       const GatewayStatus status = core.status();
       if (status.groups_writing + status.groups_standing_by < status.groups) return std::nullopt;
       return Result<>{};
@@ -391,6 +393,10 @@ void Gateway::release(std::span<const SensorId> sensors) {
 
 Result<> Gateway::wait_until_ready() { return impl_->wait_until_ready(); }
 
+Result<> Gateway::wait_until_ready(std::span<const SensorId> sensors) {
+  return impl_->wait_until_ready(sensors);
+}
+
 CatalogPtr Gateway::catalog() const { return impl_->catalog(); }
 Result<CatalogPtr> Gateway::fetch_catalog() { return impl_->fetch_catalog(); }
 Key Gateway::next_key(SensorId sensor) { return impl_->thread().next_key(sensor); }
@@ -405,7 +411,9 @@ Token Gateway::token(Key key) const {
 
 Result<Token> Gateway::append(const Offer& offer) {
   TRY(append(std::span(&offer, 1)));
-  return token(offer.key);
+  Token appended = token(offer.key);
+  appended.content = Token::content_of(offer.time, offer.flags, offer.values);
+  return appended;
 }
 
 Result<> Gateway::append(std::span<const Offer> offers) { return impl_->thread().append(offers); }

@@ -409,6 +409,13 @@ void Core::on_message(Peer from, Message&& message, Now now) {
 void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message) {
   if (const auto* news = std::get_if<CauseNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* news = std::get_if<WriterNews>(&message)) causes_.on_news(from, group, *news);
+  if (const auto* tails = std::get_if<Tails>(&message)) {
+    if (const std::optional<GroupId> held_up_in = short_cut_.on_tails(group, *tails)) {
+      writer_of(*held_up_in).follow_moves_in(group, *tails);
+      hand_over(writer_of(*held_up_in));
+    }
+  }
+  if (const auto* relayed = std::get_if<RelayedFrontier>(&message)) cut_off_.on_answer(*relayed);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
     hear_node(group, from, frontier->reading->clock, frontier->frontier,
               frontier->reading->asked_at);
@@ -419,8 +426,8 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
     for (const AskWriter::Handed& each : ask->handed) {
       const Place* place = place_for_leftovers(each.key.sensor);
       if (place == nullptr || place->writer->group() != group || !is_in_span(each.time)) continue;
-      place->live().take_handed(place->index,
-                                {each.key, each.time, each.flags, each.values, each.causes});
+      place->live().take_handed(
+          place->index, {each.key, each.time, each.flags, each.values, each.causes}, each.follows);
     }
   }
   if (std::holds_alternative<FoundVerdicts>(message)) {
@@ -694,6 +701,14 @@ std::optional<Error> Core::denial(std::span<const SensorId> sensors) const {
         fmt::format("cannot write {}: {}", context_.dataset->find(sensor.id)->name, sensor.denial)};
   }
   return std::nullopt;
+}
+
+bool Core::is_ready_for(std::span<const SensorId> sensors) const {
+  return std::ranges::all_of(sensors, [this](SensorId id) {
+    const Place* place = place_of(id);
+    return place == nullptr || place->writer->stream().standing_by() ||
+           place->writer->sensors().holds(place->index);
+  });
 }
 
 GatewayStatus Core::status() const {

@@ -4,9 +4,11 @@
 
 #include "gateway/archive_writer.h"
 #include "gateway/clock/own_clock.h"
+#include "gateway/cut_off.h"
 #include "gateway/group_writer.h"
 #include "gateway/live/push_back.h"
 #include "gateway/old_names.h"
+#include "gateway/short_cut.h"
 #include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
@@ -111,6 +113,7 @@ class Core final : public Machine, private Intake {
 
   // One of these that another writer has, if there is one.
   std::optional<Error> denial(std::span<const SensorId> sensors) const;
+  bool is_ready_for(std::span<const SensorId> sensors) const;  // It writes them, or stands by.
   GatewayStatus status() const;
   const Replayed& replayed() const { return context_.replayed; }
 
@@ -193,6 +196,8 @@ class Core final : public Machine, private Intake {
   std::optional<Spool> spool_;
   std::optional<OldNames> old_names_;
   Causes causes_;
+  CutOff cut_off_{context_};
+  ShortCut short_cut_{context_};
   std::map<GroupId, GroupWriter> writers_;
   std::map<GroupId, ArchiveWriter> archive_writers_;
   std::map<GroupId, Writer*> all_writers_;

@@ -118,7 +118,9 @@ void GroupWriter::take_judging(std::uint32_t index, Offer offer, Instant base,
   take_observed(index, offer, base, arrival);
 }
 
-void GroupWriter::take_handed(std::uint32_t index, const Offer& offer) {
+void GroupWriter::take_handed(std::uint32_t index, const Offer& offer, std::optional<Key> follows) {
+  if (follows && group_.sensors.is_new(index, *follows) && !group_.waiting.has(index, *follows))
+    return;
   if (!flowing_ || !group_.sensors.is_ready(index) || group_.waiting.has(index, offer.key) ||
       !group_.sensors.has_right_size(index, offer)) {
     return;
@@ -283,7 +285,7 @@ void GroupWriter::shed(std::size_t bytes) {
 // ---- Streams ----
 
 bool GroupWriter::is_quiet() const {
-  return Writer::is_quiet() && late_.empty() && noted_moves_.empty() &&
+  return Writer::is_quiet() && late_.empty() && noted_moves_.empty() && !sealer_.owes_notes() &&
          group_.side.drafts().oldest() == never;
 }
 
@@ -483,7 +485,8 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   }
   if (stream.is_open() || stream.standing_by()) next = std::min(next, late_.on_turn());
   if (stream.is_open()) {
-    const bool prompt = finishing_ || !noted_moves_.empty() || !key_lookup_.idle();
+    const bool prompt =
+        finishing_ || !noted_moves_.empty() || sealer_.owes_notes() || !key_lookup_.idle();
     sealer_.pin(standby_.turn_ends_at());
     next = std::min(next, sealer_.cut_if_due(prompt));
     next = std::min(next, idle_at());
@@ -511,11 +514,15 @@ std::uint32_t GroupWriter::add(const Sensor& sensor, Presence presence) {
   return Writer::add(sensor, presence);
 }
 
+// A note from before the sensor last arrived is of a move that it has come back from.
+bool GroupWriter::has_left(std::uint32_t index, const SensorTail& tail) const {
+  const SensorState& sensor = group_.sensors[index];
+  return tail.move && tail.move->after > sensor.arrived_after && sensor.presence == Presence::here;
+}
+
 void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
   SensorState& sensor = group_.sensors[index];
-  // A note from before the sensor last arrived is of a move that it has come back from.
-  if (tail != nullptr && tail->move && tail->move->after > sensor.arrived_after &&
-      sensor.presence == Presence::here) {
+  if (tail != nullptr && has_left(index, *tail)) {
     RARE_PATH("gateway: a move is followed");
     inherit_move(group_.sensors, index, *tail);
     sensor.claim = Claim::wanted;
@@ -529,6 +536,9 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
         dataset.class_of(group_.id) != dataset.class_of(dataset.find(sensor.id)->group))
       sensor.moves_first_until = context_.now.steady + class_change_wait;
     Writer::load(index, tail);
+    const auto noted =
+        tail != nullptr && sensor.carried ? last_move_in(context_, group_.id, *tail) : std::nullopt;
+    if (!noted || noted->move->after < sensor.arrived_after) sealer_.note_arrival(index);
     if (group_.waiting.line_of(index) == nullptr) {
       group_.sensors.open_window(index, group_.drafts.seal());
     }
@@ -537,10 +547,42 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
 
 // ---- Moves ----
 
+// A class waits for no other on account of a sensor that it only had before.
+bool GroupWriter::may_be_in(std::uint32_t index, GroupId group) const {
+  const SensorState& sensor = group_.sensors[index];
+  const std::vector<GroupId> groups = context_.groups_of(sensor.id);
+  auto here = std::ranges::find(groups, group_.id);
+  if (here == groups.end() ||
+      context_.dataset->class_of(group) == context_.dataset->class_of(group_.id))
+    return std::ranges::count(groups, group) > 0;
+  const auto again = std::find(here + 1, groups.end(), group_.id);
+  if (again != groups.end() && std::ranges::count(sensor.stays, group_.id, &Stay::group) > 0)
+    here = again;
+  return std::find(here, groups.end(), group) != groups.end();
+}
+
 bool GroupWriter::has_unloaded_sensor_of(GroupId group) const {
-  return std::ranges::any_of(group_.claims.unsettled(), [&](std::uint32_t index) {
-    return std::ranges::count(context_.groups_of(group_.sensors[index].id), group) > 0;
-  });
+  return std::ranges::any_of(group_.claims.unsettled(),
+                             [&](std::uint32_t index) { return may_be_in(index, group); });
+}
+
+std::vector<SensorId> GroupWriter::unloaded_sensors_of(GroupId group) const {
+  std::vector<SensorId> sensors;
+  for (const std::uint32_t index : group_.claims.unsettled()) {
+    if (may_be_in(index, group)) sensors.push_back(group_.sensors[index].id);
+  }
+  return sensors;
+}
+
+void GroupWriter::follow_moves_in(GroupId group, const Tails& tails) {
+  for (const SensorTail& tail : tails.tails) {
+    const std::optional<std::uint32_t> index = group_.sensors.find(tail.sensor);
+    const std::optional<SensorTail> left = last_move_in(context_, group, tail);
+    if (!index || !left || !has_left(*index, *left) || group_.sensors[*index].claim >= Claim::held)
+      continue;
+    RARE_PATH("gateway: a move is followed without its group");
+    load(*index, &*left);
+  }
 }
 
 void GroupWriter::expect_after(std::uint32_t index, Instant after) {
@@ -621,7 +663,7 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
   watch_.doubt_after(migrant.state.arrived_after);
   for (Held& held : migrant.waiting) take(index, std::move(held));
   sensors.put_in(index, std::move(migrant));
-  if (seamless) return;
+  if (seamless) return sealer_.note_arrival(index);
   group_.claims.withdraw(index);
   group_.claims.want(index);
 }

@@ -58,7 +58,7 @@ class GroupWriter final : public Writer {
   void take(std::vector<Parcel> parcels);
 
   // From the other of a pair, which hands it over again for as long as the group lacks it.
-  void take_handed(std::uint32_t index, const Offer& offer);
+  void take_handed(std::uint32_t index, const Offer& offer, std::optional<Key> follows);
 
   // One that seemed `future` by a clock that may have been stale.
   void take_early(std::uint32_t index, const Held& early);
@@ -113,8 +113,12 @@ class GroupWriter final : public Writer {
   void receive(std::uint32_t index, Migrant migrant);
   void give_up(std::uint32_t index);
 
-  // Whether the catalogue shows that a sensor which is not loaded here has been in that group.
+  // Sensors that are not loaded here, and that by the catalogue may have gone on to that group.
   bool has_unloaded_sensor_of(GroupId group) const;
+  std::vector<SensorId> unloaded_sensors_of(GroupId group) const;
+
+  // Those depart of which that group's tails show a later move.
+  void follow_moves_in(GroupId group, const Tails& tails);
 
   // The sensor, which is expected, will have no record here at or before `after`.
   void expect_after(std::uint32_t index, Instant after);
@@ -173,6 +177,8 @@ class GroupWriter final : public Writer {
   void on_config() override { standby_.on_sensors_changed(); }
   bool on_acked(const Batch& batch) override;
   void load(std::uint32_t index, const SensorTail* tail) override;
+  bool has_left(std::uint32_t index, const SensorTail& tail) const;
+  bool may_be_in(std::uint32_t index, GroupId group) const;
 
   Door door_;
   LiveLane live_;

@@ -146,6 +146,11 @@ bool Core::advance(SensorId sensor, Move& move) {
     // can.
     if (context_.policy.shares_slot && is_held_up(*from.writer, patience, now))
       move.to.live().sealer().make_way();
+    // A lone one stops holding the new group, since the old one has stopped waiting for it.
+    if (!context_.policy.shares_slot && move.after &&
+        cut_off_.is_from(*from.writer, *move.after, *move.to.writer)) {
+      move.after.reset();
+    }
     return false;
   }
   const std::optional<Instant> chosen = std::exchange(move.after, {});
@@ -214,6 +219,10 @@ bool Core::lift_guards() {
     const bool known = std::ranges::all_of(writers_, knows);
     if (known || (writer.sealer().guard_is_old() && std::ranges::none_of(writers_, may_come))) {
       writer.sealer().lift_guard();
+    } else if (writer.sealer().guard_is_old()) {
+      for (const auto& each : writers_) {
+        if (may_come(each)) short_cut_.seek(each.second, writer);
+      }
     }
     guarded = guarded || writer.sealer().guard();
   }

@@ -14,10 +14,18 @@ namespace {
 constexpr std::uint32_t life_shift = 16;
 constexpr std::uint32_t has_life = 1U << 31;
 
+// A saved record's group is of no use. In its place is its stamp's counter, above this number,
+// which to an earlier release is another such group.
+constexpr std::uint32_t saved_from = 0xF000;
+
 std::uint32_t place_of(const Token& token) {
-  const bool fits = raw(token.group) >> life_shift == 0;
-  return fits ? std::uint32_t{token.life} << life_shift | raw(token.group) : raw(token.group);
+  const std::uint32_t life = std::uint32_t{token.life} << life_shift;
+  if (life != 0 && token.logical && *token.logical < (1U << life_shift) - saved_from)
+    return life | (saved_from + *token.logical);
+  return raw(token.group) < saved_from ? life | raw(token.group) : raw(token.group);
 }
+
+constexpr auto no_hint = static_cast<std::uint64_t>(beginning_of_time.time_since_epoch().count());
 
 std::string with_checksum(char kind, std::initializer_list<std::uint64_t> fields) {
   std::array<char, 96> text{kind};
@@ -48,19 +56,28 @@ Number take_field(std::string_view& text) {
 std::string format_token(const Token& token) {
   const auto instant = static_cast<std::uint64_t>(token.instant.time_since_epoch().count());
   if (!token.key) return with_checksum('r', {instant});
+  // The content is printed as a hint that is too early to rule anything out.
+  const std::uint64_t hint = token.content != 0 ? no_hint + token.content : instant;
   return with_checksum(
-      'k', {instant, place_of(token), raw(token.key->sensor), token.key->session, token.key->seq});
+      'k', {hint, place_of(token), raw(token.key->sensor), token.key->session, token.key->seq});
 }
 
 // Any text is read as some token. It is that token only if printing it gives the text back.
 Result<Token> parse_token(std::string_view text) {
   std::string_view rest = text.substr(std::min<std::size_t>(1, text.size()));
   Token token;
-  token.instant = Instant{Duration{static_cast<std::int64_t>(take_field<std::uint64_t>(rest))}};
+  const auto instant = take_field<std::uint64_t>(rest);
+  token.instant = Instant{Duration{static_cast<std::int64_t>(instant)}};
   if (text.starts_with('k')) {
     const auto place = take_field<std::uint32_t>(rest);
     if ((place & has_life) != 0) token.life = static_cast<std::uint16_t>(place >> life_shift);
     token.group = GroupId{place - (std::uint32_t{token.life} << life_shift)};
+    if (token.life != 0 && raw(token.group) >= saved_from)
+      token.logical = raw(token.group) - saved_from;
+    if (instant - no_hint <= Token::content_max) {
+      token.content = instant - no_hint;
+      token.instant = beginning_of_time;
+    }
     token.key = Key{SensorId{take_field<std::uint32_t>(rest)}, take_field<std::uint32_t>(rest),
                     take_field<std::uint64_t>(rest)};
   }

@@ -3,6 +3,7 @@
 #include "node/timing.h"
 #include "query/history.h"
 #include "wire/batch_view.h"
+#include "wire/content_mark.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -77,8 +78,10 @@ void CauseReports::report(const Batch& batch, Watched& watched, const Term& term
   std::erase_if(watched.keys, [&](const auto& each) {
     const auto& [key, asker] = each.first;
     const std::optional<Record> record = (*view)->find(key);
-    if (record)
-      news[asker].synced.push_back({key, record->stamp, term, {batch.stream, batch.number}, sum});
+    if (record) {
+      news[asker].synced.push_back(
+          {key, record->stamp, term, {batch.stream, batch.number}, sum, content_of(*record)});
+    }
     return record.has_value();
   });
   for (auto& [asker, message] : news)

@@ -7,6 +7,7 @@
 #include "query/history.h"
 #include "stream/opening.h"
 #include "wire/batch_view.h"
+#include "wire/content_mark.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -31,8 +32,10 @@ void add_rejected(const Records& records, const std::vector<Verdict>& reasons, F
 // backlog.
 Found list_of(const FoundKeys& keys) {
   Found found;
-  for (std::size_t row = 0; row < keys.saved.size(); ++row)
-    found.push_back({keys.saved[row].key, Verdict::saved, keys.saved[row].stamp});
+  for (std::size_t row = 0; row < keys.saved.size(); ++row) {
+    const Record record = keys.saved[row];
+    found.push_back({record.key, Verdict::saved, record.stamp, content_of(record)});
+  }
   add_rejected(keys.rejected, keys.reasons, found);
   for (const Key& key : keys.expired) found.push_back({key, Verdict::unknown});
   return found;
@@ -228,7 +231,7 @@ void CauseWatch::scan(StreamId stream, std::uint64_t first, std::uint64_t last) 
       Found found;
       for (const auto& [key, awaited] : awaited_) {
         if (const auto record = (*view)->find(key))
-          found.push_back({key, Verdict::saved, record->stamp});
+          found.push_back({key, Verdict::saved, record->stamp, content_of(*record)});
       }
       add_rejected((*view)->rest().rejected, (*view)->rest().reasons, found);
       announce(found);
@@ -310,10 +313,13 @@ void CauseWatch::on_out_of_reach(const std::vector<Key>& keys) {
   }
   const auto entry = awaited_.find(keys.front());
   if (entry == awaited_.end()) return;
+  CauseNews news{.out_of_reach = keys};
+  // An automatic key is made for one record, so it is proof enough without the values.
+  const std::uint64_t content = is_automatic(keys.front()) ? 0 : content_unknown;
   if (const std::optional<Stamp> stamp = entry->second.as_latest)
-    return announce({{keys.front(), Verdict::saved, *stamp}});
+    news.delivered = {{keys.front(), Verdict::saved, *stamp, content}};
   for (const Peer peer : entry->second.peers)
-    context_.network.send(peer, {context_.group, KeyMessage{CauseNews{.out_of_reach = keys}}});
+    context_.network.send(peer, {context_.group, KeyMessage{news}});
   awaited_.erase(entry);
 }
 

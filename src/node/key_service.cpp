@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "node/frontier_relay.h"
 #include "node/timing.h"
 #include "query/history.h"
 #include "wire/message.h"
@@ -32,6 +33,7 @@ void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
                  [&](AskWriter& ask) { causes_.pass_on(from, ask, now); },
                  [&](WriterNews& news) { causes_.pass_back(std::move(news)); },
                  [&](AskFrontier& ask) { frontier_asks_.emplace_back(from, ask); },
+                 [&](RelayedFrontier& relayed) { relay(context_, from, relayed); },
                  [](auto& /*answer*/) {},
              },
              message);

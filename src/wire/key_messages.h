@@ -108,6 +108,7 @@ struct CauseNews {
     Key key;
     Verdict verdict = Verdict::saved;
     Stamp stamp;
+    std::uint64_t content = 0;  // Of one that is saved. See content_mark.h.
   };
 
   // Sent only in answer to a repeated request.
@@ -128,6 +129,7 @@ struct CauseNews {
     Term term;
     BatchId batch;
     RunningSum sum{};  // Of the stream, up to that batch.
+    std::uint64_t content = 0;
   };
 
   std::vector<Delivered> delivered;
@@ -150,8 +152,9 @@ struct AskWriter {
     // If it is urgent: the base time of the oldest effect that it keeps waiting, perhaps through
     // others. A writer reads on for none that is younger than its own oldest.
     Instant urgent_for = beginning_of_time;
-    bool is_reported = false;  // The replicas are to report it; or, to the writer, they will.
-    bool is_passed_on = true;  // Otherwise another replica is asked to.
+    bool is_reported = false;   // The replicas are to report it; or, to the writer, they will.
+    bool is_passed_on = true;   // Otherwise another replica is asked to.
+    std::uint64_t content = 0;  // As in the effect's token.
   };
 
   // A record that a standby has and the group lacks, and that only a writer can judge.
@@ -161,6 +164,7 @@ struct AskWriter {
     std::uint32_t flags = 0;
     Bytes values;
     std::vector<Token> causes;
+    std::optional<Key> follows;  // Of its count, and handed too. It must not be judged before that.
   };
 
   std::vector<Key> keys;
@@ -223,7 +227,18 @@ struct Frontier {
   Instant slot_sealed = beginning_of_time;
 };
 
-using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,
-                                AskFrontier, Frontier, AskWriter, WriterNews, AskKeys, KnownKeys>;
+// A gateway that hears nothing from a group asks a replica of another for that one's frontier. This
+// goes from there to the replica that it names, and comes back the same way with the answer.
+struct RelayedFrontier {
+  GroupId of{};
+  NodeId replica{};
+  GroupId via{};
+  Peer asker{};  // As the replica of `via` knows it.
+  std::optional<Instant> frontier;
+};
+
+using KeyMessage =
+    std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews, AskFrontier,
+                 Frontier, AskWriter, WriterNews, AskKeys, KnownKeys, RelayedFrontier>;
 
 }  // namespace freezeframe

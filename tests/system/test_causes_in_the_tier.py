@@ -3,8 +3,16 @@
 from harness import eventually
 from tiers import Site, await_eviction, fill, site, troubles
 from usage import Script, now, record, write
+from wire import checksum
 
 __all__ = ["site"]
+
+
+def key_alone(token: str) -> str:
+    """The token as it is before the verdict, in the first group."""
+    kind, stamp, place, *key, _ = token.split("-")
+    body = "-".join([kind, stamp, place[:-4] + "0001", *key])
+    return f"{body}-{checksum(body.encode()) & 0xFFFF:04x}"
 
 
 def test_an_effect_does_not_wait_for_the_tier(site: Site) -> None:
@@ -19,7 +27,8 @@ def test_an_effect_does_not_wait_for_the_tier(site: Site) -> None:
 
     (site.path / "tier").rename(site.path / "away")
     eventually(lambda: troubles(cluster))
-    for cause in older, latest, recent:
+    for cause in *map(key_alone, [older, latest, recent]), older:
         script.send(record("breaker", time=now(0.05), causes=[cause]))
     cluster("at", now(0.1), "--sensors", "breaker", "--wait", "30s")
     assert [script.answer()["status"] for _ in range(3)] == ["cause_rejected", "saved", "saved"]
+    assert script.answer()["status"] == "saved"

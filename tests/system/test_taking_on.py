@@ -5,10 +5,9 @@ from typing import Any
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from python_package import freezeframe as ff
-from usage import Script, now
+from usage import Script, now, place, record, write
 
 
 def outcome(writer: Any, sensor: str, time: str | None = None) -> str:
@@ -32,9 +31,7 @@ def test_a_sensor_is_taken_on_through_an_outage_that_outlasts_idling(trio: Clust
     assert statuses == ["saved"]
 
 
-@pytest.mark.parametrize("timed", [
-    False,
-    pytest.param(True, marks=known_bug("the next sensor gets the denial", fails_at='"mine"'))])
+@pytest.mark.parametrize("timed", [False, True])
 def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(
         trio: Cluster, timed: bool) -> None:
     script = Script(trio)
@@ -68,3 +65,13 @@ def test_a_denied_sensor_shuts_a_writer_out_of_no_other_and_not_for_good(
             return False
 
     eventually(has_it)
+
+
+def test_a_sensor_is_taken_on_while_another_sensors_group_is_down(cluster: Cluster) -> None:
+    place(cluster, "relay", 0)
+    place(cluster, "breaker", 1)
+    write(cluster, record("breaker"))  # Its writer carries the move out.
+    writer = ff.connect(cluster.file).writer()
+    with paused(cluster, 3, 4, 5):
+        writer.append("breaker", {"v": 1}, time=now())
+        assert writer.append("relay", {"v": 1}).status == "saved"

@@ -26,7 +26,7 @@ FAMILIES = [names.split() for names in (
     "Committed Create Amend AskStatus ReplicaStatus Drop Lacking",
     "AskChunk FileChunk Seed Seeded",
     "AskTails Tails AskVerdicts FoundVerdicts AwaitCauses CauseNews AskFrontier Frontier "
-    "AskWriter WriterNews AskKeys KnownKeys",
+    "AskWriter WriterNews AskKeys KnownKeys RelayedFrontier",
     "Read ReadReply AskShare ShareReply")]
 NAMES = {(family, number): name for family, names in enumerate(FAMILIES)
          for number, name in enumerate(names)}

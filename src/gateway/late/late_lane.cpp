@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "gateway/spool/spool.h"
 #include "stream/opening.h"
+#include "wire/counts.h"
 #include "wire/frame_keys.h"
 
 namespace freezeframe::gateway {
@@ -19,6 +20,9 @@ constexpr Duration standby_lookup_every = 20ms;
 
 // In this time the other of a pair has logged what reached it late.
 constexpr Duration retry_after = 100ms;
+
+// A handed record that the group still lacks has been handed again by then.
+constexpr Duration handing_remembered = 10 * retry_after;
 
 // A record that only its sensor's writer can judge is kept this long while that is a rival.
 constexpr Duration rival_outwaited = 1min;
@@ -247,6 +251,9 @@ std::size_t LateLane::resolve(Parcel parcel) {
   });
   lookup_.report();
   if (!handed_.empty()) {
+    std::erase_if(handed_at_, [this](const auto& each) {
+      return each.second + handing_remembered < context_.now.steady;
+    });
     const AskWriter ask{.handed = std::exchange(handed_, {}), .slot = context_.slot};
     context_.network.send(peer_of(lookup_.replica()), {group_.id, KeyMessage{ask}});
   }
@@ -293,6 +300,10 @@ void LateLane::hand_to_writer(const Item& item) {
                      offer.flags & ~(flag::corrected | unjudged | came_before_due),
                      {offer.values.begin(), offer.values.end()},
                      {offer.causes.begin(), offer.causes.end()}});
+  if (is_automatic(offer.key)) return;
+  const auto entry = handed_at_.insert_or_assign(offer.key, context_.now.steady).first;
+  if (entry != handed_at_.begin() && is_of_one_count(std::prev(entry)->first, offer.key))
+    handed_.back().follows = std::prev(entry)->first;
 }
 
 // A correction follows the gateway's own clock, and so may be as wrong as that was.

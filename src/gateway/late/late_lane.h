@@ -8,6 +8,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 
 #include "gateway/late/confirmer.h"
 #include "gateway/late/frontier_watch.h"
@@ -90,6 +91,7 @@ class LateLane {
       placed_;               // Of their keys.
   std::size_t retried_ = 0;  // How many of the first parcels were put off.
   std::vector<AskWriter::Handed> handed_;
+  std::map<Key, Uptime> handed_at_;  // Lately.
   Uptime ask_at_ = long_ago;
   Uptime retry_at_ = long_ago;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "wire/content_mark.h"
+
 namespace freezeframe::gateway {
 namespace {
 
@@ -22,6 +24,10 @@ constexpr std::ptrdiff_t line_max = 8192;
 bool wobbles(const Line& line, std::uint32_t count) {
   return line.wobble != nullptr &&
          std::any_of(line.wobble, line.wobble + count, [](std::int8_t by) { return by != 0; });
+}
+
+std::uint64_t mixed(const Key& key, std::uint64_t content) {
+  return checksum(ByteSpan(), key.seq) + (std::uint64_t{key.session} << 32) + content;
 }
 
 }  // namespace
@@ -93,13 +99,43 @@ inline void AckedVerdicts::add(std::uint32_t index, const Streak& streak) {
   }
 }
 
-void AckedVerdicts::add(const Batch& batch, const Sensors& sensors) {
+// Each sensor forgets for itself, half of what it has at a time, so no turn has much to do.
+template <class Entry>
+void AckedVerdicts::make_room(std::vector<Entry>& entries, bool half_are_old) {
+  if (entries.size() > 1 && (context_.acked_verdict_bytes >= bytes_max || half_are_old)) {
+    entries.erase(entries.begin(), entries.begin() + std::ssize(entries) / 2);
+    return;
+  }
+  context_.acked_verdict_bytes -= entries.capacity() * sizeof(Entry);
+  entries.reserve(2 * entries.size() + 2);
+  context_.acked_verdict_bytes += entries.capacity() * sizeof(Entry);
+}
+
+void AckedVerdicts::add_contents(std::uint32_t index, const Streak& streak) {
+  std::vector<std::uint64_t>& contents = contents_[index];
+  for (std::uint32_t nth = 0; nth < streak.count; ++nth) {
+    if (contents.size() == contents.capacity()) make_room(contents, false);
+    const Record record = streak[nth];
+    contents.push_back(mixed(record.key, content_of(record)));
+  }
+}
+
+bool AckedVerdicts::has_content(std::uint32_t index, const Key& key, std::uint64_t content) const {
+  if (content == 0 || index >= contents_.size()) return false;
+  const std::vector<std::uint64_t>& contents = contents_[index];
+  return std::find(contents.rbegin(), contents.rend(), mixed(key, content)) != contents.rend();
+}
+
+void AckedVerdicts::add(const Batch& batch, const Sensors& sensors, bool with_contents) {
   const Result<BatchView> view = BatchView::of_body(batch.body);
   if (!view) return;
   latest_.resize(sensors.size());
   earlier_.resize(sensors.size());
+  if (with_contents) contents_.resize(sensors.size());
   view->for_each_streak({}, [&](const Streak& streak) {
-    if (const std::optional<std::uint32_t> index = sensors.find(streak.sensor)) add(*index, streak);
+    const std::optional<std::uint32_t> index = sensors.find(streak.sensor);
+    if (index) add(*index, streak);
+    if (index && with_contents) add_contents(*index, streak);
   });
   const BatchContent& rest = view->rest();
   for (std::size_t row = 0; row < rest.rejected.size(); ++row) {
@@ -112,7 +148,8 @@ void AckedVerdicts::add(const Batch& batch, const Sensors& sensors) {
 }
 
 void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {
-  if (runs.size() == runs.capacity()) make_room(runs);
+  if (runs.size() == runs.capacity())
+    make_room(runs, !runs.empty() && runs[runs.size() / 2].first + span_kept < runs.back().first);
   const std::ptrdiff_t most = run.verdict == Verdict::cause_rejected ? line_max : overtakes_max;
   auto place = runs.end();
   for (; place != runs.begin() && run.number() < std::prev(place)->number(); --place) {
@@ -121,21 +158,10 @@ void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {
   runs.insert(place, run);
 }
 
-// Each sensor forgets for itself, half of what it has at a time, so no turn has much to do.
-void AckedVerdicts::make_room(std::vector<Run>& runs) {
-  const auto middle = runs.begin() + std::ssize(runs) / 2;
-  if (middle != runs.begin() && (context_.acked_verdict_bytes >= bytes_max ||
-                                 middle->first + span_kept < runs.back().first)) {
-    runs.erase(runs.begin(), middle);
-    return;
-  }
-  context_.acked_verdict_bytes -= runs.capacity() * sizeof(Run);
-  runs.reserve(2 * runs.size() + 2);
-  context_.acked_verdict_bytes += runs.capacity() * sizeof(Run);
-}
-
 void AckedVerdicts::clear() {
   latest_ = {};
+  for (const std::vector<std::uint64_t>& contents : std::exchange(contents_, {}))
+    context_.acked_verdict_bytes -= contents.capacity() * sizeof(std::uint64_t);
   for (const std::vector<Run>& runs : std::exchange(earlier_, {})) {
     context_.acked_verdict_bytes -= runs.capacity() * sizeof(Run);
   }

@@ -15,11 +15,15 @@ class AckedVerdicts {
   AckedVerdicts& operator=(const AckedVerdicts&) = delete;
   ~AckedVerdicts() { clear(); }
 
-  void add(const Batch& batch, const Sensors& sensors);
+  // Contents take 8 bytes for each record.
+  void add(const Batch& batch, const Sensors& sensors, bool with_contents);
   void clear();
 
   // Finding nothing proves nothing. The record has only its key and stamp.
   std::optional<Judged> find(std::uint32_t index, const Key& key) const;
+
+  // Whether the key was saved with that content. False proves nothing.
+  bool has_content(std::uint32_t index, const Key& key, std::uint64_t content) const;
 
   // Whether it follows the sensor, and has not got as far as this key.
   bool may_get(std::uint32_t index, const Key& key) const;
@@ -50,13 +54,16 @@ class AckedVerdicts {
   void add(std::uint32_t index, const Streak& streak);
   void add(std::uint32_t index, Run run);
   void keep(std::vector<Run>& runs, const Run& run);
-  void make_room(std::vector<Run>& runs);
+  void add_contents(std::uint32_t index, const Streak& streak);
+  template <class Entry>
+  void make_room(std::vector<Entry>& entries, bool half_are_old);
 
   Context& context_;
   // By sensor: the run of its greatest key, which is all that the usual record touches; and the
   // others, in order of their keys.
   std::vector<Run> latest_;
   std::vector<std::vector<Run>> earlier_;
+  std::vector<std::vector<std::uint64_t>> contents_;  // Each mixed with its key. Oldest first.
 };
 
 }  // namespace freezeframe::gateway

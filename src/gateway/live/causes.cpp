@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "gateway/group_state.h"
+#include "wire/content_mark.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -61,8 +62,13 @@ Duration lateness_of_cause(const Token& token, const GroupState& of_effect) {
 
 Causes::Causes(Context& context) : context_(context), post_(context, step, ask_every_max) {}
 
-Causes::Outcome Causes::Outcome::of(Verdict verdict, Stamp stamp) {
-  return {verdict == Verdict::saved ? State::delivered : State::failed, successor_of(stamp)};
+Causes::Outcome Causes::Outcome::of(Verdict verdict, Stamp stamp, std::uint64_t content) {
+  return {verdict == Verdict::saved ? State::delivered : State::failed, successor_of(stamp),
+          content};
+}
+
+Causes::Outcome Causes::Outcome::for_token(const Token& token) const {
+  return contents_agree(content, token.content) ? *this : Outcome{State::failed};
 }
 
 // ---- For effects ----
@@ -73,6 +79,10 @@ Causes::Outcome Causes::outcome_of(std::span<const Token> causes, GroupState& gr
   Outcome all{State::delivered};
   for (const Token& token : causes) {
     if (context_.is_foreign(token)) return {State::failed};
+    if (token.key && token.logical) {
+      all.least = std::max(all.least, successor_of({token.instant, *token.logical}));
+      continue;
+    }
     effect.lateness = lateness_of_cause(token, group);
     const auto neighbour = token.key ? group.sensors.find(token.key->sensor) : std::nullopt;
     // This very gateway may have the cause. Until it holds that sensor, the replicas know of no
@@ -87,7 +97,9 @@ Causes::Outcome Causes::outcome_of(std::span<const Token> causes, GroupState& gr
             ? group.drafts.find(group.sensors.hot(*neighbour).latest, *token.key)
             : std::nullopt;
     const Outcome outcome =
-        near ? Outcome::of(near->verdict, near->record.stamp) : outcome_of(token, effect);
+        near ? Outcome::of(near->verdict, near->record.stamp, content_of(near->record))
+                   .for_token(token)
+             : outcome_of(token, effect);
     if (outcome.state == State::failed) return outcome;
     if (outcome.state == State::waiting) all.state = State::waiting;
     all.least = std::max(all.least, outcome.least);
@@ -98,11 +110,13 @@ Causes::Outcome Causes::outcome_of(std::span<const Token> causes, GroupState& gr
 Causes::Outcome Causes::outcome_of(const Token& token, const Effect& effect) {
   if (!token.key) return outcome_of_read(token.instant, effect);
   const auto settled = settled_.find(*token.key);
-  if (settled != settled_.end() && effect.arrived <= settled->second.for_arrivals_by) {
-    return settled->second.outcome;
+  if (settled != settled_.end() && effect.arrived <= settled->second.for_arrivals_by &&
+      (token.content == 0 || settled->second.outcome.content != content_unknown)) {
+    return settled->second.outcome.for_token(token);
   }
   const auto found = waiting_.find(*token.key);
   Inquiry& inquiry = found != waiting_.end() ? found->second : start(token, effect);
+  if (inquiry.content == 0) inquiry.content = token.content;
   inquiry.effect.holds_seal = inquiry.effect.holds_seal || effect.holds_seal;
   if (!effect.first_in_line) return {State::waiting};
   if (!std::exchange(inquiry.effect.first_in_line, true)) ask_by(*token.key, inquiry, long_ago);
@@ -283,7 +297,13 @@ void Causes::on_delivered(NodeId from, GroupId group,
     with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       if (cause.verdict == Verdict::unknown) return on_expired(cause.key, inquiry, evidence);
       if (cause.verdict != Verdict::saved) RARE_PATH("gateway: a cause was rejected");
-      settle(cause.key, Outcome::of(cause.verdict, cause.stamp), never);
+      if (cause.verdict == Verdict::saved && cause.content == content_unknown &&
+          inquiry.content != 0) {
+        evidence.disowned = true;
+        if (!std::exchange(evidence.in_log, true)) ask_by(cause.key, inquiry, long_ago);
+        return;
+      }
+      settle(cause.key, Outcome::of(cause.verdict, cause.stamp, cause.content), never);
       quickest_[group] = from;
     });
   }
@@ -302,7 +322,8 @@ void Causes::on_report(const Report& report) {
     return;
   }
   quickest_[report.group] = other->from;
-  settle(report.said.key, Outcome::of(Verdict::saved, report.said.stamp), never);
+  settle(report.said.key, Outcome::of(Verdict::saved, report.said.stamp, report.said.content),
+         never);
 }
 
 // A replica says so of any key that may have expired. It may yet be new, here or in another group.
@@ -487,6 +508,7 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
                            now < inquiry.urgent_until,   inquiry.effect.arrived,
                            inquiry.effect.holds_seal,    !inquiry.effect.first_in_line,
                            inquiry.urgent_for,           true};
+  detail.content = inquiry.content;
   const Duration unread = context_.clock - std::max(context_.drained, context_.clock - 1h);
   const Duration usual = round_trips_allowed * post_.round_trip();
   const Duration patience = std::clamp(std::max((detail.age + unread) / age_per_doubt, 2 * usual),

@@ -27,8 +27,10 @@ class Causes {
     enum class State { waiting, delivered, failed };
     State state = State::waiting;
     Stamp least{beginning_of_time};  // That an effect may have.
+    std::uint64_t content = 0;       // Of the record that has the key.
 
-    static Outcome of(Verdict verdict, Stamp stamp);
+    static Outcome of(Verdict verdict, Stamp stamp, std::uint64_t content = 0);
+    Outcome for_token(const Token& token) const;
   };
 
   struct Effect {
@@ -71,6 +73,8 @@ class Causes {
   // Another gateway has asked about a record of this one's, in any group.
   void on_question() { questioned_at_ = context_.now.steady; }
   Uptime questioned_at() const { return questioned_at_; }
+  void on_question_of_content() { content_questioned_at_ = context_.now.steady; }
+  Uptime content_questioned_at() const { return content_questioned_at_; }
 
   // Whether any outcome may have changed since the last call.
   bool take_news() { return std::exchange(news_, false); }
@@ -130,7 +134,8 @@ class Causes {
 
   struct Inquiry {
     Instant not_before;
-    Effect effect;                      // The first that named it.
+    Effect effect;              // The first that named it.
+    std::uint64_t content = 0;  // Of any token that has one. Then the record's must be learnt.
     std::uint64_t catalog_sure_at = 0;  // After this many fetches, a group that it lacks is none.
     std::map<GroupId, Evidence> groups;
     std::optional<Report> report;  // The latest.
@@ -198,6 +203,7 @@ class Causes {
   boost::container::flat_map<NodeId, NodeClock> node_clocks_;
   Uptime hastened_at_ = long_ago;
   Uptime questioned_at_ = long_ago;
+  Uptime content_questioned_at_ = long_ago;
   Uptime absence_seen_at_ = long_ago;
   bool awaits_clocks_ = false;
   bool news_ = false;

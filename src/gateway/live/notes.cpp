@@ -5,12 +5,21 @@
 
 namespace freezeframe::gateway {
 
+// What the note of a move says, as the group that the sensor came to has it.
+struct Arrived {
+  Life life{};  // A restore may undo the move, and numbers the groups afresh.
+  Instant after;
+  SensorTail tail;
+  std::vector<Stay> stays;
+};
+
 // The `clock` of a SensorNote.
 struct Inheritance {
   std::optional<ClockTracker::Memory> correction;
   std::optional<SensorTail> tail;      // With a move: the next writer may not visit every group.
   std::vector<GroupId> former_groups;  // Those of `stays`, as the last release reads them.
   std::vector<Stay> stays;
+  std::optional<Arrived> arrived;
 };
 
 namespace {
@@ -28,7 +37,8 @@ void inherit_correction(Sensors& sensors, std::uint32_t index, const Inheritance
 
 }  // namespace
 
-SensorNote note_of(Sensors& sensors, std::uint32_t index, std::optional<SensorNote::Move> move) {
+SensorNote note_of(const Context& context, Sensors& sensors, std::uint32_t index,
+                   std::optional<SensorNote::Move> move) {
   const SensorId id = sensors[index].id;
   Inheritance left;
   if (sensors.clock(index).corrects()) left.correction = sensors.clock(index).memory();
@@ -36,8 +46,35 @@ SensorNote note_of(Sensors& sensors, std::uint32_t index, std::optional<SensorNo
     left.tail = sensors.stamper(index).tail(id);
     left.stays = sensors[index].stays;
     for (const Stay& stay : left.stays) left.former_groups.push_back(stay.group);
+  } else if (const SensorState& sensor = sensors[index]; has_arrival_to_note(context, sensor)) {
+    left.arrived = {context.dataset->life, sensor.arrived_after, *sensor.carried, sensor.stays};
   }
   return {id, move, serialize(left)};
+}
+
+bool has_arrival_to_note(const Context& context, const SensorState& sensor) {
+  const Dataset& dataset = *context.dataset;
+  if (!sensor.carried || dataset.classes.empty()) return false;
+  const Sensor& listed = *dataset.find(sensor.id);
+  return std::ranges::any_of(listed.former_groups, [&](GroupId former) {
+    return dataset.class_of(former) != dataset.class_of(listed.group);
+  });
+}
+
+std::optional<SensorTail> last_move_in(const Context& context, GroupId group,
+                                       const SensorTail& tail) {
+  const Inheritance noted = inheritance_in(tail.clock);
+  const std::optional<Arrived>& arrived = noted.arrived;
+  if (arrived && arrived->life == context.dataset->life &&
+      (!tail.move || tail.move->after < arrived->after)) {
+    const Inheritance left{
+        .correction = noted.correction, .tail = arrived->tail, .stays = arrived->stays};
+    return SensorTail{.sensor = tail.sensor,
+                      .move = SensorNote::Move{group, arrived->after},
+                      .clock = serialize(left),
+                      .last_of_session_0 = 0};
+  }
+  return tail.move && noted.tail && !noted.stays.empty() ? std::optional(tail) : std::nullopt;
 }
 
 bool inherit_recent(Sensors& sensors, const Tails& tails) {

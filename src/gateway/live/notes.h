@@ -7,7 +7,16 @@
 namespace freezeframe::gateway {
 
 // The note to leave in the stream.
-SensorNote note_of(Sensors& sensors, std::uint32_t index, std::optional<SensorNote::Move> move);
+SensorNote note_of(const Context& context, Sensors& sensors, std::uint32_t index,
+                   std::optional<SensorNote::Move> move);
+
+// A sensor that has been in another class has its arrival in each of its notes. See `ShortCut`.
+bool has_arrival_to_note(const Context& context, const SensorState& sensor);
+
+// The latest move, into this group or out of it, of which its tail has all that a writer needs. It
+// is given as the tail of the group that the sensor left.
+std::optional<SensorTail> last_move_in(const Context& context, GroupId group,
+                                       const SensorTail& tail);
 
 // Gives the stampers of the sensors that are loading the saved records that a new one may have to
 // fit between. False if the records are malformed.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "gateway/spool/spool.h"
+#include "wire/content_mark.h"
 #include "wire/counts.h"
 
 namespace freezeframe::gateway {
@@ -17,6 +18,10 @@ constexpr Duration rest_per_question = 500ns;
 // While look-ups are awaited, it reads on to this much, and this much more as time passes.
 constexpr std::size_t look_up_bytes = 8 << 20;
 constexpr std::size_t look_up_bytes_per_ms = 8 << 10;
+
+// A record with no time may have reached only the standby, which hands it over in this long once
+// the frontier is `max_skew` past it.
+constexpr Duration handed_within = 200ms;
 
 // Verdicts are kept for this long after a question, which is worth it only where there are chains.
 constexpr Duration chains_last = 60s;
@@ -76,6 +81,8 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     question.urgent_for = detail.urgent_for;
     question.holds_seal = detail.holds_seal;
     question.behind_others = detail.behind_others;
+    question.content_named = detail.content;
+    if (detail.content != 0) causes_.on_question_of_content();
   }
 }
 
@@ -92,7 +99,8 @@ void Questions::on_acked(const Batch& batch) {
                         tally_.quickest_ack <= far_ack_max;
   if (are_slow || now >= tally_.ends_at) come_slowly_ = are_slow;
   if (now >= tally_.ends_at) tally_ = {now + tally_span};
-  remembers() ? acked_.add(batch, group_.sensors) : acked_.clear();
+  const bool with_contents = now < causes_.content_questioned_at() + chains_last;
+  remembers() ? acked_.add(batch, group_.sensors, with_contents) : acked_.clear();
 }
 
 void Questions::insist() {
@@ -165,14 +173,23 @@ bool Questions::is_overdue(const Question& question) const {
   if (context_.spool != nullptr && context_.spool->closing()) return false;
   // The last resort, for a cause that is nowhere near its effect in a backlog.
   if (context_.is_out_of_memory && reads_on_for(question)) return true;
-  return group_.backlog.drained() >= context_.clock_at(question.due_by);
+  const bool may_be_handed =
+      context_.policy.shares_sensors && is_content_untimed(question.content_named);
+  return group_.backlog.drained() >=
+         context_.clock_at(question.due_by) +
+             (may_be_handed ? context_.dataset->max_skew + handed_within : 0ns);
 }
 
 // For a key that is not new.
 void Questions::look_for(std::uint32_t index, const Key& key, Question& question) const {
   question.judged = acked_.find(index, key);
-  if (question.judged || question.within > 0) return;
-  question.judged = group_.drafts.find(group_.sensors.hot(index).latest, key);
+  const bool is_it = question.judged && acked_.has_content(index, key, question.content_named);
+  question.content_judged = is_it ? question.content_named : content_unknown;
+  if (question.within > 0 || (question.judged && (is_it || question.content_named == 0))) return;
+  if (const auto drafted = group_.drafts.find(group_.sensors.hot(index).latest, key)) {
+    question.judged = drafted;
+    question.content_judged = content_of(drafted->record);
+  }
   if (!question.judged && acked_.may_get(index, key))
     question.within = group_.drafts.count_with_open();
 }
@@ -192,7 +209,8 @@ bool Questions::answer(const Key& key, Question& question,
     const bool is_known = context_.now.steady < question.due_by + Causes::doubt_after / 2 &&
                           judged->verdict == Verdict::saved &&
                           judged->batch >= question.reported_from;
-    if (acked && !is_known) news().acked.push_back({key, judged->verdict, judged->record.stamp});
+    if (acked && !is_known)
+      news().acked.push_back({key, judged->verdict, judged->record.stamp, question.content_judged});
     if (!acked && repeated) news().held.push_back({key});
     wanted_batch_ = std::max(wanted_batch_, judged->batch);
     return acked;

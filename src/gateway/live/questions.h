@@ -61,7 +61,9 @@ class Questions {
     bool in_line = false;  // The record is known to wait here.
     Instant urgent_for;
     std::uint64_t reported_from = UINT64_MAX;  // The replicas watch this batch, and later ones.
-    std::optional<Judged> judged;
+    std::optional<Judged> judged;              // Its values are not kept.
+    std::uint64_t content_named = 0;           // By the effect's token.
+    std::uint64_t content_judged = 0;
     std::uint64_t within = 0;  // It may be in so many batches, too far back to find until the ack.
   };
 

@@ -249,6 +249,7 @@ void Sealer::cut(Instant seal, std::optional<Uptime> quiet_until) {
   quiet_until_ = quiet_until;
   group_.stream.writer()->set_sealed_ahead(quiet_until.has_value());
   tend_some_sensors();
+  note_some_arrivals();
   // Replicas take a batch that seals nothing at all for an archive's, whose records have no order.
   if (!group_.drafts.open().empty()) seal = std::max(seal, beginning_of_time + 1ns);
   group_.drafts.cut(*group_.stream.writer(), seal,
@@ -287,8 +288,19 @@ void Sealer::note_corrections_from(std::uint32_t first) {
   }
 }
 
+void Sealer::note_arrival(std::uint32_t index) {
+  if (has_arrival_to_note(context_, group_.sensors[index])) arrivals_.insert(index);
+}
+
+void Sealer::note_some_arrivals() {
+  for (std::uint32_t done = 0; done < notes_at_once && !arrivals_.empty(); ++done) {
+    const std::uint32_t index = arrivals_.extract(arrivals_.begin()).value();
+    if (group_.sensors.is_ready(index)) write_note(index, {});
+  }
+}
+
 void Sealer::write_note(std::uint32_t index, std::optional<SensorNote::Move> move) {
-  group_.drafts.open().add_note(note_of(group_.sensors, index, move));
+  group_.drafts.open().add_note(note_of(context_, group_.sensors, index, move));
   group_.sensors[index].noted_at = context_.now.steady;
 }
 

@@ -1,6 +1,8 @@
 // Works out how far a stream may be sealed, and cuts its batches. docs/time.md has the rules.
 #pragma once
 
+#include <set>
+
 #include "gateway/live/company.h"
 #include "gateway/live/pacer.h"
 #include "gateway/live/questions.h"
@@ -23,6 +25,10 @@ class Sealer {
 
   // Leaves in the open draft what the sensor's next writer needs.
   void write_note(std::uint32_t index, std::optional<SensorNote::Move> move);
+
+  // One of its next batches will have such a note, if the sensor's arrival is worth one.
+  void note_arrival(std::uint32_t index);
+  bool owes_notes() const { return !arrivals_.empty() && group_.stream.is_open(); }
 
   // No on-time record of the sensor is still to come, or to be judged, with a base time at or
   // before this. None counts as on time that takes longer than `lateness_max`.
@@ -66,6 +72,7 @@ class Sealer {
   std::optional<Uptime> seal_ahead(const Pacer::State& state, Instant reachable);
   void cut(Instant seal, std::optional<Uptime> quiet_until = {});
   void tend_some_sensors();
+  void note_some_arrivals();
   void note_corrections_from(std::uint32_t first);
 
   Context& context_;
@@ -82,7 +89,8 @@ class Sealer {
   Uptime acked_at_ = long_ago;
   Uptime resumed_at_ = long_ago;               // The first ack after an outage.
   Instant passed_registration_ = end_of_time;  // Its `waiting_since`.
-  Uptime held_until_ = long_ago;  // For a script's caller. While its group is silent, `never`.
+  Uptime held_until_ = long_ago;      // For a script's caller. While its group is silent, `never`.
+  std::set<std::uint32_t> arrivals_;  // That are still to be noted.
   std::uint32_t tend_next_ = 0;
   int writers_ = 1;  // That hold the frontier.
   Term counted_in_;

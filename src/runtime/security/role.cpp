@@ -40,8 +40,8 @@ Role role_for(GroupId /*group*/, const CopyMessage& message) {
   return is_one_of<AskChunk, Seed>(message) ? Role::admin : Role::node;
 }
 Role role_for(GroupId /*group*/, const KeyMessage& message) {
-  return is_one_of<AskTails, AskVerdicts, AskKeys, AwaitCauses, AskFrontier, AskWriter, WriterNews>(
-             message)
+  return is_one_of<AskTails, AskVerdicts, AskKeys, AwaitCauses, AskFrontier, AskWriter, WriterNews,
+                   RelayedFrontier>(message)
              ? Role::writer
              : Role::node;
 }

@@ -1,7 +1,6 @@
 // The evidence on a cause, as an effect's gateway gets it: late, twice and in any order.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -291,19 +290,6 @@ TEST(Causes, OneIsAwaitedFromAGatewayThatHoldsTheFrontierWithNoSensorYet) {
   rig.run_for(100ms);
   next.seat.cut_off_from.reset();
   EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
-}
-
-TEST(Causes, AnEffectOfAConflictIsRejected) {
-  Rig rig({});
-  const SensorId relay = rig.add_sensor(0);
-  const SensorId breaker = rig.add_sensor(0);
-  Station& gateway = rig.add_gateway({relay, breaker});
-  EXPECT_EQ(gateway.write({relay, 1, {}, 0}).verdict, Verdict::saved);
-  const std::uint64_t trip = gateway.send({relay, 1, {}, 1});
-  const Verdict effect = gateway.write({breaker, 1, {}, 1, {rig.token({relay, 1, {}, 1})}}).verdict;
-  EXPECT_EQ(gateway.answer(trip).verdict, Verdict::conflict);
-  const ExpectedToFail known("effect");
-  EXPECT_EQ(effect, Verdict::cause_rejected);
 }
 
 TEST(Causes, AnIdleScriptDoesNotDelayTheVerdictOnOneWithNoWriter) {

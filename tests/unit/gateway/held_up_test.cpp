@@ -1,7 +1,6 @@
 // What a writer does with records that had to wait for it to take their sensors on.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -92,9 +91,59 @@ TEST_F(CutOffInAMove, AGatewayThatHasJustNotedOneHoldsTheNewGroupOnlyForItsGrace
   };
   rig.move_sensor(relay, 1);
   const Duration lag = lag_of_the_new_group_after(1s);
-  const ExpectedToFail known("(lag) < (200ms)");
   EXPECT_LT(lag, 200ms);
 }
+
+// The parameter is whether the note reaches the old group.
+class SilenceAfterANote : public CutOffInAMove, public testing::WithParamInterface<bool> {
+ protected:
+  // Gives the ticket of a record that comes just after the note.
+  std::uint64_t move_into(const std::function<void()>& silence) {
+    bool is_noted = false;
+    for (std::uint32_t node = 0; node < 3; ++node) {
+      rig.node(node).hears = [&](Message& message) {
+        const auto* append = std::get_if<Append>(std::get_if<GroupMessage>(&message.body));
+        if (append == nullptr || append->batch.body.empty()) return;
+        is_noted = true;
+        gateway.seat.cut_off_from = GroupId{0};
+        if (!GetParam()) message.body = KeyMessage{Tails{}};
+      };
+    }
+    rig.move_sensor(relay, 1);
+    EXPECT_TRUE(rig.run_until([&] { return is_noted; }));
+    for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).hears = {};
+    silence();
+    return gateway.send({relay, 1, rig.now()});
+  }
+
+  void expect_the_move_to_end() {
+    rig.run_for(500ms);
+    ASSERT_EQ(gateway.write({relay, 2, rig.now()}).verdict, Verdict::saved);
+    rig.run_for(50ms);
+    EXPECT_EQ(rig.verdict_in_group({relay, 1, 2}, 1), Verdict::saved);
+  }
+};
+
+TEST_P(SilenceAfterANote, OfACutHoldsNoPictureAndLosesNoRecord) {
+  const std::uint64_t ticket = move_into([] {});
+  EXPECT_LT(lag_of_the_new_group_after(1s), 200ms);
+  gateway.seat.cut_off_from.reset();
+  EXPECT_EQ(gateway.answer(ticket).verdict, Verdict::late);
+  expect_the_move_to_end();
+}
+
+TEST_P(SilenceAfterANote, OfAnOutageMakesNoRecordLate) {
+  const std::uint64_t ticket = move_into([&] {
+    rig.node(1).paused = rig.node(2).paused = true;
+    gateway.seat.cut_off_from.reset();
+  });
+  rig.run_for(2s);
+  rig.pause_group(0, false);
+  EXPECT_EQ(gateway.answer(ticket).verdict, Verdict::saved);
+  expect_the_move_to_end();
+}
+
+INSTANTIATE_TEST_SUITE_P(Notes, SilenceAfterANote, testing::Bool());
 
 }  // namespace
 }  // namespace freezeframe::gateway

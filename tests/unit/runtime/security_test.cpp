@@ -75,23 +75,13 @@ class SecurityTest : public testing::Test {
 
 TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
   const Kinds reader{"Read", "AskShare", "AskStatus", "AskEntries", "AskReports"};
-  const Kinds writer = reader + Kinds{"Open",
-                                      "Append",
-                                      "Poll",
-                                      "Finish",
-                                      "AskKeys",
-                                      "AskTails",
-                                      "AskVerdicts",
-                                      "AwaitCauses",
-                                      "AskFrontier",
-                                      "AskWriter",
-                                      "WriterNews",
-                                      "PutReport",
-                                      "RegisterSensors",
-                                      "RaiseLateness",
-                                      "FinishDataset",
-                                      "NoteImports",
-                                      "CreateDataset of an archive"};
+  const Kinds writer =
+      reader + Kinds{"Open",          "Append",          "Poll",
+                     "Finish",        "AskKeys",         "AskTails",
+                     "AskVerdicts",   "AwaitCauses",     "AskFrontier",
+                     "AskWriter",     "WriterNews",      "RelayedFrontier",
+                     "PutReport",     "RegisterSensors", "RaiseLateness",
+                     "FinishDataset", "NoteImports",     "CreateDataset of an archive"};
   const Kinds admin =
       writer + Kinds{"Create",          "Amend",          "PutNodes",        "CreateDataset",
                      "SetDataset",      "RenameSensor",   "RetireSensors",   "MoveSensors",

@@ -1,10 +1,10 @@
-"""Bugs in what the groups keep and hold back, which are still open."""
+"""A class that is down stops no other class, whatever their sensors and records have shared."""
 
 import time
 
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
+from python_package import freezeframe as ff
 from usage import Script, now, record, write
 
 
@@ -19,8 +19,6 @@ def put_far_in_a_class_of_nodes_3_to_5(trio: Cluster) -> None:
     time.sleep(1)
 
 
-@known_bug("an effect of a saved cause in a class that is down stops its own class",
-           fails_at='"--class", "default"')
 def test_a_saved_cause_in_a_class_that_is_down_holds_no_other(trio: Cluster) -> None:
     put_far_in_a_class_of_nodes_3_to_5(trio)
     [cause] = write(trio, record("far"))
@@ -30,16 +28,26 @@ def test_a_saved_cause_in_a_class_that_is_down_holds_no_other(trio: Cluster) -> 
         script.send(record("near", time=now(0.08), causes=[cause["token"]]))
         time.sleep(1)
         trio("at", now(), "--class", "default", "--wait", "5s")
+        assert script.write(record("near", causes=[cause["token"]]))["status"] == "saved"
 
 
-@known_bug("a sensor's new writer stops its class while the sensor's former class is down",
-           fails_at='"--class", "default"')
+def test_an_effect_of_a_receipt_that_is_saved_needs_nothing_of_its_group(trio: Cluster) -> None:
+    put_far_in_a_class_of_nodes_3_to_5(trio)
+    writer = ff.connect(trio.file).writer()
+    cause = writer.append("far", {"v": 1})
+    assert cause.status == writer.append("near", {"v": 1}).status == "saved"
+    with paused(trio, 3, 4, 5):
+        assert writer.append("near", {"v": 2}, causes=[cause]).stamp > cause.stamp
+
+
 def test_a_sensors_former_class_holds_no_other(trio: Cluster) -> None:
     put_far_in_a_class_of_nodes_3_to_5(trio)
     trio("sensors", "far", "--move-to-class", "default")
     time.sleep(1)
     write(trio, record("far"))
     with paused(trio, 3, 4, 5):
-        Script(trio).send(record("far"))
+        script = Script(trio)
+        script.send(record("far"))
         time.sleep(3)
         trio("at", now(), "--class", "default", "--wait", "5s")
+        assert script.answer()["status"] == "saved"
