@@ -16,3 +16,8 @@ does not stop them.
 No rule can end that wait. A source is a queue, so an on-time record may lie behind the burst, and a gateway cannot know until it has
 read that far. A seal that moved meanwhile would make the record late, which is worse than a stall.
 `Pressure.AnOnTimeRecordBehindABurstOfLateOnesIsSaved` has the same burst as the test that is expected to fail, and no gateway could pass both.
+
+**Considered again, and not changed.** A gateway that wakes from a long pause could leave its streams closed until it has read what its sources kept. That would end its second stall, but every record that
+reached it on time in those two seconds would be late. We chose the stall.
+Three other waits are for something that cannot be seen. An idle script cannot be told from one that is about to send a record, nor a dead gateway that raised the lateness from one that is restarting.
+A standby that does not hear a device cannot tell whether the silent writer does.
