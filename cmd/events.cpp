@@ -8,7 +8,7 @@ namespace freezeframe::events_command {
 namespace {
 
 Result<> print_events(Reading& reading, const std::vector<std::string>& conditions) {
-  const std::vector<Instant> span = TRY(reading.open());
+  const std::vector<Instant> span = TRY(reading.open(conditions));
   const std::size_t count = TRY(reading.output().events(span[0], span[1], conditions));
   fmt::print(
       stderr, "{} event{} in ({}, {}]{}\n", count, count == 1 ? "" : "s", format_instant(span[0]),
@@ -35,7 +35,7 @@ Result<> follow(Reading& reading, const std::vector<std::string>& conditions) {
 
 Result<> rank(Reading& reading, const std::vector<std::string>& conditions) {
   if (conditions.size() != 1) return fail(ErrorCode::usage, "--rank needs just one --where");
-  const std::vector<Instant> span = TRY(reading.open());
+  const std::vector<Instant> span = TRY(reading.open(conditions));
   TRY(reading.output().ranking(span[0], span[1], conditions[0]));
   reading.print_notices(span[0], span[1], conditions);
   return {};

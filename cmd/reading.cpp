@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "client/conditions.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/sources.h"
@@ -141,7 +142,7 @@ Result<> Reading::check() {
   return {};
 }
 
-Result<std::vector<Instant>> Reading::open() {
+Result<std::vector<Instant>> Reading::open(std::span<const std::string> conditions) {
   TRY(check());
   std::vector<std::string> texts;
   for (const CLI::Option* option : instants_) {
@@ -151,7 +152,8 @@ Result<std::vector<Instant>> Reading::open() {
   reader_ = TRY(connect());
   if (reader_->dataset()->archive && zone_.empty()) explain_local_time(texts);
   std::vector<Instant> instants = TRY(moments.resolve(*reader_, options_));
-  if (!instants.empty()) options_ = TRY(reader_->with_revision(instants.back(), options_));
+  if (!instants.empty())
+    options_ = TRY(reads::with_revision_for(conditions, *reader_, instants.back(), options_));
   return instants;
 }
 

@@ -30,7 +30,7 @@ class Reading {
   Result<> check();
 
   // Checks the arguments, and connects. Gives those instants that were supplied.
-  Result<std::vector<Instant>> open();
+  Result<std::vector<Instant>> open(std::span<const std::string> conditions = {});
 
   Reader& reader() { return *reader_; }
   const ReadOptions& options() const { return options_; }

@@ -1,5 +1,6 @@
 #include "session.h"
 
+#include "client/conditions.h"
 #include "client/dataset_reads.h"
 #include "client/moved_sensors.h"
 #include "runtime/cluster/cluster_file.h"
@@ -58,7 +59,12 @@ Result<TableRead> Session::bind(Read read, const std::vector<std::string>& insta
     TRY(ReaderInside::of(*reader).check_not_dropped());
     Use use{reader, options, {}, named};
     use.instants = TRY(moments.resolve(*reader, options));
-    if (!instants.empty()) use.options = TRY(reader->with_revision(use.instants.back(), options));
+    auto rest = named;
+    std::vector<std::string> conditions = rest.take_all("where");
+    std::ranges::move(rest.take_all("condition"), std::back_inserter(conditions));
+    if (!instants.empty())
+      use.options =
+          TRY(reads::with_revision_for(conditions, *reader, use.instants.back(), options));
     return read(std::move(use));
   };
   Result<TableRead> bound = attempt(false);

@@ -223,7 +223,7 @@ class Store:
         options = options.with_aliases(_aliases(aliases))
         conditions = _texts(where)
         span = self._span(start, end, source, options)
-        options = self._view(source, span[1], options, with_late, revision)
+        options = self._view(source, span[1], options, with_late, revision, conditions)
         return read_events(source, span, conditions, options)
 
     @_following_the_name
@@ -239,7 +239,7 @@ class Store:
         options = options.with_aliases(_aliases(aliases))
         span = self._span(start, end, source, options)
         return read_ranking(source, span, where,
-                            self._view(source, span[1], options, with_late, revision))
+                            self._view(source, span[1], options, with_late, revision, [where]))
 
     def follow_events(
         self, *, where: str | Sequence[str] = (), after: Instant = "now", dataset: str = "live",
@@ -373,11 +373,12 @@ class Store:
 
     def _view(
         self, source: Source, end: int, options: _native.ReadOptions, with_late: bool,
-        revision: Instant | None
+        revision: Instant | None, where: Sequence[str] = ()
     ) -> _native.ReadOptions:
-        if revision is not None:
-            return source.reader.with_revision(end, options, self._nanos(revision, source, options))
-        return source.reader.with_revision(end, options, None) if with_late else options
+        if revision is None and not with_late:
+            return options
+        given = None if revision is None else self._nanos(revision, source, options)
+        return source.reader.with_revision(end, options, given, where)
 
     def _source(self, dataset: str) -> Source:
         with self._lock.get():

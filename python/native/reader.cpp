@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "binding.h"
+#include "client/conditions.h"
 #include "freezeframe/extent.h"
 #include "freezeframe/grid.h"
 #include "freezeframe/ranking.h"
@@ -171,10 +172,12 @@ ReadOptions with_sources(Reader& reader, std::int64_t to, const ReadOptions& opt
 }
 
 ReadOptions with_revision(Reader& reader, std::int64_t to, ReadOptions options,
-                          std::optional<std::int64_t> revision) {
+                          std::optional<std::int64_t> revision,
+                          const std::vector<std::string>& conditions) {
   options.with_late = true;
   if (revision) options.revision = instant(*revision);
-  return without_gil([&] { return reader.with_revision(instant(to), options); });
+  return without_gil(
+      [&] { return reads::with_revision_for(conditions, reader, instant(to), options); });
 }
 
 auto catalog_at(Reader& reader, std::int64_t at, const ReadOptions& options) {

@@ -45,4 +45,13 @@ Result<Condition> condition_of(const std::string& text, const CatalogView& view,
   return condition;
 }
 
+Result<ReadOptions> with_revision_for(std::span<const std::string> conditions, Reader& reader,
+                                      Instant to, const ReadOptions& options) {
+  ReadOptions all = options;
+  all.derive.insert(all.derive.end(), conditions.begin(), conditions.end());
+  ReadOptions pinned = TRY(reader.with_revision(to, all));
+  pinned.derive = options.derive;
+  return pinned;
+}
+
 }  // namespace freezeframe::reads

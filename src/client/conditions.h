@@ -12,4 +12,8 @@ namespace freezeframe::reads {
 Result<Condition> condition_of(const std::string& text, const CatalogView& view,
                                std::vector<derive::Wanted>& definitions);
 
+// As `Reader::with_revision`, but it also covers the sensors that the conditions name.
+Result<ReadOptions> with_revision_for(std::span<const std::string> conditions, Reader& reader,
+                                      Instant to, const ReadOptions& options);
+
 }  // namespace freezeframe::reads

@@ -67,9 +67,12 @@ void DatasetReads::pin(Instant to, ReadOptions options, Done<ReadOptions> done) 
                     done(std::move(pinned));
                   });
   };
-  if (options.sensors || !known->has_names(options.filter)) return find(wanted_by(options).ids);
+  const Wanted wanted = wanted_by(options);
+  // The sensors that its expressions name may be in any group.
+  if (!wanted.referred.empty()) return find(options.referable);
+  if (options.sensors || !known->has_names(options.filter)) return find(wanted.ids);
   // At that instant the names may have been those of other sensors, in other groups.
-  matcher_.match(wanted_by(options), to, terms, [find, done](Result<ChoicePtr> choice) {
+  matcher_.match(wanted, to, terms, [find, done](Result<ChoicePtr> choice) {
     choice ? find((*choice)->sensors) : done(fail(std::move(choice.error())));
   });
 }

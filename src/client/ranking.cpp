@@ -36,7 +36,7 @@ std::optional<Deviation> furthest_in(const Summary& summary, const reads::Condit
 Result<std::vector<Deviation>> rank_sensors(Reader& reader, Instant from, Instant to,
                                             const std::string& condition,
                                             const ReadOptions& options) {
-  ReadOptions read = TRY(reader.with_revision(to, options));
+  ReadOptions read = TRY(reads::with_revision_for({&condition, 1}, reader, to, options));
   std::vector<derive::Wanted> definitions;
   const reads::Condition parsed =
       TRY(reads::condition_of(condition, TRY(reader.catalog_at(to, read)), definitions));

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "client/conditions.h"
 #include "client/event_walk.h"
 #include "client/moved_sensors.h"
 #include "client/silences.h"
@@ -223,7 +224,7 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
                         const ReadOptions& given,
                         const std::function<Result<>(std::span<const Event>)>& each) {
   TRY(check_span(from, to));
-  return EventWalk(*this, from, conditions, TRY(with_revision(to, given)),
+  return EventWalk(*this, from, conditions, TRY(with_revision_for(conditions, *this, to, given)),
                    EventWalk::Manner::one_span)
       .read_to(to, each);
 }

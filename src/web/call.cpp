@@ -1,5 +1,6 @@
 #include "web/call.h"
 
+#include "client/conditions.h"
 #include "client/dataset_reads.h"
 #include "client/moved_sensors.h"
 #include "client/span_parts.h"
@@ -44,7 +45,8 @@ Result<std::shared_ptr<Reader>> Call::reader_of(const std::string& dataset,
   return reader;
 }
 
-Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instants) {
+Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instants,
+                             std::span<const std::string> conditions) {
   std::vector<std::string> texts;
   texts.reserve(instants.size());
   for (const std::string& name : instants) texts.push_back(TRY(query.require(name)));
@@ -89,7 +91,8 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
     guest->is_streaming = shape == Shape::pictures || shape == Shape::endless_rows;
   }
   if (!instants.empty())
-    read.options = TRY(read.reader->with_revision(read.instants.back(), read.options));
+    read.options =
+        TRY(reads::with_revision_for(conditions, *read.reader, read.instants.back(), read.options));
   if (const std::optional<Instant> revision = read.options.revision) {
     response.headers.emplace_back("Freezeframe-Revision", format_instant(*revision));
   }

@@ -43,7 +43,8 @@ struct Call {
 
   // Takes the parameters that all reads have, and the instants with these names, and sets the
   // response's type. It refuses any other, so a page takes its own first.
-  Result<Read> take_read(Shape shape, const std::vector<std::string>& instants);
+  Result<Read> take_read(Shape shape, const std::vector<std::string>& instants,
+                         std::span<const std::string> conditions = {});
 };
 
 }  // namespace freezeframe::web

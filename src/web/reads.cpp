@@ -112,7 +112,7 @@ Result<> serve_events(Call& call) {
   const bool ranks = TRY(call.query.take_flag("rank"));
   if (ranks && conditions.size() != 1)
     return fail(ErrorCode::usage, "`rank` needs just one `where`");
-  const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}, conditions));
   Read sources;
   sources.reader = read.reader;
   sources.instants = read.instants;

@@ -8,7 +8,7 @@ import pytest
 from harness import Cluster, eventually
 from python_package import freezeframe
 from test_channel_quality import rows
-from usage import EXPIRED, SECOND, digests, import_text, nanos, save
+from usage import EXPIRED, SECOND, digests, import_text, nanos, place, save
 
 ALL = "@1", "now", "--wait", "60s"
 
@@ -112,3 +112,18 @@ def test_a_picture_with_both_inputs_keeps_its_value_past_their_retention(trio: C
     [meter] = trio.json("at", "now", "--sensors", "meter", "--derive", 'x = v * of("tap", v)',
                         "--json", "--wait", "60s")["records"]
     assert meter["values"]["x"] == 49
+
+
+def test_the_late_view_has_the_late_records_of_a_named_sensor(cluster: Cluster) -> None:
+    for group, name in enumerate("ab"):
+        place(cluster, name, group)
+    then = nanos(save(cluster, "b", 0)) + 1
+    span = f"@{then}", save(cluster, "a", 0)
+    cluster("at", f"@{nanos(span[1]) + SECOND}", "--wait", "60s")
+    cluster("write", input=json.dumps({"sensor": "b", "time": span[0], "values": {"v": 1}}),
+            expect=9)
+    read = *span, "--with-late", "--sensors", "a", "--json", "--wait", "60s"
+    assert cluster.json("range", *read, "--derive", 'x = of("b", v)')["values"]["x"] == 1
+    assert cluster.json("events", *read, "--where", 'of("b", v) > 0')["stamp"] == span[1]
+    assert len(freezeframe.connect(cluster.file).events(
+        *span, sensors="a", where='of("b", v) > 0', with_late=True, wait="60s")) == 1
