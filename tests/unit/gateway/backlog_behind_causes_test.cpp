@@ -1,0 +1,112 @@
+// A backlog behind causes must shrink under any load that its gateway bore before the fault.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+struct ChainLoad {
+  std::uint32_t groups = 0;
+  std::uint32_t gateways = 0;
+  std::uint32_t records_per_effect = 0;
+};
+
+// Every sensor reports in each round. Effects name any other sensor.
+class BacklogBehindCauses : public testing::TestWithParam<ChainLoad> {
+ protected:
+  static constexpr std::uint32_t sensors_per_group = 100;
+
+  void SetUp() override {
+    const auto [groups, count, records_per_effect] = GetParam();
+    std::vector<std::vector<SensorId>> shares(count);
+    for (std::uint32_t nth = 0; nth < groups * sensors_per_group; ++nth) {
+      sensors.push_back(rig.add_sensor(nth % groups, {.rate = 1000, .rising = true}));
+      shares[nth % groups % count].push_back(sensors.back());
+    }
+    for (const std::vector<SensorId>& share : shares) {
+      rig.spool = &spools.emplace_back();
+      gateways.push_back(
+          &rig.add_gateway(share, {.slot = fmt::format("site-{}", gateways.size()), .grace = 5s}));
+    }
+    run(10);
+  }
+
+  void run(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      last = seq;
+      for (std::size_t nth = 0; nth < sensors.size(); ++nth) {
+        Reading reading{sensors[nth], seq, rig.now()};
+        if (has_effects && seq > 1 && random() % GetParam().records_per_effect == 0) {
+          reading.causes = {rig.token({sensors[random() % sensors.size()], seq - 1})};
+        }
+        gateways[nth % GetParam().groups % gateways.size()]->send(std::move(reading));
+      }
+    });
+  }
+
+  void run_through_a_pause(int rounds) {
+    rig.pause_group(0, true);
+    run(rounds);
+    rig.pause_group(0, false);
+  }
+
+  Duration lag() { return rig.now() - rig.frontier(1); }
+
+  void expect_all_saved() {
+    const auto saved = [&] {
+      std::uint64_t sum = 0;
+      for (Station* gateway : gateways) sum += gateway->core().status().saved;
+      return sum;
+    };
+    EXPECT_TRUE(rig.run_until([&] { return saved() == last * sensors.size(); }));
+    std::size_t tickets = 0;
+    for (const Station* gateway : gateways) tickets += gateway->answers.size();
+    EXPECT_EQ(tickets, saved());
+  }
+
+  std::deque<MemoryDisk> spools;
+  Rig rig{{.groups = GetParam().groups}};
+  std::vector<SensorId> sensors;
+  std::vector<Station*> gateways;
+  std::mt19937 random{1};  // NOLINT(cert-*)
+  std::uint64_t last = 0;
+  bool has_effects = true;
+};
+
+// A record that is judged singly costs several times as much as one that is judged as it comes.
+TEST_P(BacklogBehindCauses, IsJudgedAsWholeRuns) {
+  run_through_a_pause(2000);
+  run(500);
+  EXPECT_LT(lag(), 20ms);
+  Replayed replayed;
+  for (Station* gateway : gateways) {
+    replayed.records += gateway->core().replayed().records;
+    replayed.steps += gateway->core().replayed().steps;
+  }
+  EXPECT_GT(replayed.records, 500 * sensors.size());
+  EXPECT_LT(replayed.steps, replayed.records / 4);
+  expect_all_saved();
+}
+
+// The busier a gateway is, the more records come in each of its turns.
+TEST_P(BacklogBehindCauses, ShrinksHoweverLongTheTurnsAre) {
+  run_through_a_pause(2000);
+  has_effects = false;  // Each link would take two of these turns.
+  for (int turn = 0; turn < 30; ++turn) {
+    for (Station* gateway : gateways) gateway->seat.paused = true;
+    run(160);
+    for (Station* gateway : gateways) gateway->seat.paused = false;
+    rig.run_for(Rig::tick);
+  }
+  EXPECT_LT(lag(), 1800ms);
+  expect_all_saved();
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, BacklogBehindCauses,
+                         testing::Values(ChainLoad{2, 1, 1000}, ChainLoad{3, 3, 500}));
+
+}  // namespace
+}  // namespace freezeframe::gateway
