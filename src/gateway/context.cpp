@@ -31,11 +31,11 @@ void Context::log(const Event& event) const {
   if (setup.on_event) setup.on_event(event);
 }
 
-// A token of an earlier release has only its group to go by.
+// A token of an earlier release has only its group to go by, and that of a saved record its life.
 bool Context::is_foreign(const Token& token) const {
   if (!token.key) return false;
   const std::uint16_t own = Token::mark_of(dataset->life);
-  if (token.life != 0 && own != 0 && token.life != own) return true;
+  if (token.life != own && ((token.life != 0 && own != 0) || token.logical)) return true;
   const Group* group = catalog->find(token.group);
   if (group != nullptr) return group->dataset != dataset->name;
   const Life of_group = catalog->life_of(token.group);

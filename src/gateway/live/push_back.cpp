@@ -20,12 +20,27 @@ void PushBack::on_full(Instant drained, Uptime now) {
 
 void PushBack::on_offers(std::span<const Offer> offers, Instant clock, Duration lateness) {
   offered_ = true;
-  const auto was_kept = [&](const Offer& offer) {
-    const Instant time{offer.time.time_since_epoch()};
-    return (offer.flags & flag::untimed) == 0 && time > drained_ - lateness &&
-           time <= clock - lateness;
+  const auto any_was_due_by = [&](Instant due) {
+    return std::ranges::any_of(offers, [&](const Offer& offer) {
+      const Instant time{offer.time.time_since_epoch()};
+      return (offer.flags & flag::untimed) == 0 && time > drained_ - lateness &&
+             time <= due - lateness;
+    });
   };
-  offered_kept_ = offered_kept_ || std::ranges::any_of(offers, was_kept);
+  offered_kept_ = offered_kept_ || any_was_due_by(clock);
+  if (again_ && any_was_due_by(again_->pushed_at)) again_->free_for = {};
+}
+
+// A buffer that is full of effects pushes its caller back again and again, and those effects may be
+// waiting for the hold to move on.
+void PushBack::follow_later_push(Duration wait, Uptime now) {
+  const Uptime free_from = std::exchange(polled_at_, now);
+  if (again_) again_->free_for += (pushed_ ? pushed_since_ : now) - free_from;
+  if (again_ && again_->free_for >= wait) {
+    drained_ = std::max(drained_, again_->pushed_at);
+    again_.reset();
+  }
+  if (!again_ && pushed_ && drained_ < pushed_at_) again_ = Again{pushed_at_};
 }
 
 // The hold goes on while kept records come, but no longer than the caller was pushed back: one
@@ -34,6 +49,7 @@ void PushBack::on_polled(bool behind, Duration lateness, Uptime now) {
   const bool offered_kept = std::exchange(offered_kept_, false);
   if (pushed_ && behind) return;
   const Duration wait = lateness + caller_wakes_within;
+  follow_later_push(wait, now);
   // With nothing waiting in the source, its caller was not held up.
   if (std::exchange(pushed_, false) && offered_) {
     drained_ = std::min(drained_, pushed_at_);
@@ -42,7 +58,9 @@ void PushBack::on_polled(bool behind, Duration lateness, Uptime now) {
   } else if (offered_kept) {
     until_ = std::min(now + wait, until_max_);
   }
-  if (now >= until_) drained_ = end_of_time;
+  if (now < until_) return;
+  drained_ = end_of_time;
+  again_.reset();
 }
 
 }  // namespace freezeframe::gateway

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/host.h"
 #include "freezeframe/offer.h"
@@ -44,6 +45,14 @@ class PushBack {
   Instant drained() const { return std::min(drained_, pushed_ ? pushed_at_ : end_of_time); }
 
  private:
+  // A later push than the one that the hold is for.
+  struct Again {
+    Instant pushed_at = beginning_of_time;
+    Duration free_for{};  // The caller has had room for this long, and handed on nothing older.
+  };
+
+  void follow_later_push(Duration wait, Uptime now);
+
   const CallersQueue* queue_;
   bool blames_storage_ = false;
   bool pushed_ = false;  // It has not been emptied since there was no room.
@@ -51,6 +60,8 @@ class PushBack {
   Uptime pushed_since_ = never;
   bool offered_ = false;
   bool offered_kept_ = false;
+  std::optional<Again> again_;
+  Uptime polled_at_ = long_ago;
   Instant drained_ = end_of_time;
   Uptime until_ = long_ago;
   Uptime until_max_ = long_ago;

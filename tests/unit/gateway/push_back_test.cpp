@@ -84,5 +84,23 @@ TEST_P(PushedBackCaller, WhoseRecordsStayOverdueDoesNotStopTheFrontier) {
 
 INSTANTIATE_TEST_SUITE_P(Of, PushedBackCaller, testing::Values("", "north"));
 
+// Otherwise no cause that is due later could be given up, and its effects would keep the buffer
+// full.
+TEST(RepeatedPushes, DoNotKeepTheHoldOfTheFirstForGood) {
+  Rig rig({});
+  const Caller caller(rig, rig.add_sensor(0));
+  PushBack push_back(caller);
+  push_back.on_turn(true, false);
+  const Instant start = rig.now();
+  for (Duration at{}; at < 2s; at += 30ms) {
+    push_back.on_full(start + at, Uptime{at});
+    const Offer recent{.time = SensorTime{(start + at + 10ms).time_since_epoch()}};
+    push_back.on_offers({&recent, 1}, start + at + 20ms, 2ms);
+    push_back.on_polled(false, 2ms, Uptime{at + 20ms});
+    EXPECT_LE(push_back.drained(), start + at);
+    ASSERT_GT(push_back.drained(), start + at - 1s);
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -126,12 +126,14 @@ TEST(SavedCause, ItsEffectFollowsItExactlyThoughItsGroupIsDown) {
   Token token = rig.token({relay, 1});
   token.instant = rig.now();
   token.logical = 3;
-  token.life = Token::mark_of(rig.catalog()->find("live")->life) | 0x8000;
-  const Token parsed = parse_token(format_token(token)).value();
+  token.life = 0x8001;
+  Token parsed = parse_token(format_token(token)).value();
   EXPECT_EQ(parsed, token);
+  EXPECT_EQ(effects.write({breaker, 1, {}, 0, {parsed}}).verdict, Verdict::cause_rejected);
+  parsed.life = Token::mark_of(rig.catalog()->find("live")->life);
   rig.run_for(1s);
   rig.pause_group(0, true);
-  const Answer answer = effects.write({breaker, 1, token.instant, 0, {parsed}});
+  const Answer answer = effects.write({breaker, 2, token.instant, 0, {parsed}});
   EXPECT_EQ(answer.verdict, Verdict::saved);
   EXPECT_EQ(answer.stamp, (Stamp{token.instant, 4}));
 }
