@@ -10,6 +10,8 @@ Before that, no peer dialled the new address until it was restarted.
 **Fix.** A process that its own config names, but the term's base does not, is not verified (T9). A link that gets no answer also dials the address that the cluster file now has, and changes over once that connects.
 Dropping the link at once was our first idea. It would cut off every node that had yet to be restarted, when several addresses change in one file.
 
+**What failed.** One seed in 1,500 then stalled: a stray Hello had a dead process named, and the live one lost its vote just as the third replica died. No report can tell that from a real twin, so a named process is now displaced only by one that goes on greeting.
+
 **Cost.** A client whose node does not answer reads the cluster file up to ten times a second.
 
 **What is left.** The peer must have accepted a config that names the new process. A peer that reported to that term, and was then cut off before it accepted, does not know. It is normally a first member, without which that term cannot commit.

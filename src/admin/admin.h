@@ -158,6 +158,8 @@ class Admin {
   // The latest report of each gateway that made one in the last minute.
   Result<std::vector<GatewayReport>> reports(Duration wait = timing::answer_wait);
 
+  Result<> await_ready(GroupId group);
+
  private:
   explicit Admin(std::unique_ptr<DirectoryLink> link);
 
@@ -180,7 +182,6 @@ class Admin {
                                           const std::optional<Hold>& added = {});
   Result<> check_none_keeps_less(const Dataset& dataset, Duration retention);
   Result<> try_tier(const std::string& dataset);
-  Result<> await_ready(GroupId group);
   Result<> await_made(const std::string& name);
   // Gives whether all the replicas that answer have a frontier.
   bool show_clock_to(const Catalog& catalog, const std::vector<GroupId>& groups);

@@ -8,8 +8,8 @@ namespace freezeframe {
 namespace {
 
 struct Trace {
-  GroupId group{};
-  Layout layout;  // Empty if it has only been claimed.
+  std::map<GroupId, Instant> groups;  // With its last stamp in each.
+  Layout layout;                      // Empty if it has only been claimed.
 };
 using Traces = std::map<SensorId, Trace>;
 
@@ -17,7 +17,10 @@ Result<> note_traces(const SharedBytes& records, GroupId group, std::size_t know
   Records rows;
   TRY(decode_records(records.span(), rows));
   for (std::size_t row = 0; row < rows.size(); ++row) {
-    if (raw(rows.sensor[row]) >= known) traces[rows.sensor[row]] = {group, *rows[row].layout};
+    if (raw(rows.sensor[row]) < known) continue;
+    Trace& trace = traces[rows.sensor[row]];
+    trace.groups.try_emplace(group, rows[row].stamp.instant);
+    trace.layout = *rows[row].layout;
   }
   return {};
 }
@@ -29,8 +32,16 @@ Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus&
     if (&replica != best) continue;
     const std::uint64_t claimed =
         std::min<std::uint64_t>(replica.config->sensors_claimed, sensors_max);
-    if (claimed > known) traces.try_emplace(static_cast<SensorId>(claimed - 1), Trace{group});
-    const QueryAnswer answer = TRY(calls.read(node, group, PictureQuery{replica.frontier}));
+    if (claimed > known) traces.try_emplace(static_cast<SensorId>(claimed - 1));
+    // Records that are not stable yet show only by their writer's claim, until it has finished.
+    Instant at = replica.frontier;
+    for (const Stream& stream : replica.config->streams) {
+      if (stream.closed && !stream.side && claimed > known) at = std::max(at, stream.cut.seal);
+      for (const SensorId id : stream.claims) {
+        if (raw(id) >= known) traces[id].groups[group] = end_of_time;
+      }
+    }
+    const QueryAnswer answer = TRY(calls.read(node, group, PictureQuery{at}));
     const auto* picture = std::get_if<PictureAnswer>(&answer.body);
     if (picture == nullptr) return fail(ErrorCode::invalid, "a picture came in the wrong form");
     TRY(note_traces(picture->records, group, known, traces));
@@ -62,13 +73,18 @@ SensorSpec stand_in_for(std::uint32_t id, Layout layout) {
 // Ids have no gaps, so those between the traces are taken too.
 Result<std::size_t> register_stand_ins(Admin& admin, const Dataset& dataset, Traces traces) {
   std::vector<SensorSpec> specs;
-  std::vector<MoveSensors::Move> moves;
+  std::map<std::size_t, std::vector<MoveSensors::Move>> rounds;
   const std::uint32_t last = raw(traces.rbegin()->first);
   for (auto id = static_cast<std::uint32_t>(dataset.sensors.size()); id <= last; ++id) {
-    const Trace& trace = traces.try_emplace(SensorId{id}, Trace{dataset.groups[0]}).first->second;
+    const Trace& trace = traces[SensorId{id}];
     specs.push_back(stand_in_for(id, trace.layout));
-    moves.push_back({SensorId{id}, trace.group});
+    std::vector<std::pair<GroupId, Instant>> path(trace.groups.begin(), trace.groups.end());
+    std::ranges::sort(path, {}, &std::pair<GroupId, Instant>::second);
+    for (std::size_t nth = 0; nth < path.size(); ++nth)
+      rounds[nth].push_back({SensorId{id}, path[nth].first});
   }
+  // One that has only just been taken back would refuse its sensors, and leave this half done.
+  for (const GroupId group : dataset.groups) TRY(admin.await_ready(group));
   std::vector<SensorId> ids = TRY(admin.register_sensors(dataset.name, specs));
   if (raw(ids.back()) != last) {
     return fail(ErrorCode::unsafe,
@@ -76,7 +92,7 @@ Result<std::size_t> register_stand_ins(Admin& admin, const Dataset& dataset, Tra
                 "its records; record into a new dataset",
                 dataset.name);
   }
-  TRY(admin.move_sensors(dataset.name, moves));
+  for (const auto& [nth, moves] : rounds) TRY(admin.move_sensors(dataset.name, moves));
   TRY(admin.change(RetireSensors{dataset.name, std::move(ids)}));
   return specs.size();
 }
@@ -94,11 +110,12 @@ Result<std::map<std::string, std::size_t>> keep_ids_of_lost_sensors(Admin& admin
     for (const GroupId group : dataset.groups) {
       TRY(find_traces(*calls, group, status[group], dataset.sensors.size(), traces));
     }
-    if (traces.empty()) continue;
     // Some may simply have been registered since.
     const CatalogPtr after = TRY(admin.catalog(Admin::default_patience));
     const Dataset& present = *TRY(after->dataset(name));
-    if (admin.stale() || raw(traces.rbegin()->first) < present.sensors.size()) continue;
+    if (present.groups != dataset.groups) return keep_ids_of_lost_sensors(admin);
+    if (traces.empty() || admin.stale() || raw(traces.rbegin()->first) < present.sensors.size())
+      continue;
     for (const GroupId group : dataset.groups) {
       if (best_informed(status[group]) != nullptr) continue;
       return fail(ErrorCode::unavailable,

@@ -181,6 +181,9 @@ Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wante
     }
   } else {
     TRY(check_nodes_run({0, 7}));
+    const Nodes writers = replicas_of(known->groups.at(directory_group));
+    TRY(check_silent_are_upgraded(writers, ask_replicas({{directory_group, writers}}, AskStatus{},
+                                                        timing::answer_wait)[directory_group]));
   }
   for (; count < groups; ++count) {
     TRY(form_group({.dataset = dataset, .sensor_class = wanted.name, .lateness = wanted.lateness},

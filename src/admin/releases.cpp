@@ -30,6 +30,19 @@ Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& sta
   return {};
 }
 
+Result<> check_silent_are_upgraded(const Nodes& replicas, const GroupStatus& status) {
+  for (const NodeId node : replicas) {
+    const auto vouches = [&](const auto& each) {
+      return each.first == node || contains(each.second.know_tolerances, node);
+    };
+    if (std::ranges::any_of(status, vouches)) continue;
+    return fail(ErrorCode::unsafe,
+                "node {} does not answer, and may run an earlier release; start it, or replace it",
+                raw(node));
+  }
+  return {};
+}
+
 Result<bool> all_know_wide_rows(const Catalog& catalog, const Dataset& dataset,
                                 const ClusterStatus& status) {
   TRY(check_upgraded_to({0, 4}, status));

@@ -24,4 +24,7 @@ Result<bool> all_know_wide_rows(const Catalog& catalog, const Dataset& dataset,
 bool all_know(Nodes ReplicaStatus::*list, const Catalog& catalog, const Dataset& dataset,
               const ClusterStatus& status);
 
+// Fails unless each of these replicas has answered, or a peer knows it to run this release.
+Result<> check_silent_are_upgraded(const Nodes& replicas, const GroupStatus& status);
+
 }  // namespace freezeframe

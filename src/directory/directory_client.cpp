@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/overloaded.h"
 #include "directory/edit.h"
 #include "directory/health.h"
 #include "directory/placement.h"
@@ -34,9 +35,11 @@ void DirectoryClient::refresh(Now now) {
 
 void DirectoryClient::ask(DirectoryMessage::Body request, Now now) {
   begin(now);
+  if (auto* change = std::get_if<AskChange>(&request)) change->withdrawn = false;
   request_ = std::move(request);
   answer_.reset();
-  request_was_sent_ = false;
+  copies_sent_ = 0;
+  verdict_.reset();
   send_at_ = now.steady;
 }
 
@@ -63,6 +66,10 @@ void DirectoryClient::on_message(Peer from, Message&& message, Now now) {
     on_entries(node_of(from), *entries, now);
   } else if (request_) {
     const bool changed = std::holds_alternative<AskChange>(*request_);
+    if (auto* done = std::get_if<Changed>(&directory->body);
+        changed && done != nullptr && !is_final(*done, now)) {
+      return;
+    }
     answer_ = std::move(directory->body);
     if (const auto* done = std::get_if<Changed>(&*answer_)) confirmed_ = done->version;
     writer_ = node_of(from);
@@ -70,6 +77,24 @@ void DirectoryClient::on_message(Peer from, Message&& message, Now now) {
     cancel();
     if (changed) refresh(now);
   }
+}
+
+// Another copy may be on its way, and be judged when the catalogue is another. Writers and watchers
+// go on wanting what they ask for, and would fill the log in an outage.
+bool DirectoryClient::is_final(Changed& answer, Now now) {
+  if (answer.trace == Changed::Trace::withdrawn && verdict_) answer.error = verdict_->error;
+  auto& asked = std::get<AskChange>(*request_);
+  const auto* put = std::get_if<PutNodes>(&asked.change);
+  if (answer.trace != Changed::Trace::none || copies_sent_ <= 1 ||
+      is_one_of<RegisterSensors, RaiseLateness, NoteFirings>(asked.change) ||
+      (put != nullptr && put->nodes.empty())) {
+    return true;
+  }
+  if (verdict_) return false;
+  verdict_ = answer;
+  asked.withdrawn = true;
+  send_at_ = now.steady;
+  return false;
 }
 
 void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
@@ -170,7 +195,7 @@ Uptime DirectoryClient::on_turn(Now now) {
   if (!request_ || !writer_) return survey_at_;
   if (now.steady >= send_at_) {
     send(*writer_, *request_);
-    request_was_sent_ = true;
+    ++copies_sent_;
     send_at_ = now.steady + timing::resend_after;
   }
   return std::min(survey_at_, send_at_);

@@ -34,7 +34,7 @@ class DirectoryClient final : public Machine {
   const std::optional<DirectoryMessage::Body>& answer() const { return answer_; }
 
   // Otherwise the last request can have no effect.
-  bool request_was_sent() const { return request_was_sent_; }
+  bool request_was_sent() const { return copies_sent_ > 0; }
 
   // Set once an entry could not be read, as when a newer version wrote it; or once the directory
   // has turned out to be another than the one that gave the catalogue.
@@ -62,6 +62,7 @@ class DirectoryClient final : public Machine {
  private:
   void begin(Now now);
   void on_entries(NodeId from, const Entries& entries, Now now);
+  bool is_final(Changed& answer, Now now);
   bool is_of_another_life(const Entries& entries) const;
   Result<> take(const SharedBytes& encoded);
   void give_up_on(NodeId replica, Now now);
@@ -88,11 +89,12 @@ class DirectoryClient final : public Machine {
   bool refreshing_ = false;
   std::optional<DirectoryMessage::Body> request_;
   std::optional<DirectoryMessage::Body> answer_;
-  bool request_was_sent_ = false;
-  Uptime send_at_ = never;     // The request, to the writer.
-  Uptime pull_at_ = long_ago;  // Until then, a page is on its way.
-  Uptime survey_at_ = never;   // Asks the known replicas who writes, and how much each has.
-  Uptime sweep_at_ = never;    // Asks every node, in case those have all been replaced.
+  std::size_t copies_sent_ = 0;
+  std::optional<Changed> verdict_;  // It stands once the request has been withdrawn.
+  Uptime send_at_ = never;          // The request, to the writer.
+  Uptime pull_at_ = long_ago;       // Until then, a page is on its way.
+  Uptime survey_at_ = never;        // Asks the known replicas who writes, and how much each has.
+  Uptime sweep_at_ = never;         // Asks every node, in case those have all been replaced.
   Duration survey_interval_{};
   std::set<NodeId> unreachable_;
   bool swept_ = false;

@@ -80,9 +80,11 @@ class DirectoryService::Impl {
 
  private:
   static bool is_for_the_writer(const DirectoryMessage& message) {
+    // A copy that has lain in a cut link must not find its way, unless it could be withdrawn.
+    if (const auto* change = std::get_if<AskChange>(&message.body))
+      return change->withdrawn.has_value();
     const auto* ask = std::get_if<AskEntries>(&message.body);
-    return ask != nullptr ? ask->pass_on
-                          : is_one_of<AskChange, PutReport, AskReports>(message.body);
+    return ask != nullptr ? ask->pass_on : is_one_of<PutReport, AskReports>(message.body);
   }
 
   bool hears_writer(Now now) const {

@@ -42,6 +42,11 @@ Result<> check_can_restore(const RestoreEntry& change) {
               "backup; use the command of the nodes' release");
 }
 
+// Every other entry of a client's has a time or an edit.
+Changed::Trace trace_of(const Entry& entry) {
+  return entry.edits.empty() && !entry.time ? Changed::Trace::withdrawn : Changed::Trace::entry;
+}
+
 }  // namespace
 
 Editor::Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster,
@@ -68,6 +73,7 @@ void Editor::submit(Peer from, RequestId id, AskChange asked) {
   const auto waiting = std::ranges::find(requests_, id, &Request::id);
   if (waiting != requests_.end()) {
     waiting->from = from;
+    if (asked.withdrawn == true) waiting->asked.withdrawn = true;
   } else if (requests_.size() < requests_max) {
     requests_.push_back({from, id, std::move(asked)});
   }
@@ -115,7 +121,7 @@ Uptime Editor::on_turn(Now now) {
 std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
   return std::ranges::find_if(requests_, [&](Request& request) {
     const Change& change = request.asked.change;
-    if (served_.contains(request.id) ||
+    if (served_.contains(request.id) || request.asked.withdrawn == true ||
         (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group()))
       return true;
     request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
@@ -158,7 +164,7 @@ void Editor::replay_some() {
     const ByteSpan encoded = entries[catalog_.version].span();
     const Result<Entry> entry = deserialize<Entry>(encoded);
     CHECK(entry && apply_entry(*entry, catalog_), "the directory's own log replays");
-    served_.insert(entry->request);
+    served_.emplace(entry->request, trace_of(*entry));
     reconciler_.recall(*entry);
     bytes += encoded.size();
   }
@@ -169,14 +175,18 @@ bool Editor::serve(Request& request, Now now) {
   Result<> outcome;
   if (served_.contains(request.id)) {
     RARE_PATH("directory: a change is asked for again");
+  } else if (request.asked.withdrawn == true) {
+    outcome = write({.request = request.id}, now);
   } else {
     const bool has_waited = !request.tied.empty();
     outcome = make_change(request, now);
     if (!has_waited && !request.tied.empty()) return false;
   }
   if (writer_.sent().count < batch) writer_.send(writer_.sent().seal, {}, now);
-  replies_.push_back(
-      {batch, request.from, request.id, outcome ? std::nullopt : std::optional(outcome.error())});
+  const auto served = served_.find(request.id);
+  replies_.push_back({batch, request.from, request.id,
+                      outcome ? std::nullopt : std::optional(outcome.error()),
+                      served != served_.end() ? served->second : Changed::Trace::none});
   return true;
 }
 
@@ -204,7 +214,7 @@ Result<> Editor::check_tied_groups(Request& request, const Edits& edits) {
 }
 
 Result<> Editor::make_change(Request& request, Now now) {
-  const auto& [change, author, followed] = request.asked;
+  const auto& [change, author, followed, withdrawn] = request.asked;
   if (followed && catalog_.dropped_groups.contains(followed->anchor))
     return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed->dataset);
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
@@ -249,7 +259,7 @@ Result<> Editor::write(const Entry& entry, Now now) {
                 content.edits.size(), entry_size_max);
   }
   CHECK(apply_entry(entry, catalog_), "a decided edit applies");
-  served_.insert(entry.request);
+  served_.emplace(entry.request, trace_of(entry));
   writer_.send(writer_.sent().seal, content, now);
   reconciler_.notice(entry, catalog_);
   return {};
@@ -260,7 +270,7 @@ void Editor::answer_acked() {
     log_.take(*batch);
     if (replies_.empty() || replies_.front().batch != batch->number) continue;
     const Reply& reply = replies_.front();
-    const Changed changed{reply.error, log_.entries().size()};
+    const Changed changed{reply.error, log_.entries().size(), reply.trace};
     network_.send(reply.to, {directory_group, DirectoryMessage{reply.id, changed}});
     replies_.pop_front();
   }

@@ -45,6 +45,7 @@ class Editor {
     Peer to{};
     RequestId id{};
     std::optional<Error> error;
+    Changed::Trace trace{};
   };
 
   std::deque<Request>::iterator next_request(Now now);
@@ -62,7 +63,7 @@ class Editor {
   StreamWriter writer_;
   Reconciler reconciler_;
   Catalog catalog_;
-  std::set<RequestId> served_;
+  std::map<RequestId, Changed::Trace> served_;
   std::deque<Request> requests_;
   std::deque<Reply> replies_;
 };

@@ -118,6 +118,8 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   watch.silent_for[from] = {};
   discount_if_foreign(kept, watch.life);
   losses_.on_status(from, group, kept);
+  if (auto moves = std::exchange(kept.moves, std::nullopt))
+    lost_moves_.on_shown(group, std::move(*moves));
   // One that joins with a full disk would never catch up, and its group would stay at two.
   const bool joins_in_vain = kept.full && watch.joining == from;
   if (joins_in_vain) failed_to_join_.insert(from);
@@ -130,7 +132,11 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
 
 void Reconciler::on_listing_wanted(NodeId from, GroupId group) {
   const auto found = watches_.find(group);
-  if (found == watches_.end()) return;
+  if (found == watches_.end()) {
+    unlisted_.emplace(group, from);
+    due_ = drop_at_ = long_ago;
+    return;
+  }
   const Watch& watch = found->second;
   if (watch.silent_for.contains(from)) return ask_soon(group);
   if (const Config* config = config_of(watch.status))  // I7
@@ -307,6 +313,10 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
       return {in_state(group, Group::State::ready), PutDataset{std::move(head)}};
     }
     if (Edits edits = review_labels(*dataset, group.id); !edits.empty()) return edits;
+    if (!dataset->archive && !losses_.lost_group(*dataset)) {
+      if (Edits edits = lost_moves_.take_back(catalog, *dataset, now.wall); !edits.empty())
+        return edits;
+    }
   }
   return replace_the_dead(catalog, group, watch, now);
 }
@@ -479,6 +489,11 @@ void Reconciler::send_placements(const Catalog& catalog, const Config& own, Now 
 
 // A node that is down hears of it when it is back, from here or from a peer.
 void Reconciler::send_drops(const Catalog& catalog, Now now) {
+  // One that was replaced before the drop is in no list. It checks the life, as with a peer's word.
+  for (const auto& [group, node] : std::exchange(unlisted_, {})) {
+    if (catalog.dropped_groups.contains(group) && is_known(catalog.life_of(group)))
+      network_.send(peer_of(node), {group, Drop{.passed_on = true}, catalog.life_of(group)});
+  }
   std::map<NodeId, std::size_t> sent;
   for (const auto& [group, nodes] : catalog.dropped_groups) {
     for (const NodeId node : nodes) {
@@ -580,6 +595,8 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     if (telling.stand_aside) nodes_.unsettle(node, now);
     if (dataset != nullptr) telling.listed = listings_.next_for(node, watch.status, *dataset);
     if (telling.listed) telling.listed->others_stable = others_stable;
+    telling.wants_moves =
+        dataset != nullptr && !dataset->archive && !lost_moves_.has_heard(group.id);
     network_.send(peer_of(node), {group.id, telling, watch.life});
     if (!is_one_of<AskStatus>(request))
       network_.send(peer_of(node), {group.id, request, watch.life});

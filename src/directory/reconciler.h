@@ -7,6 +7,7 @@
 #include "directory/edit.h"
 #include "directory/listings.h"
 #include "directory/losses.h"
+#include "directory/lost_moves.h"
 #include "directory/spreading.h"
 
 namespace freezeframe::directory {
@@ -82,6 +83,8 @@ class Reconciler {
 
   Network& network_;
   Losses losses_;
+  LostMoves lost_moves_;
+  std::set<std::pair<GroupId, NodeId>> unlisted_;  // Replicas that have asked, of no known group.
   Listings listings_;
   NodeWatch nodes_;
   Spreader spreader_;

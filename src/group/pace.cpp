@@ -66,10 +66,6 @@ Pace::Advice Pace::review(const Row& mine) {
   return advice;
 }
 
-Duration Pace::allowance() const {
-  return state_.spans_sites() ? 2 * state_.round_trip + timing::jitter_between_sites : 0ns;
-}
-
 const Row* Pace::row_of(NodeId node) const {
   const Row* row = state_.rows.latest_row(node);
   return row != nullptr && row->epoch.term == term_ ? row : nullptr;
@@ -109,7 +105,7 @@ void Pace::on_ack_times(const AckTimes& times) {
     if (std::ranges::find(times, node, &AckTime::node) == times.end()) continue;
     const Duration delay = runner.ack_time - majority;
     follow(runner.rare_delay, delay, 200, 16, timing::tolerance_min, patience());
-    const bool late = delay > tolerance + allowance();
+    const bool late = delay > tolerance + state_.allowance();
     if (!std::exchange(runner.late, late) && late) penalise(runner, timing::penalty_for_lateness);
   }
 }
@@ -118,7 +114,7 @@ void Pace::watch(Runner& runner, const Row* row, const Counts& majority, Advice&
   if (behind_for(runner) >= evict_after()) note_stall(runner);
   if (!runner.behind_since || covers(row, runner.target)) {
     runner.kept_pace =
-        runner.behind_since && !runner.target.empty() && behind_for(runner) < allowance();
+        runner.behind_since && !runner.target.empty() && behind_for(runner) < state_.allowance();
     const Duration from = state_.running + leeway_of(runner);
     runner.behind_since = covers(row, majority) ? std::nullopt : std::optional(from);
     runner.target = majority;
@@ -173,7 +169,7 @@ bool Pace::has_proved_itself(NodeId node, const Row& mine) const {
   const Row* row = row_of(node);
   // One that is further off than the time between batches never has the latest.
   const bool keeps_up = !runner.behind_since || (state_.spans_sites() && runner.kept_pace &&
-                                                 behind_for(runner) < allowance());
+                                                 behind_for(runner) < state_.allowance());
   return row != nullptr && row->epoch == mine.epoch && keeps_up &&
          contains(mine.epoch.view.members, state_.self) && !is_penalised(runner);
 }

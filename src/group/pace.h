@@ -30,7 +30,7 @@ class Pace {
   void on_evicted(NodeId node);
 
   // How long a healthy replica may trail a majority, on this group's network and disks.
-  Duration patience() const { return 2 * usual_ack_time_ + allowance(); }
+  Duration patience() const { return 2 * usual_ack_time_ + state_.allowance(); }
 
   // A new view is in force only once its members hold all that the quickest does. If a majority is
   // slow, two slow replicas that overtake each other would be swapped before any view ever was.
@@ -53,7 +53,6 @@ class Pace {
     bool barred = false;  // Its penalty has passed the limit since the last review.
   };
 
-  Duration allowance() const;  // For distance.
   const Row* row_of(NodeId node) const;
   Counts majority_holds(const Nodes& replicas, const Row& mine) const;
   Duration leeway_of(const Runner& runner) const;

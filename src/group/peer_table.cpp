@@ -7,11 +7,29 @@
 
 namespace freezeframe::protocol {
 
+// T9. To name a dead process for a stray Hello would cost the live one its vote. So another takes
+// the place of a named one only by going on greeting, while that one does not.
+bool PeerTable::may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const {
+  const Incarnation known = peer.hello.incarnation;
+  if (std::exchange(peer.last_greeter, incarnation) != incarnation) peer.greets_since = now.steady;
+  if (incarnation == known) return false;
+  if (state_.latest() != nullptr && has_name(state_.latest()->names, from, known)) {
+    const Duration greeted_for = now.steady - peer.greets_since;
+    if (std::ranges::count(peer.former, incarnation) != 0 && greeted_for < timing::presence)
+      return true;
+    if (!peer.cut_off && greeted_for < timing::urgent_heartbeat / 2) return true;
+  }
+  peer.former.at(peer.changes++ % peer.former.size()) = known;
+  return false;
+}
+
 void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
   Entry& peer = entries_[from];
+  if (may_be_a_stray(from, peer, hello.incarnation, now)) return answer(from, hello);
   peer.hello = hello;
   peer.hello_at = now.steady;
   peer.cut_off = false;
+  unheard_.erase(std::remove(unheard_.begin(), unheard_.end(), from), unheard_.end());
   distance_.on_hello(from, hello, now);
   answer(from, hello);
 }
@@ -59,6 +77,9 @@ Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
   };
   if (now.steady >= next().due) {
     greeted_at_ = now.steady;
+    unheard_.clear();
+    std::ranges::copy_if(replicas(), std::back_inserter(unheard_),
+                         [&](NodeId node) { return node != state_.self && !is_up(node, now); });
     greet_all(urgent || state_.has_left);
   }
   return std::min(next().overdue, wanted ? never : now.steady + answers_wanted_in);
@@ -83,6 +104,7 @@ Hello PeerTable::own_hello() const {
   hello.full = is_full(state_.self);
   hello.branch = state_.vote.origin.branch;
   hello.accepted = state_.accepted_term();
+  hello.unheard = unheard_;
   return hello;
 }
 
@@ -200,13 +222,15 @@ void PeerTable::on_disconnect(NodeId node) {
   if (const auto peer = entries_.find(node); peer != entries_.end()) peer->second.cut_off = true;
 }
 
-// The last Hello may be from a peer that has just died.
+// The last Hello may be from a peer that has just died, or that hears nothing.
 std::optional<Name> PeerTable::keeper_of_farewell(Now now) const {
   std::optional<Name> keeper;
-  std::pair best(false, long_ago);
+  std::tuple best(false, false, false, long_ago);
+  const Epoch* epoch = state_.rows.latest_epoch();
   for (const auto& [node, peer] : entries_) {
     // One that gives no branch is of an earlier release.
-    const std::pair rank(!peer.cut_off, peer.heard_at);
+    const std::tuple rank(!peer.cut_off, !contains(peer.hello.unheard, state_.self),
+                          epoch != nullptr && contains(epoch->view.members, node), peer.heard_at);
     if (!peer.hello.verified || !peer.hello.branch || rank <= best ||
         peer.hello_at <= now.steady - timing::presence || !may_propose(*state_.latest(), node)) {
       continue;

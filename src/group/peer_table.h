@@ -1,6 +1,7 @@
 // Which peers are up, under what incarnation, and what their clocks say.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "base/few.h"
@@ -99,12 +100,17 @@ class PeerTable {
  private:
   struct Entry {
     Hello hello;
+    Incarnation last_greeter{};
+    Uptime greets_since;
+    std::array<Incarnation, 8> former{};
+    std::size_t changes = 0;
     Uptime hello_at = long_ago;
     Uptime heard_at = long_ago;
     bool cut_off = false;  // A connection with it has been lost since its last Hello.
     std::optional<Duration> clock_ahead_of_uptime;
   };
 
+  bool may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const;
   Nodes those_that(bool Hello::*know) const;
 
   const ReplicaState& state_;
@@ -112,6 +118,7 @@ class PeerTable {
   const GroupClock& clock_;
   FewByKey<NodeId, Entry, 2> entries_;
   Distance distance_{state_};
+  Nodes unheard_;
   Nodes rumoured_;
   CrashNote crash_note_;
   Uptime greeted_at_ = long_ago;

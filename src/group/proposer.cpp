@@ -57,6 +57,7 @@ void Proposer::on_nack(const Nack& nack) {
 }
 
 std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
+  unanswered_.erase(from);
   if (!proposal_ || report.term != proposal_->term) return std::nullopt;
   CHECK(state_.latest() != nullptr, "a replica with an empty disk proposes nothing");
   counter_seen_ = std::max(counter_seen_, report.retired_in.counter);
@@ -82,6 +83,8 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
       });
   std::optional<Config> config =
       next_config(*proposal_, reports_, requests_, known, trust, &undecided_);
+  // One whose disk hangs, or that is deaf, goes on greeting.
+  std::erase_if(known.present, [this](const Voter& voter) { return unanswered_[voter.node] > 2; });
   if (!config || awaits_a_better_member(*config, reports_, peers_, known.present)) return {};
   undecided_.clear();
   proposal_.reset();  // T4: never a second config for a term.
@@ -115,10 +118,12 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
   proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, peers_.names(), true};
   know_side_streams_ = peers_.know_side_streams();
   reports_.clear();
+  for (const Name& name : proposal_->names) ++unanswered_[name.node];
   return proposal_;
 }
 
 void Proposer::review(Now now) {
+  requests_.allow_for_distance(state_.allowance());
   if (!proposal_ || now.steady >= promised_at_ + timeout()) requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   std::erase_if(overruled_until_, [&](const auto& entry) { return entry.second <= now.steady; });
@@ -172,7 +177,12 @@ bool Proposer::may_try(Now now) const {
   if (state_.latest() == nullptr) return false;
   const Config& config = *state_.latest();
   if (peers_.is_left_to_others(config.term, now) && state_.in_roster()) return true;
-  if (!has_quorum(now)) return false;
+  Voters hearers = peers_.present(now);
+  std::erase_if(hearers, [this](const Voter& voter) {
+    const Hello* hello = peers_.last_hello(voter.node);
+    return hello != nullptr && contains(hello->unheard, state_.self);
+  });
+  if (!is_quorum_now(hearers, now)) return false;
   if (may_propose(config, state_.self)) return true;
   return contains(config.roster, state_.self) && !has_verified_majority(now);
 }
@@ -185,9 +195,10 @@ bool Proposer::has_verified_majority(Now now) const {
   return state_.latest()->is_majority(verified);
 }
 
-bool Proposer::has_quorum(Now now) const {
+bool Proposer::has_quorum(Now now) const { return is_quorum_now(peers_.present(now), now); }
+
+bool Proposer::is_quorum_now(const Voters& present, Now now) const {
   if (state_.latest() == nullptr) return false;
-  const Voters present = peers_.present(now);
   if (!requests_.trusts_disks(now)) return is_quorum(*state_.latest(), present, false);
   return is_quorum(requests_.with_stand_ins(*state_.latest(), present), present, true);
 }

@@ -47,6 +47,7 @@ class Proposer {
   void review(Now now);
   std::optional<Nodes> roster_with_stand_ins(Now now) const;  // Empty if it takes none.
   void greet_stand_ins(Now now);
+  bool is_quorum_now(const Voters& present, Now now) const;
   bool may_try(Now now) const;
   bool has_verified_majority(Now now) const;
   bool needs_a_term(Now now) const;
@@ -69,6 +70,7 @@ class Proposer {
   Nodes know_side_streams_;                     // Of those that it names.
   bool forcing_ = false;                        // Its counter has leapt, so it may trust disks.
   Reports reports_;
+  std::map<NodeId, unsigned> unanswered_;  // Its proposals since each last reported.
   std::uint64_t counter_seen_ = 0;
   unsigned promises_since_commit_ = 0;
   Uptime promised_at_ = long_ago;

@@ -67,7 +67,12 @@ bool open_side_stream(Config& config, Nonce nonce, const Open& writer) {
 // L1. A replica of an earlier release has rewritten its log no further than the bound, and with no
 // logging stamps. So revisions begin there.
 bool allow_side_streams(Config& config, const Circumstances& circumstances) {
-  const auto knows = [&](NodeId node) { return contains(circumstances.know_side_streams, node); };
+  const auto knows = [&](NodeId node) {
+    // One that misses a forced first term has no log yet.
+    const Voters& present = circumstances.present;
+    return contains(circumstances.know_side_streams, node) ||
+           (config.term == Term{} && std::ranges::count(present, node, &Voter::node) == 0);
+  };
   if (config.has_side_streams() || config.settings.kind != DatasetKind::live ||
       !std::ranges::all_of(config.replicas(), knows)) {
     return false;
@@ -379,7 +384,7 @@ std::optional<Duration> Requests::silence_before(const Open& open) const {
       silence = std::max(silence, rival.after_silence);
     }
   }
-  return silence;
+  return is_of_a_pair(open) ? std::max(*silence, std::min(allowance_, open.grace / 2)) : silence;
 }
 
 Duration Requests::patience_with(const Stream& stream) const {

@@ -32,6 +32,9 @@ class Requests {
   void add(const Amend& amend, Now now);
   void expire(Now now);
 
+  // V6. No standby takes over after less, unless that is over half its grace.
+  void allow_for_distance(Duration allowance) { allowance_ = allowance; }
+
   // Makes the changes that are due, and says whether there were any. The config's cuts and bound
   // are already those of the new term, but its `term` is still the old one.
   bool apply(Config& config, const Circumstances& circumstances) const;
@@ -59,6 +62,7 @@ class Requests {
   std::optional<Duration> silence_before(const Open& open) const;
 
   std::map<Nonce, Pending<Open>> opens_;
+  Duration allowance_{};
   Instant wall_ = beginning_of_time;                // When the last of those came.
   std::map<Nonce, Pending<Open>> silent_standbys_;  // Less their claims.
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;

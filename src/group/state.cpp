@@ -7,6 +7,10 @@
 
 namespace freezeframe::protocol {
 
+Duration ReplicaState::allowance() const {
+  return spans_sites() ? 2 * round_trip + timing::jitter_between_sites : 0ns;
+}
+
 bool ReplicaState::active() const {
   return vote_synced && vote.accepted && vote.promised == vote.accepted->term &&
          has_name(vote.accepted->names, self, incarnation);

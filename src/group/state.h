@@ -64,6 +64,7 @@ struct ReplicaState {
 
   Duration round_trip{};  // V6. To its furthest peer in another site, or zero.
   bool spans_sites() const { return round_trip > 0ns; }
+  Duration allowance() const;  // How much longer it waits for anyone, for that distance.
 
   // Only an active replica sends rows (D3).
   bool active() const;

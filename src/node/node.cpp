@@ -5,6 +5,7 @@
 #include "base/fail.h"
 #include "base/overloaded.h"
 #include "base/version.h"
+#include "directory/health.h"
 #include "node/hosted_group.h"
 #include "node/seeding.h"
 
@@ -116,6 +117,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
   const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message) &&
                             (ask == nullptr || ask->moved_to.empty());
   const Nonce canvass = ask != nullptr ? ask->canvass : Nonce{};
+  const bool with_moves = ask != nullptr && ask->wants_moves && is_node(from);
   HostedGroup* hosted = find(group);
   if (hosted != nullptr) schedule_.notify(group);
   if (hosted != nullptr && hosted->admits(from, whole, now)) {
@@ -124,7 +126,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
     }
     hosted->on_group_message(from, std::move(message), now);
   }
-  if (wants_status) send_status(from, group, canvass, now);
+  if (wants_status) send_status(from, group, canvass, with_moves, now);
 }
 
 void Node::on_placement(Peer from, AskStatus&& told) {
@@ -145,11 +147,16 @@ void Node::on_placement(Peer from, AskStatus&& told) {
   }
 }
 
-void Node::send_status(Peer to, GroupId group, Nonce canvass, Now now) {
-  const HostedGroup* hosted = find(group);
+void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, Now now) {
+  HostedGroup* hosted = find(group);
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
   if (!is_node(to)) status.listed.reset();
+  if (with_moves && hosted != nullptr && is_verified(status)) {
+    status.moves.emplace();
+    for (const MovedSensor& move : hosted->history()->moves(beginning_of_time, status.frontier))
+      status.moves->push_back({move.after, move.sensor, move.group});
+  }
   status.canvassed = {canvass, process_};
   if (const std::optional<UnusedNodes>& unused = drained_.nodes(); unused && canvass != Nonce{})
     status.canvassed = {canvass, process_, unused->drained, unused};

@@ -80,7 +80,7 @@ class Node final : public Machine {
  private:
   void on_group_message(Peer from, Message&& whole, Now now);
   void add_missing(std::map<GroupId, ReplicaStatus>& statuses, std::size_t count_max) const;
-  void send_status(Peer to, GroupId group, Nonce canvass, Now now);
+  void send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, Now now);
   void on_placement(Peer from, AskStatus&& told);
   void host(GroupId group, bool dropped, Now now);
   void look_for_congestion(HostedGroup& hosted, Peer from, const Append& append, Now now);

@@ -287,12 +287,22 @@ struct AskChange {
   Author author;
   // The asker's own dataset. Once that is dropped, its name may be another's.
   std::optional<Followed> followed;
+  // If true, no copy of it is to take effect any more, unless one has. An earlier client cannot
+  // say.
+  std::optional<bool> withdrawn;
 };
 
 // Comes once the change is saved. Entries up to `version` include it.
 struct Changed {
   std::optional<Error> error;
   std::uint64_t version = 0;
+
+  enum class Trace : std::uint8_t {
+    entry,      // An earlier release says this in any case.
+    none,       // It changed nothing, so another copy of it would be judged afresh.
+    withdrawn,  // It never takes effect.
+  };
+  Trace trace = Trace::entry;
 };
 
 // The catalogue is a log of entries, and its version is their count. Any replica serves them.

@@ -181,6 +181,7 @@ struct Hello {
   std::optional<Farewell> crashed;
   std::optional<Sounding> sounding;
   bool knows_tolerances = false;  // See `with_tolerance`.
+  Nodes unheard;                  // Peers from which it has no recent Hello.
 };
 
 // Also a replica's ack to a writer.
@@ -339,6 +340,7 @@ struct AskStatus {
   Nodes moved_to;
   std::optional<UnusedNodes> unused;  // With `placed`.
   bool measures_room = false;         // `NodeFacts::free_bytes` is otherwise up to a second old.
+  bool wants_moves = false;
 };
 
 // To the directory's writer, from a replica that has met an id which it was not told of (D1), or
@@ -424,6 +426,13 @@ struct ReplicaStatus {
   std::optional<Nodes> uncanvassed;
   Nodes unheard;          // Peers that it has not heard lately.
   Nodes know_tolerances;  // As with `know_wide_rows`.
+
+  struct Move {
+    Instant after;
+    SensorId sensor{};
+    GroupId to{};
+  };
+  std::optional<std::vector<Move>> moves;  // If wanted: all out of this group that are stable.
 };
 
 using GroupMessage =

@@ -9,3 +9,8 @@ far B 1ms s 1ms C 14ms
 run 3500ms
 expect members ABC
 deny new-epoch for=3000ms
+# Nor does a stall that is shorter than a takeover would be.
+pause w
+deny new-epoch for=50ms
+resume w
+deny new-epoch

@@ -67,6 +67,7 @@ def test_far_members_stay_until_their_site_is_cut_off(make_machines: MakeMachine
     text = f'slot = "pair"\nstandby = true\n{listing(device)}'
     with far_apart(cluster, {"ab": 0.002, "ac": 0.03, "bc": 0.03}) as sites:
         writer = Gateway(cluster, text, "writer", env=sites.env("a"))
+        Gateway(cluster, text, "standby", env=sites.env("b"))
         with open(cluster.dir / "pictures", "w") as pictures:
             cluster.spawn("watch", "--rate", 50, env=sites.env("b"), stdout=pictures)
         wait_for_frames(device, 100)
@@ -75,8 +76,6 @@ def test_far_members_stay_until_their_site_is_cut_off(make_machines: MakeMachine
         time.sleep(3)
         assert status(cluster)["groups"][0]["epoch"] - before <= 4  # A busy machine may stall.
 
-        # Only now, since with a standby any stall of the writer for 10 ms rightly starts a term.
-        Gateway(cluster, text, "standby", env=sites.env("b"))
         with paused(cluster, *sites.nodes("a")), writer.paused():
             wait_for_frames(device, 100)
             assert_all_kept(cluster, device, len(device.sent))

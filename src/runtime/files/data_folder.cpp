@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/bytes.h"
 #include "runtime/clock.h"
@@ -76,7 +77,7 @@ class RealFile final : public File {
 
   Result<> sync() override {
     if (!in_memory_ && ::fdatasync(file_.get()) != 0) return fail_errno("sync", path_);
-    return {};
+    return check_has_a_name();
   }
 
   Result<std::uint64_t> size() override {
@@ -101,6 +102,17 @@ class RealFile final : public File {
   }
 
  private:
+  // A file that someone has deleted goes on taking writes, which no restart would find.
+  Result<> check_has_a_name() {
+    const Uptime now = steady_now();
+    if (now < name_seen_at_.load() + std::chrono::milliseconds(100)) return {};
+    struct stat status {};
+    if (::fstat(file_.get(), &status) == 0 && status.st_nlink == 0)
+      return fail(ErrorCode::failed, "{} has been deleted", path_);
+    name_seen_at_ = now;
+    return {};
+  }
+
   // The first write to space that is only reserved changes the file's metadata, which doubles the
   // time of its sync. Small pieces, so that a live sync never finds much of this ahead of it. They
   // are written out but not synced, since each sync of another file holds up the log's.
@@ -118,6 +130,7 @@ class RealFile final : public File {
   Descriptor file_;
   std::string path_;
   bool in_memory_;
+  std::atomic<Uptime> name_seen_at_ = steady_now();
 };
 
 class RealDisk final : public Disk {

@@ -29,6 +29,26 @@ TEST(Client, AReplacedWriterThatLacksItsChangeDoesNotEndItsRefresh) {
   EXPECT_TRUE(client.answer() && client.busy());
 }
 
+TEST(Client, ARefusalOfARequestThatWasSentTwiceStandsOnlyOnceThatIsWithdrawn) {
+  for (const Changed::Trace fate : {Changed::Trace::withdrawn, Changed::Trace::entry}) {
+    Recorder network;
+    DirectoryClient client(network, {NodeId{0}, NodeId{1}, NodeId{2}}, 1);
+    const auto answer = [&](NodeId from, DirectoryMessage::Body body) {
+      client.on_message(peer_of(from),
+                        {directory_group, DirectoryMessage{network.last.id, std::move(body)}}, {});
+      client.on_turn({});
+    };
+    client.ask(AskChange{DropHold{"live", 1}}, {});
+    client.on_turn({});
+    for (const NodeId writer : {NodeId{0}, NodeId{1}}) answer(writer, Entries{.from_writer = true});
+    answer(NodeId{1}, Changed{Error{ErrorCode::not_found, "none"}, 0, Changed::Trace::none});
+    EXPECT_FALSE(client.answer());
+    answer(NodeId{1}, Changed{.trace = fate});
+    EXPECT_EQ(std::get<Changed>(*client.answer()).error.has_value(),
+              fate == Changed::Trace::withdrawn);
+  }
+}
+
 TEST(Client, SoonAsksTheLastNodesIfTheFirstAreSilent) {
   Recorder network;
   std::vector<NodeId> nodes(300);

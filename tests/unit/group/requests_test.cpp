@@ -38,6 +38,13 @@ class Takeover : public testing::Test {
   Config config_;
 };
 
+TEST(AForcedFirstTerm, HasEveryRevision) {
+  Config config = first_config({NodeId{0}, NodeId{1}, NodeId{2}}, {});
+  Requests().apply(
+      config, {.present = {{NodeId{0}}, {NodeId{1}}}, .know_side_streams = {NodeId{0}, NodeId{1}}});
+  EXPECT_EQ(config.revisions_from, beginning_of_time);
+}
+
 TEST_F(Takeover, TheOneThatHasHeardLongerGoesFirstThoughItIsMorePatient) {
   ask(older, 0ms, 151ms, 0ms);
   ask(newer, 10ms, 150ms, 60ms);

@@ -1,0 +1,11 @@
+# C returns far behind, so A would be the better member. But A only greets, and never reports.
+cluster
+writer w every=1ms
+expect acked w 20
+kill C
+run 1500ms
+drop * A
+run 100ms
+start C
+expect verified C
+expect stable
