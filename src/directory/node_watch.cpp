@@ -2,6 +2,7 @@
 
 #include "directory/health.h"
 #include "directory/names.h"
+#include "directory/placement.h"
 #include "directory/timing.h"
 #include "directory/topology.h"
 #include "wire/message.h"
@@ -54,16 +55,23 @@ std::set<NodeId> NodeWatch::running(Now now) const {
   return nodes;
 }
 
-Nodes NodeWatch::gone(const Catalog& catalog, Now now) const {
+std::optional<Nodes> NodeWatch::gone(const Catalog& catalog, Now now) const {
   constexpr unsigned unanswered_max = 3;
-  std::set<NodeId> nodes;
-  for (const auto& [node, heard] : heard_) {
-    if (heard.unanswered > unanswered_max && find(node, now) == nullptr) nodes.insert(node);
-  }
+  std::set<NodeId> empty = nodes_of(catalog);
   for (const auto& [id, group] : catalog.groups) {
-    for (const NodeId node : replicas_of(group)) nodes.erase(node);
+    for (const NodeId node : replicas_of(group)) empty.erase(node);
   }
-  return {nodes.begin(), nodes.end()};
+  Nodes nodes;
+  for (const NodeId node : empty) {
+    const auto heard = heard_.find(node);
+    if (heard == heard_.end()) return std::nullopt;
+    if (heard->second.unanswered > unanswered_max && find(node, now) == nullptr) {
+      nodes.push_back(node);
+    } else if (heard->second.last == long_ago) {
+      return std::nullopt;
+    }
+  }
+  return nodes;
 }
 
 PutNodes NodeWatch::news_for(const Catalog& catalog, Now now) const {

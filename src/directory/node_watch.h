@@ -34,8 +34,9 @@ class NodeWatch {
   const Heard* find(NodeId node, Now now) const;
   std::set<NodeId> running(Now now) const;
 
-  // Those that have no replica, and have left several questions unanswered.
-  Nodes gone(const Catalog& catalog, Now now) const;
+  // Those that have no replica, and have left several questions unanswered. Nothing while any such
+  // node has yet to answer this writer, and may still.
+  std::optional<Nodes> gone(const Catalog& catalog, Now now) const;
 
   // The nodes that are on another host than the catalogue says.
   PutNodes news_for(const Catalog& catalog, Now now) const;

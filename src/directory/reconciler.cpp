@@ -470,9 +470,10 @@ void Reconciler::send_placements(const Catalog& catalog, const Config& own, Now 
     if (group.state == Group::State::forming || catalog.is_restoring(group)) continue;
     for (const NodeId node : group.roster) placed[node].push_back({id, catalog.life_of(id)});
   }
-  const UnusedNodes unused{Nodes(catalog.drained.begin(), catalog.drained.end()),
-                           nodes_.gone(catalog, now), own.recovery ? own.recovery->term : Term{},
-                           catalog.drained_version};
+  const Nodes drained(catalog.drained.begin(), catalog.drained.end());
+  std::optional<UnusedNodes> unused;
+  if (const std::optional<Nodes> gone = nodes_.gone(catalog, now))
+    unused = {drained, *gone, own.recovery ? own.recovery->term : Term{}, catalog.drained_version};
   const std::vector<CrowdedGroups> crowded = count_crowded(catalog, nodes_.running(now));
   const Survival survival = survival_of(catalog, [&](const Group& group, NodeId node) {
     return nodes_.find(node, now) != nullptr && is_working(watches_[group.id].status, node);
@@ -481,7 +482,7 @@ void Reconciler::send_placements(const Catalog& catalog, const Config& own, Now 
     network_.send(peer_of(node), {directory_group, AskStatus{.placed = std::move(placed[node]),
                                                              .crowded = crowded,
                                                              .survival = survival,
-                                                             .drained = unused.drained,
+                                                             .drained = drained,
                                                              .unused = unused}});
   }
   place_at_ = now.steady + timing::quiet_interval_max;

@@ -20,6 +20,7 @@ struct CrashNote {
   // Its writer's forerunners, and the later incarnations that found it and were never trusted.
   std::vector<Incarnation> covers;
   bool may_be_forced = false;  // I6. One of those was told to trust disks.
+  Nodes replicas;              // Of its accepted config.
 };
 
 class DiskVouching {

@@ -69,6 +69,7 @@ std::optional<CrashNote> Replica::crash_note() const {
       note.witnesses.push_back(name);
   }
   note.covers = peers_.shown().covers;
+  note.replicas = state_.vote.accepted->replicas();
   return note;
 }
 
@@ -80,7 +81,10 @@ const CrashNote* Replica::recall(CrashNote note) {
   if (note.covers.empty()) note.covers.push_back(note.writer.incarnation);
   if (note.covers.size() >= CrashNote::covers_max) note.covers.erase(note.covers.begin());
   note.covers.push_back(state_.incarnation);
-  if (!note.may_be_forced && has_kept(note.pledges)) canvass_.on_disk_is_current();
+  const bool knows_its_roster =
+      has_kept(note.pledges) ||
+      (state_.intact() && note.replicas == state_.vote.accepted->replicas());
+  if (!note.may_be_forced && knows_its_roster) canvass_.on_disk_is_current();
   peers_.show(std::move(note));
   return &peers_.shown();
 }

@@ -135,7 +135,10 @@ void Node::on_placement(Peer from, AskStatus&& told) {
   placed_ = std::move(*told.placed);
   crowded_ = std::move(told.crowded);
   survival_ = told.survival;
-  drained_.keep(told.unused.value_or(UnusedNodes{told.drained}));
+  // A new writer does not know at once which nodes are gone.
+  UnusedNodes unused = drained_.nodes().value_or(UnusedNodes());
+  unused.drained = std::move(told.drained);
+  drained_.keep(told.unused.value_or(std::move(unused)));
   host_.cluster.unused = drained_.nodes();
   placement_due_ = long_ago;
   // I7. Every peer that such a replica knows may be gone.

@@ -3,6 +3,7 @@ cluster
 writer w every=1ms
 expect acked w 20
 kill C
+writer later slot=2 every=1ms
 run 1500ms
 drop * A
 run 100ms

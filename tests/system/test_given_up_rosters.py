@@ -102,10 +102,12 @@ def test_a_power_cut_beside_nodes_that_had_gone_needs_no_operator(
     kill_nodes(cluster, 3, 4)
     eventually(lambda: all((cluster.data_dir(node) / "nodes/drained").exists()
                            for node in range(3)))
-    for node in range(3):
-        cluster.reset(node)
-    start_nodes(cluster, 0, 1, 2)
-    assert digest(cluster, "now") == answer
+    for _ in range(2):
+        for node in range(3):
+            cluster.reset(node)
+        start_nodes(cluster, 0, 1, 2)
+        assert digest(cluster, "now") == answer
+        cluster("replace", "--after", "1m")  # The directory has a new writer.
 
 
 def test_crashed_nodes_need_no_others(make_cluster: MakeCluster) -> None:
