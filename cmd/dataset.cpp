@@ -319,6 +319,8 @@ Result<> confirm_rollups(const Options& options, const DatasetOptions& settings,
 // A class cannot be dropped, so none is made for settings that would then be refused.
 Result<> check_with_class(const Options& options, DatasetOptions settings, Admin& admin) {
   Catalog catalog = *TRY(admin.catalog(Admin::default_patience));
+  settings.tier.reset();  // Leaving one takes steps of its own first.
+  settings.local_retention.reset();
   settings.sensor_class = *options.sensor_class;
   if (!TRY(catalog.dataset(options.name))->lateness_of_class(settings.sensor_class))
     catalog.datasets.at(options.name)

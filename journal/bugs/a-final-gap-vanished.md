@@ -10,6 +10,8 @@
 
 Keeping silences in the history would need no bound, but they would have to pass through rewriting, repair, backups and the tier. The config already passes through all of those.
 
+**What the fix broke.** An independent test found that a held gap was refused if its sensor had moved, since only one of its groups keeps the picture at the silence's end. Such a silence is read as before.
+
 **Tests.** `test_a_gap_outlasts_later_outages`, which failed before, and `Absences.*`. `test_a_silence_is_confirmed_after_later_ones` used to require that the silence was forgotten.
 
 **Cost.** A config, which every term writes, can grow by 128 KB and four lists of its sensors. A term that a node of 0.7.0 proposes drops the second list. What 0.7.0 has already forgotten is not known to be missing.

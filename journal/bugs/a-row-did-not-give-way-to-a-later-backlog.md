@@ -12,6 +12,8 @@ A new kind of key was the first idea, but the key has no bit left. Moving the ro
 
 The import counts the records that have a row beneath their time and none where rounding would put it. If those prevail, it searches again with the records' times cut as the file's are.
 
+**What the fix broke.** An independent test found that a short file at 960 a second seemed to come at 1,000, which skipped the bound for cut times. The sensor's own period now counts too.
+
 **Tests.** `test_a_row_gives_way_to_its_backlog`, `test_a_burst_does_not_give_way_to_a_slow_backlog`, `test_coarse_times_fill_just_the_gap`.
 
 **Cost.** A second pass over the records, for a fast file that cuts its times. A row that is cut by over 0.45 periods, above 450 a second in milliseconds, may still not give way to a backlog that comes after it.

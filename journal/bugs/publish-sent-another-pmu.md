@@ -8,6 +8,8 @@
 
 **Fix.** Two sensors stay apart if the first has left that address and they have different names. The flags of IEC 61850 are never a STAT.
 
+**What the fix broke.** An independent test found that a renamed PMU that moved was parted from its own `NAME~2`. A numbered successor now stays with it.
+
 **Tests.** `test_a_twin_at_a_pmus_former_address_is_another_pmu`, `test_a_relays_flags_are_no_stat`.
 
 **Cost.** Such a twin now takes a free IDCODE, which moves those of later sensors that have no tag.

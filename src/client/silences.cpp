@@ -49,7 +49,7 @@ Result<> start_without_picture(DatasetReads& reads, Instant to, ReadOptions opti
                                std::span<Silence> silences) {
   for (Silence& silence : silences) {
     if (silence.latest <= silence.to) silence.from = std::max(silence.from, silence.latest);
-    silence.in_doubt = silence.to != end_of_time;
+    silence.in_doubt = silence.to != end_of_time && !silence.has_other_groups;
   }
   options.sensors = sensors_of(silences);
   auto picture = launch<Picture>([&](auto done) { reads.read_at(to, options, true, done); });

@@ -338,7 +338,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   // name that it has never had.
   const std::vector<std::string> names = names_for(pmu);
   const Installation& site = pmu.spec.installation;
-  const Sensor* moved = nullptr;
+  std::vector<const Sensor*> moved;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
     const Sensor& sensor = *each->second;
@@ -356,12 +356,17 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     if (!device_of(sensor).empty() || !was_named_after(sensor, pmu.spec.name) ||
         match_of(sensor) != Match::gateway)
       continue;
-    consider(sensor, Match::gateway);
-    if (has_same_id(pmu.spec, sensor.tags)) moved = &sensor;
+    if (has_same_id(pmu.spec, sensor.tags)) moved.push_back(&sensor);
   }
-
-  if (choice.known == nullptr && moved != nullptr)
-    choice.spec.tags.push_back({std::string(follows_tag), std::to_string(raw(moved->id))});
+  // Nothing shows which of two twins has moved here.
+  const auto is_continued = [&](const Sensor* each) { return continues(pmu.spec, *each); };
+  if (std::ranges::count_if(moved, is_continued) == 1)
+    consider(**std::ranges::find_if(moved, is_continued), Match::gateway);
+  const auto is_of_the_first = [&](const Sensor* each) {
+    return same_source(each->tags, moved.front()->tags);
+  };
+  if (choice.known == nullptr && !moved.empty() && std::ranges::all_of(moved, is_of_the_first))
+    choice.spec.tags.push_back({std::string(follows_tag), std::to_string(raw(moved.front()->id))});
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
   choice.retired = choice.known == nullptr && (same_retired || all_retired);
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&

@@ -53,9 +53,10 @@ class Steps {
   // Whether the one comes among the other at even intervals, as only rounding makes it.
   bool recurs(Duration rare, Duration usual) const {
     std::vector<std::ptrdiff_t> intervals;
+    // One that a loss has cut short does not count.
     for (std::ptrdiff_t since = 0; const Duration step : all) {
       if (step == rare && since > 0) intervals.push_back(since);
-      since = step == usual ? since + 1 : 0;
+      since = step == rare ? 0 : step == usual && since >= 0 ? since + 1 : -1;
     }
     if (intervals.size() < steady_min) return false;
     std::ranges::sort(intervals);

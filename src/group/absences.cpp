@@ -138,14 +138,17 @@ void note_restart(Config& config, const Stream& stream, Instant started) {
 void end_absences(Config& config, const Stream& stream, Instant started) {
   std::vector<Absence> absences;
   for (const Absence& absence : config.absences) {
-    Absence ended{{}, absence.from, std::max({absence.from, stream.cut.seal, started})};
+    Absence ended{{}, absence.from, std::max(absence.from, stream.cut.seal)};
     Absence rest{{}, absence.from, absence.to};
     for (const SensorId sensor : absence.sensors) {
       const bool back =
           absence.to == end_of_time && std::ranges::binary_search(stream.claims, sensor);
       (back ? ended : rest).sensors.push_back(sensor);
     }
-    if (!ended.sensors.empty() && ended.from < ended.to) absences.push_back(std::move(ended));
+    if (!ended.sensors.empty() && ended.from < ended.to) absences.push_back(ended);
+    // It is kept apart, since a spool may yet bring records of that time.
+    if (!ended.sensors.empty() && ended.to < started)
+      absences.push_back({std::move(ended.sensors), ended.to, started});
     if (!rest.sensors.empty()) absences.push_back(std::move(rest));
   }
   config.absences = std::move(absences);

@@ -118,7 +118,8 @@ struct Cursor {
     const Duration least = same_report_within + tolerance_unit;
     Duration within = clock.is_series && clock.period > 0s ? clock.same_within * 9 / 10 : least;
     // A time that was cut may lie just after the report before its own.
-    if (const Duration period = 2 * clock.same_within; clock.cuts || period % by_time.unit() != 0ns)
+    if (const Duration period = 2 * clock.same_within;
+        clock.cuts || period % by_time.unit() != 0ns || clock.period % by_time.unit() != 0ns)
       within = std::min(within, std::max(period - by_time.unit(), least));
     return std::min(by_time.room_around(row) / 2, within);
   }

@@ -17,6 +17,7 @@ struct Silence {
   Instant from;
   Instant to;
   Instant latest = beginning_of_time;  // The sensor's last record that any answer showed.
+  bool has_other_groups = false;  // Its sensor has. They keep no picture at its end for a hold.
   bool in_doubt = false;  // Records that it may have had are gone, so its gap may begin later.
 
   // Its records are known once this is stable.

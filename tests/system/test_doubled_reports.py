@@ -120,3 +120,13 @@ def test_coarse_times_fill_just_the_gap(trio: Cluster, rate: int, half: int) -> 
     write_late(trio, times[:20] + times[41:])
     trio("import", table(trio, "a", given), "--amend", "live")
     assert shown(trio) == times[:20] + given[20:41] + times[41:]
+
+
+def test_a_backlog_hides_no_row_of_a_report_that_it_lacks(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 960)
+    first = reports()[0]
+    times = [first + n * SECOND // 960 for n in range(100)]
+    given = [each // 10**6 * 10**6 for each in times]
+    trio("import", table(trio, "a", given), "--amend", "live")
+    write_late(trio, [each for n, each in enumerate(times) if n % 10])
+    assert set(given[::10]) <= set(shown(trio))

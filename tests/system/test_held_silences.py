@@ -5,7 +5,8 @@ from pathlib import Path
 import pytest
 from harness import Cluster, eventually
 from known_bugs import known_bug
-from usage import EXPIRED, MS, MakeCluster, Script, digests, now, record, rows, save, shifted
+from usage import (EXPIRED, MS, MakeCluster, Script, digests, now, place, record, rows, save,
+                   shifted)
 
 
 @pytest.mark.parametrize("returns", [False, True], ids=["still silent", "back again"])
@@ -96,3 +97,18 @@ def test_a_retirement_is_the_same_gap_in_every_span(trio: Cluster) -> None:
     trio("sensors", "pmu", "--restore")
     trio("at", now(0.2), "--wait", "60s")
     assert len(rows(trio, "gaps", "@1", save(trio, "pmu"))) == while_retired
+
+
+def test_a_held_gap_stays_though_its_sensor_moves(cluster: Cluster) -> None:
+    place(cluster, "relay", 0)
+    start = (script := Script(cluster)).save("relay")
+    script.process.kill()
+    eventually(lambda: rows(cluster, "gaps", start, "now"))
+    cluster("hold", "add", *(span := (start, now())), "--why", "a fault")
+    cluster("at", now(1), "--wait", "60s")
+    cluster("sensors", "relay", "--move-to", 1)
+    last = save(cluster, "relay")
+    gaps = rows(cluster, "gaps", *span)
+    cluster("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(cluster, shifted(last, 100 * MS)) == [EXPIRED] * 3)
+    assert rows(cluster, "gaps", *span) == gaps

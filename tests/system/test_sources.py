@@ -193,3 +193,11 @@ def test_a_renamed_pmu_keeps_its_sensor_at_a_new_address(trio: Cluster) -> None:
         trio("sensors", "North", "--rename", "feeder")
         Gateway(trio, f'slot = "site"\ndevices = ["{after.address}"]').stop()
     assert list(sensors(trio)) == ["feeder"]
+
+
+def test_one_of_two_renamed_twins_that_moves_takes_neithers_sensor(trio: Cluster) -> None:
+    with Serving(Unit()) as east, Serving(Unit()) as west, Serving(Unit()) as moved:
+        for name, devices in ("east", [east]), ("west", [east, west]), ("third", [moved]):
+            Gateway(trio, f'slot = "site"\ndevices = {[each.address for each in devices]}').stop()
+            trio("sensors", "North", "--rename", name)
+    assert sorted(sensors(trio)) == ["east", "third", "west"]

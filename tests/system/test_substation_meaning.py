@@ -82,8 +82,10 @@ def test_a_false_rate_times_no_sample_of_a_capture(trio: Cluster, numbers: range
 
 
 @pytest.mark.parametrize("seconds", [2, 4, 9])
-def test_a_false_rate_is_belied_though_each_wrap_is_lost(trio: Cluster, seconds: int) -> None:
-    numbers = [4800 * second + n for second in range(seconds) for n in range(600, 2400, 10)]
+@pytest.mark.parametrize("counts", [range(600, 2400, 10), range(2400, 3900, 10)])
+def test_a_false_rate_is_belied_though_each_wrap_is_lost(trio: Cluster, seconds: int,
+                                                         counts: range) -> None:
+    numbers = [4800 * second + n for second in range(seconds) for n in counts]
     packets = [(time_of(n, 4800) + MS, sampled(sample(n % 4800, values=[n, 1]))) for n in numbers]
     records, _ = load(trio, packets, "--scl", station(trio, (0, 1)))
     assert times(records) == [time_of(n, 4800) for n in numbers]

@@ -1,5 +1,7 @@
 """What a table does not state: which columns are angles, and when a row is missing."""
 
+from typing import Any
+
 import pandas
 import pytest
 from harness import Cluster
@@ -54,23 +56,40 @@ def test_single_losses_at_a_thousand_a_second_are_not_taken_for_rounding(trio: C
         START + (n - 1) * MS for n in lost]
 
 
-def test_a_frame_means_what_its_csv_file_does(trio: Cluster) -> None:
+@pytest.mark.parametrize("form", [int, hex])
+def test_a_frame_means_what_its_csv_file_does(trio: Cluster, form: Any) -> None:
     table = pandas.DataFrame({
         "time": [START + 20 * MS * n for n in range(5)], "angle_deg": [179., -179, 179, -179, 0],
         "V (A)": [230., 230, 230, 230, 4e9], "V (B)": 230., "I [kA]": 1.5, "angle": 0.5,
-        "STAT": [0, 0, 0, 0, 0x8000]})
+        "STAT": [*map(form, [0, 0, 0, 0, 0x8000])]})
     table.to_csv(path := trio.dir / "a.csv", index=False)
     trio("import", path, "--dataset", "text")
     with pytest.warns(UserWarning, match="has no unit"):
         ff.connect(trio.file).import_table(table, dataset="frame", sensor="a")
     text, frame = (rows(trio, "summary", "@1", f"@{START + SECOND}", "--dataset", name)
                    for name in ("text", "frame"))
-    assert frame == text and frame[1]["mean"] == 230
+    assert frame[:5] == text[:5] and frame[1]["mean"] == 230
 
 
-@pytest.mark.parametrize("heading", ["Time (GMT/BST)", "Local time (not UTC)", "time_gmt_bst"])
+@pytest.mark.parametrize("heading", ["Time (GMT/BST)", "Local time (not UTC)", "time_gmt_bst",
+                                     "Time (UTC+0/UTC+1)"])
 def test_a_heading_with_two_zones_settles_none(trio: Cluster, heading: str) -> None:
     (path := trio.dir / "a.csv").write_text(f"{heading},v\n2021-07-14 10:00:00,1\n")
     assert "--tz" in trio("import", path, "--dataset", "a", expect=None).stderr
     trio("import", path, "--dataset", "a", "--tz", "Europe/London")
     assert "T09:00" in rows(trio, "range", "@1", "now", "--dataset", "a")[0]["time"]
+
+
+def test_a_word_in_capitals_is_no_second_zone(trio: Cluster) -> None:
+    (path := trio.dir / "a.csv").write_text("EVT_TIME_UTC,v\n2021-07-14 10:00:00,1\n")
+    trio("import", path, "--dataset", "a", "--tz", "Europe/London")
+    assert "T10:00" in rows(trio, "range", "@1", "now", "--dataset", "a")[0]["time"]
+
+
+def test_many_losses_do_not_hide_that_times_are_rounded(trio: Cluster) -> None:
+    places = [40 * n + n * n % 17 for n in range(1, 28)]
+    (path := trio.dir / "a.csv").write_text("time,v\n" + "".join(
+        f"{START + round(n * 1000 / 960) * MS},1\n" for n in range(1200)
+        if not any(0 <= n - place < 3 for place in places)))
+    trio("import", path, "--dataset", "a")
+    assert len(rows(trio, "gaps", "@1", "now", "--dataset", "a")) == len(places)

@@ -25,10 +25,12 @@ bool had_moved_to(const Sensor& sensor, const Sensor& later, const Changes& chan
 }
 
 // Whether `later` is another device that has taken an address which the sensor has left.
-bool has_made_way_for(const Sensor& sensor, const Sensor& later) {
+bool has_made_way_for(const Sensor& sensor, std::string_view first_name, const Sensor& later) {
   const auto stem = [](std::string_view name) { return name.substr(0, name.rfind('~')); };
-  return !same_source(sensor.tags, later.tags) && stem(sensor.name) != stem(later.name) &&
-         !follows(later, sensor);
+  const bool is_its_successor =
+      later.name != stem(later.name) && stem(later.name) == stem(first_name);
+  return !is_its_successor && !same_source(sensor.tags, later.tags) &&
+         stem(sensor.name) != stem(later.name) && !follows(later, sensor);
 }
 
 }  // namespace
@@ -57,7 +59,7 @@ std::vector<PmuIdentity> lasting_identities(const Dataset& dataset) {
     if (!origin_of(sensor.tags).empty()) {
       auto& namesakes = by_station[{sensor.installation.station, sensor.installation.device}];
       for (const Sensor* other : namesakes) {
-        if (has_made_way_for(*dataset.find(other->id), sensor)) continue;
+        if (has_made_way_for(*dataset.find(other->id), other->name, sensor)) continue;
         if (former == nullptr && (same_source(other->tags, sensor.tags) || follows(sensor, *other)))
           former = other;
         if (moved == nullptr && had_moved_to(*dataset.find(other->id), sensor, changes))

@@ -28,6 +28,27 @@ std::optional<std::pair<std::size_t, Field>> find_channel(const Recording& recor
   return std::nullopt;
 }
 
+// NaN where a row has none. A table that was never text may have kept hexadecimal ones as text.
+std::vector<double> stat_words_of(const Recording& recording) {
+  std::vector<double> words;
+  if (const auto stat = find_channel(recording, false, names_stat)) {
+    for (std::size_t row = 0; row < recording.size(); ++row)
+      words.push_back(number_at(&recording.values_of(row)[stat->first], stat->second.type));
+  } else if (const auto text = find_channel(recording, true, names_stat)) {
+    Cells cells;
+    for (std::size_t row = 0; row < recording.size(); ++row) {
+      const std::string_view cell =
+          as_text(recording.values_of(row).subspan(text->first, text->second.size));
+      cells.push_back(cell.substr(0, cell.find('\0')));
+    }
+    for (const bool in_bare_hex = is_in_bare_hex(cells); const std::string_view cell : cells) {
+      const CellValue word = parse_stat(cell, {}, in_bare_hex);
+      words.push_back(word.kind == CellValue::number ? word.value : NAN);
+    }
+  }
+  return words;
+}
+
 bool names_units(std::string_view heading) {
   const std::string name = plain_name(heading);
   return name == "unit" || name == "units" || name == "uom" || name == "engunits";
@@ -56,11 +77,10 @@ Result<> apply_unit_column(Recording& recording) {
 }
 
 void apply_stat_column(Recording& recording, StatCounts& counts) {
-  const auto stat = find_channel(recording, false, names_stat);
-  if (!stat) return;
+  const std::vector<double> words = stat_words_of(recording);
   std::vector<std::size_t> bad;
-  for (std::size_t row = 0; row < recording.size(); ++row) {
-    const double word = number_at(&recording.values_of(row)[stat->first], stat->second.type);
+  for (std::size_t row = 0; row < words.size(); ++row) {
+    const double word = words[row];
     if (std::isnan(word)) continue;
     if (word < INT16_MIN || word > UINT16_MAX || word != std::trunc(word))
       return void(++counts.unread);

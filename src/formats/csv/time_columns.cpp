@@ -4,6 +4,7 @@
 #include <boost/algorithm/string.hpp>
 #include <map>
 #include <regex>
+#include <set>
 
 #include "base/fail.h"
 #include "formats/characters.h"
@@ -292,14 +293,19 @@ bool is_zone_abbreviation(std::string_view text) {
 }
 
 // "Time (GMT/BST)", or "Local time (not UTC)".
-bool names_another_zone(const Heading& heading) {
+bool names_another_zone(const std::string& text) {
+  static const std::set<std::string> others{"local", "not",  "bst", "ist",  "wet", "cet", "cest",
+                                            "eet",   "eest", "mez", "mesz", "est", "edt", "cst",
+                                            "cdt",   "mst",  "mdt", "pst",  "pdt"};
   std::vector<std::string> words;
-  boost::split(words, heading.name + " " + heading.unit, !boost::is_alpha());
-  return std::ranges::any_of(words, [](const std::string& word) {
-    const std::string capitals = boost::to_upper_copy(word);
-    return capitals == "LOCAL" || capitals == "NOT" || capitals == "BST" ||
-           (is_zone_abbreviation(word) && word != "GMT");
-  });
+  boost::split(words, text, !boost::is_alpha());
+  return std::ranges::any_of(words, [](const std::string& word) { return others.contains(word); });
+}
+
+// What follows the first offset of "UTC+1/UTC+2" or "UTC+1/+2".
+bool has_another_offset(std::string_view rest) {
+  return std::ranges::any_of(std::array{"/+", "/-", "/ +", "/ -", "utc+", "utc-", "gmt+", "gmt-"},
+                             [&](const char* sign) { return boost::contains(rest, sign); });
 }
 
 // "Time (UTC)", "timestamp_utc", "Date Time, GMT-07:00" or "Time [Europe/Oslo]".
@@ -313,7 +319,9 @@ Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& o
     offset.resize(offset.find_last_of("0123456789") + 1);
     std::erase(offset, ' ');
     if (!offset.starts_with('+') && !offset.starts_with('-')) offset.clear();
-    if (offset.empty() && names_another_zone(heading)) {
+    const std::size_t end = at < heading.name.size() ? text.find_first_of(")]", at) : text.size();
+    if (offset.empty() ? names_another_zone(text)
+                       : has_another_offset(text.substr(at + 3, end - at - 3))) {
       if (options.zone) return std::nullopt;
       return fail(ErrorCode::invalid, "the heading {} names more than one zone: give --tz",
                   quote(heading.name));

@@ -247,8 +247,10 @@ bool SampledStream::guess_rate() {
   if ((described && !doubts_rate_) || held_.empty()) return is_guessed_;
   const Counted first{held_.front().count, held_.front().arrival.at};
   // A wrap whose samples are lost shows no rate, and no pace can be taken across it.
-  const auto wrap = std::ranges::adjacent_find(
-      held_, [](const Held& one, const Held& next) { return next.count < one.count / 2; });
+  const auto wrap = std::ranges::adjacent_find(held_, [](const Held& one, const Held& next) {
+    const Duration pause = next.arrival.at - one.arrival.at;
+    return next.count < one.count / 2 || pause > (next.count < one.count ? doubt_lasts : 1s);
+  });
   const Held& end = wrap != held_.end() && rate_ != 0 ? *wrap : held_.back();
   const Counted last{end.count, end.arrival.at};
   const bool is_open = rate_ == 0 || belies(rate_, first, last);

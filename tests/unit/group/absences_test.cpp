@@ -48,6 +48,14 @@ TEST(Absences, EndForEachSensorWhenItIsClaimedAgain) {
   EXPECT_THAT(absences_in(config, {south}), testing::IsEmpty());
 }
 
+TEST(Absences, PastTheFloorAreKeptApartFromWhatWasFinal) {
+  Config config;
+  begin_absence(config, stream_of({north}, 10));
+  end_absences(config, stream_of({north}, 20), at(30));
+  EXPECT_THAT(absences_in(config, {north}),
+              UnorderedElementsAre(Stretch{north, at(10), at(20)}, Stretch{north, at(20), at(30)}));
+}
+
 TEST(Absences, AreAllRememberedThoughTheyHaveManySensors) {
   std::vector<SensorId> many;
   for (std::uint32_t id = 2; id < 5000; ++id) many.push_back(SensorId{id});
