@@ -359,6 +359,8 @@ struct Dataset : DatasetHead {
   std::map<GroupId, std::string> group_classes;  // Of those that are not in the default class.
   // Those that take no sensor, yet or any more. Their frontiers wait for no writer to come.
   std::set<GroupId> idle_groups;
+  // Those that once were idle, and so had sealed every instant up to about this.
+  std::map<GroupId, Instant> idle_until;
   // What each gateway's devices need of the default class. One of 0.6.0 or before has no name here.
   std::map<std::string, Duration> lateness_needs;
 

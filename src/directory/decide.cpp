@@ -295,8 +295,8 @@ Result<Edits> edits_for(const Catalog& catalog, const DropDataset& change) {
   return Edits{PutDataset{std::move(head)}};
 }
 
-Result<Edits> edits_for(const Catalog& catalog, const RegisterSensors& change) {
-  return decide_registration(catalog, *TRY(open_dataset(catalog, change.dataset)), change);
+Result<Edits> edits_for(const Catalog& catalog, const RegisterSensors& change, Instant now) {
+  return decide_registration(catalog, *TRY(open_dataset(catalog, change.dataset)), change, now);
 }
 
 Result<Edits> edits_for(const Catalog& catalog, const RenameSensor& change) {
@@ -495,6 +495,7 @@ Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now,
   };
   const Overloaded decide_it{
       [&](const RetireSensors& retire) { return edits_for(catalog, retire, now); },
+      [&](const RegisterSensors& sensors) { return edits_for(catalog, sensors, now); },
       [&](const CreateDataset& create) {
         return edits_for(catalog, create, least_id(create.least_group_id));
       },

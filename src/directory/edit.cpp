@@ -132,6 +132,13 @@ void note_role(const Group& group, Dataset& dataset) {
   }
 }
 
+// Call it before the group's edit is applied.
+void note_idleness(const Group& group, Instant now, Catalog& catalog) {
+  const auto dataset = catalog.datasets.find(group.dataset);
+  if (dataset != catalog.datasets.end() && dataset->second.idle_groups.contains(group.id))
+    dataset->second.idle_until[group.id] = now;
+}
+
 Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
   if (catalog.dropped_groups.contains(edit.group.id)) return {};  // From a writer of 0.1.
   note_doubling(edit.group, catalog);
@@ -220,6 +227,8 @@ Result<> apply_entry(const Entry& entry, Catalog& catalog) {
       catalog.datasets[put->head.name].life = life;
       catalog.datasets[put->head.name].created = entry.time;
     }
+    if (const auto* group = std::get_if<PutGroup>(&edit); group != nullptr && entry.time)
+      note_idleness(group->group, *entry.time, catalog);
     TRY(std::visit([&](const auto& each) { return apply_edit(each, catalog); }, edit));
   }
   for (const auto& each : entry.credentials) catalog.credentials[each.serial] = each.revoked;

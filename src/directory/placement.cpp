@@ -25,6 +25,23 @@ Loads loads_of(const Catalog& catalog, const Dataset& dataset, std::string_view 
   return loads;
 }
 
+// P10. A group of a slow class joins with every instant sealed, so for one lateness it would reject
+// records that the class's older groups take.
+Loads without_new_groups(Loads loads, const Dataset& dataset, Instant now) {
+  constexpr Duration made_together_within = std::chrono::seconds(1);
+  const auto sealed = [&](GroupId group) {
+    const auto found = dataset.idle_until.find(group);
+    return found != dataset.idle_until.end() ? found->second : beginning_of_time;
+  };
+  Instant oldest = end_of_time;
+  for (const auto& [group, load] : loads) oldest = std::min(oldest, sealed(group));
+  std::erase_if(loads, [&](const auto& each) {
+    return sealed(each.first) >
+           std::max(oldest + made_together_within, now - dataset.lateness_of(each.first));
+  });
+  return loads;
+}
+
 std::uint64_t total_of(const Loads& loads) {
   std::uint64_t total = 0;
   for (const auto& [group, load] : loads) total += load;
@@ -157,8 +174,9 @@ GatewayCounts count_gateways(const Dataset& dataset) {
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
                                    const std::vector<GroupId>& beside,
-                                   std::string_view sensor_class, const GatewayCounts& gateways) {
-  Loads filled = loads_of(catalog, dataset, sensor_class);
+                                   std::string_view sensor_class, const GatewayCounts& gateways,
+                                   Instant now) {
+  Loads filled = without_new_groups(loads_of(catalog, dataset, sensor_class), dataset, now);
   CHECK(!filled.empty(), "sensors are placed only in a class that has a ready group");
   const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
   const std::vector<GroupId> to_start =

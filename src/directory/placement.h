@@ -28,7 +28,7 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
                                    std::span<const std::uint64_t> loads, double dataset_rate,
                                    const std::vector<GroupId>& beside,
                                    std::string_view sensor_class = default_class,
-                                   const GatewayCounts& gateways = {});
+                                   const GatewayCounts& gateways = {}, Instant now = end_of_time);
 
 // Fails unless the dataset has that class, and one of its groups is ready.
 Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset,

@@ -36,7 +36,7 @@ bool has_tag(const std::vector<Tag>& tags, std::string_view key) {
 // A group of its class for each.
 Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& dataset,
                                    const std::vector<const SensorSpec*>& specs,
-                                   const RegisterSensors& change) {
+                                   const RegisterSensors& change, Instant now) {
   std::map<std::string_view, std::vector<std::size_t>> by_class;
   for (std::size_t i = 0; i < specs.size(); ++i)
     by_class[specs[i]->sensor_class.empty() ? default_class : specs[i]->sensor_class].push_back(i);
@@ -50,7 +50,7 @@ Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& datase
     for (const std::size_t i : places) loads.push_back(specs[i]->timing.load());
     auto next = places.begin();
     for (const GroupId group : place_sensors(catalog, dataset, loads, change.dataset_rate,
-                                             change.beside, sensor_class, gateways))
+                                             change.beside, sensor_class, gateways, now))
       groups[*next++] = group;
   }
   return groups;
@@ -144,7 +144,7 @@ Result<> check_ids_are_new(const Dataset& dataset, const Edits& edits, std::uint
 }
 
 Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset,
-                                  const RegisterSensors& change) {
+                                  const RegisterSensors& change, Instant now) {
   if (const bool sane = change.dataset_rate >= 0 && change.dataset_rate <= dataset_rate_max;
       !sane) {
     return fail(ErrorCode::invalid, "the dataset's rate cannot be {}", change.dataset_rate);
@@ -175,14 +175,14 @@ Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset
     return fail(ErrorCode::invalid, "dataset '{}' would pass the limit of {} sensors", dataset.name,
                 sensors_max);
   }
-  const std::vector<GroupId> destinations = TRY(place(catalog, dataset, moving, change));
+  const std::vector<GroupId> destinations = TRY(place(catalog, dataset, moving, change, now));
   for (std::size_t i = 0; i < moving.size(); ++i) {
     const Sensor& sensor = *dataset.find(moving[i]->name);
     SensorFacts facts = TRY(facts_after_registering(sensor, *moving[i]));
     facts.group = destinations[i];
     edits.emplace_back(PutSensor{dataset.name, sensor.id, std::move(facts)});
   }
-  TRY(add_sensors(dataset.name, fresh, TRY(place(catalog, dataset, fresh, change)), edits));
+  TRY(add_sensors(dataset.name, fresh, TRY(place(catalog, dataset, fresh, change, now)), edits));
   TRY(date_reused_names(dataset, edits));
   return edits;
 }

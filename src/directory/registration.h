@@ -10,7 +10,7 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
 
 // `dataset` is the one that `change` names, and is open.
 Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset,
-                                  const RegisterSensors& change);
+                                  const RegisterSensors& change, Instant now = end_of_time);
 
 // The name of a sensor that stands in for one which the directory has lost.
 std::string stand_in_name(std::uint64_t id);

@@ -4,7 +4,7 @@ import time
 
 from harness import PATIENCE_S, Cluster
 from nodes import paused
-from usage import Script, group_of, now, picture, record, save, write
+from usage import Script, now, picture, record, save, verdict, write
 
 
 def test_a_change_of_class_has_been_carried_out_when_its_command_succeeds(trio: Cluster) -> None:
@@ -55,15 +55,26 @@ def test_more_sensors_than_one_script_moves_go_there_and_back(trio: Cluster) -> 
         assert len(picture(trio, "now", "--class", name)) == len(records)
 
 
-def test_two_scripts_do_not_lead_each_other_into_a_group_that_is_too_new(cluster: Cluster) -> None:
+def add_slow_group(cluster: Cluster) -> str:
+    """Adds group 3, and gives an instant that only group 2 still has room for."""
     cluster("dataset", "set", "live", "--class", "slow", "--lateness", "10m")
     cluster("sensors", "one", "two", "--add", "v", "--class", "slow")
-    new_group = group_of(cluster, "one") + 1
     time.sleep(1)
     taken = now()
     time.sleep(1)
     cluster("rebalance", "--class", "slow", "--add-groups", 1)
-    cluster("sensors", "one", "two", "--move-to", new_group)
+    return taken
+
+
+def test_a_new_sensor_is_not_put_in_a_group_that_is_too_new(cluster: Cluster) -> None:
+    taken = add_slow_group(cluster)
+    cluster("sensors", "one", "two", "--move-to", 2)
+    assert verdict(cluster, record("new", time=taken), "--class", "slow") == "saved"
+
+
+def test_two_scripts_do_not_lead_each_other_into_a_group_that_is_too_new(cluster: Cluster) -> None:
+    taken = add_slow_group(cluster)
+    cluster("sensors", "one", "two", "--move-to", 3)
     Script(cluster).save("one", time=taken)
     for _ in range(3):
         save(cluster, "two", time=taken)
