@@ -35,6 +35,7 @@ class Stragglers {
 
   // Follows the notes of their moves, as a writer would. Gives some that have no writer.
   std::vector<SensorId> look() {
+    answers_.clear();
     std::vector<SensorId> unwritten;
     std::set<GroupId> to_ask;
     for (const auto& [group, sensors] : found_in_) to_ask.insert(group);
@@ -79,13 +80,21 @@ class Stragglers {
     return true;
   }
 
+  // Otherwise a claim on the sensor would only keep its real writer out.
+  bool can_arrive(SensorId id) {
+    const auto [known, is_new] = answers_.try_emplace(dataset_.find(id)->group);
+    if (is_new) known->second = admin_.noted_moves(known->first, {&id, 1}).has_value();
+    return known->second;
+  }
+
   void add_unwritten(GroupId group, std::vector<SensorId>& unwritten) {
     ClusterStatus status = admin_.ask_replicas({{group, replicas_of(*catalog_->find(group))}},
                                                AskStatus{}, timing::answer_wait);
     const ReplicaStatus* best = best_informed(status[group]);
     if (best == nullptr) return;
     for (const auto& [id, arrived_after] : found_in_.at(group)) {
-      if (claimant_of(*best->config, id) == nullptr && unwritten.size() < adopted_at_once)
+      if (claimant_of(*best->config, id) == nullptr && unwritten.size() < adopted_at_once &&
+          can_arrive(id))
         unwritten.push_back(id);
     }
     const Sensor& first = *dataset_.find(found_in_.at(group).begin()->first);
@@ -102,6 +111,7 @@ class Stragglers {
   CatalogPtr catalog_;
   const Dataset& dataset_;
   std::map<GroupId, std::map<SensorId, Instant>> found_in_;  // With the instant of its arrival.
+  std::map<GroupId, bool> answers_;  // Whether each new group did, in this look.
   std::string obstacle_;
 };
 

@@ -6,7 +6,7 @@
 
 **Cause.** The command never checked. It acted as the writer of idle sensors for half a second, and left the rest. One of a pair was excepted from the rule that first records wait for the move.
 
-**Fix.** The command follows the notes of the moves in the groups, as a writer would, until each sensor is in its class. It moves idle sensors 2,048 at a time. After 10 s with no progress it exits 5, and names the group or writer that is in the way. A batch takes at most 1,024 notes. A pair's first records wait as any others do.
+**Fix.** The command follows the notes of the moves in the groups, as a writer would, until each sensor is in its class. It moves idle sensors 2,048 at a time, and only to a group that answers: an independent test found that its claim otherwise made the real writer's records `invalid`. After 10 s with no progress it exits 5, and names the group or writer that is in the way. A batch takes at most 1,024 notes. A pair's first records wait as any others do.
 
 **Cost.** The command takes up to a second more beside a running writer. 20,000 idle sensors took 2.5 s each way on three shared cores.
 

@@ -295,7 +295,11 @@ class Gateway::Impl {
 
   void keep_in_touch() {
     for (copy_.keep(); rest(); copy_.keep()) {
-      const Result<CatalogPtr> fetched = admin_->catalog(timing::refresh_wait);
+      const Uptime asked_at = steady_now();
+      Result<CatalogPtr> fetched = admin_->catalog(timing::refresh_wait);
+      // An answer from before a pause of this process says nothing of the names since.
+      if (fetched && !admin_->stale() && steady_now() > asked_at + timing::refresh_every)
+        fetched = admin_->catalog(timing::refresh_wait);
       if (!fetched && fetched.error().code == ErrorCode::not_found) {
         thread_.call([&](Core& core, Now /*now*/) { core.stop(fetched.error()); });
       } else if (fetched) {

@@ -132,7 +132,7 @@ void note_role(const Group& group, Dataset& dataset) {
   }
 }
 
-// Call it before the group's edit is applied.
+// Only the request for a group has a time. The group is ready a moment later.
 void note_idleness(const Group& group, Instant now, Catalog& catalog) {
   const auto dataset = catalog.datasets.find(group.dataset);
   if (dataset != catalog.datasets.end() && dataset->second.idle_groups.contains(group.id))
@@ -227,9 +227,9 @@ Result<> apply_entry(const Entry& entry, Catalog& catalog) {
       catalog.datasets[put->head.name].life = life;
       catalog.datasets[put->head.name].created = entry.time;
     }
+    TRY(std::visit([&](const auto& each) { return apply_edit(each, catalog); }, edit));
     if (const auto* group = std::get_if<PutGroup>(&edit); group != nullptr && entry.time)
       note_idleness(group->group, *entry.time, catalog);
-    TRY(std::visit([&](const auto& each) { return apply_edit(each, catalog); }, edit));
   }
   for (const auto& each : entry.credentials) catalog.credentials[each.serial] = each.revoked;
   ++catalog.version;

@@ -28,7 +28,7 @@ Loads loads_of(const Catalog& catalog, const Dataset& dataset, std::string_view 
 // P10. A group of a slow class joins with every instant sealed, so for one lateness it would reject
 // records that the class's older groups take.
 Loads without_new_groups(Loads loads, const Dataset& dataset, Instant now) {
-  constexpr Duration made_together_within = std::chrono::seconds(1);
+  constexpr Duration made_within = std::chrono::seconds(1);
   const auto sealed = [&](GroupId group) {
     const auto found = dataset.idle_until.find(group);
     return found != dataset.idle_until.end() ? found->second : beginning_of_time;
@@ -37,7 +37,7 @@ Loads without_new_groups(Loads loads, const Dataset& dataset, Instant now) {
   for (const auto& [group, load] : loads) oldest = std::min(oldest, sealed(group));
   std::erase_if(loads, [&](const auto& each) {
     return sealed(each.first) >
-           std::max(oldest + made_together_within, now - dataset.lateness_of(each.first));
+           std::max(oldest + made_within, now - dataset.lateness_of(each.first) - made_within);
   });
   return loads;
 }

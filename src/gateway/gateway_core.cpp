@@ -138,9 +138,15 @@ void Core::set_catalog(CatalogPtr catalog) {
     place.writer->sensors().retime(place.index, sensor.timing);
     plan_move(sensor.id);
   });
-  if (const Result<> kept = old_names_ ? old_names_->check() : Result<>(); !kept)
-    stop(kept.error());
+  if (old_names_) refuse_misnamed();
   take_remains();
+}
+
+void Core::refuse_misnamed() {
+  for (const auto& [sensor, why] : old_names_->check()) {
+    if (context_.dataset->archive) return stop({ErrorCode::unavailable, why + "; start it again"});
+    place_of(sensor)->live().refuse_unjudged(place_of(sensor)->index, why);
+  }
 }
 
 template <class Kind>
@@ -249,8 +255,11 @@ void Core::offer(std::span<const Offer> offers) {
   }
   if (context_.policy.times_by_own_clock) note_times(offers);
   for (std::span<const Offer> rest = offers; !rest.empty();) {
-    const std::span<const Offer> some = rest.first(std::min(rest.size(), offers_at_once));
-    take(some);
+    const bool is_wary = old_names_ && old_names_->refuses_any();
+    const std::span<const Offer> some =
+        rest.first(is_wary ? 1 : std::min(rest.size(), offers_at_once));
+    const std::string* why = is_wary ? old_names_->refusal_of(some.front().key.sensor) : nullptr;
+    why != nullptr ? context_.refuse(some.front(), Verdict::invalid, *why) : take(some);
     rest = rest.subspan(some.size());
   }
   const auto witness = std::find_if(offers.rbegin(), offers.rend(), tells_the_time);

@@ -159,6 +159,7 @@ class Core final : public Machine, private Intake {
   void note_times(std::span<const Offer> offers);
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
+  void refuse_misnamed();
   void recover();
   void place(const Sensor& sensor);
   const Place* place_for_leftovers(SensorId id);

@@ -43,6 +43,16 @@ void GroupWriter::take(std::vector<Parcel> parcels) {
   loaded_ = loaded_ && group_.backlog.empty();  // This floor may not be the one that decides.
 }
 
+void GroupWriter::refuse_unjudged(std::uint32_t index, const std::string& why) {
+  late_.restart();
+  key_lookup_.restart();
+  take(late_.take_if([](const Parcel& /*parcel*/) { return true; }));
+  for (const Held& held : group_.waiting.take(index))
+    context_.refuse(held.offer(), Verdict::invalid, why);
+  for (const Parcel& parcel : group_.backlog.take_sensors({group_.sensors[index].id}))
+    context_.refuse(*parcel.records, Verdict::invalid, why);
+}
+
 void GroupWriter::note_time(const Offer& offer) {
   if (group_.had_recent) return;
   const Duration age_max = recent_age_max(context_, context_.dataset->lateness_of(group_.id));

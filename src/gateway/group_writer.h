@@ -63,6 +63,9 @@ class GroupWriter final : public Writer {
   // One that seemed `future` by a clock that may have been stale.
   void take_early(std::uint32_t index, const Held& early);
 
+  // Answers `invalid` to the sensor's records that are in no batch. None may be only in a spool.
+  void refuse_unjudged(std::uint32_t index, const std::string& why);
+
   // Call it for each of a script's records.
   void note_time(const Offer& offer);
 

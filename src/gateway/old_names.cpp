@@ -8,7 +8,10 @@ constexpr Duration catalog_awaited_max = 3s;
 
 // A script fetches the catalogue each second.
 constexpr Duration names_last = 1s;
-constexpr Duration out_of_touch_after = 2 * names_last;
+constexpr Duration out_of_touch_after = names_last + 200ms;
+
+// A caller may have looked a name up just before the new catalogue came.
+constexpr Duration callers_follow_within = 250ms;
 
 }  // namespace
 
@@ -27,6 +30,7 @@ bool OldNames::may_have_missed_news(const GroupWriter& writer) const {
 }
 
 Result<> OldNames::review(std::map<GroupId, GroupWriter>& writers) {
+  if (context_.drained > misnamed_until_) misnamed_.clear();
   std::uint64_t shown = 0;
   for (auto& [group, writer] : writers) {
     writer.doubt_names(may_have_missed_news(writer));
@@ -55,21 +59,32 @@ Result<> OldNames::review(std::map<GroupId, GroupWriter>& writers) {
 void OldNames::on_change(const Sensor& before) {
   const Sensor& after = *context_.dataset->find(before.id);
   if (after.name != before.name) given_up_[before.name] = before.id;
-  if (after.retired && !before.retired) retired_ = before.name;
+  // A retired sensor takes no new writer, though one that it had goes on.
+  if (after.retired && !before.retired && answered_at_ == long_ago) found_[before.id] = before.name;
 }
 
-Result<> OldNames::check() {
-  std::optional<std::string> lost = std::exchange(retired_, {});
+std::map<SensorId, std::string> OldNames::check() {
+  const bool was_out_of_touch =
+      is_cut_off_ || context_.now.steady >= answered_at_ + out_of_touch_after;
   std::erase_if(given_up_, [&](const auto& each) {
     const Sensor* holder = context_.dataset->find(each.first);
-    if (holder != nullptr && holder->id != each.second) lost = each.first;
+    if (was_out_of_touch && holder != nullptr && holder->id != each.second)
+      found_[each.second] = each.first;
     return holder != nullptr;
   });
-  if (!lost || (!is_cut_off_ && context_.now.steady < answered_at_ + out_of_touch_after)) return {};
-  return fail(ErrorCode::unavailable,
-              "this writer went by an old catalogue, whose '{}' has since been retired or "
-              "replaced; start it again",
-              *lost);
+  std::map<SensorId, std::string> reasons;
+  for (const auto& [sensor, name] : std::exchange(found_, {})) {
+    misnamed_[sensor] = reasons[sensor] = fmt::format(
+        "this writer went by an old catalogue, whose '{}' has since been retired or replaced",
+        name);
+    misnamed_until_ = context_.clock_at(context_.now.steady) + callers_follow_within;
+  }
+  return reasons;
+}
+
+const std::string* OldNames::refusal_of(SensorId sensor) const {
+  const auto found = misnamed_.find(sensor);
+  return found != misnamed_.end() ? &found->second : nullptr;
 }
 
 }  // namespace freezeframe::gateway

@@ -1,7 +1,7 @@
 // A script finds its sensors by name, and in an old catalogue a name may be another sensor's. So it
 // judges no record while a group shows that names have changed since its catalogue, or while it
-// hears neither that group nor the directory. And it stops if one of its names changed hands while
-// it was out of touch.
+// hears neither that group nor the directory. If one of its names changed hands while it was out
+// of touch, it refuses the records that have waited by that name.
 #pragma once
 
 #include "gateway/group_writer.h"
@@ -21,16 +21,22 @@ class OldNames {
   Result<> review(std::map<GroupId, GroupWriter>& writers);
 
   // For a new catalogue, call the first with each sensor taken on that has changed, as it was
-  // `before`. The second then fails unless the catalogue bears out the names that were used.
+  // `before`. The second then gives those whose waiting records must be refused, and why.
   void on_change(const Sensor& before);
-  Result<> check();
+  std::map<SensorId, std::string> check();
+
+  // For a moment, so must the records that are still on their way.
+  bool refuses_any() const { return !misnamed_.empty(); }
+  const std::string* refusal_of(SensorId sensor) const;
 
  private:
   bool may_have_missed_news(const GroupWriter& writer) const;
 
   Context& context_;
   std::map<std::string, SensorId> given_up_;  // Each still means that sensor, until another has it.
-  std::optional<std::string> retired_;
+  std::map<SensorId, std::string> found_;     // For the next check, with the names that were used.
+  std::map<SensorId, std::string> misnamed_;
+  Instant misnamed_until_ = beginning_of_time;
   Uptime answered_at_ = long_ago;
   bool directory_is_silent_ = false;
   bool is_cut_off_ = false;  // From a group too.

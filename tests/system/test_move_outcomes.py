@@ -29,11 +29,15 @@ def add_stranded_sensor(cluster: Cluster) -> None:
 
 
 def test_it_waits_for_a_group_that_stalls(cluster: Cluster) -> None:
-    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")  # On nodes 0 to 2.
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "10m")  # On nodes 0 to 2.
     cluster("sensors", "wind", "--add", "v", "--class", "slow")
+    time.sleep(1)
+    taken = now()
     with paused(cluster, 4, 5):
         moving = cluster.spawn("sensors", "wind", "--move-to", 1)
-        time.sleep(1.5)
+        for _ in range(2):  # The command keeps no writer out meanwhile.
+            time.sleep(0.25)
+            assert verdict(cluster, record("wind", time=taken)) == "saved"
     assert moving.wait(PATIENCE_S) == 0, moving.communicate()
     assert picture(cluster, save(cluster, "wind"), "--class", "default")
 

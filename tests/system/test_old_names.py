@@ -1,15 +1,21 @@
 """A script with an old catalogue saves nothing in a sensor that has lost its name."""
 
+import signal
 import subprocess
 import time
 
 import pytest
-from harness import PATIENCE_S, Cluster
+from harness import PATIENCE_S, Cluster, pause_process
 from namespaces import dropping
 from nodes import paused, settle
 from usage import Script, place, record, rows, save
 
 CUT_OFF = 5002  # The id of a group of processes.
+
+
+def values_of_the_former(cluster: Cluster) -> list[int]:
+    saved = rows(cluster, "range", "@1", "now", "--current-names", "--sensors", "feeder-old")
+    return [row["values"]["v"] for row in saved]
 
 
 @pytest.mark.parametrize("past", ["none", "ran", "wrote it", "saw it renamed", "saw it moved"])
@@ -30,6 +36,10 @@ def test_a_record_does_not_go_to_the_former_holder_of_its_name(isolated: Cluster
     if script and past == "saw it renamed":
         isolated("sensors", "feeder", "--rename", "feeder-old")
         script.keep_saving(1.5, "feeder")
+    before = len(rows(isolated, "range", "@1", "now", "--sensors", "feeder*"))
+    if script and past != "ran":
+        script.save("feeder")
+        before += 1
     with dropping(f"meta skgid {CUT_OFF} tcp dport {{ {Cluster.PORT}, {Cluster.PORT + 1} }}",
                   f"meta skgid != {CUT_OFF} tcp dport {Cluster.PORT + 2}"):
         if past != "saw it renamed":
@@ -41,8 +51,29 @@ def test_a_record_does_not_go_to_the_former_holder_of_its_name(isolated: Cluster
         script.send(record("feeder", 2))
         time.sleep(4)
     script.process.communicate(timeout=PATIENCE_S)
-    saved = rows(isolated, "range", "@1", "now", "--current-names", "--sensors", "feeder-old")
-    assert {row["values"]["v"] for row in saved} == {1}
+    assert values_of_the_former(isolated) == [1] * before
+
+
+@pytest.mark.parametrize("change", ["retired", "replaced"])
+def test_a_script_that_was_paused_meanwhile_goes_on_with_its_other_sensors(trio: Cluster,
+                                                                           change: str) -> None:
+    script = Script(trio)
+    script.keep_saving(0.2, "feeder", "other")
+    pause_process(script.process.pid)
+    if change == "retired":
+        trio("sensors", "feeder", "--retire")
+    else:
+        trio("sensors", "feeder", "--rename", "feeder-old")
+        trio("sensors", "feeder", "--add", "v")
+    time.sleep(1.3)
+    script.send(record("other"))
+    script.send(record("feeder", 2))
+    script.process.send_signal(signal.SIGCONT)
+    assert script.answer()["status"] == "saved"
+    script.answer()
+    script.keep_saving(0.5, "other", "feeder", value=3)
+    if change == "replaced":
+        assert values_of_the_former(trio) == [1] * 4
 
 
 def test_a_name_is_not_given_away_while_its_writer_could_not_be_told(cluster: Cluster) -> None:
