@@ -16,7 +16,6 @@ constexpr std::size_t silent_max = 1;
 void Canvass::overhear(NodeId from, const Message& message, Now now) {
   const auto* body = std::get_if<GroupMessage>(&message.body);
   const auto* hello = std::get_if<Hello>(body);
-  if (std::get_if<Create>(body) != nullptr && state_.latest() == nullptr) is_disk_current_ = true;
   // Beside a verified majority, nobody need be asked.
   if (hello != nullptr && !hello->verified && !hello->has_left && may_have_forgotten() &&
       (state_.intact() || (hello->intact && hello->accepted != Term{}))) {

@@ -18,7 +18,7 @@ class Canvass {
   Canvass(const ReplicaState& state, const PeerTable& peers, const KnownNodes& cluster)
       : state_(state), peers_(peers), cluster_(cluster), round_{raw(state.incarnation)} {}
 
-  // Its note (S5) shows that its disk has forgotten no change of the roster.
+  // Its group is new, or its note (S5) shows that it has forgotten no change of the roster.
   void on_disk_is_current() { is_disk_current_ = true; }
 
   void overhear(NodeId from, const Message& message, Now now);

@@ -145,6 +145,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
                  [&](Create& create) {
+                   if (state_.latest() == nullptr) canvass_.on_disk_is_current();
                    clock_.on_create(create);
                    terms_.on_create(create.config);
                  },

@@ -119,6 +119,15 @@ def test_crashed_nodes_need_no_others(make_cluster: MakeCluster) -> None:
     assert digest(cluster, "now") == answer
 
 
+def test_a_restored_group_needs_no_others(make_cluster: MakeCluster) -> None:
+    source, cluster = make_cluster(groups=1), make_cluster(groups=2)
+    stamp = save(source, "meter")
+    source("backup", "--to", vault := source.dir / "vault")
+    kill_nodes(cluster, 2, 5)
+    cluster("restore", "--from", vault, "--dataset", "live", "--as", "copy")
+    assert digest(cluster, stamp, "--dataset", "copy") == digest(source, stamp)
+
+
 def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=2)
     stamp = save(cluster, "meter")
