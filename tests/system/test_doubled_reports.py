@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
+from known_bugs import known_bug
 from usage import SECOND, archived, nanos, rows
 
 
@@ -130,3 +131,13 @@ def test_a_backlog_hides_no_row_of_a_report_that_it_lacks(trio: Cluster) -> None
     trio("import", table(trio, "a", given), "--amend", "live")
     write_late(trio, [each for n, each in enumerate(times) if n % 10])
     assert set(given[::10]) <= set(shown(trio))
+
+
+@known_bug("a fast row in milliseconds may not give way to a later backlog", "== times")
+def test_a_fast_rounded_row_gives_way_to_its_backlog(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 720)
+    first = reports()[0]
+    times = [first + n * SECOND // 720 for n in range(100)]
+    trio("import", table(trio, "a", rounded(times, 10**6)), "--amend", "live")
+    write_late(trio, times)
+    assert shown(trio) == times
