@@ -44,6 +44,10 @@ std::vector<Parcel> pack(Context& context, Sensors& sensors,
     parcel.has_untimed = parcel.has_untimed || is_untimed(held->flags);
     ++parcel.count;
   }
+  // A later run puts the spool in order by these, and a sensor's line may span several.
+  Uptime earliest = never;
+  for (Parcel& parcel : boost::adaptors::reverse(parcels))
+    earliest = parcel.arrival.earliest = std::min(earliest, parcel.arrival.earliest);
   return parcels;
 }
 

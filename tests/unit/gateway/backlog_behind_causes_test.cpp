@@ -108,5 +108,34 @@ TEST_P(BacklogBehindCauses, ShrinksHoweverLongTheTurnsAre) {
 INSTANTIATE_TEST_SUITE_P(Loads, BacklogBehindCauses,
                          testing::Values(ChainLoad{2, 1, 1000}, ChainLoad{3, 3, 500}));
 
+// The first line takes several entries of the spool, and the last of them has an older record too.
+TEST(LinesInTheSpool, KeepTheirOrderThroughARestart) {
+  constexpr std::uint64_t count = 6000;
+  MemoryDisk spool;
+  Rig rig({.groups = 2, .lateness = 1s});
+  rig.spool = &spool;
+  const std::vector sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(1)};
+  Station& first = rig.add_gateway(sensors);
+  rig.pause_group(1, true);
+  first.send({sensors[2], 1, rig.now()});
+  for (const SensorId effect : {sensors[0], sensors[1]})
+    first.send({effect, 1, rig.now(), 0, {rig.token({sensors[2], 1})}});
+  rig.run_for(1ms);
+  const Instant time = rig.now();
+  for (std::uint64_t seq = 2; seq <= count; ++seq) {
+    for (const double value : {1, 2, 2}) first.send({sensors[0], seq, time + Duration(seq), value});
+  }
+  rig.run_for(1ms);
+  first.stop();
+  rig.pause_group(1, false);
+  Station& next = rig.add_gateway(sensors);
+  ASSERT_TRUE(rig.run_until([&] { return next.core().status().pending == 0; }));
+  rig.run_for(1100ms);
+  const Records stored = rig.stored();
+  ASSERT_EQ(stored.size(), count + 1);
+  for (std::size_t row = 0; row < stored.size(); ++row)
+    ASSERT_LT(load<double>(stored[row].values.data()), 2) << stored.seq[row];
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
