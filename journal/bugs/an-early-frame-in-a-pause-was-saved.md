@@ -16,6 +16,8 @@ Any other run is early only if the times leapt to it and came back, and if a lat
 | No fix is possible, since a concentrator that resumes with the present and then fills a gap sends the same bytes | Only up to the early frame's time. The concentrator never sends that time again with other values, and its present is never ahead of its path. |
 | Any frame that is followed by older ones is early | That rejects the concentrator's frames, and the sound frames before a clock's step back. |
 | Count back a period for each frame, from the last arrival | Each frame that is sent twice makes all before it seem a period earlier. |
+| A time that is a quarter of a period too recent for the path is false | An independent test of the fix made a concentrator's wait 20 ms shorter, and its sound frames were `future`. The read now waits up to 150 ms, holding the seal, for the frame that decides. |
+| The times come back in the very next run | The same test left one early report out, and leapt in two steps. |
 | Keep the longest rising series | A clock that stays ahead for longer than its error has false frames in that series. |
 
 **Cost.** Each frame by TCP has its time worked out once more, and three comparisons. Frames are copied only from a leap to the end of their read.

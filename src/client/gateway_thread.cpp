@@ -71,6 +71,13 @@ Setup CoreThread::observed(Setup setup) {
     rejections_.add(each, core_.clock());
     if (listener) listener(each);
   };
+  if (hooks_ == nullptr || !hooks_->on_role) return setup;
+  setup.on_event = [this, listener = setup.on_event](const Event& event) {
+    const bool writes = event.kind == Event::Kind::stream_opened;
+    if (event.group && (writes || event.kind == Event::Kind::standing_by))
+      hooks_->on_role(*event.group, writes);
+    if (listener) listener(event);
+  };
   return setup;
 }
 

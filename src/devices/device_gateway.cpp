@@ -161,6 +161,10 @@ Result<> DeviceGateway::connect() {
   hooks_.on_spool_safe = [this](Uptime through, bool clock_confirmed) {
     files_->on_spool_safe(through, clock_confirmed);
   };
+  hooks_.on_role = [this](GroupId group, bool writes) {
+    const std::lock_guard lock(rejected_mutex_);
+    if (settings_.standby) roles_.emplace_back(group, writes);
+  };
   former_->take_over_spools();
   inherited_.emplace();
   gateway_ = TRY(
@@ -320,7 +324,10 @@ void DeviceGateway::note_rejected(const Verdicts& verdicts) {
 void DeviceGateway::tell_bus_of_rejections() {
   std::unique_lock lock(rejected_mutex_);
   const auto rejected = std::exchange(rejected_, {});
+  const auto roles = std::exchange(roles_, {});
   lock.unlock();
+  for (const auto& role : roles)
+    feed_->visit([&](Feed::State& state) { state.bus.on_role(role.first, role.second); });
   const CatalogPtr catalog = gateway_->catalog();
   const Dataset* dataset = catalog->find(settings_.dataset);
   for (const auto& record : rejected) {

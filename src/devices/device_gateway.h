@@ -95,6 +95,7 @@ class DeviceGateway {
   std::optional<boost::unordered_flat_set<SensorId>> inherited_;
   std::mutex rejected_mutex_;
   std::vector<std::pair<SensorId, SensorTime>> rejected_;  // That may be of GOOSE.
+  std::vector<std::pair<GroupId, bool>> roles_;  // As `Hooks::on_role` gives them. The same lock.
   GatewayStatus earlier_;  // The counts of the gateways that this run has closed.
   std::atomic<const Gateway*> explainer_ = nullptr;
 

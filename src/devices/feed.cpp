@@ -164,7 +164,8 @@ bool Feed::sweep(const Intake* intake) {
   if (next_readable_ < host_.readable.size()) return false;
   host_.readable.clear();
   next_readable_ = 0;
-  host_.swept = std::max(host_.swept, std::min(sweep_began_, state_.bus.unread_from()));
+  host_.swept = std::max(host_.swept, std::min({sweep_began_, state_.bus.unread_from(),
+                                                std::exchange(host_.undated_from, end_of_time)}));
   state_.read_through = host_.swept - timing::gathering_max;
   // A link that had nothing then was silent until then, however long this process has paused since.
   if (host_.sweep_began >= tick_at_) {

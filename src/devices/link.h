@@ -22,8 +22,9 @@ class Link;
 struct LinkHost {
   std::unique_ptr<runtime::Poller> poller;
   ArrivalClock clock;
-  Instant swept = beginning_of_time;  // Every link that was readable by then has been read.
-  Uptime sweep_began;                 // Of the one that is under way.
+  Instant swept = beginning_of_time;   // Every link that was readable by then has been read.
+  Instant undated_from = end_of_time;  // A link of this sweep keeps frames that came after this.
+  Uptime sweep_began;                  // Of the one that is under way.
   Uptime hurried_at = long_ago;
   std::vector<Link*> readable;  // A link adds itself, and its `read` is then to be called.
 

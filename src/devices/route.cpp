@@ -117,6 +117,7 @@ void Router::admit(Route& route, SensorId sensor, bool counted) {
 
 void Router::shut(Route& route, Route::State state) {
   route.state = state;
+  route.lacks_a_record = route.lacks_a_record || !route.queue.empty();
   (state == Route::State::retired ? route.losses.retired : route.losses.lost) +=
       route.queued().size() / route.stride() + (std::exchange(route.hearsay, {}) ? 1 : 0);
   take_off(route, route.queued().size());
@@ -193,6 +194,7 @@ std::uint8_t* Router::keep(Route& route, Reading reading) {
   } else {
     return enqueue(route, reading);
   }
+  route.lacks_a_record = true;
   return nullptr;
 }
 

@@ -72,6 +72,8 @@ struct Route {
   bool counted = false;  // Its sequence numbers count reports; otherwise they are its times.
   bool regular = true;
   bool current = true;  // Its device still sends it.
+  bool lacks_a_record =
+      false;  // Some record has not reached its sensor, since this was last reset.
   std::uint32_t checks_left = 0;
   std::size_t values_size = 0;
 

@@ -29,8 +29,10 @@ class TcpArrivals {
   void add(const formats::c37::Frame& frame, Instant arrival,
            const formats::c37::StreamConfig* config);
 
-  // Nothing more is waiting.
-  void end();
+  // Nothing more is in the socket. It may keep the frames a little longer, if the next ones will
+  // show whether some were early. Then it must be called again soon.
+  void end(Instant now = end_of_time);
+  bool is_waiting() const { return !kept_.empty(); }
 
  private:
   // A frame's time is counted as arrivals are, so the difference is its delay.
@@ -47,6 +49,9 @@ class TcpArrivals {
   Duration leap_to(const Timed& frame) const;
   void pass(const Timed& frame);
   std::vector<bool> find_belied() const;
+  bool may_yet_be_belied() const;
+  std::vector<Run> find_runs();
+  Duration error_of_first(std::span<const Run> runs, std::size_t& count) const;
   void date_runs();
 
   Take take_;
@@ -61,6 +66,7 @@ class TcpArrivals {
   // From the first frame of a read that is in doubt.
   std::vector<formats::c37::HeldFrames::Held> kept_;
   std::vector<Timed> timed_;
+  Instant waits_until_ = end_of_time;
 };
 
 }  // namespace freezeframe::devices

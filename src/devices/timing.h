@@ -166,6 +166,11 @@ constexpr Duration turn_length_max = 2 * reading_time_max;
 // A frame that is less early than this keeps its read's arrival.
 constexpr Duration early_from = 50ms;
 
+// After a pause, frames wait this long for the one that may belie some of them. One whose time is
+// then still too recent for its path, by more than the second, is taken for early.
+constexpr Duration true_frame_awaited = 150ms;
+constexpr Duration path_quickens_max = 100ms;
+
 // --- waiting_files.cpp
 
 constexpr Duration look_for_ended_runs_every = 200ms;

@@ -131,7 +131,7 @@ constexpr Duration jump_min = 20ms;
 constexpr int jump_outlasted = 10;
 
 // A writer that has jumped with the replicas may hold the frontier for as long as this, once.
-constexpr Duration jump_waited_out = 2s;
+constexpr Duration jump_waited_out = 1min;
 
 // Between two tries to copy a span from a peer.
 constexpr Duration between_span_copies = 1s;

@@ -34,6 +34,8 @@ struct Hooks {
   bool directory_is_silent = false;  // Gateways only. The source has just waited for it.
   // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.
   std::function<void(Uptime, bool)> on_spool_safe;
+  // Gateways only. Called as it comes to write a group, or to stand by for the other of its pair.
+  std::function<void(GroupId, bool writes)> on_role;
   std::optional<std::string> host;  // Nodes only: the machine that it stands for.
   bool rewrites_all = false;        // Likewise. As in `HistoryShape`.
   // Nodes only. Called twice a second with the directory's log, which is empty unless it is here.

@@ -140,6 +140,9 @@ void Bus::tick(Instant read_through) {
       report(heard->label, heard->trouble, heard->silent ? fallen_silent : stream.trouble);
     heard->follow_lifetime();
   }
+  observe_again([](Route& route, const iec61850::GooseStream&) {
+    return route.state == Route::State::admitted && std::exchange(route.lacks_a_record, false);
+  });
   // A sensor that is still expected makes every answer wait out the lateness.
   end_streams([this](const HeardStream& heard) {
     return heard.silent &&
@@ -188,13 +191,33 @@ void Bus::look_after(Tap& tap, Instant now) {
             {{"device", label}, {"frames", std::to_string(more)}, {"why", tap.port.last_damage}});
 }
 
-void Bus::on_rejected(SensorId sensor, SensorTime time) {
+void Bus::observe_again(
+    const std::function<bool(Route&, const iec61850::GooseStream&)>& lacks_state) {
   for (const auto& stream : decoder_.streams()) {
     if (stream->identity.protocol != Protocol::goose) continue;
-    for (const RoutePtr& route : heard_of(*stream).routes()) {
-      if (route->sensor == sensor) static_cast<iec61850::GooseStream&>(*stream).on_rejected(time);
+    auto& relay = static_cast<iec61850::GooseStream&>(*stream);
+    for (const RoutePtr& route : heard_of(relay).routes()) {
+      if (lacks_state(*route, relay)) relay.observe_again(!writes_.empty());
     }
   }
+}
+
+// A standby's observations are all rejected, since each has a key of its own.
+void Bus::on_rejected(SensorId sensor, SensorTime time) {
+  observe_again([&](const Route& route, const iec61850::GooseStream& relay) {
+    const auto writes = writes_.find(route.group);
+    return route.sensor == sensor && relay.latest() == time &&
+           (writes == writes_.end() || writes->second);
+  });
+}
+
+// The other may have heard less, or more.
+void Bus::on_role(GroupId group, bool writes) {
+  const bool is_first = writes_.insert_or_assign(group, writes).second;
+  if (!writes || is_first) return;
+  observe_again([&](const Route& route, const iec61850::GooseStream&) {
+    return route.state == Route::State::admitted && route.group == group;
+  });
 }
 
 std::vector<iec61850::SampledStream*> Bus::sampled_streams() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "devices/bus/packet_ring.h"
@@ -99,6 +100,9 @@ class Bus {
   // That record of a sensor was not saved.
   void on_rejected(SensorId sensor, SensorTime time);
 
+  // Only for one of a pair.
+  void on_role(GroupId group, bool writes);
+
   // No more will be read. Samples that wait for a rate can still be copied.
   void close();
 
@@ -125,6 +129,7 @@ class Bus {
   std::set<std::string> unheard;  // The labels of publishers that only an earlier run heard.
 
  private:
+  void observe_again(const std::function<bool(Route&, const iec61850::GooseStream&)>& lacks_state);
   Tap* tap_with_oldest_block();
   static void look_after(Tap& tap, Instant now);
   void end_streams(const std::function<bool(const HeardStream&)>& has_ended);
@@ -133,6 +138,7 @@ class Bus {
 
   const ArrivalClock& clock_;
   const Instant measured_at_;
+  std::map<GroupId, bool> writes_;  // Empty unless it is one of a pair.
   std::deque<Tap> taps_;
   iec61850::Decoder decoder_;
   std::vector<iec61850::HeldSamples> left_;  // By the streams that it has closed.

@@ -44,6 +44,8 @@ PmuFacts HeardStream::facts_with(const TapSettings& settings) const {
 void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
   PmuFacts facts = facts_with(tap().settings);
   if (!routes_.empty() && is_same(routes_.front()->pmu.spec, facts.spec)) return;
+  const bool is_renamed = !routes_.empty() && routes_.front()->pmu.spec.name != facts.spec.name;
+  const bool lacks_a_record = is_renamed || (!routes_.empty() && routes_.front()->lacks_a_record);
   leave_route();
   missing.restart();
   lifetime_ = unusual_lifetime();
@@ -55,6 +57,7 @@ void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
     }
   }
   routes_ = {router_.add_route(std::move(facts), tap().losses)};
+  routes_.front()->lacks_a_record = lacks_a_record;
 }
 
 // Zero unless it is longer than a later run would wait for it anyway.

@@ -106,7 +106,7 @@ void GooseStream::take(const Goose& goose, Arrival arrival) {
   if (hash != hash_) {
     take_change(goose, hash, arrival);
   } else {
-    same_flags ? void(++repeats) : observe(arrival);
+    same_flags && !(lacks_record_ && awaits_a_frame_) ? void(++repeats) : observe(arrival);
   }
   known_through_ = std::max(arrival.time(), latest_);
 }
@@ -153,6 +153,7 @@ bool GooseStream::is_outdated(std::uint64_t hash, Instant arrival) {
 
 void GooseStream::tick(Arrival now) {
   expire(now);
+  if (awaits_a_frame_ && (flags_ & status::silent) == 0) return;
   if (lacks_record_ && now.at >= observed_at_ + observe_again_after) observe(now);
 }
 

@@ -16,8 +16,15 @@ class GooseStream final : public Stream {
   void take(const Goose& goose, Arrival arrival);
   void tick(Arrival now) override;
 
-  // If that was its latest record, pictures lack its state, which it then observes again.
-  void on_rejected(SensorTime time) { lacks_record_ = lacks_record_ || time == latest_; }
+  // Of the record that pictures should show.
+  SensorTime latest() const { return latest_; }
+
+  // Pictures may lack its state. If another listener may have heard a later one, only the next
+  // frame shows that it still holds.
+  void observe_again(bool awaits_a_frame) {
+    lacks_record_ = !values_.empty();
+    awaits_a_frame_ = awaits_a_frame;
+  }
 
   std::uint64_t missed_states() const { return missed_states_; }
 
@@ -53,6 +60,7 @@ class GooseStream final : public Stream {
   SensorTime midnight_ = SensorTime::min();  // Of the last leap second that it has followed.
   Instant observed_at_ = beginning_of_time;
   bool lacks_record_ = false;
+  bool awaits_a_frame_ = false;
   std::uint64_t missed_states_ = 0;
 };
 

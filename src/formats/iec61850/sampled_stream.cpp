@@ -24,6 +24,7 @@ constexpr Duration held_for_max = 3s;
 constexpr Duration proof_wait_max = 2100ms;
 constexpr Duration doubt_lasts = 100ms;  // It outlasts jitter.
 constexpr Duration restart_min = 500ms;
+constexpr Duration reordering_max = 2ms;  // Between two redundant networks.
 
 // A stray frame makes no sensor.
 constexpr std::size_t first_samples = 3;
@@ -54,7 +55,7 @@ std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edit
 void SampledStream::take(const Sample& sample, Arrival arrival) {
   if (sample.refreshed != refreshed_) follow_clock(sample, arrival);
   doubts_rate_ = doubts_rate_ || arrival.at > last_taken_ + restart_min;
-  if (doubts_rate_) watch_for_stall(sample, arrival);
+  if (doubts_rate_ || stall_.is_lagging()) watch_for_stall(sample, arrival);
   last_taken_ = arrival.at;
   last_count_ = sample.count;
   own_rate_ = sample.rate;
@@ -80,7 +81,14 @@ void SampledStream::watch_for_stall(const Sample& sample, Arrival arrival) {
   const std::int64_t steps = (sample.count + rate + rate / 2 - last_count_) % rate - rate / 2;
   if (steps == 1 && arrival.at > last_taken_ + restart_min && may_be_held_up())
     stall_.suspect(arrival);
-  stall_.watch(arrival, Duration(1s) * steps / rate);
+  const Duration step = Duration(1s) * steps / rate;
+  const bool breaks = std::chrono::abs(step) > reordering_max;
+  if (breaks && stall_.is_lagging()) {
+    release_held();
+    doubts_rate_ = true;
+    stall_.suspect(arrival);
+  }
+  stall_.watch(arrival, breaks ? 0s : step);
 }
 
 // Only a refrTm that has just changed tells the time, since some units seldom or never renew it.

@@ -17,6 +17,7 @@ constexpr Duration lag_skips_max = 125ms;
 // One that gains nothing for this long is not behind at all.
 constexpr Duration steady_lag_max = 2s;
 
+constexpr Duration prompt_within = 20ms;
 constexpr Duration clock_move_min = 50ms;
 
 }  // namespace
@@ -26,8 +27,9 @@ void Stall::watch(Arrival arrival, Duration step) {
   const Duration took = arrival.at - suspected_->since;
   const bool is_a_rush = suspected_->sampled >= took + rush_gains;
   suspected_->sampled += step;
-  if (is_a_rush) lag_ = Lag{.fell_at = arrival.at};
-  if (is_a_rush || took > rush_awaited) suspected_.reset();
+  if (!is_a_rush && took <= rush_awaited) return;
+  suspected_.reset();
+  lag_ = is_a_rush ? std::optional(Lag{.fell_at = arrival.at}) : std::nullopt;
 }
 
 SensorTime Stall::place_after_leap(SensorTime nearest, SensorTime last, Arrival arrival,
@@ -39,7 +41,10 @@ SensorTime Stall::place_after_leap(SensorTime nearest, SensorTime last, Arrival 
   if (!lag_) return nearest;
   if (const Duration lag = arrival.time() - continued; lag < lag_->least - rush_gains)
     lag_ = Lag{lag, arrival.at};
-  if (skipped <= lag_skips_max && arrival.at <= lag_->fell_at + steady_lag_max &&
+  if (arrival.at > last_arrival_.at + rush_awaited) lag_->fell_at = arrival.at;
+  const bool seems_prompt = std::chrono::abs(arrival.time() - nearest) < prompt_within;
+  if (skipped <= lag_skips_max &&
+      arrival.at <= lag_->fell_at + (seems_prompt ? rush_awaited : steady_lag_max) &&
       std::chrono::abs(arrival.lead - last_arrival_.lead) < clock_move_min)
     return continued;
   lag_.reset();

@@ -12,7 +12,10 @@ namespace freezeframe::formats::iec61850 {
 
 class Stall {
  public:
-  // The count goes on after a silence. So that was a stall, or whole seconds were lost.
+  bool is_lagging() const { return lag_ && !suspected_; }
+
+  // The count goes on after a silence, or breaks in a rush. So the next samples may be old ones, or
+  // the present ones after a loss.
   void suspect(Arrival arrival) { suspected_ = {arrival.at}; }
 
   // Takes each sample that comes meanwhile, and how far it is past the last, until their pace has

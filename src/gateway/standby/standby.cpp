@@ -162,6 +162,7 @@ bool Standby::has_leftovers() const {
 }
 
 void Standby::plan_turn() {
+  has_left_stream_ = false;
   if (!context_.policy.shares_slot || std::exchange(had_turn_, true)) return;
   const Duration lateness = group_.stream.lateness();
   const Instant floor = group_.drafts.seal();
@@ -169,6 +170,7 @@ void Standby::plan_turn() {
       floor + lateness >= context_.clock_at(hearing_since()))
     return;
   RARE_PATH("gateway: one of a pair takes a turn for its leftovers");
+  has_left_stream_ = true;
   turn_ends_at_ = floor + 1ns;
   for (const Parcel& parcel : group_.backlog.parcels()) {
     if (!is_leftover(parcel)) break;
@@ -218,8 +220,11 @@ Duration Standby::patience() const {
   Duration wanted = std::max(group_.stream.back_off(), (context_.clock - lateness - frontier) / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   // Taking over before it hears everything would make late what only the other has.
-  if (may_be_deaf_ || std::max(frontier, watch_.slot_sealed()) < hears_from())
-    return std::max(least, context_.grace());
+  // But the grace of a stream that is behind is extended, and one that was left does not come back.
+  if (may_be_deaf_ || std::max(frontier, watch_.slot_sealed()) < hears_from()) {
+    const bool is_resuming = has_left_stream_ && frontier < hears_from();
+    return std::max(least, is_resuming ? context_.grace() * 13 / 16 : context_.grace());
+  }
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 

@@ -65,6 +65,7 @@ class Standby {
   LateLane& late_;
   Instant turn_ends_at_ = end_of_time;
   bool had_turn_ = false;
+  bool has_left_stream_ = false;  // Its last turn was such a short one.
   bool stood_by_ = false;
   Uptime adopted_at_ = context_.now.steady;
   std::optional<Uptime> hearing_since_;

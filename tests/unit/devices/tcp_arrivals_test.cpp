@@ -29,10 +29,8 @@ class FramesInOneRead : public testing::Test {
   static Instant time_of(int number) { return Instant{1s * second + 20ms * number}; }
 
   // The last came when report `present` was due. Gives those that are dated as `future`.
-  std::set<int> read(const std::vector<Reports>& all, int present) {
+  std::set<int> read(const std::vector<Reports>& all, int present, bool waits = false) {
     early.clear();
-    given = 0;
-    int added = 0;
     arrivals.begin(std::exchange(read_at, time_of(present) + path), 0s);
     for (const auto& [first, last, is_false] : all) {
       for (int number = first; number <= last; ++number, ++added) {
@@ -43,8 +41,8 @@ class FramesInOneRead : public testing::Test {
                      read_at, &config);
       }
     }
-    arrivals.end();
-    EXPECT_EQ(given, added);
+    arrivals.end(waits ? read_at : end_of_time);
+    EXPECT_EQ(given < added, waits);
     return early;
   }
 
@@ -58,6 +56,7 @@ class FramesInOneRead : public testing::Test {
   const c37::StreamConfig config{.time_base = 50, .data_rate = 50};
   Instant read_at = time_of(0);
   std::set<int> early;
+  int added = 0;
   int given = 0;
   TcpArrivals arrivals{[this](const c37::Frame& frame, Instant arrival) {
     const auto number = static_cast<int>((frame.second - second) * 50 + frame.fraction);
@@ -73,7 +72,30 @@ TEST_F(FramesInOneRead, AreEarlyIfALaterOneBeliesThem) {
 }
 
 TEST_F(FramesInOneRead, OrIfTheirTimeIsStillOnItsWay) {
-  EXPECT_EQ(read({{11, 11, true}, {1, 10}}, 10), std::set{11});
+  read({{11, 11, true}, {1, 10}}, 10, true);
+  EXPECT_EQ(read({{11, 11}}, 11), std::set{11});
+  EXPECT_EQ(read({{32, 61, true}, {42, 45}}, 45), numbers(32, 61));
+}
+
+TEST_F(FramesInOneRead, HoweverManyRunsTheyMake) {
+  const auto both = [](std::set<int> some, std::set<int> more) {
+    some.merge(more);
+    return some;
+  };
+  EXPECT_EQ(read({{1, 5}, {26, 28, true}, {30, 70, true}, {51, 100}}, 100),
+            both(numbers(26, 28), numbers(30, 70)));
+  EXPECT_EQ(read({{116, 121, true}, {137, 142, true}, {113, 200}}, 200),
+            both(numbers(116, 121), numbers(137, 142)));
+  EXPECT_EQ(read({{231, 236, true}, {222, 227, true}, {213, 300}}, 300),
+            both(numbers(222, 227), numbers(231, 236)));
+  EXPECT_EQ(read({{321, 330, true}, {332, 420, true}}, 400),
+            both(numbers(321, 330), numbers(332, 420)));
+}
+
+TEST_F(FramesInOneRead, AreSoundIfTheirPathHasOnlyQuickened) {
+  read({{50, 60}, {1, 49}}, 59, true);
+  EXPECT_EQ(read({{61, 61}}, 60), none);
+  EXPECT_EQ(read({{110, 120}, {62, 109}}, 118), none);
 }
 
 TEST_F(FramesInOneRead, AreAsEarlyAsTheLastIfTheyGoOnToIt) {

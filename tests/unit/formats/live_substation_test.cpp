@@ -94,6 +94,17 @@ TEST_F(LiveSubstation, SoDoThoseAfterWholeSecondsWereLost) {
   EXPECT_TRUE(given == expected);
 }
 
+TEST_F(LiveSubstation, AndThoseAfterAQueueHasOverflowed) {
+  for (const Duration lost : {900ms, 1020ms, 2050ms}) {
+    sample_for(1500ms);
+    now.at += lost + 270ms;
+    sample_for(300ms);
+    sample_for(lost, 0);
+  }
+  sample_for(1s);
+  EXPECT_TRUE(given == expected);
+}
+
 TEST_F(LiveSubstation, SamplesFollowAClockThatIsSetRight) {
   now.lead -= 1s;
   sample_for(1500ms);

@@ -1,0 +1,29 @@
+"""A time service steps every clock forward by seconds, as when it changes its time scale."""
+
+import time
+from pathlib import Path
+
+from gateways import listing
+from harness import Cluster, eventually
+from pmu import RATE
+from scripted_pmu import Counting, magnitude
+from site_gateway import Gateway, late_log
+from test_corrected_clock import SECOND, shift_clock, shifted
+from usage import rows
+
+__all__ = ["shifted"]
+STEP_S = 5
+
+
+def test_a_gateways_frames_wait_for_the_nodes(shifted: Cluster, counting: Counting,
+                                              tmp_path: Path) -> None:
+    shifted("dataset", "set", "live", "--lateness", "1s")
+    Gateway(shifted, listing(counting))
+    with counting.between_reports:
+        shift_clock(tmp_path / "clock", STEP_S * SECOND)
+        counting.ahead = STEP_S * RATE
+    eventually(lambda: len(counting.wild) > 12 * RATE)
+    wanted = set(counting.wild[RATE // 2:12 * RATE])
+    end = f"@{time.time_ns() + STEP_S * SECOND}"
+    assert wanted <= set(map(magnitude, rows(shifted, "range", "@1", end)))
+    assert not wanted & set(map(magnitude, late_log(shifted)))
