@@ -1,15 +1,19 @@
 """A time service steps every clock forward by seconds, as when it changes its time scale."""
 
+import sys
 import time
 from pathlib import Path
 
 from gateways import listing
-from harness import Cluster, eventually
+from harness import ROOT, Cluster, eventually
 from pmu import RATE
 from scripted_pmu import Counting, magnitude
 from site_gateway import Gateway, late_log
-from test_corrected_clock import SECOND, shift_clock, shifted
+from test_corrected_clock import SECOND, shifted
 from usage import rows
+
+sys.path.insert(0, str(ROOT / "tests" / "audit"))
+from audit.shifted_clock import shift_clock  # noqa: E402
 
 __all__ = ["shifted"]
 STEP_S = 5

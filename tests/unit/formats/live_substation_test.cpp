@@ -41,8 +41,9 @@ class LiveSubstation : public testing::Test {
   // The unit's samples of that long. A path that is behind delivers ten times as fast.
   void sample_for(Duration length, int copies = 1) {
     for (const auto end = number + length / period; number < end; ++number) {
+      if (copies == 0) continue;
       now.at = std::max(now.at + period / 10, Instant{number * period + 1ms});
-      if (copies > 0) expected.emplace_back(start + number * period, false);
+      expected.emplace_back(start + number * period, false);
       for (int copy = 0; copy < copies; ++copy) {
         ++samples.frames;
         port.leap.follow(now.time(), now.lead);
