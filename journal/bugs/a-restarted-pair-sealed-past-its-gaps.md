@@ -6,15 +6,17 @@
 
 **Cause.** A gateway told the group only since when its present run had heard. Its spool and the gap after that counted for nothing.
 
-**Fix.** One of a pair that has a former run's records says that it has heard since those. When it gets the stream, and the frontier is from before its own start, it writes only them, seals no further, and leaves the stream as a kill would.
+**Not fixed. What was tried.** One of a pair that has a former run's records says that it has heard since those. When it gets the stream, and the frontier is from before its own start, it writes only them, seals no further, and leaves the stream as a kill would.
 The other does the same, and then the one that has heard for longer goes on. No message or rule of the group changes.
 
 **Considered.** Handing the standby's records to the writer, as for causes. The writer would not know how long to hold its seal for them.
 
-**What went wrong on the way.** The first version then waited its whole grace. But a stream that is over a second behind has its grace extended by 5 s, so an independent test waited 6.5 s for the first picture. It now waits 13/16 of the grace, which no extension covers.
+**Why it was undone.** It passed ten runs on real processes, and then three checks failed it.
 
-**Cost.** After such an outage, pictures return up to two graces later.
+- A stream that is over a second behind has its grace extended by 5 s. So an independent test waited 6.5 s for the first picture, and not 0.6 s.
+- The same test still had 95 to 197 late frames in 6 runs of 15. Which gateway gets a stream that was left is a race, which was not traced.
+- The simulator's seeds 886 and 989 broke P12. With no outage at all, a gateway left its stream and then stood by for it for a whole grace.
 
-**What is left.** A gateway takes one such turn. If it restarts twice before the other restarts once, it may seal past its first gap.
+**What to try next.** Let each `Open` list the spans that its gateway has heard, and let the group tell the writer how far it may seal. That is a change of the protocol.
 
-**Tests.** `PairThatIsRestartedInAnOutage.*`, `RestartedPair.*`.
+**Test.** `PairThatIsRestartedInAnOutage.*`, which is expected to fail.

@@ -186,12 +186,7 @@ Uptime GroupWriter::judge(bool cause_news) {
   more = live_.release(cause_news) || more;
   cut_if_full();
   const Uptime due = live_.on_turn();
-  flowing_ =
-      may_judge(live_.bytes_blocked()) && group_.backlog.empty() && !standby_.has_short_turn();
-  if (standby_.has_ended_turn() && group_.stream.is_open() && group_.drafts.oldest() == never) {
-    group_.stream.leave();
-    on_closed();
-  }
+  flowing_ = may_judge(live_.bytes_blocked()) && group_.backlog.empty();
   return more ? context_.now.steady : due;
 }
 
@@ -204,7 +199,6 @@ bool GroupWriter::replay() {
   const bool refusing = group_.claims.stopped() && context_.spool == nullptr;
   for (std::size_t done = 0;
        (may_judge(live_.bytes_blocked()) || refusing) && group_.backlog.fetch();) {
-    if (standby_.has_ended_turn()) return false;
     if (done >= most) return true;
     // A record after a gap must not take the rest of its own parcel for read.
     const Instant drained = std::exchange(context_.drained, group_.backlog.drained());
@@ -422,7 +416,6 @@ void GroupWriter::on_opened(const StreamWriter& writer) {
 void GroupWriter::on_loaded() {
   loaded_ = true;
   standby_.end();
-  standby_.plan_turn();
   // A gateway that takes over can save these, but not after later ones.
   group_.backlog.push_front(late_.take_if(&Parcel::has_untimed));
   floor_ = group_.drafts.seal();
@@ -457,8 +450,6 @@ void GroupWriter::on_closed() {
   Writer::on_closed();
   noted_moves_.clear();
   sealer_.on_closed();
-  if (standby_.has_short_turn()) sealer_.unpin();
-  standby_.on_closed();
 }
 
 bool GroupWriter::on_acked(const Batch& batch) {
@@ -497,7 +488,6 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   if (stream.is_open()) {
     const bool prompt =
         finishing_ || !noted_moves_.empty() || sealer_.owes_notes() || !key_lookup_.idle();
-    sealer_.pin(standby_.turn_ends_at());
     next = std::min(next, sealer_.cut_if_due(prompt));
     next = std::min(next, idle_at());
   }

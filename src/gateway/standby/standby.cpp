@@ -22,12 +22,6 @@ constexpr Duration review_every = 100ms;
 // Beyond a sensor's period. Only some arrivals are noted, and they may come in bursts.
 constexpr Duration silent_after = 200ms;
 
-bool is_leftover(const Parcel& parcel) { return parcel.arrival.origin == Origin::recovered; }
-
-bool is_dated(const Parcel& parcel) {
-  return parcel.left_at != end_of_time && parcel.left_drained != beginning_of_time;
-}
-
 }  // namespace
 
 // Sources that have offered nothing yet may be waiting for the gateway to be ready.
@@ -157,27 +151,6 @@ void Standby::end() {
   take_back_tracked();
 }
 
-bool Standby::has_leftovers() const {
-  return !group_.backlog.empty() && is_leftover(group_.backlog.front());
-}
-
-void Standby::plan_turn() {
-  has_left_stream_ = false;
-  if (!context_.policy.shares_slot || std::exchange(had_turn_, true)) return;
-  const Duration lateness = group_.stream.lateness();
-  const Instant floor = group_.drafts.seal();
-  if (!has_leftovers() || !is_dated(group_.backlog.front()) ||
-      floor + lateness >= context_.clock_at(hearing_since()))
-    return;
-  RARE_PATH("gateway: one of a pair takes a turn for its leftovers");
-  has_left_stream_ = true;
-  turn_ends_at_ = floor + 1ns;
-  for (const Parcel& parcel : group_.backlog.parcels()) {
-    if (!is_leftover(parcel)) break;
-    if (is_dated(parcel)) turn_ends_at_ = std::max(turn_ends_at_, parcel.left_drained - lateness);
-  }
-}
-
 // By the other's corrections, the frontier may not have passed some that are in the late lane.
 void Standby::take_back_tracked() {
   const Instant floor = group_.drafts.seal();
@@ -200,8 +173,6 @@ void Standby::take_back_tracked() {
 // and waits for the whole grace.
 Instant Standby::hears_from() const {
   if (!context_.clock_confirmed) return end_of_time;
-  if (!had_turn_ && has_leftovers() && is_dated(group_.backlog.front()))
-    return group_.backlog.front().left_drained - group_.stream.lateness();
   return context_.clock_at(hearing_since()) + group_.stream.lateness() + start_slack;
 }
 
@@ -220,11 +191,8 @@ Duration Standby::patience() const {
   Duration wanted = std::max(group_.stream.back_off(), (context_.clock - lateness - frontier) / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   // Taking over before it hears everything would make late what only the other has.
-  // But the grace of a stream that is behind is extended, and one that was left does not come back.
-  if (may_be_deaf_ || std::max(frontier, watch_.slot_sealed()) < hears_from()) {
-    const bool is_resuming = has_left_stream_ && frontier < hears_from();
-    return std::max(least, is_resuming ? context_.grace() * 13 / 16 : context_.grace());
-  }
+  if (may_be_deaf_ || std::max(frontier, watch_.slot_sealed()) < hears_from())
+    return std::max(least, context_.grace());
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 

@@ -26,15 +26,6 @@ class Standby {
   // The stream is this gateway's own, and its sensors are loaded.
   void end();
 
-  // Call it then too. If this gateway has restarted while the frontier stood still, only the other
-  // can have what came meanwhile, and that may have a gap of its own further on. So this one writes
-  // only what its last run had left, and then leaves the stream to the other, once.
-  void plan_turn();
-  bool has_short_turn() const { return turn_ends_at_ != end_of_time; }
-  Instant turn_ends_at() const { return turn_ends_at_; }  // No seal of the turn may pass this.
-  bool has_ended_turn() const { return has_short_turn() && !has_leftovers(); }
-  void on_closed() { turn_ends_at_ = end_of_time; }
-
   // It has taken a sensor on, and may lack its first records.
   void on_adopted();
 
@@ -49,7 +40,6 @@ class Standby {
 
  private:
   Uptime hearing_since() const;
-  bool has_leftovers() const;
   std::vector<SensorId> own_sensors() const;
   std::vector<SensorId> writers_sensors() const;
   std::vector<SensorId> find_unwritten() const;
@@ -63,9 +53,6 @@ class Standby {
   GroupState& group_;
   const FrontierWatch& watch_;
   LateLane& late_;
-  Instant turn_ends_at_ = end_of_time;
-  bool had_turn_ = false;
-  bool has_left_stream_ = false;  // Its last turn was such a short one.
   bool stood_by_ = false;
   Uptime adopted_at_ = context_.now.steady;
   std::optional<Uptime> hearing_since_;
