@@ -12,8 +12,8 @@
 
 **Fix.** Every script judges nothing while a group shows later names than its catalogue, and nothing for a group when it has heard neither that group nor the directory for a second. If one of its names changed hands while it was out of touch, the records that waited by that name are `invalid`. The directory announces a rename, a retirement and the reuse of a name to every group of the sensor. A script that is cut off together with its group could hear of nothing, so a name is given away only if the group of its former holder answers.
 
-**Cost.** After a change of names or tags, a script's seals wait for one fetch of the catalogue. If it can reach the group but not the directory, it stops after 3 s, even if the change concerns other sensors. A freed name cannot be used again while that group is down. Each turn of a script looks at each of its groups once more.
+**Cost.** After a change of names or tags, a script's records wait for one fetch of the catalogue. If it can reach the group but not the directory, they wait until it can, even if the change concerns other sensors. Timed ones hold the frontier for 10 s at most, and are then late. A freed name cannot be used again while that group is down. Each turn of a script looks at each of its groups once more.
 
-**A mistake on the way.** At first the whole script stopped, even for a sensor that had only been retired. An independent test paused a script for 2 s, and lost 45 sound records of another sensor.
+**A mistake on the way.** At first the whole script stopped, even for a sensor that had only been retired. An independent test paused a script for 2 s, and lost 45 sound records of another sensor. It also stopped after 3 s without a newer catalogue, which failed a writer in the audit.
 
 **Test.** `test_old_names.py`.

@@ -286,7 +286,7 @@ class Gateway::Impl {
 
   // Without the directory this is the old catalogue, which shows nothing to be missing.
   void pass_on_catalog() {
-    const auto tell = admin_->stale() ? &Core::on_directory_silent : &Core::on_catalog_fetched;
+    const auto tell = admin_->stale() ? &Core::set_catalog : &Core::on_catalog_fetched;
     thread_.call([&](Core& core, Now now) {
       core.set_time(now);
       (core.*tell)(catalog());

@@ -170,7 +170,7 @@ struct Context {
   Uptime records_awaited_at = never;  // Until then, no record could let a picture go. Of this turn.
   bool input_ended = false;
   bool has_successor = false;   // Its sources go on, and another gateway is about to poll them.
-  bool judges_nothing = false;  // It awaits an earlier run's spool, or a newer catalogue.
+  bool judges_nothing = false;  // It awaits an earlier run's spool.
   bool has_memory_to_spare = false;  // Most of its buffer is free.
   bool is_out_of_memory = false;     // It has read on for causes, far past its buffer.
   bool seeks_sensors = false;  // It holds a frontier until it has reached some group of theirs.

@@ -451,10 +451,8 @@ Uptime Core::on_turn(Now now) {
   for (const Held& early : context_.early) hear(early.offer());
   // Sealing by a clock that was read after the sources would make late what came in between.
   const bool clock_moved = read_clock(now);
-  if (old_names_) {
-    if (const Result<> sure = old_names_->review(writers_); !sure) stop(sure.error());
-    if (fatal_) old_names_.reset();
-  }
+  if (fatal_) old_names_.reset();
+  if (old_names_) old_names_->review(writers_);
   judge_early();
   // And work done between the two would make arrivals seem earlier than they were.
   Uptime next = poll_sources();
@@ -630,7 +628,7 @@ Uptime Core::drain_late() {
   if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
     return never;
   shed();
-  if (old_names_ && context_.judges_nothing) return never;
+  if (old_names_ && old_names_->awaits_catalog()) return never;
   // P12: the seal waits until the sources are read.
   if (now > sources_read_at_ && now < sources_read_at_ + late_gives_way_for)
     return now + full_poll_after;

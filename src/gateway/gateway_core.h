@@ -19,7 +19,7 @@ class Core final : public Machine, private Intake {
   // spool, this blocks while it finds what an earlier run left there.
   Core(Network& network, Setup setup, CatalogPtr catalog, Now now);
 
-  // An idle script takes no turns, so call this before the three that follow.
+  // An idle script takes no turns, so call this before the two that follow.
   void set_time(Now now) { context_.now = now; }
 
   // A sensor whose `group` has changed is moved there.
@@ -33,13 +33,7 @@ class Core final : public Machine, private Intake {
     take_remains();
   }
 
-  // And for the one at hand, when the directory has not answered.
-  void on_directory_silent(CatalogPtr catalog) {
-    set_catalog(std::move(catalog));
-    if (old_names_) old_names_->on_silence();
-  }
-
-  // For a script, whose callers go by names. It must be told how each fetch ends.
+  // For a script, whose callers go by names.
   void watch_names() { old_names_.emplace(context_); }
 
   // A script's caller waits for the directory, perhaps with a new sensor's record in hand.

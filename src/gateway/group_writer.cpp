@@ -307,7 +307,7 @@ bool GroupWriter::expects_records() const {
 }
 
 bool GroupWriter::wants_stream() const {
-  if (group_.claims.stopped() || group_.stream.fatal()) return false;
+  if (group_.claims.stopped() || group_.stream.fatal() || stands_back_) return false;
   if (context_.now.steady < kept_open_until_ && group_.stream.is_open()) return true;
   if (context_.spool != nullptr && context_.spool->closed()) return false;
   if (!is_quiet()) return true;

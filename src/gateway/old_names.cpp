@@ -3,8 +3,8 @@
 namespace freezeframe::gateway {
 namespace {
 
-// Its streams hold the frontier meanwhile.
-constexpr Duration catalog_awaited_max = 3s;
+// By timed records that wait for a newer catalogue. The script then gives up its streams.
+constexpr Duration frontier_held_max = 10s;
 
 // A script fetches the catalogue each second.
 constexpr Duration names_last = 1s;
@@ -17,7 +17,7 @@ constexpr Duration callers_follow_within = 250ms;
 
 void OldNames::on_answer() {
   answered_at_ = context_.now.steady;
-  directory_is_silent_ = is_cut_off_ = false;
+  is_cut_off_ = false;
   if (waits_since_ != never && ++answers_in_wait_ == 1) context_.log({Event::Kind::catalog_needed});
 }
 
@@ -29,9 +29,9 @@ bool OldNames::may_have_missed_news(const GroupWriter& writer) const {
          (writer.doubts_names() && stream.writer()->lacks_config());
 }
 
-Result<> OldNames::review(std::map<GroupId, GroupWriter>& writers) {
+void OldNames::review(std::map<GroupId, GroupWriter>& writers) {
   if (context_.drained > misnamed_until_) misnamed_.clear();
-  std::uint64_t shown = 0;
+  std::uint64_t shown = version_awaited_;
   for (auto& [group, writer] : writers) {
     writer.doubt_names(may_have_missed_news(writer));
     is_cut_off_ = is_cut_off_ || writer.doubts_names();
@@ -45,15 +45,11 @@ Result<> OldNames::review(std::map<GroupId, GroupWriter>& writers) {
     answers_in_wait_ = 0;
     context_.log({Event::Kind::catalog_needed});
   }
-  context_.judges_nothing = is_behind;
-  if (is_behind) {
-    for (auto& [group, writer] : writers) writer.doubt_names(true);
-  }
   waits_since_ = is_behind ? std::min(waits_since_, context_.now.steady) : never;
-  if (!directory_is_silent_ || waits_since_ > context_.now.steady - catalog_awaited_max) return {};
-  return fail(ErrorCode::unavailable,
-              "the directory does not answer, and sensors' names or tags have changed since the "
-              "catalogue at hand");
+  for (auto& [group, writer] : writers) {
+    if (is_behind) writer.doubt_names(true);
+    writer.stand_back(waits_since_ <= context_.now.steady - frontier_held_max);
+  }
 }
 
 void OldNames::on_change(const Sensor& before) {

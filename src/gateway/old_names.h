@@ -11,14 +11,13 @@ namespace freezeframe::gateway {
 class OldNames {
  public:
   explicit OldNames(Context& context) : context_(context) {}
-  ~OldNames() { context_.judges_nothing = false; }
 
-  // The directory has given or confirmed the present catalogue; or it was asked in vain.
+  // The directory has given or confirmed the present catalogue.
   void on_answer();
-  void on_silence() { directory_is_silent_ = true; }
 
-  // Call it in each turn, before any judging. It fails once it has waited too long.
-  Result<> review(std::map<GroupId, GroupWriter>& writers);
+  // Call it in each turn, before any judging.
+  void review(std::map<GroupId, GroupWriter>& writers);
+  bool awaits_catalog() const { return waits_since_ != never; }
 
   // For a new catalogue, call the first with each sensor taken on that has changed, as it was
   // `before`. The second then gives those whose waiting records must be refused, and why.
@@ -38,7 +37,6 @@ class OldNames {
   std::map<SensorId, std::string> misnamed_;
   Instant misnamed_until_ = beginning_of_time;
   Uptime answered_at_ = long_ago;
-  bool directory_is_silent_ = false;
   bool is_cut_off_ = false;  // From a group too.
   Uptime waits_since_ = never;
   std::uint64_t version_awaited_ = 0;

@@ -8,7 +8,7 @@ import pytest
 from harness import PATIENCE_S, Cluster, pause_process
 from namespaces import dropping
 from nodes import paused, settle
-from usage import Script, place, record, rows, save
+from usage import Script, now, picture, place, record, rows, save
 
 CUT_OFF = 5002  # The id of a group of processes.
 
@@ -74,6 +74,25 @@ def test_a_script_that_was_paused_meanwhile_goes_on_with_its_other_sensors(trio:
     script.keep_saving(0.5, "other", "feeder", value=3)
     if change == "replaced":
         assert values_of_the_former(trio) == [1] * 4
+
+
+def test_a_script_waits_for_names_that_it_missed_and_holds_no_frontier_for_long(
+        cluster: Cluster) -> None:
+    cluster("dataset", "create", "first")
+    cluster("dataset", "create", "west", "--lateness", "500ms")  # On nodes 3 to 5.
+    script = Script(cluster, "--dataset", "west")
+    script.keep_saving(0.2, "feeder", "other")
+    pause_process(script.process.pid)
+    cluster("sensors", "other", "--rename", "another", "--dataset", "west")
+    time.sleep(0.5)
+    with paused(cluster, 0, 1):
+        script.process.send_signal(signal.SIGCONT)
+        time.sleep(1.5)
+        script.send(record("feeder", time=now()))
+        script.send(record("feeder"))
+        assert picture(cluster, now(0.5), "--dataset", "west")
+    assert script.answer()["status"] in ("saved", "late")
+    assert script.answer()["status"] == "saved"
 
 
 def test_a_name_is_not_given_away_while_its_writer_could_not_be_told(cluster: Cluster) -> None:
