@@ -10,12 +10,12 @@ But that was also a true fault, and the product answered it wrongly: it put each
 **Fix.** `Stall` continues the times of a count that has no break. After a silence of over half a second, whole seconds may have been lost instead, so the samples wait until they have gained 100 ms on their arrivals, or for 200 ms.
 The sender caches its frames, and keeps the lock while it sends.
 
-**Wrong guesses.** The first version let a lagging stream skip 125 ms. An independent test overflowed a queue, and 2 s of prompt samples were a second early. Any break now starts the wait again.
+**Wrong guesses.** The first version let a lagging stream skip 125 ms. An independent test overflowed a queue, and 2 s of prompt samples were a second early. Any break now starts the wait again, and so does a sample that comes as a prompt one would.
 A high priority for the sender starved the test's other threads.
 
 **Cost.** A few comparisons and one division for each sample. Samples after a loss of exactly whole seconds wait 200 ms, and may be late.
 
-**What is left.** A path that holds samples up for over half a second, and loses the first of them, still gives them the wrong second.
+**What is left.** A path that holds samples up for over half a second, and loses the first of them, still gives them the wrong second. So it does to the last 20 ms of a queue that has lost just whole seconds.
 Under the same overload 6 runs of 24 still fail: each process then gets a tenth of a core, which is less than the sender needs.
 
 **Tests.** `LiveSubstation.*`, which also has the live leap second.

@@ -24,6 +24,7 @@ constexpr Duration held_for_max = 3s;
 constexpr Duration proof_wait_max = 2100ms;
 constexpr Duration doubt_lasts = 100ms;  // It outlasts jitter.
 constexpr Duration restart_min = 500ms;
+constexpr Duration prompt_within = 20ms;
 constexpr Duration reordering_max = 2ms;  // Between two redundant networks.
 
 // A stray frame makes no sensor.
@@ -83,7 +84,12 @@ void SampledStream::watch_for_stall(const Sample& sample, Arrival arrival) {
     stall_.suspect(arrival);
   const Duration step = Duration(1s) * steps / rate;
   const bool breaks = std::chrono::abs(step) > reordering_max;
-  if (breaks && stall_.is_lagging()) {
+  // A loss of just whole seconds makes no break, but the sample after it comes as a prompt one
+  // does.
+  const SensorTime second = arrival.time() - Duration(1s) * sample.count / rate;
+  const bool seems_prompt =
+      std::chrono::abs(second - std::chrono::round<std::chrono::seconds>(second)) < prompt_within;
+  if ((breaks || seems_prompt) && stall_.is_lagging()) {
     release_held();
     doubts_rate_ = true;
     stall_.suspect(arrival);

@@ -1,5 +1,7 @@
 #include "formats/iec61850/stall.h"
 
+#include <utility>
+
 namespace freezeframe::formats::iec61850 {
 namespace {
 
@@ -17,18 +19,20 @@ constexpr Duration lag_skips_max = 125ms;
 // One that gains nothing for this long is not behind at all.
 constexpr Duration steady_lag_max = 2s;
 
-constexpr Duration prompt_within = 20ms;
 constexpr Duration clock_move_min = 50ms;
 
 }  // namespace
 
 void Stall::watch(Arrival arrival, Duration step) {
   if (!suspected_) return;
+  // Another stall is no steady pace.
+  if (arrival.at > std::exchange(suspected_->heard_at, arrival.at) + rush_awaited) suspect(arrival);
   const Duration took = arrival.at - suspected_->since;
   const bool is_a_rush = suspected_->sampled >= took + rush_gains;
   suspected_->sampled += step;
   if (!is_a_rush && took <= rush_awaited) return;
   suspected_.reset();
+  if (!is_a_rush) last_time_.reset();
   lag_ = is_a_rush ? std::optional(Lag{.fell_at = arrival.at}) : std::nullopt;
 }
 
@@ -42,9 +46,7 @@ SensorTime Stall::place_after_leap(SensorTime nearest, SensorTime last, Arrival 
   if (const Duration lag = arrival.time() - continued; lag < lag_->least - rush_gains)
     lag_ = Lag{lag, arrival.at};
   if (arrival.at > last_arrival_.at + rush_awaited) lag_->fell_at = arrival.at;
-  const bool seems_prompt = std::chrono::abs(arrival.time() - nearest) < prompt_within;
-  if (skipped <= lag_skips_max &&
-      arrival.at <= lag_->fell_at + (seems_prompt ? rush_awaited : steady_lag_max) &&
+  if (skipped <= lag_skips_max && arrival.at <= lag_->fell_at + steady_lag_max &&
       std::chrono::abs(arrival.lead - last_arrival_.lead) < clock_move_min)
     return continued;
   lag_.reset();

@@ -35,6 +35,7 @@ class Stall {
  private:
   struct Suspected {
     Instant since;
+    Instant heard_at = since;
     Duration sampled{};
   };
 

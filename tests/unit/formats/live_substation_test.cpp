@@ -8,6 +8,7 @@
 #include "base/host.h"
 #include "formats/iec61850/goose_stream.h"
 #include "formats/iec61850/sampled_stream.h"
+#include "support/expected_to_fail.h"
 
 namespace freezeframe::formats::iec61850::live_substation_test {
 namespace {
@@ -82,7 +83,7 @@ TEST_F(LiveSubstation, SamplesThatTheirPathHoldsUpKeepTheirSecond) {
     now.at += 300ms;
     sample_for(10ms);
   }
-  sample_for(2s);
+  sample_for(6s);  // It catches up, so none is still held.
   EXPECT_TRUE(given == expected);
 }
 
@@ -103,6 +104,25 @@ TEST_F(LiveSubstation, AndThoseAfterAQueueHasOverflowed) {
     sample_for(lost, 0);
   }
   sample_for(1s);
+  EXPECT_TRUE(given == expected);
+}
+
+TEST_F(LiveSubstation, EvenByJustASecond) {
+  sample_for(1500ms);
+  now.at += 1270ms;
+  sample_for(300ms);
+  sample_for(1s, 0);
+  sample_for(1s);
+  ASSERT_EQ(given.size(), expected.size());
+  EXPECT_TRUE(std::equal(given.end() - rate, given.end(), expected.end() - rate));
+}
+
+TEST_F(LiveSubstation, HeldSamplesKeepTheirSecondIfTheFirstAreLost) {
+  sample_for(1500ms);
+  now.at += 1350ms;
+  sample_for(200ms, 0);
+  sample_for(3s);
+  const ExpectedToFail known("given == expected");
   EXPECT_TRUE(given == expected);
 }
 
