@@ -11,6 +11,7 @@ Before that, no peer dialled the new address until it was restarted.
 Dropping the link at once was our first idea. It would cut off every node that had yet to be restarted, when several addresses change in one file.
 
 **What failed.** One seed in 1,500 then stalled: a stray Hello had a dead process named, and the live one lost its vote just as the third replica died. No report can tell that from a real twin, so a named process is now displaced only by one that goes on greeting.
+Another seed then had a proposer name a dead process by its last Hello, though a later config named the live one. So that config now prevails.
 
 **Cost.** A client whose node does not answer reads the cluster file up to ten times a second.
 

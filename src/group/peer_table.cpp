@@ -10,17 +10,32 @@ namespace freezeframe::protocol {
 // T9. To name a dead process for a stray Hello would cost the live one its vote. So another takes
 // the place of a named one only by going on greeting, while that one does not.
 bool PeerTable::may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const {
-  const Incarnation known = peer.hello.incarnation;
-  if (std::exchange(peer.last_greeter, incarnation) != incarnation) peer.greets_since = now.steady;
-  if (incarnation == known) return false;
-  if (state_.latest() != nullptr && has_name(state_.latest()->names, from, known)) {
+  const Incarnation known = name_for(from, peer);
+  const Term term = state_.latest() != nullptr ? state_.latest()->term : Term{};
+  const std::pair contest(known, incarnation);
+  if (std::exchange(peer.contest, contest) != contest) peer.greets_since = now.steady;
+  if (incarnation != known && state_.latest() != nullptr &&
+      has_name(state_.latest()->names, from, known)) {
     const Duration greeted_for = now.steady - peer.greets_since;
-    if (std::ranges::count(peer.former, incarnation) != 0 && greeted_for < timing::presence)
+    const bool is_another = incarnation != peer.hello.incarnation;
+    if (is_another && std::ranges::count(peer.former, incarnation) != 0 &&
+        greeted_for < timing::presence) {
       return true;
-    if (!peer.cut_off && greeted_for < timing::urgent_heartbeat / 2) return true;
+    }
+    if (!(peer.cut_off && is_another) && greeted_for < timing::urgent_heartbeat / 2) return true;
   }
-  peer.former.at(peer.changes++ % peer.former.size()) = known;
+  if (incarnation != peer.hello.incarnation)
+    peer.former.at(peer.changes++ % peer.former.size()) = peer.hello.incarnation;
+  peer.hello_in = term;
   return false;
+}
+
+// A config that has come since the last Hello knows better.
+Incarnation PeerTable::name_for(NodeId node, const Entry& peer) const {
+  const Config* config = state_.latest();
+  if (config == nullptr || config->term == peer.hello_in) return peer.hello.incarnation;
+  const auto name = std::ranges::find(config->names, node, &Name::node);
+  return name != config->names.end() ? name->incarnation : peer.hello.incarnation;
 }
 
 void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
@@ -177,7 +192,7 @@ Names PeerTable::names() const {
     if (node == state_.self) {
       names.push_back({node, state_.incarnation});
     } else if (peer != entries_.end() && peer->second.hello_at != long_ago) {
-      names.push_back({node, peer->second.hello.incarnation});
+      names.push_back({node, name_for(node, peer->second)});
     }
   }
   return names;
@@ -205,7 +220,7 @@ bool PeerTable::has_stranger(const Config& config, Now now) const {
          std::ranges::any_of(entries_, [&](const auto& entry) {
            const auto& [node, peer] = entry;
            return contains(replicas, node) && now.steady < peer.hello_at + timing::presence &&
-                  (!has_name(config.names, node, peer.hello.incarnation) ||
+                  (!has_name(config.names, node, name_for(node, peer)) ||
                    peer.hello.awaited > config.term);
          });
 }

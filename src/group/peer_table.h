@@ -100,7 +100,9 @@ class PeerTable {
  private:
   struct Entry {
     Hello hello;
-    Incarnation last_greeter{};
+    Term hello_in;  // Of the latest config then.
+    std::pair<Incarnation, Incarnation>
+        contest;  // The one that it would name, and the last to greet.
     Uptime greets_since;
     std::array<Incarnation, 8> former{};
     std::size_t changes = 0;
@@ -111,6 +113,7 @@ class PeerTable {
   };
 
   bool may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const;
+  Incarnation name_for(NodeId node, const Entry& peer) const;
   Nodes those_that(bool Hello::*know) const;
 
   const ReplicaState& state_;
