@@ -10,7 +10,9 @@ std::map<StreamId, std::uint64_t> ProxyChecker::on_proxy(const Row& row, ProxyTo
   auto& given = given_[row.epoch];
   auto& [holder, latest] = given.try_emplace(row.from, asker, row).first->second;
   REQUIRE(holder == asker, "V7: {} gives two askers its proxy in one epoch", show(row.from));
-  latest = row;
+  // A reply that was long in the making has an older row than one that went before it.
+  for (Row::Entry& entry : latest.entries)
+    entry.held = std::max(entry.held, row.held(entry.stream));
 
   const auto cover_marks = [](const Row::Entry& one, const Row::Entry& other) {
     return std::min(one.held, other.held) >= std::max(one.mark, other.mark);
