@@ -105,7 +105,6 @@ class Cluster {
   StoreChecker store_checker_;
   Bucket bucket_{world_.random()};
   TierChecker tier_checker_{world_, bucket_, truth_};
-  std::uint64_t tier_runs_ = 0;
   bool has_tier_ = false;
   std::map<GroupId, GroupChecker> checkers_;
   std::uint64_t spot_check_odds_;

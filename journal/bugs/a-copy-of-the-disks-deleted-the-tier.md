@@ -13,3 +13,5 @@
 **Test.** `test_tier_copies.py`, `TenureTest.*` and `DeletionTest.ACopyOfTheDirectoryNeitherCutsNorPurges`.
 
 **Cost.** One more read of the tier in each round. After a whole group restarts, its uploads wait about 6 s. After a whole group moves, they wait for an operator.
+
+**Broken by this fix, and mended.** The directory's writer first took its sponsors from the dataset's groups. A dropped dataset has none, so after a change of writer the tier never heard of the drop. It now goes by the run of every node that it hears (`test_tier_after_mistakes.py`).

@@ -11,3 +11,5 @@
 **Test.** `test_a_dropped_dataset_does_not_give_way_to_an_old_drill`.
 
 **Cost.** None.
+
+**Broken by this fix, and mended.** It first took a dataset's beginning from its first entry, which a restore from a folder repeats. The cuts now note their first instant (`test_tier_after_mistakes.py`).

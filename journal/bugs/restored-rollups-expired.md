@@ -13,3 +13,5 @@
 **Test.** `test_restored_rollups_do_not_expire` and `Rollup.StaysWhileItIsHeldThoughLaterOnesExpire`.
 
 **Cost.** Trailing fields in holds, settings and bases. Nodes of 0.7.0 ignore them.
+
+**Broken by this fix, and mended.** The tier first took the rollups' span for a hold on records. Dropping an older hold within it then seemed to change nothing, and left no earlier copy. The two are now compared apart (`test_tier_after_mistakes.py`).

@@ -300,8 +300,8 @@ std::span<const SharedBytes> HostedGroup::directory_entries() const {
 void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {
   if (parts_ && parts_->directory) parts_->directory->on_group_message(from, group, message, now);
   const auto* status = std::get_if<ReplicaStatus>(&message);
-  if (parts_ && parts_->cuts && status != nullptr && status->tier)
-    parts_->cuts->on_status(from, group, *status->tier);
+  if (parts_ && parts_->cuts && status != nullptr && status->canvassed)
+    parts_->cuts->on_run_heard(from, raw(status->canvassed->process));
 }
 
 void HostedGroup::on_message(Peer from, Message&& message, Now now) {

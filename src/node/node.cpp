@@ -32,6 +32,7 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
                                          std::uint64_t seed, RowKey row_key, Now now,
                                          const HistoryShape& shape, BootMemory* memory,
                                          tier::Host tier) {
+  tier.run.id = seed;  // As its statuses give it.
   auto node = std::make_unique<Node>(Host{id,
                                           network,
                                           disk,

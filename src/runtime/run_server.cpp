@@ -61,8 +61,7 @@ std::vector<std::string> folders_set_aside(Disk& disk) {
 tier::Run this_run(const NodeEntry& self, const std::filesystem::path& folder) {
   std::error_code ignored;  // The folder has been opened.
   return {fmt::format("{} in {}", self.address.text(),
-                      std::filesystem::canonical(folder, ignored).native()),
-          random_seed()};
+                      std::filesystem::canonical(folder, ignored).native())};
 }
 
 Nodes nodes_in(const ClusterFile& cluster) {

@@ -92,10 +92,8 @@ Result<> Cutter::check_branch(const Cuts& cuts) const {
 
 Result<bool> Cutter::renew_tenure(const DatasetHead& head, const Sponsors& sponsors, Now now) {
   const GroupId anchor = head.groups.empty() ? directory_group : head.groups.front();
-  Sponsors of_anchor = sponsors;
-  std::erase_if(of_anchor, [=](const auto& each) { return each.first.first != anchor; });
   const auto has_older_peers = [&]() -> Result<bool> { return !TRY(tenure_.has_keepers(anchor)); };
-  return tenure_.renew(of_anchor, has_older_peers, now.steady);
+  return tenure_.renew(sponsors, anchor, has_older_peers, now.steady);
 }
 
 Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term branch,
@@ -173,6 +171,7 @@ Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
     }
     if (!cut || !is_later) return {};
     next.count = count_to(now.steady);
+    if (!next.latest && !next.first_at) next.first_at = cut->at;
     std::erase_if(next.earlier,
                   [&](const Cuts::Earlier& each) { return each.until <= next.count; });
     // The first cut is the earliest, and so has the most of what was shortened before it.

@@ -28,6 +28,7 @@ class Cutter {
   // Blocks. `branch` is the directory's.
   Result<> run(const DatasetEntries& dataset, Now now, Term branch = {},
                const Sponsors& sponsors = {});
+  std::string doubt() const { return cuts_.latest().purge_at ? "" : tenure_.doubt(); }
   std::string flaw() const {
     return tenure_.doubt().empty() ? auditor_.flaw_in(cuts_.latest()) : tenure_.doubt();
   }

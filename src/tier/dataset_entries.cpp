@@ -14,16 +14,22 @@ using directory::PutDataset;
 Cut under_rules_of(const DatasetHead& head, Cut cut) {
   cut.retention = head.retention;
   cut.holds.clear();
-  for (const EventHold& hold : head.holds)
-    cut.holds.push_back({hold.rollups_from.value_or(hold.from), hold.to});
+  cut.rollup_holds.clear();
+  for (const EventHold& hold : head.holds) {
+    cut.holds.push_back({hold.from, hold.to});
+    if (hold.rollups_from) cut.rollup_holds.push_back({*hold.rollups_from, hold.to});
+  }
   cut.rollups_last = directory::rollups_last(head);
   return cut;
 }
 
 bool keeps_less(const Cut& cut, const Cut& before) {
+  const auto holds_less = [&](std::vector<Hold> Cut::*holds) {
+    return !storage::without(storage::merged(before.*holds), storage::merged(cut.*holds)).empty();
+  };
   return cut.retention.value_or(Duration::max()) < before.retention.value_or(Duration::max()) ||
-         cut.rollups_last < before.rollups_last ||
-         !storage::without(storage::merged(before.holds), storage::merged(cut.holds)).empty();
+         cut.rollups_last < before.rollups_last || holds_less(&Cut::holds) ||
+         holds_less(&Cut::rollup_holds);
 }
 
 void TieredDatasets::take(const SharedBytes& encoded) {

@@ -32,9 +32,10 @@ class DirectoryTier::Cutters {
       Cutter& cutter = cutters_.at(stay);
       const Result<> done = cutter.run(dataset, now, branch, sponsors);
       outcome.has_more |= done && cutter.is_purging();
-      const std::string why = done ? cutter.flaw() : done.error().message;
+      std::string why = done ? cutter.flaw() : done.error().message;
       // The tier of a dropped dataset may well be gone.
-      if (why.empty() || outcome.trouble || dataset.head.state == Dataset::State::dropped) continue;
+      if (dataset.head.state == Dataset::State::dropped) why = done ? cutter.doubt() : "";
+      if (why.empty() || outcome.trouble) continue;
       outcome.trouble = {
           url, fmt::format("the tier {}, in the cuts of '{}': {}", url, dataset.head.name, why)};
     }
@@ -53,10 +54,6 @@ class DirectoryTier::Cutters {
 
 DirectoryTier::DirectoryTier(const Host& host, NodeId node, Workers& workers)
     : host_(host), jobs_(workers), cutters_(std::make_shared<Cutters>(host, node)) {}
-
-void DirectoryTier::on_status(NodeId from, GroupId group, const TierStatus& status) {
-  if (status.keeper_run) sponsors_[{group, from}] = *status.keeper_run;
-}
 
 Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch,
                               Now now) {

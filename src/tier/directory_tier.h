@@ -12,7 +12,8 @@ class DirectoryTier {
  public:
   DirectoryTier(const Host& host, NodeId node, Workers& workers);
 
-  void on_status(NodeId from, GroupId group, const TierStatus& status);
+  // A dropped dataset has no group left, so it goes by the nodes that once had one.
+  void on_run_heard(NodeId node, std::uint64_t run) { sponsors_[node] = run; }
 
   // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
   Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch, Now now);

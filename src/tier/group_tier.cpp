@@ -96,8 +96,7 @@ void GroupTier::suspect(const FileRef& file) {
 }
 
 void GroupTier::on_sponsor(NodeId peer, std::uint64_t run) {
-  if (std::exchange(sponsors_[{group_, peer}], run) != run && wants_a_sponsor())
-    next_round_ = long_ago;
+  if (std::exchange(sponsors_[peer], run) != run && wants_a_sponsor()) next_round_ = long_ago;
 }
 
 std::optional<TierStatus> GroupTier::status() const {

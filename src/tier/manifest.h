@@ -24,6 +24,7 @@ struct Cut {
   std::optional<Duration> retention;  // As those entries have it.
   std::vector<Hold> holds;
   Duration rollups_last{};
+  std::vector<Hold> rollup_holds;
 };
 
 // The directory's chain for one dataset.
@@ -45,6 +46,7 @@ struct Cuts {
   std::vector<Piece> catalogue;      // The newest, even if no cut has it. A salvage needs that.
   Duration lateness{};  // The longest. With no fault, a cut may trail a group by so much.
   Term branch;          // O7. The directory's.
+  std::optional<Instant> first_at;  // Of its first cut. Release 0.7.0 leaves it out.
 };
 
 // O1. Tells one write of a file's object from any other under the same key. It follows the file's

@@ -1,5 +1,8 @@
 #include "tier/tenure.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/codec.h"
 
 namespace freezeframe::tier {
@@ -22,10 +25,15 @@ Result<bool> Tenure::has_keepers(GroupId group) const {
 }
 
 // A sponsor may be the keeper of another store, such as an empty mount point.
-Result<bool> Tenure::is_sponsored(const Sponsors& sponsors) const {
-  for (const auto& [replica, run] : sponsors) {
-    const std::optional<Keeper> keeper = TRY(keeper_of(replica.first, replica.second));
-    if (keeper && keeper->is_sure && keeper->run.id == run) return true;
+Result<bool> Tenure::is_sponsored(const Sponsors& sponsors, GroupId anchor) const {
+  for (const GroupId group : std::set{anchor, home_.group}) {
+    const Home home{home_.life, group};
+    const std::vector<std::string> keys = TRY(store_->list(home.keepers(), "", SIZE_MAX));
+    for (const auto& [node, run] : sponsors) {
+      if (!std::ranges::binary_search(keys, home.keeper(node))) continue;
+      const std::optional<Keeper> keeper = TRY(keeper_of(group, node));
+      if (keeper && keeper->is_sure && keeper->run.id == run) return true;
+    }
   }
   return false;
 }
@@ -38,11 +46,11 @@ Result<bool> Tenure::sign(bool is_sure, std::optional<std::uint64_t> ousted) {
 }
 
 Result<bool> Tenure::decide(const std::optional<Keeper>& last, const Sponsors& sponsors,
-                            const HasOlderPeers& has_older_peers, Uptime now) {
+                            GroupId anchor, const HasOlderPeers& has_older_peers, Uptime now) {
   if (!last) {
     was_ousted_ = false;
     const bool may_sign = is_keeper_ || !TRY(has_keepers(home_.group)) ||
-                          TRY(is_sponsored(sponsors)) || TRY(has_older_peers());
+                          TRY(is_sponsored(sponsors, anchor)) || TRY(has_older_peers());
     return may_sign ? sign(true) : false;
   }
   const bool is_own = last->run.id == run_.id;
@@ -52,16 +60,16 @@ Result<bool> Tenure::decide(const std::optional<Keeper>& last, const Sponsors& s
   if (was_ousted_) return false;
   // Only a sponsor or an operator gives it to another place.
   if (is_keeper_) return is_here ? sign(true, last->run.id) : false;
-  if (TRY(is_sponsored(sponsors))) return sign(true);
+  if (TRY(is_sponsored(sponsors, anchor))) return sign(true);
   if (!is_own) return is_here ? sign(false) : false;
   signed_at_ = signed_at_.value_or(now);
   return now >= *signed_at_ + timing_.stagger() ? sign(true) : false;
 }
 
-Result<bool> Tenure::renew(const Sponsors& sponsors, const HasOlderPeers& has_older_peers,
-                           Uptime now) {
+Result<bool> Tenure::renew(const Sponsors& sponsors, GroupId anchor,
+                           const HasOlderPeers& has_older_peers, Uptime now) {
   const std::optional<Keeper> last = TRY(keeper_of(home_.group, node_));
-  is_keeper_ = TRY(decide(last, sponsors, has_older_peers, now));
+  is_keeper_ = TRY(decide(last, sponsors, anchor, has_older_peers, now));
   in_doubt_since_ = is_keeper_ ? std::nullopt : std::optional(in_doubt_since_.value_or(now));
   doubt_.clear();
   if (is_keeper_ || now < in_doubt_since_.value_or(now) + 3 * timing_.stagger()) return is_keeper_;

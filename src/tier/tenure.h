@@ -17,8 +17,8 @@ struct Run {
   std::uint64_t id = 0;
 };
 
-// The runs of this cluster that have told this node, over the network, that they are keepers.
-using Sponsors = std::map<std::pair<GroupId, NodeId>, std::uint64_t>;
+// Runs that this node has heard over the network, and that are therefore of its own cluster.
+using Sponsors = std::map<NodeId, std::uint64_t>;
 
 // Stored as it is, for each replica.
 struct Keeper {
@@ -37,8 +37,10 @@ class Tenure {
   // Whether it has peers of 0.7.0, which sponsor nobody.
   using HasOlderPeers = std::function<Result<bool>()>;
 
-  // Returns whether this run is a keeper now. Call it before each round of changes.
-  Result<bool> renew(const Sponsors& sponsors, const HasOlderPeers& has_older_peers, Uptime now);
+  // Returns whether this run is a keeper now. Call it before each round of changes. A sponsor must
+  // be a keeper of this group, or of the `anchor`.
+  Result<bool> renew(const Sponsors& sponsors, GroupId anchor, const HasOlderPeers& has_older_peers,
+                     Uptime now);
 
   std::optional<std::uint64_t> run_if_keeper() const {
     return is_keeper_ ? std::optional(run_.id) : std::nullopt;
@@ -50,9 +52,9 @@ class Tenure {
   Result<bool> has_keepers(GroupId group) const;
 
  private:
-  Result<bool> decide(const std::optional<Keeper>& last, const Sponsors& sponsors,
+  Result<bool> decide(const std::optional<Keeper>& last, const Sponsors& sponsors, GroupId anchor,
                       const HasOlderPeers& has_older_peers, Uptime now);
-  Result<bool> is_sponsored(const Sponsors& sponsors) const;
+  Result<bool> is_sponsored(const Sponsors& sponsors, GroupId anchor) const;
   Result<bool> sign(bool is_sure, std::optional<std::uint64_t> ousted = {});
 
   const std::shared_ptr<ObjectStore> store_;

@@ -136,7 +136,8 @@ Result<> Worker::renew_tenure(Round& round) {
     }
     return false;
   };
-  round.is_keeper = TRY(tenure_.renew(round.in.sponsors, has_older_peers, round.in.now));
+  round.is_keeper =
+      TRY(tenure_.renew(round.in.sponsors, objects_.home.group, has_older_peers, round.in.now));
   return {};
 }
 

@@ -102,12 +102,16 @@ def test_a_copy_outlives_the_loss_of_its_list_of_files(trio: Cluster, vault: Pat
     assert values(rows(trio, "range", "@1", stamp, "--dataset", "past")) == [1 / 3]
 
 
+def leave_an_earlier_copy(trio: Cluster, folder: Path) -> None:
+    make_archive(trio, "event", 1, 2)
+    back_up(trio, folder)
+    trio("dataset", "drop", "event", "--yes")
+    back_up(trio, folder)
+
+
 def test_a_prune_frees_a_disk_that_is_quite_full(trio: Cluster, tmp_path: Path) -> None:
     with small_disks({(disk := tmp_path / "disk"): 8}):
-        make_archive(trio, "event", 1, 2)
-        back_up(trio, disk / "vault")
-        trio("dataset", "drop", "event", "--yes")
-        back_up(trio, disk / "vault")
+        leave_an_earlier_copy(trio, disk / "vault")
         fill(disk, 0)
         trio("backup", "--prune", disk / "vault", "--copy", 1, "--yes")
         assert trio.json("backup", "--check", disk / "vault", "--json")["earlier"] == []
@@ -116,10 +120,7 @@ def test_a_prune_frees_a_disk_that_is_quite_full(trio: Cluster, tmp_path: Path) 
 
 def test_a_prune_needs_no_room_beside_a_copy_by_hard_links(trio: Cluster, tmp_path: Path) -> None:
     with small_disks({(disk := tmp_path / "disk"): 8}):
-        make_archive(trio, "event", 1, 2)
-        back_up(trio, disk / "vault")
-        trio("dataset", "drop", "event", "--yes")
-        back_up(trio, disk / "vault")
+        leave_an_earlier_copy(trio, disk / "vault")
         shutil.copytree(disk / "vault", disk / "linked", copy_function=os.link)
         fill(disk, 0)
         for folder in disk / "vault", disk / "linked":

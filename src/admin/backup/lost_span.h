@@ -2,6 +2,7 @@
 // up to its last moment, and those answers must not be contradicted (P3).
 #pragma once
 
+#include "base/host.h"
 #include "directory/health.h"
 
 namespace freezeframe::backup {

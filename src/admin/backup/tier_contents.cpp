@@ -144,7 +144,6 @@ Result<TierContents> TierContents::open(const std::string& url) {
     // One that cannot be read must not keep the others from being restored.
     Contents scratch;
     const auto dataset = read_entries(*contents.store_, life, newest_of(found.cuts), scratch);
-    if (dataset) found.made_at = scratch.entries.front().time.value_or(beginning_of_time);
     if (!dataset || (*dataset)->lost.empty()) continue;
     std::ranges::transform((*dataset)->tier_sources, std::back_inserter(found.sources),
                            &TierSource::life);
@@ -176,7 +175,8 @@ std::vector<Life> TierContents::meant_by(const std::string& name) const {
       const Found& next = datasets_.at(other);
       return reach_of(other) > reach_of(life) &&
              (std::ranges::count(own.sources, other) > 0 ||
-              std::max(next.made_at, next.restored_at) >= reach_of(life));
+              next.cuts.first_at.value_or(next.sources.empty() ? end_of_time : next.restored_at) >=
+                  reach_of(life));
     });
   });
   return lives;

@@ -36,7 +36,6 @@ class TierContents {
     tier::Cuts cuts;
     std::vector<Life> sources;                // It was restored from the first of these,
     Instant restored_at = beginning_of_time;  // and began again here.
-    Instant made_at = beginning_of_time;      // By its first entry, which a restore repeats.
   };
 
   // Its name; and its life too, if that is needed to choose it.

@@ -130,6 +130,7 @@ std::string Copier::trouble() const {
 }
 
 void Copier::on_peers_rollups(NodeId peer, Instant whole_from, Now now) {
+  if (lack_some_rollups_.contains(peer)) whole_from = end_of_time;
   rollups_whole_from_[peer] = whole_from;
   store_.peers_rollups_whole_from = end_of_time;
   for (const auto& [node, from] : rollups_whole_from_) {
@@ -242,6 +243,8 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   const Base& own = *store_.base;
   if (!offer || offer->at() < least_useful_base()) return stop_copy();
   if (copy_->purpose == Purpose::catch_up) retention_.inherit(*offer);
+  if (!store_.outdated_rollups().empty() && !has_all_rollups_of(*offer, own))
+    lack_some_rollups_.insert(copy_->peer);
   // The files of whatever else has expired here are not needed.
   offer->horizon = std::max(offer->horizon, own.horizon);
   offer->kept = common(offer->kept, either(either(own.kept, retention_.holds()), copy_->wanted));

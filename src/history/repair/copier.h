@@ -108,6 +108,7 @@ class Copier {
   Uptime next_repair_ = long_ago;
   Uptime next_copy_ = long_ago;  // For a repair.
   std::map<NodeId, Instant> rollups_whole_from_;
+  std::set<NodeId> lack_some_rollups_;  // Theirs cannot take the place of this replica's.
   Uptime next_rollups_ = long_ago;
 
   std::optional<Download> download_;

@@ -52,10 +52,9 @@ class Planner {
   bool takes_peers_rollups() const {
     const Instant through = peers_.rollups.through;
     if (goal_.rises && through > own_.rollups.through) return true;
-    const Spans own = common(own_.rollups.covered, peers_.rollups.kept());
     const bool are_better =
         !common(own_.rollups.coarse(), {{peers_.rollups.whole_from, end_of_time}}).empty() &&
-        without(common(own, {{beginning_of_time, through}}), peers_.rollups.covered).empty();
+        has_all_rollups_of(peers_, own_);
     return (are_better || std::ranges::any_of(goal_.damaged, &FileRef::is_rollup)) &&
            through >= own_.horizon && through <= own_.at();
   }
@@ -219,6 +218,11 @@ Result<MergePlan> plan_one_gap(const Base& own, const MergeGoal& goal) {
 bool has_any(const FileRef& ref, std::span<const FileRef> files) {
   return std::ranges::any_of(
       files, [&](const FileRef& each) { return each.name == ref.name || ref.is_above(each); });
+}
+
+bool has_all_rollups_of(const Base& base, const Base& other) {
+  const Spans due = common(base.rollups.kept(), {{beginning_of_time, base.rollups.through}});
+  return without(common(other.rollups.covered, due), base.rollups.covered).empty();
 }
 
 Result<MergePlan> plan_merge(const Tree& own, const MergeGoal& goal) {

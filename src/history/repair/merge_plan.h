@@ -9,6 +9,9 @@ namespace freezeframe::storage {
 // Whether it is one of them, or an index above one.
 bool has_any(const FileRef& ref, std::span<const FileRef> files);
 
+// But for those that it has let expire, or has yet to make.
+bool has_all_rollups_of(const Base& base, const Base& other);
+
 struct MergeGoal {
   std::shared_ptr<const Base> peers;
   // The merged base is at the peer's instant, as for catching up. In a repair it stays where it is.

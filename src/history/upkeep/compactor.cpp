@@ -60,12 +60,12 @@ std::optional<BaseStep> Compactor::plan(Instant limit) const {
     return BaseStep{base.at(), false, base.horizon};
   if (const Spans gone = common(store_.let_go, base.kept); !gone.empty() && !is_tier_down())
     return BaseStep{base.at(), false, std::max(base.horizon, gone.back().to)};
-  const std::optional<BaseStep> expiry =
+  std::optional<BaseStep> expiry =
       expiry_awaits_tier_ && is_tier_down() ? std::nullopt : plan_expiry(limit);
   if (expiry) return expiry;
   // Rewriting comes first, unless the disk needs the room. Neither may keep the other waiting by
   // failing again and again.
-  const std::optional<BaseStep> rewrite = plan_rewrite(limit);
+  std::optional<BaseStep> rewrite = plan_rewrite(limit);
   if (rewrite && (trouble_.empty() ? !retention_.is_pressed() : rolled_last_)) return rewrite;
   const std::optional<BaseStep> rollup = plan_rollup(limit);
   return rollup ? rollup : rewrite;

@@ -20,7 +20,7 @@ class TenureTest : public testing::Test {
     now += 1s;
     return tenure
         .renew(
-            sponsors, [] { return false; }, now)
+            sponsors, home.group, [] { return false; }, now)
         .value();
   }
 
@@ -67,9 +67,9 @@ TEST_F(TenureTest, AnotherPlaceOrNodeNeedsASponsorThatThisTierKnows) {
   ASSERT_TRUE(renew(original));
   for (const char* place : {"new", "moved"}) {
     Tenure peer = start(place, NodeId{1});
-    EXPECT_FALSE(ever_keeps(peer, {{{home.group, NodeId{0}}, 99}}));
+    EXPECT_FALSE(ever_keeps(peer, {{NodeId{0}, 99}}));
     EXPECT_NE(peer.doubt(), "");
-    EXPECT_TRUE(renew(peer, {{{home.group, NodeId{0}}, 1}}));
+    EXPECT_TRUE(renew(peer, {{NodeId{0}, 1}}));
   }
 }
 
