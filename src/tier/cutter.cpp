@@ -92,8 +92,15 @@ Result<> Cutter::check_branch(const Cuts& cuts) const {
 
 Result<bool> Cutter::renew_tenure(const DatasetHead& head, const Sponsors& sponsors, Now now) {
   const GroupId anchor = head.groups.empty() ? directory_group : head.groups.front();
-  const auto has_older_peers = [&]() -> Result<bool> { return !TRY(tenure_.has_keepers(anchor)); };
-  return tenure_.renew(sponsors, anchor, has_older_peers, now.steady);
+  const auto may_begin = [&](bool has_keepers) -> Result<bool> {
+    // Any node that it hears will sponsor it, unless this is a copy. One of 0.7.0 is not heard.
+    Chain<Manifest> manifests(store_, Home{life_, anchor}.manifests());
+    TRY(manifests.refresh());
+    const auto is_heard = [&](const Manifest::Claim& each) { return sponsors.contains(each.node); };
+    if (std::ranges::any_of(manifests.latest().claims, is_heard)) return false;
+    return !has_keepers || !TRY(tenure_.has_keepers(anchor));
+  };
+  return tenure_.renew(sponsors, anchor, may_begin, now.steady);
 }
 
 Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term branch,
@@ -245,7 +252,8 @@ Result<> Cutter::tend_dropped(const DatasetHead& head, const Sponsors& sponsors,
       TRY(objects.manifests.refresh());
       if (!objects.manifests.exists()) TRY(objects.tend_pin(Need()));
     }
-    rests_until_ = now.steady + timing_.grace / saves_per_grace;
+    rest_while_empty_ = std::min(2 * rest_while_empty_, timing_.grace / saves_per_grace);
+    rests_until_ = now.steady + rest_while_empty_;
     return {};
   }
   if (!cuts_.latest().purge_at && !TRY(renew_tenure(head, sponsors, now))) return {};

@@ -65,6 +65,7 @@ class Cutter {
   std::optional<Uptime> count_began_;                     // By this process's clock.
   std::pair<std::size_t, std::vector<Piece>> catalogue_;  // Of so many entries.
   Uptime rests_until_ = long_ago;
+  Duration rest_while_empty_ = timing_.round_pause;
 };
 
 }  // namespace freezeframe::tier

@@ -58,6 +58,8 @@ DirectoryTier::DirectoryTier(const Host& host, NodeId node, Workers& workers)
 Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch,
                               Now now) {
   if (!is_writer) trouble_.reset();
+  // A new writer has yet to hear its sponsors.
+  if (!std::exchange(was_writer_, is_writer)) due_ = now.steady + host_.timing.round_pause;
   if (busy_ || !is_writer || (!has_tiers_ && entries.size() == entries_taken_)) return never;
   if (now.steady < due_) return due_;
   due_ = now.steady + host_.timing.round_pause;

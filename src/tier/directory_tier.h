@@ -32,6 +32,7 @@ class DirectoryTier {
   bool has_tiers_ = false;
   std::optional<TierStatus> trouble_;
   bool busy_ = false;
+  bool was_writer_ = false;
   Uptime due_ = long_ago;
 };
 

@@ -13,6 +13,7 @@ struct Host {
   std::string name;  // Of the machine.
   Timing timing;
   Run run;
+  std::map<NodeId, std::string> addresses;  // As the cluster file had them at the start.
   std::shared_ptr<ChunkCache> cache = std::make_shared<ChunkCache>();
 };
 

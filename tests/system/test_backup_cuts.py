@@ -49,7 +49,7 @@ def test_an_open_archives_backup_has_the_cause_of_each_effect(
     assert links and links == list(range(len(links)))
 
 
-def test_a_backup_far_past_a_group_with_no_majority_is_refused_and_the_last_stands(
+def test_a_backup_far_past_a_group_with_no_majority_ends_at_its_frontier(
         make_cluster: MakeCluster, tmp_path: Path) -> None:
     cluster = make_cluster(groups=2)
     place(cluster, "bulk", 0, ",".join(channels := [f"c{i}" for i in range(100)]))
@@ -59,9 +59,9 @@ def test_a_backup_far_past_a_group_with_no_majority_is_refused_and_the_last_stan
         for _ in range(100):
             writer.append_many("bulk", {name: dice.random(1000) for name in channels})
             writer.flush()
-        refusal = cluster("backup", "--to", vault, timeout=300, expect=3).stderr
-    assert "group 1" in refusal and "last backup stands" in refusal
-    assert cluster.json("backup", "--check", vault, "--json")["datasets"] == last["datasets"]
+        [cut] = cluster.json("backup", "--to", vault, "--json", timeout=300)["datasets"]
+    assert cut["at"] >= last["datasets"][0]["at"] and cut["records"] == 0
+    assert cluster.json("backup", "--check", vault, "--json")["datasets"] == [cut]
     assert cluster.json("backup", "--to", vault, "--json")["datasets"][0]["records"] == 100_000
 
 

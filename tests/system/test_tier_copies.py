@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from harness import Cluster, Program, eventually
 from nodes import kill_nodes, settle, start_nodes
 from object_stores import Folder
+from test_spreading import Machines
 from test_tier_cuts import remove
 from test_tier_restore import restore
 from tiers import Site, answers, await_cut, await_eviction, fill, listing, site, troubles
@@ -16,11 +17,12 @@ __all__ = ["site"]
 
 
 @contextlib.contextmanager
-def copy_of(site: Site, cluster: Cluster) -> Iterator[Cluster]:
-    """It runs on other ports. The original is left stopped."""
+def copy_of(site: Site, cluster: Machines) -> Iterator[Cluster]:
+    """It runs on other hosts. The original is left stopped."""
     kill_nodes(cluster, *cluster.nodes)
     copy = Cluster(shutil.copytree(cluster.dir, site.path / "copy"))
-    copy.file.write_text(cluster.file.read_text().replace(":74", ":76"))
+    copy.file.write_text(cluster.file.read_text().replace(f"{cluster.network}.",
+                                                          f"{cluster.network}.1"))
     try:
         start_nodes(copy, *cluster.nodes)
         yield copy
@@ -87,6 +89,32 @@ def test_a_cluster_that_has_moved_goes_on_once_the_operator_says_so(site: Site) 
         remove(store, "*/keepers")
         await_cut(moved, store, now())
         eventually(lambda: not troubles(moved))
+
+
+def test_a_copy_is_known_by_its_hosts_if_the_tier_has_no_keepers_yet(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, now())
+    with copy_of(site, cluster) as copy:
+        kill_nodes(copy, *[node for node in cluster.nodes if eventually(lambda: copy.pid(node))])
+        remove(store, "*/keepers")  # As under 0.7.0.
+        cut = cut_of(cluster, store)
+        start_nodes(copy, *cluster.nodes)
+        eventually(lambda: "in the cuts of 'live': this node may be a copy" in troubles(copy))
+        assert cut_of(cluster, store) == cut
+        start_nodes(cluster, *cluster.nodes)
+        await_cut(cluster, store, now())
+
+
+def test_a_group_that_a_copy_has_added_does_not_stop_the_originals(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, now())
+    new_class = "dataset", "set", "live", "--class", "slow", "--lateness", "100ms"
+    with copy_of(site, cluster) as copy:
+        eventually(lambda: copy(*new_class))
+        eventually(lambda: "may be a copy" in troubles(copy))
+    start_nodes(cluster, *cluster.nodes)
+    eventually(lambda: cluster(*new_class))
+    await_cut(cluster, store, now())
 
 
 def test_nodes_that_move_one_at_a_time_need_no_operator(site: Site) -> None:

@@ -20,7 +20,7 @@ class TenureTest : public testing::Test {
     now += 1s;
     return tenure
         .renew(
-            sponsors, home.group, [] { return false; }, now)
+            sponsors, home.group, [](bool has_keepers) { return !has_keepers; }, now)
         .value();
   }
 
