@@ -100,7 +100,7 @@ def test_a_span_that_comes_back_with_its_files_is_uploaded_again(site: Site) -> 
     eventually(lambda: cluster("recover", "--trust-disks"))
     cluster("dataset", "set", "live", "--retention", "forever")
     for _ in range(2):
-        await_cut(cluster, store, now())
+        await_cut(cluster, store, eventually(lambda: save(cluster, "relay")))
     cluster.close()
     restore(new := site.cluster(store), store)
     assert answers(new, written) == before

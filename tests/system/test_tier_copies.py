@@ -35,6 +35,12 @@ def cut_of(cluster: Cluster, store: Folder) -> str:
     return str(dataset["at"])
 
 
+def await_new_cut(cluster: Cluster, store: Folder) -> None:
+    """A group that was down for long needs a client's word for the time."""
+    eventually(lambda: cluster("at", "now"))
+    await_cut(cluster, store, now())
+
+
 def test_a_copy_neither_deletes_nor_stores_anything(site: Site) -> None:
     cluster = site.tiered(store := site.folder(), spares=1)
     written = fill(cluster)
@@ -87,7 +93,7 @@ def test_a_cluster_that_has_moved_goes_on_once_the_operator_says_so(site: Site) 
     with copy_of(site, cluster) as moved:
         eventually(lambda: "/keepers/ in the tier" in troubles(moved))
         remove(store, "*/keepers")
-        await_cut(moved, store, now())
+        await_new_cut(moved, store)
         eventually(lambda: not troubles(moved))
 
 
@@ -99,10 +105,11 @@ def test_a_copy_is_known_by_its_hosts_if_the_tier_has_no_keepers_yet(site: Site)
         remove(store, "*/keepers")  # As under 0.7.0.
         cut = cut_of(cluster, store)
         start_nodes(copy, *cluster.nodes)
+        eventually(lambda: save(copy, "relay"))
         eventually(lambda: "in the cuts of 'live': this node may be a copy" in troubles(copy))
         assert cut_of(cluster, store) == cut
         start_nodes(cluster, *cluster.nodes)
-        await_cut(cluster, store, now())
+        await_new_cut(cluster, store)
 
 
 def test_a_group_that_a_copy_has_added_does_not_stop_the_originals(site: Site) -> None:
@@ -114,7 +121,7 @@ def test_a_group_that_a_copy_has_added_does_not_stop_the_originals(site: Site) -
         eventually(lambda: "may be a copy" in troubles(copy))
     start_nodes(cluster, *cluster.nodes)
     eventually(lambda: cluster(*new_class))
-    await_cut(cluster, store, now())
+    await_new_cut(cluster, store)
 
 
 def test_nodes_that_move_one_at_a_time_need_no_operator(site: Site) -> None:
