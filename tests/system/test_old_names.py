@@ -8,7 +8,8 @@ import pytest
 from harness import PATIENCE_S, Cluster, pause_process
 from namespaces import dropping
 from nodes import paused, settle
-from usage import Script, now, picture, place, record, rows, save
+from python_package import freezeframe as ff
+from usage import Script, now, place, record, rows, save
 
 CUT_OFF = 5002  # The id of a group of processes.
 
@@ -65,7 +66,7 @@ def test_a_script_that_was_paused_meanwhile_goes_on_with_its_other_sensors(trio:
     else:
         trio("sensors", "feeder", "--rename", "feeder-old")
         trio("sensors", "feeder", "--add", "v")
-    time.sleep(1.3)
+    time.sleep(1.3 if change == "replaced" else 2.2)
     script.send(record("other"))
     script.send(record("feeder", 2))
     script.process.send_signal(signal.SIGCONT)
@@ -84,13 +85,14 @@ def test_a_script_waits_for_names_that_it_missed_and_holds_no_frontier_for_long(
     script.keep_saving(0.2, "feeder", "other")
     pause_process(script.process.pid)
     cluster("sensors", "other", "--rename", "another", "--dataset", "west")
-    time.sleep(0.5)
-    with paused(cluster, 0, 1):
+    store = ff.connect(cluster.file)
+    store.at(now(), dataset="west", wait="60s")
+    with paused(cluster, 0, 1, 2):
         script.process.send_signal(signal.SIGCONT)
         time.sleep(1.5)
         script.send(record("feeder", time=now()))
         script.send(record("feeder"))
-        assert picture(cluster, now(0.5), "--dataset", "west")
+        assert len(store.at(now(0.5), dataset="west", wait="30s")) == 2
     assert script.answer()["status"] in ("saved", "late")
     assert script.answer()["status"] == "saved"
 
