@@ -89,7 +89,7 @@ std::span<const std::uint32_t> SheetWriter::add(const Records& records) {
 std::array<std::uint64_t*, head::columns> SheetWriter::add_sheet(const Layout& layout,
                                                                  const WholeSheet& sheet) {
   begin(layout);
-  put(sheet.values);
+  copy_values(room(sheet.values.size()), sheet.values.data(), sheet.values.size());
   records_ = sheet.records;
   streaks_ = sheet.streaks;
   for (std::size_t line = 0; line < streak_lines; ++line)
