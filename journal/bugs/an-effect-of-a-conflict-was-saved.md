@@ -13,6 +13,8 @@ In the text they take the place of the hint, as an instant of 1824, so 0.7.0 rea
 
 A writer's memory of verdicts has no values. Without more, every old cause would be sought in the log, and a backlog of effects would never drain. So once it is asked about contents, it keeps 8 bytes more for each record, within the same 64 MB.
 
+**What the fix broke.** With the tier down, a replica vouched for a sensor's latest record by its key and stamp alone, which no longer sufficed, so its effect was rejected. An independent test found that. The replica now takes the values from its latest picture (`test_causes_in_the_tier.py`).
+
 **Cost.** A checksum for each single `append`, and for each acked record of a writer that is asked. Records that differ only in their values are taken for one in 1 case of 16 million, and only in their times in 1 of 4 million. Nodes and gateways of 0.7.0 do not compare.
 
 **Tests.** `Causes.AnEffectOfAConflictIsRejected`, `ReusedKey` and `AppendedCauses.TheirWriterVouchesForOldOnes`.

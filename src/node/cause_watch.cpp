@@ -9,6 +9,7 @@
 #include "wire/batch_view.h"
 #include "wire/content_mark.h"
 #include "wire/message.h"
+#include "wire/records_encoding.h"
 
 namespace freezeframe {
 namespace {
@@ -313,14 +314,25 @@ void CauseWatch::on_out_of_reach(const std::vector<Key>& keys) {
   }
   const auto entry = awaited_.find(keys.front());
   if (entry == awaited_.end()) return;
-  CauseNews news{.out_of_reach = keys};
+  const Key key = keys.front();
+  const Awaited awaited = std::move(awaited_.extract(entry).mapped());
+  const auto tell = [this, key, awaited](std::uint64_t content) {
+    CauseNews news{.out_of_reach = {key}};
+    if (awaited.as_latest) news.delivered = {{key, Verdict::saved, *awaited.as_latest, content}};
+    for (const Peer peer : awaited.peers)
+      context_.network.send(peer, {context_.group, KeyMessage{news}});
+  };
   // An automatic key is made for one record, so it is proof enough without the values.
-  const std::uint64_t content = is_automatic(keys.front()) ? 0 : content_unknown;
-  if (const std::optional<Stamp> stamp = entry->second.as_latest)
-    news.delivered = {{keys.front(), Verdict::saved, *stamp, content}};
-  for (const Peer peer : entry->second.peers)
-    context_.network.send(peer, {context_.group, KeyMessage{news}});
-  awaited_.erase(entry);
+  if (!awaited.as_latest || is_automatic(key)) return tell(0);
+  const auto take = [key, tell](Result<QueryAnswer> answer) {
+    Records rows;
+    const bool has_it =
+        answer && decode_records(std::get<PictureAnswer>(answer->body).records.span(), rows) &&
+        rows.size() == 1 && rows[0].key == key;
+    tell(has_it ? content_of(rows[0]) : content_unknown);
+  };
+  context_.history.query_urgently(
+      PictureQuery{context_.replica.frontier(), std::vector{key.sensor}}, take);
 }
 
 void CauseWatch::announce(const std::vector<CauseNews::Delivered>& found) {
