@@ -44,7 +44,7 @@ struct GatewayOptions {
 
   // How often batches are cut while a reader, an effect or a script waits for them, and while
   // nobody does. Most of the system's work is for each batch, however small, so while acks are slow
-  // the latter is up to 3.5 times as long, except a pair's.
+  // the latter is up to 3.5 times as long, except a pair's. A script's default is 25 ms.
   Duration batch_period = std::chrono::milliseconds(1);
   Duration unawaited_period = std::chrono::milliseconds(4);
 
@@ -85,7 +85,7 @@ struct GatewayOptions {
   // so. In a group of eight or more writers, the gateway then seals up to its sensors' next report,
   // and sends one batch for each report in place of one for each picture too. Off, since a record
   // that comes before its period is up would be `late`, and so may one of a sensor that was just
-  // adopted and is not yet ready. Turn it on for such devices, as `gateway` does. See
+  // adopted and is not yet ready. Turn it on only for devices that keep their rate. See
   // journal/many-gateways.md for the gain.
   bool fixed_rates = false;
 

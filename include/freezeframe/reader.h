@@ -199,7 +199,7 @@ class EventStream {
   std::unique_ptr<Impl> impl_;
 };
 
-// Thread-safe, and any number of reads may be in flight. A read fails with:
+// Thread-safe, and up to 2,048 reads may be in flight. A read fails with:
 //
 //   unstable      the instant was not stable within `wait`
 //   expired       it is past the dataset's retention
