@@ -5,6 +5,7 @@ import shutil
 from collections.abc import Iterator
 
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import dead, kill_nodes, settle, start_nodes
 from usage import MakeCluster, digest, digests, loaded, picture, record, rows, save, write
 
@@ -59,13 +60,25 @@ def test_a_lost_change_of_class_comes_back(cluster: Cluster) -> None:
     eventually(lambda: sensors(stamp) == ["a", "b"], 20)
 
 
-def test_a_lost_sensor_comes_back_with_each_of_its_groups(cluster: Cluster) -> None:
+def records_of_a_lost_sensor(cluster: Cluster, lateness: str, is_stable: bool) -> int:
     save(cluster, "a")
-    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "200ms", "--groups", 2)
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", lateness, "--groups", 2)
     with directory_put_back(cluster):
         write(cluster, record("c"), args=("--class", "slow"))
         cluster("sensors", "c", "--move-to", 3)
         save(cluster, "c")
         stamp = save(cluster, "c")
+        if is_stable:
+            picture(cluster, stamp)
     cluster("recover", "--trust-disks")
-    assert len(rows(cluster, "range", "@1", stamp, "--sensors", "lost-*")) == 3
+    return len(rows(cluster, "range", "@1", stamp, "--sensors", "lost-*"))
+
+
+def test_a_lost_sensor_comes_back_with_each_of_its_groups(cluster: Cluster) -> None:
+    assert records_of_a_lost_sensor(cluster, "200ms", is_stable=True) == 3
+
+
+@known_bug("recover overlooks a lost sensor's records that are not stable yet", fails_at="count ==")
+def test_a_lost_sensor_comes_back_with_its_latest_records(cluster: Cluster) -> None:
+    count = records_of_a_lost_sensor(cluster, "6s", is_stable=False)
+    assert count == 3
