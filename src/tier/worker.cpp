@@ -122,7 +122,7 @@ Result<bool> Worker::is_of_other_addresses() const {
   const std::vector<Keeper> keepers = TRY(tenure_.some_keepers());
   for (const Keeper& keeper : keepers) {
     const auto address = addresses_.find(keeper.node);
-    if (!keeper.is_sure || address == addresses_.end()) continue;
+    if (keeper.run.id == 0 || address == addresses_.end()) continue;
     if (keeper.run.place.starts_with(place_of(address->second, ""))) return false;
     has_others = true;
   }
