@@ -17,3 +17,5 @@
 **Broken by this fix, and mended.** The directory's writer first took its sponsors from the dataset's groups. A dropped dataset has none, so after a change of writer the tier never heard of the drop. It now goes by the run of every node that it hears (`test_tier_after_mistakes.py`).
 
 **Found by a later try.** Any run could sign for a group with no keepers. So a copy took the tier if it was upgraded from 0.7.0 first, and took any group that it added. It now also goes by the host in its claim, and by the addresses of the dataset's other keepers. A copy on the original's own hosts still passes both.
+
+**Found by the simulator.** A group's only keeper was replaced before it had sponsored its peers, and no cut was made again. A keeper that has left the roster no longer counts.

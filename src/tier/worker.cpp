@@ -147,13 +147,14 @@ Result<> Worker::renew_tenure(Round& round) {
   const auto may_begin = [&](bool group_has_keepers) -> Result<bool> {
     if (TRY(is_of_other_addresses())) return false;
     if (!group_has_keepers) return true;
-    // A peer of 0.7.0 sponsors nobody.
+    // A peer of 0.7.0 sponsors nobody, and neither does a keeper that has left the group.
+    bool has_a_keeper = false;
     for (const NodeId node : round.in.replicas) {
-      if (objects_.manifest().claim_of(node) != nullptr &&
-          !TRY(tenure_.keeper_of(objects_.home.group, node)))
-        return true;
+      const bool keeps = TRY(tenure_.keeper_of(objects_.home.group, node)).has_value();
+      if (!keeps && objects_.manifest().claim_of(node) != nullptr) return true;
+      has_a_keeper = has_a_keeper || keeps;
     }
-    return false;
+    return !round.in.replicas.empty() && !has_a_keeper;
   };
   round.is_keeper =
       TRY(tenure_.renew(round.in.sponsors, objects_.home.group, may_begin, round.in.now));
