@@ -34,9 +34,12 @@ Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus&
         std::min<std::uint64_t>(replica.config->sensors_claimed, sensors_max);
     if (claimed > known) traces.try_emplace(static_cast<SensorId>(claimed - 1));
     // Records that are not stable yet show only by their writer's claim, until it has finished.
+    const Settings& settings = replica.config->settings;
+    const Duration past_seal = settings.lateness + settings.max_skew;
     Instant at = replica.frontier;
     for (const Stream& stream : replica.config->streams) {
-      if (stream.closed && !stream.side && claimed > known) at = std::max(at, stream.cut.seal);
+      if (stream.closed && !stream.side && claimed > known)
+        at = std::max(at, stream.cut.seal + past_seal);
       for (const SensorId id : stream.claims) {
         if (raw(id) >= known) traces[id].groups[group] = end_of_time;
       }
