@@ -5,7 +5,6 @@ import shutil
 from collections.abc import Iterator
 
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, settle, start_nodes
 from usage import MakeCluster, digest, digests, loaded, picture, record, rows, save, write
 
@@ -78,7 +77,6 @@ def test_a_lost_sensor_comes_back_with_each_of_its_groups(cluster: Cluster) -> N
     assert records_of_a_lost_sensor(cluster, "200ms", is_stable=True) == 3
 
 
-@known_bug("recover overlooks a lost sensor's records that are not stable yet", fails_at="count ==")
 def test_a_lost_sensor_comes_back_with_its_latest_records(cluster: Cluster) -> None:
     count = records_of_a_lost_sensor(cluster, "6s", is_stable=False)
     assert count == 3
