@@ -12,6 +12,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A backlog lost its longer grace](a-backlog-lost-its-longer-grace.md)
 - [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
 - [A backlog with causal chains never drained](a-backlog-with-chains-never-drained.md)
+- [A backup deleted rollups that an earlier copy needed](a-backup-deleted-an-earlier-copys-rollups.md)
 - [A backup deleted the last copy of what was dropped or had expired](a-backup-deleted-the-last-copy.md)
 - [A backup exited 0 with an old cut](backup-with-an-old-cut.md)
 - [A backup had effects without their causes](a-backup-had-effects-without-causes.md)
@@ -19,11 +20,13 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A backup that exited 0 could not be restored](a-backup-skipped-blocks.md)
 - [A backup took a replica's word for what its group has](backup-from-a-replica-that-lacks.md)
 - [A backup took the files of another life for its own](backup-of-another-life.md)
+- [A band was always true, and a limit meant two things](a-band-was-always-true.md)
 - [A bundle's count could be any number](a-bundles-count-could-be-any-number.md)
 - [A burst of late records held the seal](a-burst-of-late-records-held-the-seal.md)
 - [A burst that ended in an untimed record told no time](a-burst-that-ended-untimed-told-no-time.md)
 - [A busy gateway gave up its priority, and starved](a-busy-gateway-starves.md)
 - [A busy writer got no acks while it could not hear one member](a-busy-writer-never-heard-a-member.md)
+- [A caller that was pushed back held the seal for good](a-caller-that-was-pushed-back-held-the-seal-for-good.md)
 - [A capture amended a twin](a-capture-amended-a-twin.md)
 - [A capture missed a change before its first frame](a-capture-missed-a-change.md)
 - [A capture missed a renamed sensor](a-capture-missed-a-renamed-sensor.md)
@@ -33,17 +36,22 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A cause was saved after its effect had been rejected](a-cause-saved-after-its-effect-was-rejected.md)
 - [A change during a backup was half restored](a-change-during-a-backup-was-half-restored.md)
 - [A change of class left records behind](a-change-of-class-left-records-behind.md)
+- [A change of class was reported before it was made](a-change-of-class-was-not-seen-through.md)
 - [A change of scale went unseen](a-change-of-scale-went-unseen.md)
+- [A change that was refused took effect later](a-refused-change-took-effect-later.md)
 - [A changed file was stored twice](a-changed-file-was-stored-twice.md)
 - [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
 - [A clean stop closed streams that a kill would have left open](a-clean-stop-closed-streams-too-soon.md)
 - [A collector's credential could delete a group](a-collectors-word.md)
 - [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
 - [A copy of a backup shared its lock](a-copy-of-a-backup-shared-its-lock.md)
+- [A copy of a cluster's disks deleted the original's tier](a-copy-of-the-disks-deleted-the-tier.md)
 - [A copy took an index for whole](a-copy-took-an-index-for-whole.md)
 - [A corrected clock beside another fault](a-corrected-clock-beside-another-fault.md)
 - [A crowd of pictures took 4 GB](a-crowd-of-pictures-took-4-gb.md)
 - [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
+- [A cut in a move stopped the new group](a-cut-in-a-move-stopped-the-new-group.md)
+- [A cut that had lost a block was listed as restorable](a-cut-without-a-block-was-listed.md)
 - [A cycle of samples at another rate](a-cycle-at-another-rate.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
 - [A damaged manifest lost a pin](a-damaged-manifest-lost-a-pin.md)
@@ -56,19 +64,30 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
 - [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
 - [A directory that had lost changes undid a hold, or never found a group again](a-lost-change-was-overwritten.md)
+- [A disk with no room for a block was not freed](a-full-disk-was-not-freed.md)
 - [A disproved rate kept wrong times](a-disproved-rate-kept-wrong-times.md)
+- [A drain ended while the tier had the only copy of recent history](a-drain-left-recent-history-in-the-tier.md)
 - [A drain left no replica that could read the tier](a-drain-left-no-replica-that-could-read-the-tier.md)
+- [A dropped dataset gave way to an old drill](a-dropped-dataset-gave-way-to-a-drill.md)
+- [A dropped dataset stayed on a replaced node](a-dropped-dataset-stayed-on-a-replaced-node.md)
 - [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
 - [A false gap after a move](a-false-gap-after-a-move.md)
+- [A false rate stood in a long capture that lacked every wrap](a-false-rate-outlasted-the-wait-for-proof.md)
 - [A false time near the limit still took the true frame's key](a-near-false-time-took-a-true-key.md)
 - [A far directory was never reached, and a silent one never asked again](a-far-directory-was-never-reached.md)
 - [A far writer never moved a sensor, and the command said nothing](a-far-writer-never-moved-a-sensor.md)
+- [A farewell went to a deaf replica](a-farewell-went-to-a-deaf-replica.md)
+- [A fast clock that no node had seen outlived a reboot](a-fast-clock-outlived-a-reboot.md)
 - [A file and a backlog filled the same gap](a-file-and-a-backlog-filled-one-gap.md)
 - [A file was added past a silent old node](a-file-was-added-past-a-silent-old-node.md)
 - [A file's row beside a moved or far-corrected sensor's record](a-row-beside-a-moved-or-corrected-record.md)
+- [A file's row did not give way to a later backlog, and cut times doubled reports](a-row-did-not-give-way-to-a-later-backlog.md)
 - [A file's row stayed beside a moved or corrected sensor's record](a-row-stayed-beside-a-corrected-record.md)
+- [A final gap vanished after later outages](a-final-gap-vanished.md)
+- [A firing that the directory had lost was not found again](a-lost-firing-was-not-found-again.md)
 - [A first record was cut with no notice in HTTP and Python](a-cut-first-record-had-no-notice.md)
 - [A forked child hung on a notice](a-child-hung-on-a-notice.md)
+- [A former class stopped a sensor's present one](a-former-class-stopped-a-sensors-present-one.md)
 - [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
 - [A frame from the future was saved after it had waited](a-future-frame-that-waited.md)
 - [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)
@@ -79,6 +98,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A frontier waited for a worker that never ran](a-frontier-waited-for-a-starved-worker.md)
 - [A full disk was filled under a fetch](a-full-disk-was-filled-under-a-fetch.md)
 - [A full script told its own verdict on a key that another slot was logging](a-full-script-told-its-own-verdict.md)
+- [A full script took itself for idle](a-full-script-took-itself-for-idle.md)
 - [A full spare was kept](a-full-spare-was-kept.md)
 - [A `future` entry expired before its own time did](a-future-entry-expired-before-its-time.md)
 - [A `future` record was counted in a gap](a-future-record-was-counted-in-a-gap.md)
@@ -91,23 +111,30 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A gateway that was stopped in an outage needed the directory](a-stopped-gateway-needed-the-directory.md)
 - [A gateway told its own verdict on a key that another slot had logged](a-second-slots-entry-was-not-known.md)
 - [A gateway waited for a starved thread's lock](a-gateway-waited-for-a-starved-threads-lock.md)
+- [A gateway's expiring credential showed only on the machine that issued it](an-expiry-showed-only-where-it-was-issued.md)
+- [A gateway's own pause was taken for a slow path](a-pause-was-taken-for-a-slow-path.md)
 - [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
 - [A GOOSE state was shown before it came](a-goose-state-was-shown-before-it-came.md)
 - [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
 - [A group that restarted over slow links kept a slow time](slow-links-set-a-slow-ceiling.md)
+- [A group whose first term was forced had no earlier revisions](a-forced-first-term-had-no-revisions.md)
 - [A guess about a file was for ever, or unseen](guesses-about-files.md)
 - [A guest was told too much, and too little](a-guest-was-told-too-much.md)
+- [A heading with two zones was read as UTC](a-heading-with-two-zones-was-utc.md)
+- [A held picture's derived value turned NaN](a-held-pictures-value-turned-nan.md)
 - [A held span gained a false gap](a-held-span-gained-a-false-gap.md)
 - [A held span was expired, and a hold was refused that could be kept](a-held-span-was-expired.md)
 - [A hold kept a full disk full](a-hold-kept-a-full-disk-full.md)
 - [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
 - [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
 - [A kill hid frames that had found no room](a-kill-hid-frames-that-found-no-room.md)
+- [A kill lost the time at which a relay's state began](a-kill-lost-the-time-of-a-relays-state.md)
 - [A kill or a stop lost samples that awaited their rate](a-kill-lost-samples-that-awaited-their-rate.md)
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
 - [A killed script's successor waited in a sensor's former group](a-successor-waited-in-a-sensors-former-group.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
+- [A later retirement or change of class spoiled a past read](a-later-change-spoiled-a-past-read.md)
 - [A later sensor](a-later-sensor.md)
 - [A leap second could close a writer's stream](a-leap-second-could-close-a-stream.md)
 - [A leap second made records seem older than they were](a-leap-second-made-records-seem-older.md)
@@ -117,18 +144,26 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
 - [A long alias took gigabytes](a-long-alias-took-gigabytes.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
+- [A loss that no spool showed raised no alarm](a-loss-that-no-spool-showed.md)
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
+- [A lost sensor came back with only one of its groups](a-lost-sensor-came-back-in-one-group.md)
+- [A lower `max_skew` closed a sound writer's stream](a-lower-max-skew-closed-a-stream.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
 - [A mender read back its own write](a-mender-read-back-its-own-write.md)
+- [A mount that hung kept a node from stopping](a-hung-mount-held-the-node.md)
 - [A move out of a group that its gateway could not hear held the new group](a-move-from-a-group-out-of-reach.md)
 - [A move overtook a backlog whose gap a file had filled](a-move-overtook-a-backlog.md)
 - [A move that never happened](a-move-that-never-happened.md)
+- [A move that the directory had lost made a class's pictures smaller](a-lost-move-made-pictures-smaller.md)
 - [A move's note remembered records that a restore left out](a-moves-note-outlived-a-restore.md)
+- [A moved node's old process still voted](a-moved-nodes-old-process-voted.md)
 - [A moved sensor's on-time records were late while a former group was out](a-followed-sensors-records-were-late.md)
 - [A name merged the sensors of a table](a-name-merged-a-tables-sensors.md)
+- [A name with brackets had no rollups, and a hold lacked its firing](two-small-holes-past-the-retention.md)
 - [A name with stray spaces made another sensor](a-name-with-stray-spaces.md)
 - [A new group was sealed up to the present](a-new-group-was-sealed-up-to-the-present.md)
 - [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
+- [A new sensor's record was late after the directory's outage](a-new-sensors-record-holds-what-nobody-reads.md)
 - [A newcomer chased its peer's base](a-newcomer-chased-its-peers-base.md)
 - [A newcomer kept a stale replica waiting (open)](a-newcomer-kept-a-stale-replica-waiting.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
@@ -139,13 +174,17 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
 - [A pair logged one frame as `future` and as `late`](a-pair-logged-a-frame-as-future-and-late.md)
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
+- [A pair that restarted in one outage sealed past its gaps](a-restarted-pair-sealed-past-its-gaps.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
 - [A past window gave no notice of a new late record](console-late-notice.md)
 - [A phasor followed the clock's correction](a-phasor-followed-the-correction.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
 - [A pin had two owners](a-pin-had-two-owners.md)
+- [A PMU that moved within its gateway lost its sensor or its IDCODE](a-pmu-that-moved-was-lost.md)
+- [A PMU was dropped for a former sensor's retirement, or took its twin's sensor](a-pmu-lost-its-sensor-or-took-anothers.md)
 - [A port without the guard](a-port-without-the-guard.md)
 - [A printed span lost its first record](a-printed-span-lost-its-first-record.md)
+- [A prune failed on a full disk beside a copy by hard links](a-prune-beside-hard-links.md)
 - [A prune needed room](a-prune-needed-room.md)
 - [A published bit was another word's](a-bit-in-another-word.md)
 - [A published frame meant something else to its client](what-a-published-frame-means.md)
@@ -154,15 +193,18 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A quick restart left the spool unsent](a-quick-restart-left-the-spool-unsent.md)
 - [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
 - [A read bound its names more than once](names-were-bound-again.md)
+- [A rebalance undid a change of class](a-rebalance-undid-a-change-of-class.md)
 - [A record in doubt was passed](a-record-in-doubt-was-passed.md)
 - [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
 - [A record of the sensor in `of()` stopped a trigger](a-reference-stopped-a-trigger.md)
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
+- [A refused `dataset set` left a class](a-refused-setting-left-a-class.md)
 - [A refused twin went on in the other's sensor](a-refused-twin-went-on-in-the-others-sensor.md)
 - [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
 - [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
+- [A relay's state was observed without being heard, or not at all](a-relay-was-observed-unheard-or-not-at-all.md)
 - [A reload beside a paused node made frames late](a-reload-beside-a-paused-node-made-frames-late.md)
 - [A reload dropped a device's unread frames](a-reload-dropped-unread-frames.md)
 - [A reload threw away unread samples](a-reload-threw-away-unread-samples.md)
@@ -172,14 +214,18 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A repair slowed itself down](a-repair-slowed-itself-down.md)
 - [A repair took the shorter history](a-repair-took-the-shorter-history.md)
 - [A repair, or catching up, gave up what no peer had](a-repair-merges.md)
+- [A replacement never ended](a-slow-copy-never-ended.md)
+- [A replica crashed in a forced recovery](a-stand-in-crashed.md)
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
 - [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
 - [A replica that was paused within a turn read its messages by a stale clock](a-paused-replica-read-by-a-stale-clock.md)
+- [A replica went on writing to deleted files](a-replica-wrote-to-deleted-files.md)
 - [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
 - [A restart forgot what was evicted](a-restart-forgot-what-was-evicted.md)
 - [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
+- [A restart reordered a line (fixed in part)](a-restart-reordered-a-line.md)
 - [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
 - [A restore dropped datasets that were not its own](a-restore-dropped-what-was-not-its-own.md)
 - [A restore from a tier stopped the triggers](a-restore-stopped-the-triggers.md)
@@ -187,6 +233,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A restore met the directory's own change](a-restore-met-the-directorys-own-change.md)
 - [A restore took a dead ancestor](a-restore-took-a-dead-ancestor.md)
 - [A restore took the id of a group that the directory had lost](a-restore-took-a-lost-groups-id.md)
+- [A restore was called a lost group](a-restore-was-called-a-lost-group.md)
 - [A restored cluster deleted history under its hold](a-restores-hold-was-too-short.md)
 - [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
 - [A restored cluster's lost directory was made again](lost-directory-made-again.md)
@@ -201,8 +248,10 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A revoked node went on getting live data](a-revoked-peer-that-listens.md)
 - [A rolling restart across sites lowered the ceiling](a-rolling-restart-lowered-the-ceiling.md)
 - [A round trip lost spaces, and a channel of NaN](a-round-trip-lost-spaces-and-nan.md)
+- [A running script that was cut off kept its old names](a-running-script-kept-its-old-names.md)
 - [A running script wrote a name's former sensor](a-script-kept-a-name.md)
 - [A salvage stopped at a new sensor](a-salvage-stopped-at-a-new-sensor.md)
+- [A saved cause was asked about again](a-saved-cause-was-asked-about-again.md)
 - [A scaled angle had a plain mean](a-scaled-angle-had-a-plain-mean.md)
 - [A script gave up a cause that it held itself](a-script-gave-up-a-cause-that-it-held.md)
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
@@ -236,6 +285,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A sorted log was stored an hour or a day off](a-sorted-log-was-an-hour-or-a-day-off.md)
 - [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
 - [A span came back without its objects](a-span-came-back-without-its-objects.md)
+- [A span that came back was not uploaded again](a-returned-span-was-not-uploaded.md)
+- [A span that one replica alone had was cut short, or missed by a backup](a-lone-span-was-partly-lost.md)
 - [A spare of 0.6.0 deleted every rollup](an-old-spare-deleted-every-rollup.md)
 - [A spool file vanished unreported](a-spool-file-vanished-unreported.md)
 - [A spool's file and its marker vanished together](a-marker-and-a-file-vanished-together.md)
@@ -253,8 +304,10 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A starved pair stored records and told nobody](a-starved-pair-gave-no-verdicts.md)
 - [A step back hid in the delay that it had swollen](a-step-back-hid-in-its-own-spread.md)
 - [A step in the console passed over records](console-step.md)
+- [A step of every clock by over 2 s made frames late](a-step-of-seconds-made-frames-late.md)
 - [A step of the machine's clock made every record late](a-step-of-the-machines-clock-made-every-record-late.md)
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
+- [A stopped gateway left no gap for its relays](a-stopped-gateway-left-no-gap.md)
 - [A stranded spool could not be read](a-stranded-spool-could-not-be-read.md)
 - [A stream's new name was ignored](a-streams-new-name-was-ignored.md)
 - [A substation's leap second was lost](a-substations-leap-second-was-lost.md)
@@ -282,6 +335,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A writer's first records of a sensor were late after an outage](a-first-record-in-an-outage.md)
 - [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
 - [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
+- [After a site's loss, `verify` failed until the site was drained](a-lost-sites-other-replicas-stayed.md)
 - [Alerts and diagnoses named the wrong cause](alerts-named-the-wrong-cause.md)
 - [An acked record missing from `late`](an-acked-record-missing-from-late.md)
 - [An amendment doubled frames after a change of rate](an-amendment-doubled-frames-after-a-change-of-rate.md)
@@ -291,6 +345,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An amendment took what had expired for absent](an-amendment-took-expired-for-absent.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
 - [An earlier copy was never mended](an-earlier-copy-was-never-mended.md)
+- [An early frame that came by TCP in a pause was saved](an-early-frame-in-a-pause-was-saved.md)
+- [An effect of a conflict was saved](an-effect-of-a-conflict-was-saved.md)
 - [An effect waited for the tier, and every picture with it](an-effect-waited-for-the-tier.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
 - [An empty mount point became the tier](an-empty-mount-point-became-the-tier.md)
@@ -306,10 +362,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An import gave a relay a rate](an-import-gave-a-relay-a-rate.md)
 - [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
 - [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
+- [An instant expired before it was ever stable](an-instant-expired-before-it-was-stable.md)
 - [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
 - [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
 - [An object that the server would not give stopped all eviction](an-object-that-the-server-withheld.md)
 - [An old catalogue called a group lost](an-old-catalogue-called-a-group-lost.md)
+- [An old disk revived a roster that had been given up](an-old-disk-revived-a-roster.md)
 - [An old list of drained nodes makes the directory wait](an-old-list-of-drained-nodes.md)
 - [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
@@ -323,11 +381,13 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Another unit's scales came from the SCL file](another-units-scales-came-from-the-scl-file.md)
 - [Another writer sealed past a first record in an outage](another-writer-sealed-past-a-first-record.md)
 - [`append_many` changed values and times](append-many-changed-values.md)
+- [Between sites, a standby took over at each hiccup](a-far-standby-took-over-at-each-hiccup.md)
 - [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
 - [Captures swapped two merging units](captures-swapped-two-merging-units.md)
 - [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
 - [Closed streams piled up in the config](closed-streams-pile-up.md)
 - [Commands that misread the cluster](commands-that-misread-the-cluster.md)
+- [Commands that ran at once undid each other](commands-at-once-undid-each-other.md)
 - [Copies shared a machine, or stayed in one rack](copies-shared-a-machine.md)
 - [Declaring a PMU's sensor again split it, or doubled its frames](declaring-a-pmu-again-split-its-sensor.md)
 - [Degrees in another spelling got a plain mean](degrees-in-another-spelling-got-a-plain-mean.md)
@@ -342,19 +402,26 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Every later cut named a piece that was lost](a-cut-named-a-lost-piece.md)
 - [Expired rejections of one session decided for another](a-rejection-shut-out-lower-sessions.md)
 - [Expiry overtook `extent` and the console](expiry-overtook-extent-and-the-console.md)
+- [`extent` left out a hold that was dropped but still kept](an-extent-left-out-a-former-hold.md)
 - [`flush` returned before a verdict](flush-before-a-verdict.md)
 - [Followed events depended on how the stream was cut](followed-events-depended-on-timing.md)
 - [Following for days did not show the present](console-long-follow.md)
+- [Four commands left half a change behind](commands-that-left-half-a-change.md)
+- [Four limits, looked at again](what-no-node-can-know.md)
 - [Four small faults of access and bad input](small-open-doors.md)
 - [Frames in flight at a leap second were `future`](frames-in-flight-at-a-leap-second.md)
 - [Frames off their rate's grid moved to later instants](frames-off-the-grid-were-moved.md)
 - [Frames read by a later scale](frames-read-by-a-later-scale.md)
 - [Frames that awaited a configuration died outside the span](held-frames-died-outside-the-span.md)
 - [Half an import was restored as whole](half-an-import-restored.md)
+- [Handed records overtook each other](handed-records-overtook-each-other.md)
+- [Held frames of a run that outlived the next start were not sent](held-frames-of-an-overlapping-run.md)
+- [`import_table` read headings by other rules than `import`](a-frame-had-other-rules-than-its-csv.md)
 - [Integers past a double](integers-past-a-double.md)
 - [Large late records became unreadable](large-late-records.md)
 - [Large records fill a disk](large-records-fill-a-disk.md)
 - [Late records of a reused name](late-records-of-a-reused-name.md)
+- [`late` silently lacked the entries that a restore had lost](late-silently-lacked-entries.md)
 - [Losses that earlier runs left unexplained](losses-that-were-never-explained.md)
 - [Many slow sensors swelled the index](slow-sensors-swell-the-index.md)
 - [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
@@ -363,10 +430,14 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Neither of a pair gave a verdict on a record that was logged](a-pair-gave-no-verdict-on-a-logged-record.md)
 - [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
 - [No backup beside a stalled group (open if it has no majority)](no-backup-beside-a-stalled-group.md)
+- [Notices left out the sensors that an expression names](a-notice-left-out-the-sensors-of-an-expression.md)
 - [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
+- [`of()` is NaN for a report that the other sensor timed 1 µs later](of-is-nan-for-a-report-a-microsecond-later.md)
 - [`of()` looked ahead in a leap second](of-looked-ahead-in-a-leap-second.md)
+- [`of()` missed the late records of a sensor that was not selected](of-missed-late-records.md)
 - [`of()` missed what its sensor recorded in another class](of-missed-another-class.md)
 - [Old firings filled a trigger again](old-firings-filled-a-trigger-again.md)
+- [On-time records that a final picture has passed (open)](records-that-a-final-picture-has-passed.md)
 - [One bad quality hid a whole record](one-bad-quality-hid-a-record.md)
 - [One dataset stopped the backup of all](one-dataset-stopped-every-backup.md)
 - [One early device kept a fast gateway's clock](one-early-device-outvoted-the-nodes.md)
@@ -377,6 +448,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [One full replica never applied a retention](full-replica-never-rejoined.md)
 - [One GOOSE trip was stored as two](one-goose-trip-was-stored-as-two.md)
 - [One guessed rate invented and hid gaps](one-guessed-rate-invented-and-hid-gaps.md)
+- [One machine counted as two hosts](one-machine-counted-as-two.md)
 - [One node on a folder of another life took over its group](folder-of-another-life.md)
 - [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
 - [One picture stopped every read of `serve`](one-picture-stopped-every-read.md)
@@ -395,12 +467,15 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [`publish` lost a PMU that had moved](publish-lost-a-pmu-that-had-moved.md)
 - [`publish` read counts as floats](publish-read-counts-as-floats.md)
 - [`publish` sent a later sample](publish-sent-a-later-sample.md)
+- [`publish` sent one PMU as another, and a relay as absent](publish-sent-another-pmu.md)
+- [Python aborted at its exit beside a subscriber](python-aborted-at-its-exit.md)
 - [Python and new sensors](python-and-new-sensors.md)
 - [Python could not append many records of one wide sensor](a-wide-sensor-in-python.md)
 - [Python hung after a fork](python-after-a-fork.md)
 - [Python rounded integers beside a null](python-rounded-beside-a-null.md)
 - [Python saved text with a NUL](python-saved-a-nul.md)
 - [Python waited before a sensor's first record](python-waited-before-a-first-record.md)
+- [Python was denied for another sensor](python-was-denied-for-another-sensor.md)
 - [Reads behind a full link](reads-behind-a-full-link.md)
 - [Records expired before their trigger had checked them](unchecked-records-expired.md)
 - [Records expired without their rollups](records-expired-without-their-rollups.md)
@@ -408,10 +483,13 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
 - [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
 - [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
+- [Restored rollups expired under the restore's hold](restored-rollups-expired.md)
 - [Revocations that were made together were lost](revocations-together-were-lost.md)
+- [Rollups that were made during an upgrade differed for ever](rollups-of-an-upgrade-differed.md)
 - [Rounded times doubled rows](rounded-times-doubled-rows.md)
 - [Rows with true times were matched to a wrong clock](true-times-were-matched-to-a-wrong-clock.md)
 - [Runs with a very old clock made the same keys](keys-of-an-old-clock.md)
+- [Sampled Values that were held up got the next second](held-up-samples-got-the-next-second.md)
 - [Samples got the wrong second](samples-got-the-wrong-second.md)
 - [`serve` took writes from anyone](serve-took-writes-from-anyone.md)
 - [Short scripts ignored a move](short-scripts-ignored-a-move.md)
@@ -425,6 +503,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [`status` went by an old roster](status-went-by-an-old-roster.md)
 - [`summary --every` ignored the rollups](a-grid-ignored-the-rollups.md)
 - [Tables were misread, with exit 0](tables-were-misread.md)
+- [Terms waited for a replica that could not answer](terms-waited-for-a-replica-that-could-not-answer.md)
 - [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
 - [The commands of 0.6.0 left parts out](an-older-command-left-parts-out.md)
 - [The console drew stale phasors, and left five things unsaid](console-stale-phasors.md)
@@ -433,7 +512,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The console took an unchecked answer for a whole one](console-unchecked-for-late.md)
 - [The cuts never began again](the-cuts-never-began-again.md)
 - [The directory under a partial cut](the-directory-under-a-partial-cut.md)
+- [The lost span was wrong when all the new cluster's clocks were](the-lost-span-beside-wrong-clocks.md)
 - [The lost span went by a wrong clock](the-lost-span-by-a-wrong-clock.md)
+- [The nearer gateway of a pair took over a tracked device](a-nearer-gateway-took-over-a-tracked-device.md)
 - [The objects of rollups were never sampled](rollups-were-never-sampled.md)
 - [The picture's download lacked rows of the screen](console-picture-download.md)
 - [The pictures that queued during a grace came last](queued-pictures-came-last.md)
@@ -444,6 +525,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The time that a group had kept was not used](the-time-that-a-group-kept-was-not-used.md)
 - [The two of a pair told their callers different things about one key](two-entries-for-one-key.md)
 - [The wait for a CFG-3 made a new device's frames late](the-wait-for-a-cfg3-made-frames-late.md)
+- [The wait for a new writer ended in the middle of its term](the-wait-for-a-new-writer-ended-in-its-term.md)
 - [The wait for writers kept a group out for good](a-wait-for-writers-kept-a-group-out.md)
 - [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
 - [Three commands tripped over a change beside them](commands-that-tripped.md)
@@ -451,13 +533,17 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Three more checks had been loosened](three-more-checks-had-been-loosened.md)
 - [Three of the simulator's checks had been loosened](three-checks-had-been-loosened.md)
 - [Three small misreports](three-small-misreports.md)
+- [Three verdicts that a gateway's input cannot settle](three-verdicts-that-the-input-cannot-settle.md)
 - [Three ways to get a leap second wrong](three-ways-to-miss-a-leap-second.md)
 - [Times of day had the wrong day](times-of-day-had-the-wrong-day.md)
 - [Two columns had one heading](two-columns-had-one-heading.md)
+- [Two fast rates in milliseconds gave false gaps](two-rounded-rates-gave-false-gaps.md)
 - [Two files filled one gap twice](two-files-filled-one-gap-twice.md)
 - [Two full disks kept out the retention that would free them](full-disks-wedged-the-terms.md)
 - [Two imports stored rows twice](two-imports-stored-rows-twice.md)
+- [Two networks brought a relay's old state back](two-networks-brought-an-old-state-back.md)
 - [Two replacements lost a confirmed hold](two-replacements-lost-a-hold.md)
+- [Two scripts led each other into a group that was too new](two-scripts-led-each-other-into-a-new-group.md)
 - [Two slow nodes made a gateway's first frames `future`](slow-nodes-made-frames-future.md)
 - [Two slow nodes outvoted a script that was starting](slow-nodes-outvoted-a-script.md)
 - [Two system tests left something to chance](two-system-tests-left-something-to-chance.md)
