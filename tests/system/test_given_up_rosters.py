@@ -6,7 +6,7 @@ import time
 import pytest
 from harness import Cluster, eventually
 from nodes import healthy, kill_nodes, settle, start_nodes, status
-from usage import MakeCluster, digest, record, save, verdict
+from usage import MakeCluster, digest, digests, record, save, verdict
 
 
 def is_set_aside(cluster: Cluster, node: int) -> bool:
@@ -60,8 +60,9 @@ def test_an_old_disk_does_not_revive_it(make_cluster: MakeCluster, reboots: bool
     time.sleep(3)
     assert digest(cluster, stamp, wait="2s") in (answer, "exit 3", "exit 5")
     start_nodes(cluster, 3, 4)
-    eventually(lambda: all(is_set_aside(cluster, node) for node in (0, 1, 2)))
-    assert eventually(lambda: digest(cluster, stamp) == answer)
+    # Node 1 only catches up, if its image has the very config that it was recovered from.
+    eventually(lambda: is_set_aside(cluster, 0) and is_set_aside(cluster, 2))
+    eventually(lambda: digests(cluster, stamp) == [answer] * 3)
 
 
 def test_the_directory_fences_a_replica_whose_peers_are_gone(make_cluster: MakeCluster) -> None:
