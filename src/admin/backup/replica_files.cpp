@@ -150,6 +150,8 @@ Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, 
   base.first_ordinal = 0;
   base.clocks.clear();
   if (base.ages) base.ages->settings_version = 0;  // It must not be above the new group's.
+  // The whole dataset was stable up to the cut. Otherwise the last blocks would be fetched back.
+  if (base.ages) base.ages->note(std::min(base.at(), cut.at));
   for (MovedSensor& move : base.moves) move.group = renumber(move.group);
   for (storage::SensorTails::Notes& notes : base.sensor_tails.notes)
     restore_note(notes, cut, renumber);
