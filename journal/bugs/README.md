@@ -238,6 +238,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A restored cluster remembered records that it lacked](a-restore-remembered-what-it-left-out.md)
 - [A restored cluster's lost directory was made again](lost-directory-made-again.md)
 - [A restored rename had another instant](a-restored-rename-had-another-instant.md)
+- [A restored replica fetched its last block back from the tier](a-restored-replica-fetched-its-last-block.md)
 - [A retention that was put back between two cuts left no earlier copy](a-mistake-between-two-cuts.md)
 - [A retry overtook its first attempt](a-retry-overtook-its-first-attempt.md)
 - [A returning site revived the history that was given up](a-returning-site-revived-its-history.md)

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**What is left.** It looks only as far as each finished stream's seal, and a script's records may lie a lateness past that. `test_a_lost_sensor_comes_back_with_its_latest_records` is expected to fail.
+**What the fix broke.** It first looked only as far as each finished stream's seal, and a script's records may lie a lateness past that. It now looks that much further (`test_a_lost_sensor_comes_back_with_its_latest_records`).
 
 **Tests.** `test_a_lost_sensor_comes_back_with_each_of_its_groups`.
