@@ -348,6 +348,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An earlier copy was never mended](an-earlier-copy-was-never-mended.md)
 - [An early frame that came by TCP in a pause was saved](an-early-frame-in-a-pause-was-saved.md)
 - [An effect of a conflict was saved](an-effect-of-a-conflict-was-saved.md)
+- [An effect of a rejected cause held the frontier for good](an-effect-of-a-rejected-cause-held-the-frontier.md)
 - [An effect waited for the tier, and every picture with it](an-effect-waited-for-the-tier.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
 - [An empty mount point became the tier](an-empty-mount-point-became-the-tier.md)

@@ -187,6 +187,7 @@ def test_answers_go_on_through_a_fault_and_keep_their_bytes(cluster: Cluster, fa
 def test_a_chosen_replica_is_the_only_one_asked(cluster: Cluster) -> None:
     at = save(cluster, "relay-7", tripped=0)
     digest = cluster.json("digest", at, "--json", *LONG)["digest"]
+    cluster.run("at", at, "--replica", 1, *LONG)  # The other group's may trail its peers.
     cluster.kill(4)
     assert "node 4" in cluster.run("at", at, "--replica", 1, "--wait", "0", expect=5).stderr
     assert cluster.run("verify", at, digest, "--wait", "100ms", expect=5).stdout == ""
