@@ -302,7 +302,9 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
 
   ReadReply reply = reply_to(ticket, final ? Outcome::final : Outcome::provisional);
   if (row && read.provisional) note_combiner(ticket.peer, *row);
-  if (row) reply.sums = sums_for(*row, read.alone ? ticket.at : ticket.at - 1ns, ticket.at);
+  if (row)
+    reply.sums = sums_for(
+        *row, read.alone || ticket.at == Instant::min() ? ticket.at : ticket.at - 1ns, ticket.at);
   reply.row = std::move(row);
   const std::vector<GroupId>& groups = replica.current()->settings.groups;
   if (groups.size() > read.groups_known && groups.front() == context_.group) reply.groups = groups;
