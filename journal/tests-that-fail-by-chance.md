@@ -39,3 +39,11 @@ The epochs are now counted before the standby starts, with the same bound. A sto
 **An interrupted restore.** The test killed a restore once a node had its first file, but the restore might end first. Its links now lose everything from that moment, so it cannot end.
 
 **Not mended.** The tests of Sampled Values fail if their own sender falls half a second behind, since a sample does not say which second it is of. We saw that only with about ten clusters on three crowded cores.
+
+## A host that withholds its cores
+
+CI refused a commit whose `make test` had passed here, and its log ended before it named the test. On a new machine, the same commit then failed about 55 of its first 117 tests.
+The host was withholding 45 to 59% of the cores' time, and the load average was 460. So the first wrong guess above holds only up to a point: with 28 tests at once, the longest and heaviest all together, there was no slack.
+
+We did not change any test. A test now [starts only when there is room](../tests/system/room.py), nothing is built beside the tests with Arrow, and a run ends by repeating each failure.
+Fewer workers would have been simpler, but a number that is safe for five audits on half a machine wastes most of it for the two thousand tests that only wait.

@@ -9,10 +9,12 @@ begin_stages() {
   trap end_idle_commands EXIT
 }
 
-# stage NAME COMMAND...: runs it, and notes how it ended and how long it took.
+# stage NAME COMMAND...: runs it, and notes how it ended and how long it took. If it fails, its
+# output is kept.
 stage() {
   local began=$SECONDS result=passed
-  "${@:2}" || result=FAILED
+  "${@:2}" 2>&1 | tee "$logs/$1.output" || result=FAILED
+  [[ $result == FAILED ]] || rm "$logs/$1.output"
   printf '=== %s: %s in %d s, from %d s to %d s\n' "$1" $result $((SECONDS - began)) "$began" \
     $SECONDS | tee -a "$logs/results"
 }
@@ -60,7 +62,8 @@ end_idle_commands() {
   done
 }
 
-# Waits for every stage, shows the logs with the failed ones last, and fails if any stage did.
+# Waits for every stage, shows the logs, then repeats the end of each failure, and fails if any
+# stage did.
 end_stages() {
   local log result
   wait
@@ -75,6 +78,12 @@ end_stages() {
       echo "--- The output of $(basename "$log" .log)"
       grep -avE '^\[[0-9]+/[0-9]+\] |^ +Start +[0-9]+: |Test +#[0-9]+: .* Passed ' "$log"
     done
+  done
+  for log in "$logs"/*.output; do
+    [[ -e $log ]] || continue
+    echo "--- How $(basename "$log" .output) ended"
+    { grep -aE '^(E  |_{3,} .+ _{3,}$)' "$log" || true; } | tail -n 15 | cut -c -300
+    tail -n 20 "$log" | cut -c -200
   done
   echo "--- All stages, in $SECONDS s"
   cat "$logs/results"

@@ -13,6 +13,7 @@ from harness import Cluster, Program, private_host
 from known_bugs import refuse_other_failures
 from namespaces import own_network
 from pmu import Device
+from room import admitted, spare_share
 from scripted_pmu import Counting
 
 
@@ -26,6 +27,19 @@ def pytest_configure(config: pytest.Config) -> None:
 def pytest_xdist_make_scheduler(config: pytest.Config, log: object) -> object:
     from longest_first import LongestFirst  # Without workers, pytest-xdist need not be there.
     return LongestFirst(config, log)
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)  # type: ignore[misc]
+def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, Any, None]:
+    if not hasattr(item.config, "workerinput"):
+        yield
+        return
+    from longest_first import expected_seconds
+    # Long tests start together and take a while to reach their load, so they look for longer.
+    look = min(max(expected_seconds().get(item.nodeid, 0) / 30, 0.05), 5)
+    seats = max(len(os.sched_getaffinity(0)) // 6, 1)
+    with admitted(Path(item.config.option.basetemp).parent, seats, lambda: spare_share(look)):
+        yield
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)  # type: ignore[misc]

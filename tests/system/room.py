@@ -1,0 +1,57 @@
+"""A test starts only when the machine has room for it.
+
+The promises assume that a process gets a core in time. How many tests leave that true depends on
+which they are, and on how much of its cores a virtual machine is really given.
+"""
+
+import contextlib
+import fcntl
+import os
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import IO
+
+SPARE_SHARE = 1 / 3
+
+
+def _ticks() -> tuple[int, int, int]:
+    """Of this process's cores: the time idle, the time that the host withheld, and all time."""
+    cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
+    lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    rows = [[int(word) for word in words[1:9]] for words in lines if words[0] in cores]
+    return sum(row[3] + row[4] for row in rows), sum(row[7] for row in rows), sum(map(sum, rows))
+
+
+def spare_share(seconds: float) -> float:
+    """A host that withholds time from the busy cores would not give all of the idle ones either."""
+    before = _ticks()
+    time.sleep(seconds)
+    idle, withheld, whole = (now - then for now, then in zip(_ticks(), before))
+    return (idle - 2 * withheld) / max(whole, 1)
+
+
+def _free_seat(folder: Path, seats: int) -> IO[str] | None:
+    for number in range(seats):
+        seat = (folder / f"seat-{number}").open("w")
+        try:
+            fcntl.flock(seat, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return seat
+        except BlockingIOError:
+            seat.close()
+    return None
+
+
+@contextlib.contextmanager
+def admitted(folder: Path, seats: int, spare: Callable[[], float]) -> Iterator[None]:
+    """Those who share `folder` enter in turn. `seats` of them do so however busy the machine is."""
+    with (folder / "door").open("w") as door:
+        fcntl.flock(door, fcntl.LOCK_EX)
+        while not (seat := _free_seat(folder, seats)) and spare() < SPARE_SHARE:
+            pass
+    try:
+        yield
+    finally:
+        if seat:
+            fcntl.flock(seat, fcntl.LOCK_UN)  # A process that the test forked may still share it.
+            seat.close()
