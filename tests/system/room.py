@@ -20,7 +20,8 @@ def _ticks() -> tuple[int, int, int]:
     cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
     lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
     rows = [[int(word) for word in words[1:9]] for words in lines if words[0] in cores]
-    return sum(row[3] + row[4] for row in rows), sum(row[7] for row in rows), sum(map(sum, rows))
+    ticks = [sum(row[kind] for row in rows) for kind in range(8)]
+    return ticks[3] + ticks[4], ticks[7], sum(ticks)
 
 
 def spare_share(seconds: float) -> float:

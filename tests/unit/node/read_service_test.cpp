@@ -101,6 +101,12 @@ TEST_F(ReadServiceTest, AProvisionalReadGetsOneReplyWithTheRow) {
   EXPECT_TRUE(replies.back().row && !replies.back().answer && !hurried);
 }
 
+// The undefined-behaviour sanitizer sees a step back from it.
+TEST_F(ReadServiceTest, AReadOfTheLeastInstantIsAnswered) {
+  ask({.query = PictureQuery{Instant::min()}, .provisional = true, .notice_only = true});
+  EXPECT_EQ(turn(), Outcomes{Outcome::final});
+}
+
 TEST_F(ReadServiceTest, ManyLiveReadersAreACrowdUntilTheyStop) {
   for (std::uint64_t peer = 1; peer <= Crowd::readers_min; ++peer) {
     for (int repeat = 0; repeat < 10; ++repeat)
