@@ -402,9 +402,12 @@ std::vector<Token> Grid::draw_causes() {
       causes.push_back(Token::of_read(world_.now() - random_.between(0ms, 2ms)));
       continue;
     }
+    const Sample& last = samples_.at(key);
     if (random_.one_in(100)) key.session = UINT16_MAX;
     if (names_later_records_ && random_.one_in(4)) key.seq += 1 + random_.below(2);
-    causes.push_back(Token::of_record(key, dataset().find(key.sensor)->group));
+    Token& token = causes.emplace_back(Token::of_record(key, dataset().find(key.sensor)->group));
+    if (key == last.key && last.values.back() % 2 == 0)  // Half are as `append` gives them.
+      token.content = Token::content_of(last.time, last.flags, last.values);
   }
   return causes;
 }

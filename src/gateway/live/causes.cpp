@@ -62,9 +62,10 @@ Duration lateness_of_cause(const Token& token, const GroupState& of_effect) {
 
 Causes::Causes(Context& context) : context_(context), post_(context, step, ask_every_max) {}
 
+// No record with a rejected key is ever saved, so there the content is of no account.
 Causes::Outcome Causes::Outcome::of(Verdict verdict, Stamp stamp, std::uint64_t content) {
-  return {verdict == Verdict::saved ? State::delivered : State::failed, successor_of(stamp),
-          content};
+  if (verdict != Verdict::saved) return {State::failed};
+  return {State::delivered, successor_of(stamp), content};
 }
 
 Causes::Outcome Causes::Outcome::for_token(const Token& token) const {

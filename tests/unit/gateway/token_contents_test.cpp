@@ -81,6 +81,16 @@ TEST_P(ReusedKey, OnlyTheEffectsOfTheRecordThatStandsAreSaved) {
   }
 }
 
+// From the second round on, the cause's writer remembers verdicts.
+TEST_P(ReusedKey, TheEffectsOfARejectedRecordAreRejected) {
+  for (const Duration wrong_by : {-1s, -1s, 1s}) {
+    const Reading cause{relay, ++last, rig.now() + wrong_by, 1};
+    EXPECT_NE(causes.write(cause).verdict, Verdict::saved);
+    let_it_age();
+    EXPECT_EQ(effect_of(cause), Verdict::cause_rejected);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Places, ReusedKey,
                          testing::Combine(testing::Values(0U, 1U), testing::Bool(),
                                           testing::Values(0, 5, 300)));
