@@ -97,7 +97,7 @@ tier::Host Cluster::tier_host_of(Process& node) {
   return {[=, this](const std::string&) { return bucket_.connect(host, is_alive); },
           host,
           TierChecker::timing,
-          {.place = host, .host = host}};
+          {.place = host}};
 }
 
 void Cluster::keep_making_cuts() {

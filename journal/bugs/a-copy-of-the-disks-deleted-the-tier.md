@@ -19,3 +19,5 @@
 **Found by a later try.** Any run could sign for a group with no keepers. So a copy took the tier if it was upgraded from 0.7.0 first, and took any group that it added. It now also goes by the host in its claim, and by the addresses of the dataset's other keepers. A copy on the original's own hosts still passes both.
 
 **Found by the simulator.** A group's only keeper was replaced before it had sponsored its peers, and no cut was made again. A keeper that has left the roster no longer counts.
+
+**Since replaced.** The rules of hosts and addresses stopped plain moves. See [keepers stopped the backups](keepers-stopped-the-backups.md).

@@ -133,7 +133,7 @@ struct HostedGroup::Parts {
       replica.recall_ceiling(*recalled);
     if (group != directory_group) return;
     directory.emplace(host.id, host.network, replica, *history, host.random());
-    if (host.tier.open) cuts.emplace(host.tier, host.id, workers);
+    if (host.tier.open) cuts.emplace(host.tier, host.network, workers);
   }
 
   std::unique_ptr<LifeMarker> copies;  // The store's network.
@@ -238,6 +238,9 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
   if (dropped_) return answer_as_dropped(from, message);
   if (!parts_) return;
   if (may_rest() && rest_.is_news(from, message, now)) wake(now);
+  // Tolerances and keepers came with one release.
+  if (const auto* hello = std::get_if<Hello>(&message); hello != nullptr && is_node(from))
+    parts_->history->on_peers_release(node_of(from), hello->knows_tolerances);
   if (auto* append = std::get_if<Append>(&message))
     protocol::guess_sums(append->rows, parts_->replica.state().store);
   if (const auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
@@ -300,8 +303,7 @@ std::span<const SharedBytes> HostedGroup::directory_entries() const {
 void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {
   if (parts_ && parts_->directory) parts_->directory->on_group_message(from, group, message, now);
   const auto* status = std::get_if<ReplicaStatus>(&message);
-  if (parts_ && parts_->cuts && status != nullptr && status->canvassed)
-    parts_->cuts->on_run_heard(from, raw(status->canvassed->process));
+  if (parts_ && parts_->cuts && status != nullptr) parts_->cuts->on_status(from, group, *status);
 }
 
 void HostedGroup::on_message(Peer from, Message&& message, Now now) {

@@ -278,9 +278,14 @@ class StoredHistory final : public History {
     if (failed_) return;
     if (const auto* ask = std::get_if<AskChunk>(&message)) source_.on_ask(from, *ask, now);
     const auto* chunk = std::get_if<FileChunk>(&message);
-    if (chunk != nullptr && !chunk->facts) copier_.on_chunk(from, *chunk, now);
-    if (chunk != nullptr && chunk->facts && is_node(from))
-      on_facts(node_of(from), *chunk->facts, now);
+    if (chunk == nullptr) return;
+    if (!chunk->facts && chunk->vouchers.empty()) return copier_.on_chunk(from, *chunk, now);
+    if (!is_node(from)) return;
+    chunk->facts ? on_facts(node_of(from), *chunk->facts, now) : tier_.on_vouchers(chunk->vouchers);
+  }
+
+  void on_peers_release(NodeId peer, bool knows_keepers) override {
+    tier_.on_peers_release(peer, knows_keepers);
   }
 
   void set_awaited(bool awaited) override { awaited_ = awaited; }
@@ -329,7 +334,7 @@ class StoredHistory final : public History {
   void on_facts(NodeId from, const PeerFacts& facts, Now now) {
     if (!contains(peers_, from)) return;
     if (facts.asks) send_facts(from, false);
-    if (facts.keeper_run) tier_.on_sponsor(from, *facts.keeper_run);
+    if (facts.keeper_run) tier_.on_peers_run(from, *facts.keeper_run);
     copier_.on_peers_rollups(from, facts.rollups_whole_from, now);
   }
 
@@ -338,7 +343,7 @@ class StoredHistory final : public History {
     if (thorough) {
       next_slow_tick_ = now.steady + timing::slow_tick;
       store_.reader.shrink();
-      if (tier_.wants_a_sponsor() || !store_.base->rollups.coarse().empty()) {
+      if (tier_.wants_a_voucher() || !store_.base->rollups.coarse().empty()) {
         for (const NodeId peer : peers_) send_facts(peer, true);
       }
       const bool short_of_room = room() != Room::plenty;

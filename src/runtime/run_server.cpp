@@ -58,14 +58,14 @@ std::vector<std::string> folders_set_aside(Disk& disk) {
   return names;
 }
 
-tier::Host tier_host_of(const ClusterFile& cluster, const NodeEntry& self,
-                        const std::filesystem::path& folder, const std::string& name) {
+tier::Host tier_host_of(const NodeEntry& self, const std::filesystem::path& folder,
+                        const std::string& name) {
   std::error_code ignored;  // The folder has been opened.
-  const std::string place =
-      tier::place_of(self.address.text(), std::filesystem::canonical(folder, ignored));
-  tier::Host host{.open = open_object_store, .name = name, .run{.place = place, .host = name}};
-  for (const NodeEntry& node : cluster.nodes) host.addresses[node.id] = node.address.text();
-  return host;
+  const std::string place = fmt::format("{} in {}", self.address.text(),
+                                        std::filesystem::canonical(folder, ignored).native());
+  return {.open = open_object_store,
+          .name = name,
+          .run{.place = place, .folder_born = birth_of(folder)}};
 }
 
 Nodes nodes_in(const ClusterFile& cluster) {
@@ -196,7 +196,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
                         {random_seed(), random_seed()}, loop->now(),
                         {.rewrites_all = hooks.rewrites_all}, memory ? memory->get() : nullptr,
-                        tier_host_of(cluster, *self, folder, host)));
+                        tier_host_of(*self, folder, host)));
   if (!hooks.host) {
     MachineName machine = own_machine_at(host);
     node->set_machine(std::move(machine.kernel), std::move(machine.network));

@@ -90,31 +90,18 @@ Result<> Cutter::check_branch(const Cuts& cuts) const {
   return fail(ErrorCode::unsafe, "a forced recovery has given up this directory");
 }
 
-Result<bool> Cutter::renew_tenure(const DatasetHead& head, const Sponsors& sponsors, Now now) {
-  const GroupId anchor = head.groups.empty() ? directory_group : head.groups.front();
-  const auto may_begin = [&](bool has_keepers) -> Result<bool> {
-    // Any node that it hears will sponsor it, unless this is a copy. One of 0.7.0 is not heard.
-    Chain<Manifest> manifests(store_, Home{life_, anchor}.manifests());
-    TRY(manifests.refresh());
-    const auto is_heard = [&](const Manifest::Claim& each) { return sponsors.contains(each.node); };
-    if (std::ranges::any_of(manifests.latest().claims, is_heard)) return false;
-    return !has_keepers || !TRY(tenure_.has_keepers(anchor));
-  };
-  return tenure_.renew(sponsors, anchor, may_begin, now.steady);
-}
-
 Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term branch,
-                     const Sponsors& sponsors) {
+                     const MayChange& may_change) {
   branch_ = branch;
   if (now.steady < rests_until_) return {};
   if (dataset.head.state == Dataset::State::dropped)
-    return tend_dropped(dataset.head, sponsors, now);
+    return tend_dropped(dataset.head, may_change, now);
   if (dataset.head.restoring != 0) return {};
   TRY(read_cuts(dataset.head));
   TRY(check_branch(cuts_.latest()));
   if (!checked_) TRY(check_conditional_writes(*store_));
   checked_ = true;
-  if (!TRY(renew_tenure(dataset.head, sponsors, now))) return {};
+  if (may_change && !TRY(may_change())) return {};
   // An earlier cut's trouble must not keep a new one from being made.
   Result<> audited;
   if (now.steady >= audit_due_) {
@@ -160,6 +147,11 @@ Result<> Cutter::audit(const DatasetEntries& dataset) {
   return auditor_.run(dataset, cuts_.latest());
 }
 
+// Its groups still store snapshots, so it was a clone of the cluster that dropped it.
+bool Cutter::has_outlived_its_drop(const Cuts& cuts, const Cut& cut) const {
+  return !cuts.earlier.empty() && cut.at - timing_.lull() > cuts.earlier.back().kept_since;
+}
+
 Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
   const std::vector<Piece> catalogue = TRY(upload_catalogue(dataset));
   std::optional<Cut> cut = TRY(next_cut(dataset));
@@ -169,7 +161,9 @@ Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
     TRY(check_branch(next));
     // The directory that was given up may have dropped the dataset.
     if (std::exchange(next.branch, branch_) < branch_) next.purge_at.reset();
+    if (cut && has_outlived_its_drop(next, *cut)) next.purge_at.reset();
     if (next.purge_at) return {};
+    next.follows = dataset.follows;
     next.name = dataset.head.name;
     const bool is_later = cut && (!next.latest || next.latest->at < cut->at);
     if (is_later || entries_in(catalogue) >= entries_in(next.catalogue)) {
@@ -213,7 +207,7 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
                          });
     if (candidates[group].empty()) return std::nullopt;
   }
-  std::optional<Cut> cut = choose_cut(candidates, !last);
+  std::optional<Cut> cut = choose_cut(candidates, !last && !knows_of_the_drop());
   if (!cut) return cut;
   RARE_PATH("tier: a cut is made");
   return under_rules_of(*whole, *cut);
@@ -238,7 +232,7 @@ Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& datase
   return pieces;
 }
 
-Result<> Cutter::tend_dropped(const DatasetHead& head, const Sponsors& sponsors, Now now) {
+Result<> Cutter::tend_dropped(const DatasetHead& head, const MayChange& may_change, Now now) {
   TRY(cuts_.refresh());
   TRY(check_branch(cuts_.latest()));
   const Duration count = count_to(now.steady);
@@ -256,7 +250,7 @@ Result<> Cutter::tend_dropped(const DatasetHead& head, const Sponsors& sponsors,
     rests_until_ = now.steady + rest_while_empty_;
     return {};
   }
-  if (!cuts_.latest().purge_at && !TRY(renew_tenure(head, sponsors, now))) return {};
+  if (!cuts_.latest().purge_at && may_change && !TRY(may_change())) return {};
   if (cuts_.latest().count < cuts_.latest().purge_at.value_or(Duration::max())) {
     TRY(cuts_.change([&](Cuts& next) -> Result<> {
       TRY(check_branch(next));

@@ -5,7 +5,6 @@
 #include "tier/cut_auditor.h"
 #include "tier/deleter.h"
 #include "tier/group_objects.h"
-#include "tier/tenure.h"
 #include "tier/timing.h"
 
 namespace freezeframe::tier {
@@ -17,21 +16,17 @@ std::optional<Cut> choose_cut(const Candidates& candidates, bool earliest);
 
 class Cutter {
  public:
-  Cutter(const std::shared_ptr<ObjectStore>& store, Life life, const Timing& timing,
-         NodeId node = {}, Run run = {})
-      : store_(store),
-        life_(life),
-        timing_(timing),
-        cuts_(store, cuts_of(life)),
-        tenure_(store, {life, directory_group}, node, std::move(run), timing) {}
+  Cutter(const std::shared_ptr<ObjectStore>& store, Life life, const Timing& timing)
+      : store_(store), life_(life), timing_(timing), cuts_(store, cuts_of(life)) {}
+
+  using MayChange =
+      std::function<Result<bool>()>;  // O9. If it is empty, there is no other cluster.
 
   // Blocks. `branch` is the directory's.
   Result<> run(const DatasetEntries& dataset, Now now, Term branch = {},
-               const Sponsors& sponsors = {});
-  std::string doubt() const { return cuts_.latest().purge_at ? "" : tenure_.doubt(); }
-  std::string flaw() const {
-    return tenure_.doubt().empty() ? auditor_.flaw_in(cuts_.latest()) : tenure_.doubt();
-  }
+               const MayChange& may_change = {});
+  bool knows_of_the_drop() const { return cuts_.latest().purge_at.has_value(); }
+  std::string flaw() const { return auditor_.flaw_in(cuts_.latest()); }
   // It has begun to delete, and should be run again at once.
   bool is_purging() const { return purging_.has_value(); }
 
@@ -39,14 +34,14 @@ class Cutter {
   Duration count_to(Uptime now);
   GroupObjects& objects_of(const DatasetHead& head, GroupId group);
   Result<> check_branch(const Cuts& cuts) const;
-  Result<bool> renew_tenure(const DatasetHead& head, const Sponsors& sponsors, Now now);
   Result<> read_cuts(const DatasetHead& head);
   Result<> make_cut(const DatasetEntries& dataset, Now now);
+  bool has_outlived_its_drop(const Cuts& cuts, const Cut& cut) const;
   Result<> audit(const DatasetEntries& dataset);
   Result<std::optional<Cut>> next_cut(const DatasetEntries& dataset);
   Result<std::vector<Piece>> upload_catalogue(const DatasetEntries& dataset);
   void keep_for_grace(Cuts& cuts, Cut cut, Now now) const;
-  Result<> tend_dropped(const DatasetHead& head, const Sponsors& sponsors, Now now);
+  Result<> tend_dropped(const DatasetHead& head, const MayChange& may_change, Now now);
   // Returns whether all that can go has gone.
   Result<bool> purge(GroupObjects& objects);
 
@@ -54,7 +49,6 @@ class Cutter {
   const Life life_;
   const Timing timing_;
   Chain<Cuts> cuts_;
-  Tenure tenure_;
   std::map<GroupId, GroupObjects> groups_;
   std::map<GroupId, Deleter> deleters_;
   std::optional<std::size_t> purging_;  // The place of a group in the dataset's list.

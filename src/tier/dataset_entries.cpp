@@ -45,7 +45,7 @@ void TieredDatasets::take(const SharedBytes& encoded) {
     if (put == nullptr) continue;
     const Life life =
         present_.try_emplace(put->head.name, Present{Life{raw(entry.request)}}).first->second.life;
-    if (!put->head.tier.empty()) tiered_[life];
+    if (!put->head.tier.empty()) tiered_[life].follows = dropped_[put->head.name];
     if (put->head.state == Dataset::State::dropped) dropped.push_back(put->head.name);
   }
   for (const std::string& name : names) {
@@ -58,7 +58,14 @@ void TieredDatasets::take(const SharedBytes& encoded) {
       add(tiered->second, name, each);
     if (is_of_a_restore) start_afresh(tiered->second);
   }
-  for (const std::string& name : dropped) present_.erase(name);
+  for (const std::string& name : dropped) {
+    constexpr std::size_t lives_max = 256;
+    const auto present = present_.extract(name);
+    if (!present || !tiered_.contains(present.mapped().life)) continue;
+    std::vector<Life>& lives = dropped_[name];
+    if (lives.size() == lives_max) lives.erase(lives.begin());
+    lives.push_back(present.mapped().life);
+  }
 }
 
 void TieredDatasets::add(DatasetEntries& dataset, const std::string& name,

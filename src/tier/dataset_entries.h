@@ -20,6 +20,7 @@ struct DatasetEntries {
   // How many entries it had by then, and by the last that made it keep less than before.
   std::size_t tiered_by = 0;
   std::size_t shortened_by = 0;
+  std::vector<Life> follows;  // The last few with a tier that had its name before it.
 };
 
 class TieredDatasets {
@@ -41,6 +42,7 @@ class TieredDatasets {
 
   std::map<std::string, Present> present_;
   std::map<Life, DatasetEntries> tiered_;
+  std::map<std::string, std::vector<Life>> dropped_;
   bool restoring_ = false;
 };
 

@@ -1,13 +1,13 @@
 #include "tier/directory_tier.h"
 
 #include "tier/cutter.h"
+#include "wire/message.h"
 
 namespace freezeframe::tier {
 
 class DirectoryTier::Cutters {
  public:
-  Cutters(const Host& host, NodeId node)
-      : open_(host.open), timing_(host.timing), node_(node), run_(host.run) {}
+  explicit Cutters(const Host& host) : open_(host.open), timing_(host.timing) {}
 
   struct Outcome {
     bool has_tiers = false;
@@ -16,8 +16,7 @@ class DirectoryTier::Cutters {
   };
 
   // Blocks.
-  Outcome run(const std::vector<SharedBytes>& news, Term branch, const Sponsors& sponsors,
-              Now now) {
+  Outcome run(const std::vector<SharedBytes>& news, Term branch, const Heard& heard, Now now) {
     for (const SharedBytes& entry : news) datasets_.take(entry);
     std::erase_if(cutters_, [this](const auto& each) {
       return datasets_.all().at(each.first.first).tiered_by != each.first.second;
@@ -27,14 +26,17 @@ class DirectoryTier::Cutters {
       const std::string& url = dataset.head.tier;
       if (url.empty() || datasets_.is_restoring()) continue;
       const std::pair stay(life, dataset.tiered_by);
-      if (!cutters_.contains(stay))
-        cutters_.try_emplace(stay, open_(url), life, timing_, node_, run_);
-      Cutter& cutter = cutters_.at(stay);
-      const Result<> done = cutter.run(dataset, now, branch, sponsors);
+      if (!cutters_.contains(stay)) cutters_.try_emplace(stay, open_(url), life, timing_);
+      Cutter& cutter = cutters_.at(stay).cutter;
+      Warrant& warrant = cutters_.at(stay).warrant;
+      const bool is_dropped = dataset.head.state == Dataset::State::dropped;
+      const Result<> done = cutter.run(
+          dataset, now, branch, [&] { return warrant.renew(heard, is_dropped, now.steady); });
       outcome.has_more |= done && cutter.is_purging();
-      std::string why = done ? cutter.flaw() : done.error().message;
       // The tier of a dropped dataset may well be gone.
-      if (dataset.head.state == Dataset::State::dropped) why = done ? cutter.doubt() : "";
+      if (is_dropped && (!done || cutter.knows_of_the_drop())) continue;
+      std::string why = done ? warrant.doubt() : done.error().message;
+      if (why.empty() && !is_dropped) why = cutter.flaw();
       if (why.empty() || outcome.trouble) continue;
       outcome.trouble = {
           url, fmt::format("the tier {}, in the cuts of '{}': {}", url, dataset.head.name, why)};
@@ -43,22 +45,47 @@ class DirectoryTier::Cutters {
   }
 
  private:
+  struct Stay {
+    Stay(const std::shared_ptr<ObjectStore>& store, Life life, const Timing& timing)
+        : cutter(store, life, timing), warrant(store, life, timing) {}
+
+    Cutter cutter;
+    Warrant warrant;
+  };
+
   const OpenStore open_;
   const Timing timing_;
-  const NodeId node_;
-  const Run run_;
   TieredDatasets datasets_;
   // By life and `tiered_by`: what one remembers is of no use once its dataset has left the tier.
-  std::map<std::pair<Life, std::size_t>, Cutter> cutters_;
+  std::map<std::pair<Life, std::size_t>, Stay> cutters_;
 };
 
-DirectoryTier::DirectoryTier(const Host& host, NodeId node, Workers& workers)
-    : host_(host), jobs_(workers), cutters_(std::make_shared<Cutters>(host, node)) {}
+DirectoryTier::DirectoryTier(const Host& host, Network& network, Workers& workers)
+    : host_(host), network_(network), jobs_(workers), cutters_(std::make_shared<Cutters>(host)) {}
+
+void DirectoryTier::on_status(NodeId from, GroupId group, const ReplicaStatus& status) {
+  const bool knows_keepers = status.canvassed && status.canvassed->folder_born;
+  heard_.runs[from] = knows_keepers
+                          ? Run{{}, raw(status.canvassed->process), *status.canvassed->folder_born}
+                          : Run();
+  if (group == directory_group || !status.tier) return;
+  std::vector<Voucher>& vouchers =
+      heard_.vouchers[status.config ? status.config->settings.tier.life : status.life];
+  std::erase_if(vouchers,
+                [&](const Voucher& each) { return each.group == group && each.node == from; });
+  if (status.tier->keeper_run || !knows_keepers) {
+    if (vouchers.size() == vouchers_max) vouchers.pop_back();
+    vouchers.insert(vouchers.begin(), {group, from, status.tier->keeper_run});
+  } else if (!vouchers.empty()) {
+    const FileChunk chunk{.serial = unasked_serial, .vouchers = vouchers};
+    network_.send(peer_of(from), {group, CopyMessage(chunk), status.life});
+  }
+}
 
 Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch,
                               Now now) {
   if (!is_writer) trouble_.reset();
-  // A new writer has yet to hear its sponsors.
+  // A new writer has yet to hear the keepers.
   if (!std::exchange(was_writer_, is_writer)) due_ = now.steady + host_.timing.round_pause;
   if (busy_ || !is_writer || (!has_tiers_ && entries.size() == entries_taken_)) return never;
   if (now.steady < due_) return due_;
@@ -68,7 +95,7 @@ Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_w
   jobs_.run(
       Lane::tier_cuts,
       [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), branch,
-       sponsors = sponsors_, now] { return cutters->run(news, branch, sponsors, now); },
+       heard = heard_, now] { return cutters->run(news, branch, heard, now); },
       [this](Cutters::Outcome outcome) {
         busy_ = false;
         has_tiers_ = outcome.has_tiers;

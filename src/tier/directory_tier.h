@@ -3,17 +3,17 @@
 
 #include "log/jobs.h"
 #include "tier/host.h"
-#include "wire/epoch.h"
-#include "wire/tier_facts.h"
+#include "tier/warrant.h"
+#include "wire/group_messages.h"
 
 namespace freezeframe::tier {
 
 class DirectoryTier {
  public:
-  DirectoryTier(const Host& host, NodeId node, Workers& workers);
+  DirectoryTier(const Host& host, Network& network, Workers& workers);
 
-  // A dropped dataset has no group left, so it goes by the nodes that once had one.
-  void on_run_heard(NodeId node, std::uint64_t run) { sponsors_[node] = run; }
+  // O9. It notes the keepers, and tells any other replica of them.
+  void on_status(NodeId from, GroupId group, const ReplicaStatus& status);
 
   // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
   Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch, Now now);
@@ -25,9 +25,10 @@ class DirectoryTier {
   class Cutters;
 
   const Host& host_;
+  Network& network_;
   storage::Jobs jobs_;
   std::shared_ptr<Cutters> cutters_;  // Only the job touches it.
-  Sponsors sponsors_;
+  Heard heard_;
   std::size_t entries_taken_ = 0;
   bool has_tiers_ = false;
   std::optional<TierStatus> trouble_;

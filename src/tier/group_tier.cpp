@@ -95,8 +95,24 @@ void GroupTier::suspect(const FileRef& file) {
     suspects_.push_back(file);
 }
 
-void GroupTier::on_sponsor(NodeId peer, std::uint64_t run) {
-  if (std::exchange(sponsors_[peer], run) != run && wants_a_sponsor()) next_round_ = long_ago;
+void GroupTier::on_peers_run(NodeId peer, std::uint64_t run) {
+  const Voucher voucher{group_, peer, run};
+  if (std::exchange(peers_vouchers_[peer], voucher) != voucher && wants_a_voucher())
+    next_round_ = long_ago;
+}
+
+void GroupTier::on_peers_release(NodeId peer, bool knows_keepers) {
+  const Voucher voucher{group_, peer};
+  if (knows_keepers) {
+    std::erase_if(peers_vouchers_, [&](const auto& each) { return each.second == voucher; });
+  } else if (peers_vouchers_.insert_or_assign(peer, voucher).second && wants_a_voucher()) {
+    next_round_ = long_ago;
+  }
+}
+
+void GroupTier::on_vouchers(std::span<const Voucher> from_the_directory) {
+  if (wants_a_voucher() && from_the_directory.size() <= vouchers_max)
+    directorys_vouchers_.assign(from_the_directory.begin(), from_the_directory.end());
 }
 
 std::optional<TierStatus> GroupTier::status() const {
@@ -181,6 +197,8 @@ void GroupTier::capture_if_due(Now now) {
 void GroupTier::start_round(Now now) {
   std::erase_if(suspects_, [this](const FileRef& file) { return !store_.base->keeps(file); });
   const bool evicts = settings_.local_retention && !is_leaving();
+  std::vector<Voucher> vouchers = std::exchange(directorys_vouchers_, {});
+  for (const auto& [peer, voucher] : peers_vouchers_) vouchers.push_back(voucher);
   const auto inputs = std::make_shared<const RoundInputs>(
       RoundInputs{.timing = seat_.host->timing,
                   .node = seat_.node,
@@ -197,7 +215,7 @@ void GroupTier::start_round(Now now) {
                   .reserve_bytes = store_.shape.reserve_bytes,
                   .suspects = suspects_,
                   .captures = captures_,
-                  .sponsors = sponsors_,
+                  .vouchers = std::move(vouchers),
                   .now = now.steady});
   round_began_ = now.steady;
   next_round_ = now.steady + seat_.host->timing.round_pause;

@@ -28,8 +28,10 @@ class GroupTier {
 
   // O9.
   std::optional<std::uint64_t> keeper_run() const { return status_.keeper_run; }
-  bool wants_a_sponsor() const { return worker_ && !keeper_run(); }
-  void on_sponsor(NodeId peer, std::uint64_t run);
+  bool wants_a_voucher() const { return worker_ && !keeper_run(); }
+  void on_peers_run(NodeId peer, std::uint64_t run);
+  void on_peers_release(NodeId peer, bool knows_keepers);
+  void on_vouchers(std::span<const Voucher> from_the_directory);
 
   // Call it before the base can rise in this turn.
   Uptime on_turn(Now now, bool copying) {
@@ -66,7 +68,8 @@ class GroupTier {
   std::optional<Uptime> round_began_;
   Uptime next_round_ = long_ago;
 
-  Sponsors sponsors_;
+  std::map<NodeId, Voucher> peers_vouchers_;
+  std::vector<Voucher> directorys_vouchers_;  // Since the last round began.
   TierStatus status_;
   std::string slowness_;
   std::uint64_t surveyed_adoptions_ = 0;

@@ -3,7 +3,7 @@
 
 #include "base/object_store.h"
 #include "tier/chunk_cache.h"
-#include "tier/tenure.h"
+#include "tier/keepers.h"
 #include "tier/timing.h"
 
 namespace freezeframe::tier {
@@ -13,7 +13,6 @@ struct Host {
   std::string name;  // Of the machine.
   Timing timing;
   Run run;
-  std::map<NodeId, std::string> addresses;  // As the cluster file had them at the start.
   std::shared_ptr<ChunkCache> cache = std::make_shared<ChunkCache>();
 };
 

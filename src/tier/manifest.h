@@ -47,6 +47,7 @@ struct Cuts {
   Duration lateness{};  // The longest. With no fault, a cut may trail a group by so much.
   Term branch;          // O7. The directory's.
   std::optional<Instant> first_at;  // Of its first cut. Release 0.7.0 leaves it out.
+  std::vector<Life> follows;        // As in its DatasetEntries. Likewise.
 };
 
 // O1. Tells one write of a file's object from any other under the same key. It follows the file's

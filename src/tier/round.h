@@ -2,8 +2,8 @@
 #pragma once
 
 #include "tier/group_objects.h"
-#include "tier/tenure.h"
 #include "tier/timing.h"
+#include "wire/tier_facts.h"
 
 namespace freezeframe::tier {
 
@@ -25,7 +25,7 @@ struct RoundInputs {
   std::uint64_t reserve_bytes = 0;
   std::vector<FileRef> suspects;  // Each was absent when a read of it failed.
   std::vector<std::shared_ptr<const Capture>> captures;
-  Sponsors sponsors;
+  std::vector<Voucher> vouchers;
   Uptime now;
 };
 

@@ -1,60 +1,11 @@
 #include "tier/tenure.h"
 
 #include <algorithm>
-#include <set>
+#include <utility>
 
 #include "base/codec.h"
 
 namespace freezeframe::tier {
-
-std::string place_of(const std::string& address, const std::string& folder) {
-  return fmt::format("{} in {}", address, folder);
-}
-
-// One that is damaged is as good as none.
-Result<std::optional<Keeper>> Tenure::keeper_at(const std::string& key) const {
-  const Result<Bytes> bytes = store_->get(key, {});
-  if (!bytes) {
-    const ErrorCode code = bytes.error().code;
-    if (code != ErrorCode::not_found && code != ErrorCode::damaged) return fail(bytes.error());
-    return std::nullopt;
-  }
-  const Result<ByteSpan> payload = storage::unwrap(*bytes);
-  if (!payload) return std::nullopt;
-  return TRY(deserialize<Keeper>(*payload));
-}
-
-Result<std::optional<Keeper>> Tenure::keeper_of(GroupId group, NodeId node) const {
-  return keeper_at(Home{home_.life, group}.keeper(node));
-}
-
-Result<std::vector<Keeper>> Tenure::some_keepers() const {
-  constexpr std::size_t count = 12;
-  const std::vector<std::string> keys = TRY(store_->list(keepers_of(home_.life), "", count));
-  std::vector<Keeper> keepers;
-  for (const std::string& key : keys) {
-    if (std::optional<Keeper> keeper = TRY(keeper_at(key))) keepers.push_back(std::move(*keeper));
-  }
-  return keepers;
-}
-
-Result<bool> Tenure::has_keepers(GroupId group) const {
-  return !TRY(store_->list(Home{home_.life, group}.keepers(), "", 1)).empty();
-}
-
-// A sponsor may be the keeper of another store, such as an empty mount point.
-Result<bool> Tenure::is_sponsored(const Sponsors& sponsors, GroupId anchor) const {
-  for (const GroupId group : std::set{anchor, home_.group}) {
-    const Home home{home_.life, group};
-    const std::vector<std::string> keys = TRY(store_->list(home.keepers(), "", SIZE_MAX));
-    for (const auto& [node, run] : sponsors) {
-      if (!std::ranges::binary_search(keys, home.keeper(node))) continue;
-      const std::optional<Keeper> keeper = TRY(keeper_of(group, node));
-      if (keeper && keeper->is_sure && keeper->run.id == run) return true;
-    }
-  }
-  return false;
-}
 
 Result<bool> Tenure::sign(bool is_sure, std::optional<std::uint64_t> ousted) {
   signed_at_.reset();
@@ -63,49 +14,70 @@ Result<bool> Tenure::sign(bool is_sure, std::optional<std::uint64_t> ousted) {
   return is_sure;
 }
 
-// If a keeper has gone since this run last looked, that is an operator's word.
-Result<> Tenure::note_former_host(const std::string& host) {
-  if (!has_looked_ && host != run_.host)
-    TRY(store_->create(home_.keeper(node_), storage::wrap(serialize(Keeper{{host}}))));
-  return {};
-}
-
-Result<bool> Tenure::decide(const std::optional<Keeper>& last, const Sponsors& sponsors,
-                            GroupId anchor, const MayBegin& may_begin, Uptime now) {
-  if (!last) {
-    was_ousted_ = false;
-    const bool may_sign = is_keeper_ || TRY(is_sponsored(sponsors, anchor)) ||
-                          TRY(may_begin(TRY(has_keepers(home_.group))));
-    return may_sign ? sign(true) : false;
+// For a node that the tier does not know. A keeper that has left the group vouches for nobody.
+Result<bool> Tenure::is_unclaimed(const Facts& facts) const {
+  if (facts.manifest.claims.empty()) return TRY(keepers_.some(1)).empty();
+  for (const NodeId node : facts.replicas) {
+    if (TRY(keepers_.of(home_.group, node))) return false;
   }
-  const bool is_own = last->run.id == run_.id;
-  const bool is_here =
-      last->run.place == run_.place || (!last->is_sure && last->run.place == run_.host);
-  if (is_own && last->is_sure) return true;
-  was_ousted_ = was_ousted_ || last->ousted == run_.id;
-  if (was_ousted_) return false;
-  // Only a sponsor or an operator gives it to another place.
-  if (is_keeper_) return is_here ? sign(true, last->run.id) : false;
-  if (TRY(is_sponsored(sponsors, anchor))) return sign(true);
-  if (!is_own) return is_here ? sign(false) : false;
-  signed_at_ = signed_at_.value_or(now);
-  return now >= *signed_at_ + timing_.stagger() ? sign(true) : false;
+  return !facts.replicas.empty();
 }
 
-Result<bool> Tenure::renew(const Sponsors& sponsors, GroupId anchor, const MayBegin& may_begin,
-                           Uptime now) {
-  const std::optional<Keeper> last = TRY(keeper_of(home_.group, node_));
-  is_keeper_ = TRY(decide(last, sponsors, anchor, may_begin, now));
-  has_looked_ = true;
-  in_doubt_since_ = is_keeper_ ? std::nullopt : std::optional(in_doubt_since_.value_or(now));
+// Nobody vouches for it, and it is not where the last keeper ran.
+Result<bool> Tenure::succeed(std::optional<Keeper> last, const Facts& facts) {
+  const Manifest& manifest = facts.manifest;
+  const Cuts cuts = TRY(cuts_if_any(store_, home_.life));
+  if (!last && manifest.claims.empty() && !cuts.latest && cuts.earlier.empty()) return sign(true);
+  Instant reach = cuts.latest ? cuts.latest->at : beginning_of_time;
+  if (!manifest.snapshots.empty()) reach = std::max(reach, manifest.snapshots.back().through);
+  lull_.see(reach, facts.now);
+
+  // Release 0.7.0 noted no keepers, but its folders are older than what they stored. The note is
+  // made for it only where an operator may need one to delete.
+  const Manifest::Claim* claim = manifest.claim_of(node_);
+  if (!last && claim != nullptr && !was_cleared_ && reach > beginning_of_time) {
+    last = {.run{.place = claim->host, .folder_born = reach + cuts.lateness}, .node = node_};
+    if (lull_.has_seen_use() || run_.folder_born > last->run.folder_born) {
+      TRY(store_->create(home_.keeper(node_), storage::wrap(serialize(*last))));
+      had_a_note_ = true;
+    }
+  }
+  const bool may_be_the_original =
+      last ? run_.folder_born <= last->run.folder_born : TRY(is_unclaimed(facts));
+  only_waits_ = may_be_the_original && !lull_.has_seen_use();
+  return may_be_the_original && lull_.has_lasted() ? sign(true) : false;
+}
+
+Result<bool> Tenure::decide(const std::optional<Keeper>& last, const Facts& facts) {
+  const bool is_own = last && last->run.id == run_.id;
+  const bool is_here = last && last->run.place == run_.place;
+  if (is_own && last->is_sure) return true;
+  was_ousted_ = last && (was_ousted_ || last->ousted == run_.id);
+  if (was_ousted_) return false;
+  if (is_keeper_ && !last) return sign(true);
+  if (is_keeper_) return is_here ? sign(true, last->run.id) : false;
+  if (TRY(keepers_.bear_out_any(facts.vouchers))) return sign(true);
+  if (!is_here) return succeed(last, facts);
+  if (!is_own) return sign(false);
+  signed_at_ = signed_at_.value_or(facts.now);
+  return facts.now >= *signed_at_ + timing_.stagger() ? sign(true) : false;
+}
+
+Result<bool> Tenure::renew(const Facts& facts) {
+  const std::optional<Keeper> last = TRY(keepers_.of(home_.group, node_));
+  if (std::exchange(had_a_note_, last.has_value()) && !last) {
+    was_cleared_ = true;
+    lull_.forget_use();
+  }
+  only_waits_ = false;
+  is_keeper_ = TRY(decide(last, facts));
+  const Uptime since = in_doubt_since_.value_or(facts.now);
+  in_doubt_since_ = is_keeper_ ? std::nullopt : std::optional(since);
   doubt_.clear();
-  if (is_keeper_ || now < in_doubt_since_.value_or(now) + 3 * timing_.stagger()) return is_keeper_;
-  doubt_ = fmt::format(
-      "this node may be a copy, since {}. So it stores and deletes nothing there. Give a copy "
-      "another tier. If the cluster has only moved, and no other will run, delete {} in the tier",
+  if (is_keeper_ || only_waits_ || facts.now < since + timing_.doubt_after()) return is_keeper_;
+  doubt_ = keepers_.doubt(
       last ? fmt::format("another has used it as node {}, at {}", raw(node_), last->run.place)
-           : "it hears none of the nodes that use it",
-      keepers_of(home_.life));
+           : "it hears none of the nodes that use it");
   return false;
 }
 

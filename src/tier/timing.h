@@ -17,6 +17,10 @@ struct Timing {
 
   // Each replica leaves a task to the one before it in the roster for this long.
   Duration stagger() const { return 2 * round_pause; }
+  // O9. A cluster that runs stores a snapshot sooner than this.
+  Duration lull() const { return snapshot_every + 2 * stagger(); }
+  // A replica that has restarted is a keeper again sooner than this.
+  Duration doubt_after() const { return 3 * stagger(); }
   // Work that has waited this long is an alert.
   Duration overdue() const { return 6 * snapshot_every; }
   // Each replica reads one of its evicted files back this often.

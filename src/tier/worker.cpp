@@ -29,7 +29,6 @@ Worker::Worker(Seat seat, Note note, storage::Folder folder, GroupId group,
       files_(std::move(files)),
       objects_(store, {note_.life, group}, note_.sources),
       place_(seat.host->run.place),
-      addresses_(seat.host->addresses),
       tenure_(store, objects_.home, seat.node, seat.host->run, seat.host->timing) {}
 
 RoundOutcome Worker::run(const RoundInputs& inputs) {
@@ -116,19 +115,6 @@ void Worker::forget_what_is_stored() {
   snapshots_ = SnapshotWriter(objects_);
 }
 
-// A group that a copy has added has no keepers, but the dataset's other groups have.
-Result<bool> Worker::is_of_other_addresses() const {
-  bool has_others = false;
-  const std::vector<Keeper> keepers = TRY(tenure_.some_keepers());
-  for (const Keeper& keeper : keepers) {
-    const auto address = addresses_.find(keeper.node);
-    if (keeper.run.id == 0 || address == addresses_.end()) continue;
-    if (keeper.run.place.starts_with(place_of(address->second, ""))) return false;
-    has_others = true;
-  }
-  return has_others;
-}
-
 Result<> Worker::renew_tenure(Round& round) {
   if (objects_.manifest().is_past(round.in.branch)) {
     return fail(
@@ -142,22 +128,8 @@ Result<> Worker::renew_tenure(Round& round) {
     TRY(folder_.save(note_name, note_));
     checked_ = true;
   }
-  if (const Manifest::Claim* claim = objects_.manifest().claim_of(round.in.node))
-    TRY(tenure_.note_former_host(claim->host));
-  const auto may_begin = [&](bool group_has_keepers) -> Result<bool> {
-    if (TRY(is_of_other_addresses())) return false;
-    if (!group_has_keepers) return true;
-    // A peer of 0.7.0 sponsors nobody, and neither does a keeper that has left the group.
-    bool has_a_keeper = false;
-    for (const NodeId node : round.in.replicas) {
-      const bool keeps = TRY(tenure_.keeper_of(objects_.home.group, node)).has_value();
-      if (!keeps && objects_.manifest().claim_of(node) != nullptr) return true;
-      has_a_keeper = has_a_keeper || keeps;
-    }
-    return !round.in.replicas.empty() && !has_a_keeper;
-  };
   round.is_keeper =
-      TRY(tenure_.renew(round.in.sponsors, objects_.home.group, may_begin, round.in.now));
+      TRY(tenure_.renew({objects_.manifest(), round.in.replicas, round.in.vouchers, round.in.now}));
   return {};
 }
 

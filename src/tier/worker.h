@@ -8,6 +8,7 @@
 #include "tier/host.h"
 #include "tier/returned_spans.h"
 #include "tier/snapshot_writer.h"
+#include "tier/tenure.h"
 
 namespace freezeframe::tier {
 
@@ -33,7 +34,6 @@ class Worker {
 
  private:
   Result<> read_manifest(Round& round);
-  Result<bool> is_of_other_addresses() const;
   Result<> renew_tenure(Round& round);
   void work_as_a_keeper(Round& round);
   Result<> work_in_doubt(Round& round);
@@ -48,7 +48,6 @@ class Worker {
   const std::shared_ptr<TierFiles> files_;
   GroupObjects objects_;
   const std::string place_;
-  const std::map<NodeId, std::string> addresses_;
   Tenure tenure_;
   bool checked_ = false;
   Uptime pin_due_ = long_ago;

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "freezeframe/error.h"
+#include "wire/tier_facts.h"
 
 namespace freezeframe {
 
@@ -47,6 +48,7 @@ struct FileChunk {
   SharedBytes bytes;               // Empty if the peer has no such file.
   bool rising = false;             // There are none yet, as the base is being raised. Ask again.
   std::optional<PeerFacts> facts;  // Only with `unasked_serial`, and in place of all the rest.
+  std::vector<Voucher> vouchers;   // Likewise. The directory sends them to one that is no keeper.
 };
 
 struct SeedFile {

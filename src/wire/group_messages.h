@@ -354,10 +354,11 @@ struct Drop {
 
 // I6. What any node adds to a status.
 struct CanvassAnswer {
-  Nonce canvass{};                    // As asked.
-  Nonce process{};                    // Drawn at each start of the node.
-  std::optional<Nodes> drained;       // As the directory last told it. An empty disk cannot say.
-  std::optional<UnusedNodes> unused;  // Likewise.
+  Nonce canvass{};                     // As asked.
+  Nonce process{};                     // Drawn at each start of the node.
+  std::optional<Nodes> drained;        // As the directory last told it. An empty disk cannot say.
+  std::optional<UnusedNodes> unused;   // Likewise.
+  std::optional<Instant> folder_born;  // O9. As in a tier::Run.
 };
 
 struct ReplicaStatus {

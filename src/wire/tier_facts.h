@@ -28,6 +28,17 @@ struct TierSettings {
   bool operator==(const TierSettings&) const = default;
 };
 
+// O9. A replica that changes the tier, and that was heard over the network, so is of this cluster.
+struct Voucher {
+  GroupId group{};
+  NodeId node{};
+  std::optional<std::uint64_t> run;  // Empty if its release knows nothing of keepers.
+
+  bool operator==(const Voucher&) const = default;
+};
+
+constexpr std::size_t vouchers_max = 8;
+
 struct TierStatus {
   std::string url;
   std::string trouble;

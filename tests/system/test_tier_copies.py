@@ -2,27 +2,45 @@
 
 import contextlib
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
-from harness import Cluster, Program, eventually
+import pytest
+from harness import PATIENCE_S, Cluster, Program, eventually
+from known_bugs import known_bug
 from nodes import kill_nodes, settle, start_nodes
 from object_stores import Folder
 from test_spreading import Machines
 from test_tier_cuts import remove
 from test_tier_restore import restore
 from tiers import Site, answers, await_cut, await_eviction, fill, listing, site, troubles
-from usage import EXPIRED, digests, now, picture, save
+from usage import EXPIRED, digests, nanos, now, picture, save
 
 __all__ = ["site"]
 
+Where = Callable[[Machines], str]  # Gives a cluster file.
+
+
+def on_other_hosts(cluster: Machines) -> str:
+    return cluster.file.read_text().replace(f"{cluster.network}.", f"{cluster.network}.1")
+
+
+def on_other_ports(cluster: Machines) -> str:
+    return cluster.file.read_text().replace(":74", ":76")
+
+
+def at_the_same_addresses(cluster: Machines) -> str:
+    return cluster.file.read_text()
+
 
 @contextlib.contextmanager
-def copy_of(site: Site, cluster: Machines) -> Iterator[Cluster]:
-    """It runs on other hosts. The original is left stopped."""
+def copy_of(site: Site, cluster: Machines, where: Where = on_other_hosts,
+            has_keepers: bool = True) -> Iterator[Cluster]:
+    """The original is left stopped. Release 0.7.0 left no keepers."""
     kill_nodes(cluster, *cluster.nodes)
+    if not has_keepers:
+        remove(site.folder(), "*/keepers")
     copy = Cluster(shutil.copytree(cluster.dir, site.path / "copy"))
-    copy.file.write_text(cluster.file.read_text().replace(f"{cluster.network}.",
-                                                          f"{cluster.network}.1"))
+    copy.file.write_text(where(cluster))
     try:
         start_nodes(copy, *cluster.nodes)
         yield copy
@@ -35,19 +53,29 @@ def cut_of(cluster: Cluster, store: Folder) -> str:
     return str(dataset["at"])
 
 
+def keepers_in(store: Folder) -> set[bytes]:
+    return {path.read_bytes() for path in store.path.glob("*/keepers/of-?/node-?")}
+
+
+def await_keepers(store: Folder, place: str, count: int) -> None:
+    eventually(lambda: sum(place.encode() in each for each in keepers_in(store)) == count)
+
+
 def await_new_cut(cluster: Cluster, store: Folder) -> None:
     """A group that was down for long needs a client's word for the time."""
     eventually(lambda: cluster("at", "now"))
-    await_cut(cluster, store, now())
+    instant = now()
+    eventually(lambda: nanos(cut_of(cluster, store)) >= nanos(instant), PATIENCE_S)
 
 
-def test_a_copy_neither_deletes_nor_stores_anything(site: Site) -> None:
+@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
+def test_a_copy_neither_deletes_nor_stores_anything(site: Site, where: Where) -> None:
     cluster = site.tiered(store := site.folder(), spares=1)
     written = fill(cluster)
     before = answers(cluster, written)
     await_eviction(cluster, 0, 1, 2)
     await_cut(cluster, store, written.end)
-    with copy_of(site, cluster) as copy:
+    with copy_of(site, cluster, where) as copy:
         cut, objects = cut_of(cluster, store), set(store.path.glob("*/group-0/[hs]*/**/*"))
         eventually(lambda: save(copy, "relay", -1))
         eventually(lambda: copy("replace", 0))
@@ -87,7 +115,7 @@ def test_the_original_deletes_nothing_that_a_copy_has_evicted(site: Site) -> Non
     eventually(lambda: not store.files() and not troubles(cluster))
 
 
-def test_a_cluster_that_has_moved_goes_on_once_the_operator_says_so(site: Site) -> None:
+def test_a_copy_takes_the_originals_place_once_the_operator_says_so(site: Site) -> None:
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, now())
     with copy_of(site, cluster) as moved:
@@ -97,14 +125,12 @@ def test_a_cluster_that_has_moved_goes_on_once_the_operator_says_so(site: Site) 
         eventually(lambda: not troubles(moved))
 
 
-def test_a_copy_is_known_by_its_hosts_if_the_tier_has_no_keepers_yet(site: Site) -> None:
+@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
+def test_a_copy_is_known_though_the_tier_has_no_keepers_yet(site: Site, where: Where) -> None:
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, now())
-    with copy_of(site, cluster) as copy:
-        kill_nodes(copy, *[node for node in cluster.nodes if eventually(lambda: copy.pid(node))])
-        remove(store, "*/keepers")  # As under 0.7.0.
+    with copy_of(site, cluster, where, has_keepers=False) as copy:
         cut = cut_of(cluster, store)
-        start_nodes(copy, *cluster.nodes)
         eventually(lambda: save(copy, "relay"))
         eventually(lambda: "in the cuts of 'live': this node may be a copy" in troubles(copy))
         assert cut_of(cluster, store) == cut
@@ -112,11 +138,13 @@ def test_a_copy_is_known_by_its_hosts_if_the_tier_has_no_keepers_yet(site: Site)
         await_new_cut(cluster, store)
 
 
-def test_a_group_that_a_copy_has_added_does_not_stop_the_originals(site: Site) -> None:
+@pytest.mark.parametrize("where", [on_other_hosts, at_the_same_addresses])
+def test_a_group_that_a_copy_has_added_does_not_stop_the_originals(
+        site: Site, where: Where) -> None:
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, now())
     new_class = "dataset", "set", "live", "--class", "slow", "--lateness", "100ms"
-    with copy_of(site, cluster) as copy:
+    with copy_of(site, cluster, where) as copy:
         eventually(lambda: copy(*new_class))
         eventually(lambda: "may be a copy" in troubles(copy))
     start_nodes(cluster, *cluster.nodes)
@@ -135,3 +163,56 @@ def test_nodes_that_move_one_at_a_time_need_no_operator(site: Site) -> None:
         eventually(lambda: f"new-{node}".encode() in keeper.read_bytes())
         settle(cluster)
     await_cut(cluster, store, now())
+
+
+@pytest.mark.parametrize("has_keepers", [True, False])
+def test_nodes_that_all_get_new_addresses_need_no_operator(site: Site, has_keepers: bool) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, now())
+    kill_nodes(cluster, *cluster.nodes)
+    if not has_keepers:
+        remove(store, "*/keepers")
+    cluster.file.write_text(on_other_hosts(cluster))
+    start_nodes(cluster, *cluster.nodes)
+    await_keepers(store, f"{cluster.network}.11:", 1)
+    await_new_cut(cluster, store)
+
+
+def test_the_directory_vouches_for_a_group_whose_folders_were_all_copied(site: Site) -> None:
+    cluster = site.tiered(store := site.folder(), groups=2)
+    await_cut(cluster, store, now())
+    await_keepers(store, "node-", 6)
+    nodes = [int(path.name[-1]) for path in store.path.glob("*/keepers/of-0/node-?")]
+    kill_nodes(cluster, *nodes)
+    for node in nodes:
+        shutil.copytree(cluster.data_dir(node), site.path / f"new-{node}")
+        shutil.rmtree(cluster.data_dir(node))
+        cluster.data_dir(node).symlink_to(site.path / f"new-{node}")
+    start_nodes(cluster, *nodes)
+    await_new_cut(cluster, store)
+
+
+def test_a_group_is_added_on_spares_after_the_other_nodes_have_moved(site: Site) -> None:
+    cluster = site.tiered(store := site.folder(), spares=3)
+    await_cut(cluster, store, now())
+    for node in range(3):
+        cluster.kill(node)
+        old, new = (f"{cluster.network}.{machine}:" for machine in (node + 1, node + 21))
+        cluster.file.write_text(cluster.file.read_text().replace(old, new))
+        start_nodes(cluster, node)
+        await_keepers(store, new, 1)
+    eventually(lambda: cluster("at", "now"))
+    cluster("rebalance", "--add-groups", 1)
+    await_new_cut(cluster, store)
+
+
+@known_bug("a clone is taken for a restart, and makes the cuts", fails_at="== keepers")
+def test_a_clone_with_the_same_addresses_and_paths_is_no_keeper(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_keepers(store, "node-", 3)
+    kill_nodes(cluster, *cluster.nodes)
+    shutil.copytree(cluster.dir.rename(site.path / "original"), cluster.dir)
+    keepers = keepers_in(store)
+    start_nodes(cluster, *cluster.nodes)
+    eventually(lambda: keepers_in(store) != keepers or "may be a copy" in cluster.log(0))
+    assert keepers_in(store) == keepers

@@ -173,10 +173,26 @@ class Restore {
     }
     TRY(admin_.change(
         RestoreEntry{.restore = id_, .entry = SharedBytes(serialize(last)), .beside = beside_}));
+    await_labels(outcome);
     return outcome;
   }
 
  private:
+  // A change of labels that the backup's groups had not heard of gets its instant only now, and
+  // reads wait for that. The restore is whole even if this gives up.
+  void await_labels(const Outcome& outcome) {
+    for (const Outcome::Dataset& restored : outcome.datasets) {
+      const CatalogPtr catalog = admin_.cached();
+      const Dataset* dataset = catalog->find(restored.name);
+      if (dataset == nullptr || dataset->unfixed_changes.empty()) continue;
+      std::vector<SensorId> sensors;
+      for (const std::size_t place : dataset->unfixed_changes)
+        sensors.push_back(dataset->label_changes[place].sensor);
+      std::ranges::sort(sensors);
+      std::ignore = admin_.await_labels(restored.name, sensors);
+    }
+  }
+
   // `step` checks a catalogue, and asks for an entry that the directory takes only at that version.
   // So nothing can come between the two, such as a writer's first sensor.
   Result<> at_one_version(Result<> (Restore::*step)(const Catalog&)) {

@@ -148,14 +148,15 @@ Result<TierContents> TierContents::open(const std::string& url) {
     std::ranges::transform((*dataset)->tier_sources, std::back_inserter(found.sources),
                            &TierSource::life);
     found.restored_at = (*dataset)->lost.back().through;
+    for (const auto& [after, through] : (*dataset)->lost) found.cuts_taken.push_back(after);
   }
   if (contents.unreadable_ && contents.datasets_.empty()) return fail(*contents.unreadable_);
   return contents;
 }
 
-// One that had stopped by the time that another was restored from it gives way to that. One that
-// was dropped gives way to any that began after it, and to an original that has outlived it. Any
-// others have run side by side.
+// One gives way to another that was restored from its last cut. One that
+// was dropped gives way to any that began after it, by their cluster's log or by their cuts, and to
+// an original that has outlived it. Any others have run side by side.
 std::vector<Life> TierContents::meant_by(const std::string& name) const {
   std::vector<Life> lives;
   const auto reach_of = [this](Life life) { return newest_of(datasets_.at(life).cuts).at; };
@@ -166,13 +167,15 @@ std::vector<Life> TierContents::meant_by(const std::string& name) const {
   std::erase_if(lives, [&, all = lives](Life life) {
     return std::ranges::any_of(all, [&](Life other) {
       const Found& heir = datasets_.at(other);
-      return std::ranges::count(heir.sources, life) > 0 && reach_of(life) <= heir.restored_at;
+      return std::ranges::count(heir.sources, life) > 0 &&
+             std::ranges::count(heir.cuts_taken, reach_of(life)) > 0;
     });
   });
   std::erase_if(lives, [&, all = lives](Life life) {
     const Found& own = datasets_.at(life);
     return !own.cuts.latest && std::ranges::any_of(all, [&](Life other) {
       const Found& next = datasets_.at(other);
+      if (std::ranges::count(next.cuts.follows, life) > 0) return true;
       return reach_of(other) > reach_of(life) &&
              (std::ranges::count(own.sources, other) > 0 ||
               next.cuts.first_at.value_or(next.sources.empty() ? end_of_time : next.restored_at) >=

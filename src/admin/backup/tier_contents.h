@@ -36,6 +36,7 @@ class TierContents {
     tier::Cuts cuts;
     std::vector<Life> sources;                // It was restored from the first of these,
     Instant restored_at = beginning_of_time;  // and began again here.
+    std::vector<Instant> cuts_taken;          // By that restore, and by those of its sources.
   };
 
   // Its name; and its life too, if that is needed to choose it.

@@ -4,6 +4,7 @@
 #include "tier/cutter.h"
 #include "tier/pieces.h"
 #include "tier/restore_points.h"
+#include "tier/warrant.h"
 #include "world/bucket.h"
 
 namespace freezeframe::tier::deletion_test {
@@ -58,11 +59,11 @@ class DeletionTest : public testing::Test {
     }
   }
 
-  Result<> run(Cutter& cutter, Duration uptime) {
+  Result<> run(Cutter& cutter, Duration uptime, const Cutter::MayChange& may_change = {}) {
     static_cast<DatasetHead&>(dataset.catalog.datasets[""]) = dataset.head = head;
     do {
       // The wall clock is years ahead.
-      TRY(cutter.run(dataset, {second(clock * 100'000'000), Uptime(uptime)}));
+      TRY(cutter.run(dataset, {second(clock * 100'000'000), Uptime(uptime)}, {}, may_change));
     } while (cutter.is_purging());
     return {};
   }
@@ -195,18 +196,38 @@ TEST_F(DeletionTest, ADirectoryThatWasGivenUpNeitherCutsNorPurges) {
 
 TEST_F(DeletionTest, ACopyOfTheDirectoryNeitherCutsNorPurges) {
   settle(-5, 0s);
-  ASSERT_TRUE(store->create(home.keeper({}), {}));
+  const Keeper keeper{{"here", 1, second(1)}, true};
+  ASSERT_TRUE(store->create(home.keeper({}), storage::wrap(serialize(keeper))));
   snapshot(-5);
   const std::size_t objects = bucket.objects.size();
   for (const NodeId node : replicas) {
-    Cutter copy(store, home.life, {}, node, {"elsewhere", 1});
-    head.state = Dataset::State::open;
-    ASSERT_TRUE(run(copy, 0s));
-    head.state = Dataset::State::dropped;
-    for (const int weeks : {1, 2, 3}) ASSERT_TRUE(run(copy, weeks * grace));
+    const Heard heard{{{home.life, {{home.group, node, 2}}}}, {{node, {"", 2, second(2)}}}};
+    Cutter copy(store, home.life, {});
+    Warrant warrant(store, home.life, {});
+    for (const int weeks : {0, 1, 2, 3, 4, 5, 6, 7, 8}) {
+      head.state = weeks == 0 ? Dataset::State::open : Dataset::State::dropped;
+      ASSERT_TRUE(run(copy, weeks * grace,
+                      [&] { return warrant.renew(heard, weeks > 0, Uptime(weeks * grace)); }));
+    }
     EXPECT_EQ(bucket.objects.size(), objects);
-    EXPECT_THAT(copy.flaw(), testing::HasSubstr("may be a copy"));
+    EXPECT_FALSE(copy.knows_of_the_drop());
+    EXPECT_THAT(warrant.doubt(), testing::HasSubstr("may be a copy"));
   }
+  EXPECT_EQ(blocks(), 10);
+}
+
+TEST_F(DeletionTest, ADatasetThatACloneHasDroppedIsCutAgainAndNotPurged) {
+  settle(-5, 0s);
+  Cutter clone(store, home.life, {});
+  DatasetEntries dropped = dataset;
+  dropped.head.state = Dataset::State::dropped;
+  ASSERT_TRUE(clone.run(dropped, {second(clock), Uptime()}) && clone.knows_of_the_drop());
+  clock += 60;
+  settle(-5, 60s);
+  EXPECT_FALSE(cutter->knows_of_the_drop());
+  for (const int weeks : {1, 2, 3})
+    ASSERT_TRUE(
+        clone.run(dropped, {second(clock), Uptime(weeks * grace)}, {}, [] { return false; }));
   EXPECT_EQ(blocks(), 10);
 }
 

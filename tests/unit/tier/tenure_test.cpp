@@ -10,29 +10,38 @@ namespace {
 
 constexpr Home home{Life{7}, GroupId{0}};
 
+using Vouchers = std::vector<Voucher>;
+
 class TenureTest : public testing::Test {
  protected:
-  Tenure start(const std::string& place, NodeId node = {}) {
-    return {store, home, node, {place, ++runs}, {}};
+  Tenure start(const std::string& place, NodeId node = {}, Duration born = 0s) {
+    return {store, home, node, {place, ++runs, Instant(born)}, {}};
   }
 
-  bool renew(Tenure& tenure, const Sponsors& sponsors = {}) {
+  // A keeper claims, and stores a snapshot.
+  bool renew(Tenure& tenure, const Vouchers& vouchers = {}) {
     now += 1s;
-    return tenure
-        .renew(
-            sponsors, home.group, [](bool has_keepers) { return !has_keepers; }, now)
-        .value();
+    if (!tenure.renew({manifest, replicas, vouchers, now}).value()) return false;
+    store_as_node_0();
+    return true;
   }
 
-  bool ever_keeps(Tenure& tenure, const Sponsors& sponsors = {}, Tenure* beside = nullptr) {
+  void store_as_node_0() {
+    manifest.put({NodeId{0}, "host"});
+    manifest.snapshots = {{.through = Instant(now.time_since_epoch())}};
+  }
+
+  bool ever_keeps(Tenure& tenure, const Vouchers& vouchers = {}, Tenure* beside = nullptr) {
     bool kept = false;
     for (int round = 0; round < 20; ++round) {
-      kept = renew(tenure, sponsors) || kept;
+      kept = renew(tenure, vouchers) || kept;
       EXPECT_TRUE(beside == nullptr || renew(*beside));
     }
     return kept;
   }
 
+  Manifest manifest;
+  const Nodes replicas{NodeId{0}, NodeId{1}, NodeId{2}};
   sim::Random random{1};
   sim::Bucket bucket{random};
   std::shared_ptr<ObjectStore> store = bucket.connect("host");
@@ -63,14 +72,55 @@ TEST_F(TenureTest, ACloneGivesWayToAnOriginalThatWasCutOff) {
   EXPECT_FALSE(ever_keeps(clone, {}, &original));
 }
 
-TEST_F(TenureTest, AnotherPlaceOrNodeNeedsASponsorThatThisTierKnows) {
+TEST_F(TenureTest, ANewNodeOrACopiedFolderNeedsAVoucherThatThisTierBearsOut) {
   ASSERT_TRUE(renew(original));
-  for (const char* place : {"new", "moved"}) {
-    Tenure peer = start(place, NodeId{1});
-    EXPECT_FALSE(ever_keeps(peer, {{NodeId{0}, 99}}));
+  for (const char* place : {"new", "copied"}) {
+    Tenure peer = start(place, NodeId{1}, now.time_since_epoch());
+    EXPECT_FALSE(ever_keeps(peer, {{home.group, NodeId{0}, 99}}));
     EXPECT_NE(peer.doubt(), "");
-    EXPECT_TRUE(renew(peer, {{NodeId{0}, 1}}));
+    EXPECT_TRUE(renew(peer, {{home.group, NodeId{0}, 1}}));
   }
+}
+
+TEST_F(TenureTest, AFolderThatHasMovedGoesOnByItselfAndWarnsOfNothing) {
+  ASSERT_TRUE(renew(original));
+  Tenure moved = start("there");
+  for (int round = 0; !renew(moved); ++round) {
+    ASSERT_LT(round, 20);
+    EXPECT_EQ(moved.doubt(), "");
+  }
+}
+
+TEST_F(TenureTest, AnImageOfTheDiskTakesNoOutageForTheEndOfItsOriginal) {
+  ASSERT_TRUE(renew(original));
+  Tenure image = start("there");
+  EXPECT_FALSE(renew(image));
+  now += 1h;  // The tier is down.
+  EXPECT_FALSE(ever_keeps(image, {}, &original));
+  EXPECT_NE(image.doubt(), "");
+  for (int pause = 0; pause < 10; ++pause) EXPECT_FALSE(ever_keeps(image));
+  ASSERT_TRUE(store->remove(home.keeper({})));
+  EXPECT_TRUE(renew(image));
+}
+
+TEST_F(TenureTest, ACopyLeavesTheTierToAnOriginalOfAnEarlierRelease) {
+  now += 1h;
+  Tenure copy = start("there", {}, 1min);
+  for (int round = 0; round < 20; ++round) {
+    store_as_node_0();
+    EXPECT_FALSE(renew(copy));
+  }
+  for (int round = 0; !renew(original); ++round) {
+    ASSERT_LT(round, 20);
+    EXPECT_FALSE(renew(copy));
+  }
+}
+
+TEST_F(TenureTest, AnOriginalTakesTheTierBackOnceItsCopyHasStopped) {
+  Tenure copy = start("there", {}, 1min);
+  ASSERT_TRUE(renew(copy));
+  EXPECT_TRUE(ever_keeps(original));
+  for (int pause = 0; pause < 10; ++pause) EXPECT_FALSE(ever_keeps(copy));
 }
 
 }  // namespace

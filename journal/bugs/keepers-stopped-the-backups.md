@@ -1,0 +1,17 @@
+# The tier's keepers stopped the backups of a cluster that had only moved
+
+**Found by** an independent test of the tier. [The keepers](a-copy-of-the-disks-deleted-the-tier.md) caused it.
+
+**How it showed.** Cuts stopped after new addresses during an upgrade, after a group was added on spares that had started before a move, and after a whole group had moved. A drop never reached the tier after restarts. Yet an upgraded copy took the tier from an original that ran 0.7.0.
+
+**Cause.** Addresses stood for identity, in four rules. But a move changes them and a copy need not. Nothing vouched from one group to another, and nothing asked whether anybody else was using the tier.
+
+**Fix.** O9 goes by what a copy cannot share. A keeper vouches for every node of its cluster, through the directory, and so does a replica of 0.7.0. With nobody to vouch, a run needs a folder that is no younger than the last keeper's, and a lull in the tier. The directory has no keepers of its own. The rules of hosts and of the cluster file are gone. A dataset that goes on storing snapshots takes back a drop, which a clone must have made.
+
+**Not taken.** A lull alone would let any copy take over while its original is stopped, which is how copies are made. A number that the directory logs and the tier repeats would make the original the stale one, if the copy started first. A pin at each takeover was needless, since O4 keeps the last cut for a week if the rules keep less. A folder of its own for each copy still needs to know which is the copy.
+
+**What is left.** A cluster whose files were all copied elsewhere is a copy, and waits for an operator. An image of the disks is a move, if the original is down. That one was known by its addresses before: no rule can both stop it and let a move go on.
+
+**Test.** `model/keeper.pml`, `TenureTest.*`, `test_tier_copies.py` and `test_the_next_writer_of_the_directory_tells_of_a_drop`.
+
+**Cost.** After every node of a dataset has moved, or has been upgraded in one stop, uploads wait about 20 s. A new group waits up to 4 s for the directory's word.
