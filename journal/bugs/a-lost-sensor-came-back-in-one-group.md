@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**What the fix broke.** It first looked only as far as each finished stream's seal, and a script's records may lie a lateness past that. It now looks that much further (`test_a_lost_sensor_comes_back_with_its_latest_records`).
+**What the fix broke.** It first looked only as far as each finished stream's seal, and a script's records may lie a lateness past that. It then looked that much further (`test_a_lost_sensor_comes_back_with_its_latest_records`), [which could take hours](recover-waited-out-the-lateness.md).
 
 **Tests.** `test_a_lost_sensor_comes_back_with_each_of_its_groups`.

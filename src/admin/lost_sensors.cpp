@@ -1,11 +1,18 @@
 #include "admin/lost_sensors.h"
 
+#include <algorithm>
+#include <span>
+
 #include "admin/backup/node_calls.h"
+#include "admin/timing.h"
 #include "directory/registration.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe {
 namespace {
+
+constexpr std::size_t tails_at_once = 4096;
+constexpr std::size_t records_at_once = 16;  // Each may take a megabyte.
 
 struct Trace {
   std::map<GroupId, Instant> groups;  // With its last stamp in each.
@@ -25,6 +32,48 @@ Result<> note_traces(const SharedBytes& records, GroupId group, std::size_t know
   return {};
 }
 
+template <class Answer>
+Result<Answer> call(backup::NodeCalls& calls, NodeId node, GroupId group, const auto& ask) {
+  return calls.call<KeyMessage, Answer>(
+      node, {group, KeyMessage{ask}}, timing::disk_patience,
+      [&](const Answer& answer) { return answer.request == ask.request; });
+}
+
+using Latest = std::vector<SensorTail::Saved>;
+
+// The last record of each of those sensors that no picture shows yet. That may take an hour.
+Result<Latest> find_unstable(backup::NodeCalls& calls, NodeId node, GroupId group,
+                             const ReplicaStatus& replica, std::span<const SensorId> sensors) {
+  Latest unstable;
+  while (!sensors.empty()) {
+    const auto some = sensors.first(std::min(sensors.size(), tails_at_once));
+    sensors = sensors.subspan(some.size());
+    const AskTails ask{calls.next_serial(), replica.config->term, {some.begin(), some.end()}};
+    const Tails found = TRY(call<Tails>(calls, node, group, ask));
+    for (const SensorTail& tail : found.tails) {
+      if (tail.latest && tail.latest->stamp.instant > replica.frontier)
+        unstable.push_back(*tail.latest);
+    }
+  }
+  return unstable;
+}
+
+Result<> note_unstable(backup::NodeCalls& calls, NodeId node, GroupId group, const Latest& unstable,
+                       Traces& traces) {
+  for (auto next = unstable.begin(); next != unstable.end();) {
+    AskVerdicts ask{
+        .request = calls.next_serial(), .since = end_of_time, .until = beginning_of_time};
+    for (; next != unstable.end() && ask.keys.size() < records_at_once; ++next) {
+      ask.keys.push_back(next->key);
+      ask.since = std::min(ask.since, next->stamp.instant);
+      ask.until = std::max(ask.until, next->stamp.instant);
+    }
+    const FoundVerdicts found = TRY(call<FoundVerdicts>(calls, node, group, ask));
+    TRY(note_traces(found.saved, group, 0, traces));
+  }
+  return {};
+}
+
 Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus& status,
                      std::size_t known, Traces& traces) {
   const ReplicaStatus* best = best_informed(status);
@@ -33,26 +82,23 @@ Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus&
     const std::uint64_t claimed =
         std::min<std::uint64_t>(replica.config->sensors_claimed, sensors_max);
     if (claimed > known) traces.try_emplace(static_cast<SensorId>(claimed - 1));
-    // Records that are not stable yet show only by their writer's claim, until it has finished.
-    const Settings& settings = replica.config->settings;
-    const Duration past_seal = settings.lateness + settings.max_skew;
-    Instant at = replica.frontier;
     for (const Stream& stream : replica.config->streams) {
-      if (stream.closed && !stream.side && claimed > known)
-        at = std::max(at, stream.cut.seal + past_seal);
       for (const SensorId id : stream.claims) {
         if (raw(id) >= known) traces[id].groups[group] = end_of_time;
       }
     }
-    const QueryAnswer answer = TRY(calls.read(node, group, PictureQuery{at}));
+    std::vector<SensorId> lost;
+    for (auto id = static_cast<std::uint32_t>(known); id < claimed; ++id)
+      lost.push_back(SensorId{id});
+    const Latest unstable = TRY(find_unstable(calls, node, group, replica, lost));
+    TRY(note_unstable(calls, node, group, unstable, traces));
+    const QueryAnswer answer = TRY(calls.read(node, group, PictureQuery{replica.frontier}));
     const auto* picture = std::get_if<PictureAnswer>(&answer.body);
     if (picture == nullptr) return fail(ErrorCode::invalid, "a picture came in the wrong form");
     TRY(note_traces(picture->records, group, known, traces));
-    if (claimed <= known) continue;
+    if (lost.empty()) continue;
     // One may have only late records.
-    LateQuery late{{beginning_of_time, end_of_time, std::vector<SensorId>()}};
-    for (auto id = static_cast<std::uint32_t>(known); id < claimed; ++id)
-      late.range.sensors->push_back(SensorId{id});
+    LateQuery late{{beginning_of_time, end_of_time, std::move(lost)}};
     do {
       const QueryAnswer logged = TRY(calls.read(node, group, late));
       const auto* page = std::get_if<RangeAnswer>(&logged.body);

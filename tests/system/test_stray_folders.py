@@ -80,3 +80,14 @@ def test_a_lost_sensor_comes_back_with_each_of_its_groups(cluster: Cluster) -> N
 def test_a_lost_sensor_comes_back_with_its_latest_records(cluster: Cluster) -> None:
     count = records_of_a_lost_sensor(cluster, "6s", is_stable=False)
     assert count == 3
+
+
+def test_recover_does_not_wait_out_a_long_lateness(cluster: Cluster) -> None:
+    save(cluster, "a")
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "1h")
+    with directory_put_back(cluster):
+        [saved] = write(cluster, record("c", True), args=("--class", "slow"))
+    cluster("recover", "--trust-disks")
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "2ms")
+    [row] = rows(cluster, "range", "@1", saved["stamp"], "--sensors", "lost-*", "--class", "slow")
+    assert row["values"]["c1"] is True
