@@ -1,12 +1,13 @@
 /* A node that was moved while its old process only hung (T9).
  *
  * Processes 2 and 3 are the same node. 3 starts with an empty disk, and 2 may act at any time.
- * A term is built in one step, and each of its reporters that was verified accepts it.
+ * A term is built in one step, and its two verified reporters accept it, as its first members.
  */
 
 #include "notation.pml"
 
 #define OWN_WORD_IS_ENOUGH 1
+#define ANY_FIRST_MEMBERS  2
 
 #define NEW_PROCESS_VOTES 1
 
@@ -24,6 +25,8 @@ hidden byte P2_not_cut_off;
 #define COUNTS(p, q) \
   (IN(p, verified) && (!IN(p, TWINS) || names[LATER(p, q)] == p || BUG == OWN_WORD_IS_ENOUGH))
 
+#define SECOND_MEMBER (BUG == ANY_FIRST_MEMBERS && which == 1 -> arg : which)
+
 mtype = { Ack, Term };
 
 inline apply() {
@@ -34,7 +37,7 @@ inline apply() {
      terms++; names[terms] = arg;
      for (r : 0 .. 3) {
        if
-       :: r == who || r == which || (set && (r == arg || !IN(r, TWINS))) ->
+       :: r == who || r == SECOND_MEMBER || (set && (r == arg || !IN(r, TWINS))) ->
           accepted[r] = terms; verified = verified | BIT(r); holds = holds | acked << r
        :: else
        fi

@@ -15,6 +15,6 @@ Another seed then had a proposer name a dead process by its last Hello, though a
 
 **Cost.** A client whose node does not answer reads the cluster file up to ten times a second.
 
-**What is left.** The peer must have accepted a config that names the new process. A peer that reported to that term, and was then cut off before it accepted, does not know. It is normally a first member, without which that term cannot commit.
+**What was left.** The peer must have accepted a config that names the new process. A peer that reported to that term, and was then cut off before it accepted, does not know. It is [now always a first member](a-trailing-peer-never-heard-of-a-successor.md), without which that term cannot commit.
 
 **Tests.** `model/twin.pml`, `ASucceededProcess.*` and `test_moved_nodes.py`.

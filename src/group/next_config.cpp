@@ -87,18 +87,26 @@ bool is_superseded(const Config& base, const Reports& reports) {
 }
 
 // All that lack nothing, and as few others as make a majority: the term waits for each of them.
+// T9. If the verified are a majority, they make it. A verified one that was left out might never
+// learn that a node's process has been succeeded, and would then form a term with the old one.
 Nodes first_members(const Config& config, const Reports& reports) {
   std::vector<std::pair<std::uint64_t, NodeId>> candidates;
+  Nodes verified;
   for (const NodeId node : config.replicas()) {
     if (const auto report = reports.find(node); report != reports.end()) {
       candidates.emplace_back(batches_lacking(report->second, config), node);
+      if (report->second.verified) verified.push_back(node);
     }
   }
   std::ranges::sort(candidates);
   Nodes members;
+  Nodes counted;
   for (const auto& [lacking, node] : candidates) {
-    if (lacking == 0 || (has_a_vote(config, node) && !config.is_majority(members)))
-      members.push_back(node);
+    const bool counts = contains(verified, node) || !config.is_majority(verified);
+    if (lacking > 0 && (!counts || !has_a_vote(config, node) || config.is_majority(counted)))
+      continue;
+    members.push_back(node);
+    if (counts) counted.push_back(node);
   }
   std::ranges::sort(members);
   return members;

@@ -29,5 +29,28 @@ TEST(ASucceededProcess, IsNotOneThatTrailsOrWasVouchedFor) {
   EXPECT_TRUE(makes_a_majority(Incarnation{20}, Incarnation{21}));
 }
 
+// Or node 1 might be cut off before it accepts, and then go on with the old process.
+TEST(ASucceededProcess, IsKnownToBeSoByBothPeersThoughOneTrails) {
+  Config base = first_config({NodeId{0}, NodeId{1}, NodeId{2}}, {});
+  base.term = {1};
+  base.names = {
+      {NodeId{0}, Incarnation{5}}, {NodeId{1}, Incarnation{10}}, {NodeId{2}, Incarnation{20}}};
+  base.streams = {{.id = StreamId{++base.streams_opened}, .slot = Slot{7}}};
+  Wedge wedge{{2, NodeId{0}, Incarnation{5}}, base.names};
+  wedge.names.back().incarnation = Incarnation{21};
+  const auto report = [&](bool is_verified, std::uint64_t count) {
+    Report made{.term = wedge.term, .accepted = base};
+    made.intact = true;
+    made.verified = is_verified;
+    made.entries.push_back({.stream = base.streams[0].id, .held = {count}});
+    return made;
+  };
+  const Reports reports{
+      {NodeId{0}, report(true, 9)}, {NodeId{1}, report(true, 8)}, {NodeId{2}, report(false, 9)}};
+  const auto next = next_config(wedge, reports, {}, {NodeId{0}}, false, nullptr);
+  ASSERT_TRUE(next);
+  EXPECT_TRUE(contains(next->first_members, NodeId{1}));
+}
+
 }  // namespace
 }  // namespace freezeframe::protocol
