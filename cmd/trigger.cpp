@@ -25,21 +25,29 @@ struct Options {
 Json json_of(const Trigger& trigger, const Dataset& dataset) {
   Json tags = Json::object();
   for (const auto& [key, value] : trigger.filter.tags) tags[key] = value;
+  // Those of a class that was down are logged after the others'.
+  std::vector<EventHold> by_start = dataset.holds;
+  std::ranges::stable_sort(by_start, {}, &EventHold::from);
+  std::vector<const Firing*> by_stamp;
+  for (const Firing& firing : dataset.firings) {
+    if (firing.trigger == trigger.id) by_stamp.push_back(&firing);
+  }
+  std::ranges::stable_sort(by_stamp, {}, &Firing::stamp);
   Json holds = Json::array();
-  for (const EventHold& hold : dataset.holds) {
+  for (const EventHold& hold : by_start) {
     if (hold.trigger != trigger.id) continue;
     holds.push_back(
         {{"id", hold.id}, {"from", format_instant(hold.from)}, {"to", format_instant(hold.to)}});
   }
   Json firings = Json::array();
-  for (const Firing& firing : dataset.firings) {
-    const Sensor* sensor = dataset.find(firing.sensor);
-    if (firing.trigger != trigger.id || sensor == nullptr) continue;
-    firings.push_back({{"stamp", format_instant(firing.stamp)},
+  for (const Firing* firing : by_stamp) {
+    const Sensor* sensor = dataset.find(firing->sensor);
+    if (sensor == nullptr) continue;
+    firings.push_back({{"stamp", format_instant(firing->stamp)},
                        {"sensor", sensor->name},
-                       {"channel", firing.channel},
-                       {"value", firing.value},
-                       {"hold", firing.hold}});
+                       {"channel", firing->channel},
+                       {"value", firing->value},
+                       {"hold", firing->hold}});
   }
   Json missed = Json::array();
   for (const auto& [after, through, cause] : trigger.missed) {

@@ -16,4 +16,4 @@ A retention of 2 s would make 86,400 a day. So a node has an allowance of 500, a
 
 **A full disk.** At first a disk under 128 MB ignored the triggers at once. Then any other program that filled it during an outage of seconds cost the fault, and freed almost nothing. It now waits 30 s past the retention. What it then deletes is logged as missed.
 
-**Not done.** A trigger with no `--class` still checks all classes in step. One that is down delays the others' firings, and loses none.
+**Classes.** Progress is of all a trigger's classes together. While one is down, the others' firings [are logged ahead of it](bugs/one-class-held-up-a-whole-trigger.md).

@@ -2,16 +2,18 @@
  *
  * Two watchers find the fault, tell the directory of it, and log how far they have got. Either may
  * restart. The group takes the directory's settings at any later time, each version whole.
+ * While the fault's class is down, either may tell of a later fault in another class.
  */
 
 #include "notation.pml"
 
 #define PROGRESS_BEFORE_FIRING 1
 #define RETENTION_ALONE        2
+#define AHEAD_IS_PROGRESS      3
 
 #define RETENTION_GOES_ON 1
 
-mtype = { Find, Tell, Note, Restart, Learn, Expire };
+mtype = { Find, Tell, TellAhead, Note, Restart, Learn, Expire };
 
 byte passed, untold;           /* sets of watchers */
 bit held, noted;               /* in the directory's log */
@@ -23,6 +25,7 @@ inline apply() {
   if
   :: op == Find -> passed = passed | BIT(who); untold = untold | BIT(who)
   :: op == Tell -> held = held || !noted; noted = 1; untold = untold & ~BIT(who)
+  :: op == TellAhead -> noted = noted || BUG == AHEAD_IS_PROGRESS
   :: op == Note -> noted = 1
   :: op == Restart -> passed = passed & ~BIT(who) | noted << who; untold = untold & ~BIT(who)
   :: op == Learn -> group_held = held; group_noted = noted
@@ -34,6 +37,7 @@ inline apply() {
   :: !IN(w, passed) -> op = Find; who = w \
   :: IN(w, untold) -> op = Tell; who = w \
   :: IN(w, passed) && (!IN(w, untold) || BUG == PROGRESS_BEFORE_FIRING) -> op = Note; who = w \
+  :: op = TellAhead; who = w \
   :: op = Restart; who = w
 
 active proctype cluster() {

@@ -10,6 +10,6 @@
 
 **Cost.** Up to 20 bytes from each replica for each move that was ever made, whenever the writer changes.
 
-**What is left.** A read before every group of the dataset has answered is still too small. That is a moment, unless a group is down. The directory cannot know that it has lost anything, and a class must be readable while another is down.
+**What was left.** A read before every group of the dataset had answered [was still too small](a-class-was-read-before-a-lost-move-was-back.md).
 
 **Tests.** `test_a_lost_change_of_class_comes_back`.

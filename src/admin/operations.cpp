@@ -181,9 +181,12 @@ Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wante
     }
   } else {
     TRY(check_nodes_run({0, 7}));
-    const Nodes writers = replicas_of(known->groups.at(directory_group));
-    TRY(check_silent_are_upgraded(writers, ask_replicas({{directory_group, writers}}, AskStatus{},
-                                                        timing::answer_wait)[directory_group]));
+    std::map<GroupId, Nodes> replicas;
+    for (const auto& [id, group] : known->groups) {
+      if (id == directory_group || group.dataset == dataset) replicas[id] = replicas_of(group);
+    }
+    TRY(check_silent_are_upgraded(replicas,
+                                  ask_replicas(replicas, AskStatus{}, timing::answer_wait)));
   }
   for (; count < groups; ++count) {
     TRY(form_group({.dataset = dataset, .sensor_class = wanted.name, .lateness = wanted.lateness},
@@ -195,6 +198,10 @@ Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wante
 Result<GroupId> Admin::form_group(AddGroup request, const std::set<NodeId>& preferred) {
   const std::string& dataset = request.dataset;
   const Nodes& roster = request.roster = TRY(pick_rosters(1, preferred)).front();
+  if (const Dataset* known = cached()->find(dataset); known != nullptr && !known->classes.empty()) {
+    TRY(check_upgraded_to(
+        {0, 7}, ask_replicas({{directory_group, roster}}, AskStatus{}, timing::answer_wait)));
+  }
   const auto unchosen =
       std::ranges::remove_if(request.spares, [&](NodeId node) { return !contains(roster, node); });
   request.spares.erase(unchosen.begin(), unchosen.end());
@@ -283,10 +290,9 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     const Group& group = latest->groups.at(id);
     const NodeId chosen =
         joining ? *joining : TRY(choose_replacement(*latest, group, leaving, candidates));
-    // As the directory's writer, an earlier release would drop the settings that it does not know.
-    if (id == directory_group)
-      TRY(check_upgraded_to({0, 7},
-                            ask_replicas({{id, {chosen}}}, AskStatus{}, timing::answer_wait)));
+    if (needs_release_0_7(*latest, group))
+      TRY(check_upgraded_to(
+          {0, 7}, ask_replicas({{directory_group, {chosen}}}, AskStatus{}, timing::answer_wait)));
     const Result<> begun = change(
         ReplaceReplica{id, leaving, chosen, std::make_optional(known->groups.at(id).replacement)});
     if (!begun && cached()->find(id) != nullptr) return fail(begun.error());

@@ -30,17 +30,20 @@ Result<> check_upgraded_to(std::pair<int, int> release, const ClusterStatus& sta
   return {};
 }
 
-Result<> check_silent_are_upgraded(const Nodes& replicas, const GroupStatus& status) {
-  for (const NodeId node : replicas) {
-    const auto vouches = [&](const auto& each) {
-      return each.first == node || contains(each.second.know_tolerances, node);
-    };
-    if (std::ranges::any_of(status, vouches)) continue;
-    return fail(ErrorCode::unsafe,
-                "node {} does not answer, and may run an earlier release; start it, or replace it",
-                raw(node));
+Result<> check_silent_are_upgraded(const std::map<GroupId, Nodes>& replicas,
+                                   const ClusterStatus& status) {
+  std::set<NodeId> unknown;
+  for (const auto& [group, nodes] : replicas) unknown.insert(nodes.begin(), nodes.end());
+  for (const auto& [group, answers] : status) {
+    for (const auto& [node, replica] : answers) {
+      unknown.erase(node);
+      for (const NodeId peer : replica.know_tolerances) unknown.erase(peer);
+    }
   }
-  return {};
+  if (unknown.empty()) return {};
+  return fail(ErrorCode::unsafe,
+              "node {} does not answer, and may run an earlier release; start it, or replace it",
+              raw(*unknown.begin()));
 }
 
 Result<bool> all_know_wide_rows(const Catalog& catalog, const Dataset& dataset,

@@ -25,6 +25,7 @@ bool all_know(Nodes ReplicaStatus::*list, const Catalog& catalog, const Dataset&
               const ClusterStatus& status);
 
 // Fails unless each of these replicas has answered, or a peer knows it to run this release.
-Result<> check_silent_are_upgraded(const Nodes& replicas, const GroupStatus& status);
+Result<> check_silent_are_upgraded(const std::map<GroupId, Nodes>& replicas,
+                                   const ClusterStatus& status);
 
 }  // namespace freezeframe

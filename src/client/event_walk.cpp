@@ -67,6 +67,18 @@ Result<Instant> EventWalk::stable() const {
   return reader_.stable(needed);
 }
 
+Result<bool> EventWalk::holds_in_all_classes(const Event& event) {
+  const DatasetPtr dataset = reads_.dataset();
+  const Sensor& sensor = *dataset->find(event.sensor->id);
+  const auto is_inside = [&](GroupId group) { return dataset->is_in(options_.classes, group); };
+  if (is_inside(sensor.group) && std::ranges::all_of(sensor.former_groups, is_inside)) return true;
+  const Instant before = event.stamp - 1ns;
+  const Result<Picture> present = reader_.at(before, whole_records_of({sensor.id}, options_));
+  if (is_gone(present) || TRY(present).records->empty()) return false;
+  const std::shared_ptr<const Records> last = TRY(picture(derivation_, before, {sensor.id}));
+  return last->size() == 1 && finder_.is_telling(*last, 0);
+}
+
 Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
   if (choice && choice_ && has_same_sensors(**choice)) return {};
   const bool is_lenient = manner_ == Manner::watching || has_fitted_;

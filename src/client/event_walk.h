@@ -32,6 +32,10 @@ class EventWalk {
   Result<Instant> stable() const;
   Instant position() const { return position_; }
 
+  // Whether a read of all classes is sure to have this event, which is being given. One of a sensor
+  // that has changed class may follow a value in another.
+  Result<bool> holds_in_all_classes(const Event& event);
+
   // The rest is of the last span.
   bool watches_any() const { return !finder_.sensors().empty(); }
   // Why it watches no sensor, or leaves some out.

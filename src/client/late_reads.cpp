@@ -81,8 +81,17 @@ Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant 
                                                           const ReadOptions& options) {
   if (!needs_catalog(options))
     return scan_logged(TRY(cover_known(options)).range(from, to), options);
+  LabelsShown labels;
+  if (const DatasetPtr before = dataset(); !options.classes.empty() && !before->archive) {
+    Selection asked = wanted_by(options).ids;
+    if (const DatasetPtr named = view(before, to, options);
+        !asked && named->has_names(options.filter))
+      asked = named->select({options.filter.globs});
+    labels = labels_shown_in(TRY(gather(revision_query(to, asked), terms_of(options)).get()));
+  }
   const bool confirmed = refresh();
   TRY(check_not_dropped());
+  if (!knows_arrivals(*dataset(), labels)) return catalog_too_old();
   if (!confirmed && !options.sensors && !view(dataset(), to, options)->has_names(options.filter)) {
     TRY(check_knows_rejected(from, to, options));
   }

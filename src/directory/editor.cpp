@@ -102,6 +102,7 @@ Uptime Editor::on_turn(Now now) {
     next = now.steady;
   } else if (writer_.unacked().empty() && reconciler_.due() <= now.steady) {
     // The reconciler acts on other groups, so it must see nothing that may yet be undone.
+    first_asked_at_ = std::min(first_asked_at_, now.steady);
     Edits edits = reconciler_.tend(catalog_, *writer_.config(), now);
     if (!edits.empty())
       CHECK(write({.edits = std::move(edits)}, now), "the reconciler's edits fit");
@@ -122,10 +123,20 @@ std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
   return std::ranges::find_if(requests_, [&](Request& request) {
     const Change& change = request.asked.change;
     if (served_.contains(request.id) || request.asked.withdrawn == true ||
-        (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group()))
+        (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group() &&
+         !may_hide_a_lost_move(change, now)))
       return true;
     request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
     return now.steady >= request.waits_until;
+  });
+}
+
+// A new writer first lets the groups that are up show their versions of the labels.
+bool Editor::may_hide_a_lost_move(const Change& change, Now now) const {
+  if (first_asked_at_ != never && now.steady >= first_asked_at_ + timing::status_life) return false;
+  if (!is_one_of<RegisterSensors, RenameSensor, RetireSensors, MoveSensors>(change)) return false;
+  return std::ranges::any_of(catalog_.datasets, [this](const auto& each) {
+    return !each.second.classes.empty() && reconciler_.losses().unheard_of(each.second);
   });
 }
 
@@ -219,6 +230,10 @@ Result<> Editor::make_change(Request& request, Now now) {
     return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed->dataset);
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
   if (const auto* restored = std::get_if<RestoreEntry>(&change)) TRY(check_can_restore(*restored));
+  // As the next writer, 0.7.0 would take a later hold to cover the firings before it.
+  if (const auto* note = std::get_if<NoteFirings>(&change);
+      note != nullptr && note->ahead_of != 0 && reconciler_.has_peer_of_another_release())
+    return fail(ErrorCode::unavailable, "firings are logged in order until the upgrade has ended");
   const std::uint32_t least_group_id =
       is_one_of<CreateDataset, AddGroup>(change) ? reconciler_.losses().free_group_id(catalog_) : 0;
   // Clocks that are behind must not take a retired sensor out of pictures early.
@@ -232,7 +247,10 @@ Result<> Editor::make_change(Request& request, Now now) {
     const Dataset& dataset = *catalog_.find(registration->dataset);
     TRY(check_ids_are_new(dataset, entry.edits, reconciler_.losses().sensors_shown(dataset)));
   }
-  if (!is_one_of<RestoreEntry>(change)) TRY(check_tied_groups(request, entry.edits));
+  if (!is_one_of<RestoreEntry>(change)) {
+    TRY(check_tied_groups(request, entry.edits));
+    TRY(reconciler_.lost_moves().check_hide_none(catalog_, entry.edits));
+  }
   if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
   if (const auto* note = std::get_if<NoteCredentials>(&change)) {
     std::ranges::copy_if(note->credentials, std::back_inserter(entry.credentials),

@@ -97,6 +97,11 @@ Result<> check_not_restoring(const Catalog& catalog, const Group& group) {
               describe_group(group.id), group.dataset);
 }
 
+bool needs_release_0_7(const Catalog& catalog, const Group& group) {
+  const Dataset* dataset = catalog.find(group.dataset);
+  return group.id == directory_group || (dataset != nullptr && !dataset->classes.empty());
+}
+
 Nodes unheard_by(const ReplicaStatus& replica) {
   Nodes nodes;
   std::ranges::copy_if(replica.unheard, std::back_inserter(nodes), [&](NodeId node) {

@@ -54,4 +54,8 @@ Result<> check_not_restoring(const Catalog& catalog, const Group& group);
 Result<> check_stayers_reach_the_tier(const GroupStatus& status, NodeId leaving,
                                       const Nodes& stayers);
 
+// As the directory's writer, an earlier release would drop the settings that it does not know. Nor
+// can it tell readers when a sensor left its class.
+bool needs_release_0_7(const Catalog& catalog, const Group& group);
+
 }  // namespace freezeframe

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fail.h"
 #include "directory/decide.h"
 
 namespace freezeframe::directory {
@@ -13,6 +14,47 @@ constexpr std::size_t moves_per_entry = 2000;
 
 void LostMoves::on_shown(GroupId group, std::vector<ReplicaStatus::Move> moves) {
   shown_.try_emplace(group, std::move(moves));
+}
+
+void LostMoves::on_labels(GroupId group, std::uint64_t version) {
+  if (version != 0) labels_[group] = std::max(labels_[group], version);
+}
+
+bool LostMoves::is_ahead(const Dataset& dataset, GroupId group) const {
+  const auto shown = labels_.find(group);
+  return !dataset.classes.empty() && shown != labels_.end() &&
+         shown->second > dataset.labels_version(group);
+}
+
+std::uint64_t LostMoves::labels_version(const Dataset& dataset, GroupId group) const {
+  return is_ahead(dataset, group) ? labels_.at(group) : dataset.labels_version(group);
+}
+
+Result<> LostMoves::check_hide_none(const Catalog& catalog, const Edits& edits) const {
+  for (const Edit& edit : edits) {
+    const auto* put = std::get_if<PutDataset>(&edit);
+    const Dataset* dataset = put != nullptr ? catalog.find(put->head.name) : nullptr;
+    if (dataset == nullptr || put->head.labels_versions == dataset->labels_versions) continue;
+    for (const GroupId group : dataset->groups) {
+      if (!is_ahead(*dataset, group) ||
+          put->head.labels_version(group) == dataset->labels_version(group))
+        continue;
+      return fail(ErrorCode::unavailable,
+                  "nothing was changed: the directory has lost changes to the sensors of '{}', and "
+                  "needs an answer from each of its groups first; see `freezeframe status`",
+                  dataset->name);
+    }
+  }
+  return {};
+}
+
+Edits LostMoves::take_back_labels(const Dataset& dataset) const {
+  DatasetHead head = dataset;
+  head.labels_versions.clear();
+  for (const GroupId id : dataset.groups)
+    head.labels_versions.push_back(labels_version(dataset, id));
+  head.settings_version = std::max(head.settings_version, std::ranges::max(head.labels_versions));
+  return with_new_settings(std::move(head));
 }
 
 // From each sensor's first move to a group that it is not known to have been in.
@@ -33,7 +75,8 @@ LostMoves::Paths LostMoves::find_lost(const Dataset& dataset) {
   return lost;
 }
 
-Edits LostMoves::take_back(const Catalog& catalog, const Dataset& dataset, Instant now) {
+Edits LostMoves::take_back(const Catalog& catalog, const Dataset& dataset, GroupId group,
+                           Instant now) {
   auto lost = lost_.find(dataset.groups.front());
   if (lost == lost_.end()) {
     const auto is_known = [&](GroupId id) {
@@ -42,14 +85,26 @@ Edits LostMoves::take_back(const Catalog& catalog, const Dataset& dataset, Insta
     if (!std::ranges::all_of(dataset.groups, is_known)) return {};
     lost = lost_.emplace(dataset.groups.front(), find_lost(dataset)).first;
   }
+  if (lost->second.empty()) return is_ahead(dataset, group) ? take_back_labels(dataset) : Edits();
   MoveSensors change{dataset.name};
-  for (auto& [sensor, path] : lost->second) {
+  Paths rest = lost->second;
+  for (auto& [sensor, path] : rest) {
     if (change.moves.size() == moves_per_entry) break;
     if (!catalog.find(path.front())->removed) change.moves.push_back({sensor, path.front()});
     path.pop_front();
   }
-  std::erase_if(lost->second, [](const auto& each) { return each.second.empty(); });
-  return change.moves.empty() ? Edits() : decide(catalog, change, now).value_or(Edits());
+  std::erase_if(rest, [](const auto& each) { return each.second.empty(); });
+  Result<Edits> edits = decide(catalog, change, now);
+  if (!edits) return {};  // Whatever the reason, the same moves are tried again.
+  lost->second = std::move(rest);
+  // Only once the last is back may readers trust the catalogue.
+  if (auto* put = edits->empty() ? nullptr : std::get_if<PutDataset>(&edits->back())) {
+    for (std::size_t place = 0; place < put->head.labels_versions.size(); ++place) {
+      if (is_ahead(dataset, dataset.groups[place]))
+        put->head.labels_versions[place] = dataset.labels_version(dataset.groups[place]);
+    }
+  }
+  return std::move(*edits);
 }
 
 }  // namespace freezeframe::directory

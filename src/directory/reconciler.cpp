@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/version.h"
 #include "directory/decide.h"
 #include "directory/labels.h"
 #include "directory/placement.h"
@@ -118,6 +119,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   watch.silent_for[from] = {};
   discount_if_foreign(kept, watch.life);
   losses_.on_status(from, group, kept);
+  if (kept.config) lost_moves_.on_labels(group, kept.config->settings.labels_version);
   if (auto moves = std::exchange(kept.moves, std::nullopt))
     lost_moves_.on_shown(group, std::move(*moves));
   // One that joins with a full disk would never catch up, and its group would stay at two.
@@ -201,6 +203,13 @@ Instant Reconciler::passed_by(const std::string& dataset, const Catalog& catalog
       passed = std::max(passed, frontier_of(watch->second.status));
   }
   return passed;
+}
+
+bool Reconciler::has_peer_of_another_release() const {
+  const auto own = watches_.find(directory_group);
+  return own != watches_.end() && std::ranges::any_of(own->second.status, [](const auto& each) {
+           return !each.second.version.empty() && each.second.version != release_version();
+         });
 }
 
 Instant Reconciler::stable_beside(const Dataset& dataset, GroupId group) const {
@@ -314,7 +323,8 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
     }
     if (Edits edits = review_labels(*dataset, group.id); !edits.empty()) return edits;
     if (!dataset->archive && !losses_.lost_group(*dataset)) {
-      if (Edits edits = lost_moves_.take_back(catalog, *dataset, now.wall); !edits.empty())
+      if (Edits edits = lost_moves_.take_back(catalog, *dataset, group.id, now.wall);
+          !edits.empty())
         return edits;
     }
   }
@@ -413,8 +423,7 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
   const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
   if (evicts && contains(best.view.members, *dead)) return {};
   std::set<NodeId> running = nodes_.running(now);
-  // As the directory's writer, a release up to 0.6.0 would drop the settings that it does not know.
-  if (group.id == directory_group)
+  if (needs_release_0_7(catalog, group))
     std::erase_if(running, [&](NodeId node) { return !nodes_.find(node, now)->facts; });
   std::set<NodeId> untried = running;
   std::erase_if(untried, [&](NodeId node) { return failed_to_join_.contains(node); });
@@ -537,6 +546,8 @@ GroupMessage Reconciler::next_request(const Catalog& catalog, const Group& group
       (!losses_.has_heard(group.id) || losses_.take_back_settings(*dataset, watch.status))) {
     amend->settings.reset();
   }
+  if (amend != nullptr && amend->settings)
+    amend->settings->labels_version = lost_moves_.labels_version(*dataset, group.id);
   return request;
 }
 

@@ -31,9 +31,12 @@ class Reconciler {
   void recall(const Entry& entry) { losses_.on_entry(entry); }
 
   const Losses& losses() const { return losses_; }
+  const LostMoves& lost_moves() const { return lost_moves_; }
 
   // The latest instant that its groups are known to have passed, for a live dataset.
   Instant passed_by(const std::string& dataset, const Catalog& catalog) const;
+
+  bool has_peer_of_another_release() const;  // Among the directory's replicas.
 
   Uptime due() const { return due_; }
 

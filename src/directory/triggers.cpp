@@ -1,6 +1,9 @@
 #include "directory/triggers.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
+#include <tuple>
 
 #include "base/fail.h"
 #include "directory/decide.h"
@@ -51,20 +54,52 @@ Result<> check_trigger(const Trigger& trigger, const DatasetHead& dataset) {
 
 // Makes or lengthens the hold for those firings, as far as there is room. Null if there is none.
 EventHold* hold_for(const Trigger& trigger, Instant first, Instant last, DatasetHead& head) {
-  const Duration room = trigger_held_max - held_by(trigger, head);
+  const Duration room = std::max(trigger_held_max - held_by(trigger, head), Duration());
   // A span leaves out its start.
   const Instant from = first - std::max(trigger.before, Duration(1));
-  const auto latest =
-      std::ranges::find(head.holds.rbegin(), head.holds.rend(), trigger.id, &EventHold::trigger);
-  EventHold* hold = latest != head.holds.rend() && latest->to >= from ? &*latest : nullptr;
+  const Instant to = last + trigger.after;
+  const auto met = std::find_if(head.holds.rbegin(), head.holds.rend(), [&](const EventHold& each) {
+    return each.trigger == trigger.id && each.to >= from && each.from <= to;
+  });
+  EventHold* hold = met != head.holds.rend() ? &*met : nullptr;
   if (hold == nullptr) {
     if (is_full(trigger, head)) return nullptr;
     hold = &head.holds.emplace_back(
         EventHold{++head.holds_made, from, from, "trigger " + trigger.name, trigger.id});
   }
-  const Instant to = std::clamp(last + trigger.after, hold->to, hold->to + room);
-  if (std::exchange(hold->to, to) != to || hold->firings == 0) ++head.settings_version;
+  const Duration earlier = hold->from - std::clamp(from, hold->from - room, hold->from);
+  const Duration later = std::clamp(to, hold->to, hold->to + room - earlier) - hold->to;
+  hold->from -= earlier;
+  hold->to += later;
+  if (earlier + later > Duration() || hold->firings == 0) ++head.settings_version;
   return hold;
+}
+
+// Those past the trigger's progress that were not logged ahead of it.
+std::vector<Firing> unlogged(std::vector<Firing> firings, const Trigger& trigger,
+                             const Dataset& dataset) {
+  std::multiset<std::tuple<Instant, SensorId, std::string_view>> logged;
+  if (!dataset.classes.empty()) {
+    for (const Firing& each : dataset.firings) {
+      if (each.trigger == trigger.id && each.stamp > trigger.noted_through)
+        logged.emplace(each.stamp, each.sensor, each.channel);
+    }
+  }
+  std::erase_if(firings, [&](const Firing& each) {
+    return each.stamp <= trigger.noted_through ||
+           !logged.extract({each.stamp, each.sensor, each.channel}).empty();
+  });
+  return firings;
+}
+
+// What is held ahead of its progress may take half its room. The rest is for the other classes.
+bool leaves_room(const Trigger& trigger, const DatasetHead& head) {
+  DatasetHead doubled{.holds = head.holds};
+  for (EventHold hold : head.holds) {
+    hold.from = std::max(hold.from, trigger.noted_through);
+    if (hold.trigger == trigger.id && hold.from < hold.to) doubled.holds.push_back(std::move(hold));
+  }
+  return !is_full(trigger, doubled);
 }
 
 void note_missed(MissedSpan span, Trigger& trigger) {
@@ -144,35 +179,41 @@ Result<Edits> trigger_edits(const Dataset& dataset, const DropTrigger& change) {
 
 Result<Edits> trigger_edits(const Dataset& dataset, const NoteFirings& change) {
   if (change.life != dataset.life) return Edits();
-  if (change.trigger == 0) return progress_edits(dataset, change.progress);
+  const bool is_ahead = change.ahead_of != 0;
+  const std::uint32_t id = is_ahead ? change.ahead_of : change.trigger;
+  if (id == 0) return progress_edits(dataset, change.progress);
   PutDataset put{static_cast<const DatasetHead&>(dataset)};
-  const auto trigger = std::ranges::find(put.head.triggers, change.trigger, &Trigger::id);
+  const auto trigger = std::ranges::find(put.head.triggers, id, &Trigger::id);
   if (trigger == put.head.triggers.end()) return Edits();
   const auto& [firings, last] = change.burst;
   if (firings.empty() || firings.front().stamp <= beginning_of_time ||
       firings.front().stamp > last || last >= end_of_time)
     return fail(ErrorCode::invalid, "the firings are out of order");
-  const Instant noted = std::exchange(trigger->noted_through, last);
+  const Instant noted = trigger->noted_through;
   if (last <= noted) return Edits();
+  const std::vector<Firing> fresh = unlogged(firings, *trigger, dataset);
+  // An operator may have dropped their hold since.
+  if (fresh.empty() && firings.back().stamp == last && change.progress.empty()) return Edits();
+  if (!is_ahead) trigger->noted_through = last;
   const auto first = std::ranges::upper_bound(firings, noted, {}, &Firing::stamp);
   EventHold* hold =
       hold_for(*trigger, first != firings.end() ? std::clamp(first->stamp, noted, last) : noted,
                last, put.head);
-  if (hold == nullptr) return Edits();
+  if (hold == nullptr || (is_ahead && !leaves_room(*trigger, put.head))) return Edits();
   for (const NoteFirings::Progress& each : change.progress) {
     for (const Hold& span : each.missed)
       note_missed({std::max(span.from, hold->from), std::min(span.to, last)}, *trigger);
   }
-  for (Firing firing : firings) {
-    if (firing.stamp <= noted || firing.stamp > hold->to || hold->firings == hold_firings_max)
+  for (Firing firing : fresh) {
+    if (firing.stamp <= hold->from || firing.stamp > hold->to || hold->firings == hold_firings_max)
       continue;
     ++hold->firings;
     firing.trigger = trigger->id;
     firing.hold = hold->id;
     put.new_firings.push_back(std::move(firing));
   }
-  const bool is_news =
-      !put.new_firings.empty() || put.head.settings_version != dataset.settings_version;
+  const bool is_news = !put.new_firings.empty() || (!is_ahead && !change.progress.empty()) ||
+                       put.head.settings_version != dataset.settings_version;
   return is_news ? Edits{std::move(put)} : Edits();
 }
 

@@ -212,6 +212,14 @@ void EventFinder::count_first_values() {
   for (auto& [id, track] : tracks_) track.began_earlier = false;
 }
 
+bool EventFinder::is_telling(const Records& records, std::size_t row) const {
+  const auto track = tracks_.find(records.sensor[row]);
+  if (track == tracks_.end()) return false;
+  ThresholdStates states(track->second.watch->thresholds);
+  states.take(records, row, [](auto...) {});
+  return states.all_known();
+}
+
 void EventFinder::end_span(bool is_whole) {
   for (auto& [id, states] : std::exchange(before_span_, {})) {
     Track& track = tracks_.at(id);

@@ -72,6 +72,9 @@ class EventFinder {
   // event.
   Result<> take(const Records& records, const Each& each);
 
+  // Whether that record alone tells how each condition of its sensor stands.
+  bool is_telling(const Records& records, std::size_t row) const;
+
   // Unless the span was read whole, it goes back to where it stood at the end of the last.
   void end_span(bool is_whole);
 

@@ -12,6 +12,7 @@ namespace {
 struct Needs {
   std::size_t sensors = 0;
   std::uint64_t labels_version = 0;
+  LabelsShown labels;  // Only for a read of some classes.
 };
 
 Result<Needs> needs_in(const Parts& parts) {
@@ -67,7 +68,8 @@ struct Matcher::Match {
            knows_labels_in(terms.classes.names, *dataset,
                            wanted.current_names ? 0 : needs.labels_version,
                            asked ? *asked : std::span<const SensorId>()) &&
-           dataset->settings_version >= needs.labels_version;
+           dataset->settings_version >= needs.labels_version &&
+           knows_arrivals(*dataset, needs.labels);
   }
 };
 
@@ -111,6 +113,7 @@ void Matcher::ask_groups(const MatchPtr& match) {
     const Result<Needs> needs = parts ? needs_in(*parts) : fail(parts.error());
     if (!needs) return match->done(fail(needs.error()));
     match->needs = *needs;
+    if (!match->terms.classes.empty()) match->needs.labels = labels_shown_in(*parts);
     match->is_new_enough() ? finish(match) : catch_up(match);
   });
 }
@@ -258,9 +261,24 @@ bool knows_labels_in(std::span<const std::string> classes, const Dataset& datase
                           : dataset.knows_labels(version, changing);
 }
 
+LabelsShown labels_shown_in(const Parts& parts) {
+  LabelsShown shown;
+  shown.reserve(parts.size());
+  for (const auto& [question, answer] : parts)
+    shown.emplace_back(question.group, answer.content.labels_version);
+  return shown;
+}
+
+bool knows_arrivals(const Dataset& dataset, const LabelsShown& shown) {
+  return dataset.classes.empty() || std::ranges::all_of(shown, [&](const auto& each) {
+           return each.second <= dataset.labels_version(each.first);
+         });
+}
+
 tl::unexpected<Error> catalog_too_old() {
   return fail(ErrorCode::unavailable,
-              "sensors have been added or renamed since this catalogue was fetched, and the "
+              "sensors have been added or renamed since this catalogue was fetched, or have "
+              "changed class, and the "
               "directory has not given a newer one; see `status`");
 }
 

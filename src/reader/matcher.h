@@ -62,4 +62,12 @@ constexpr unsigned fetches_max = 5;
 // What to say when those were not enough.
 tl::unexpected<Error> catalog_too_old();
 
+// The version of the labels that each group has answered with.
+using LabelsShown = std::vector<std::pair<GroupId, std::uint64_t>>;
+LabelsShown labels_shown_in(const Parts& parts);
+
+// Whether the catalogue has each sensor that has come to those groups from another class. Even the
+// newest may not, if the directory has lost changes.
+bool knows_arrivals(const Dataset& dataset, const LabelsShown& shown);
+
 }  // namespace freezeframe::reads

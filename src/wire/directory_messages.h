@@ -205,6 +205,9 @@ struct NoteFirings {
   std::uint32_t trigger = 0;  // Zero if it has only `progress`.
   Burst burst;
   std::vector<Progress> progress;
+  // In place of `trigger`, for the firings of one class while another is yet to be checked. They
+  // are no progress. 0.7.0 ignores such a note.
+  std::uint32_t ahead_of = 0;
 };
 
 // No sensor is placed in it any more. The caller moves its sensors out.

@@ -2,12 +2,15 @@
 
 import contextlib
 import shutil
+import subprocess
+import time
 
 import pytest
 from harness import Cluster, eventually
-from nodes import dead, settle
+from known_bugs import known_bug
+from nodes import dead, kill_nodes, settle
 from usage import (MakeCluster, agreed_digests, archived, digests, import_text, now, place, record,
-                   rows, save, verdict)
+                   rows, save, verdict, write)
 
 DIRECTORY = 0, 1, 2
 TABLE = "time,v\n2020-01-01T00:00:00Z,1\n"
@@ -175,3 +178,60 @@ def test_a_group_on_other_nodes_takes_no_id_of_a_lost_dataset(make_cluster: Make
     import_text(cluster, "relay.csv", TABLE, "--dataset", "event")
     put_directory_back(cluster)
     assert "Added group 2" in cluster("rebalance", "--add-groups", 1).stderr
+
+
+def move_after_a_copy(make_cluster: MakeCluster) -> tuple[Cluster, str]:
+    """From a group on nodes 3 to 5 to a class on the directory's. Gives its stamp there."""
+    cluster = make_cluster(groups=2)
+    place(cluster, "moved", 1)
+    save(cluster, "moved")
+    cluster("dataset", "set", "live", "--class", "near", "--lateness", "2ms")
+    [group] = [each for each in cluster.json("status", "--json", "--all")["groups"]
+               if each["class"] == "near"]
+    assert sorted(group["members"] + group["learners"]) == [*DIRECTORY]
+    write(cluster, record("native"), args=["--class", "near"])
+    copy_directory(cluster)
+    cluster("sensors", "moved", "--move-to-class", "near")
+    return cluster, save(cluster, "moved")
+
+
+def read_class(cluster: Cluster, stamp: str) -> subprocess.CompletedProcess[str]:
+    return cluster("at", stamp, "--class", "near", "--sensors", "*", "--wait", "1s", expect=None)
+
+
+def check_whole_or_refused(cluster: Cluster, stamp: str) -> None:
+    for _ in range(6):
+        done = read_class(cluster, stamp)
+        assert "moved" in done.stdout or done.returncode in (3, 5), done
+        time.sleep(0.25)
+
+
+def test_a_class_is_refused_until_a_lost_move_to_it_is_back(make_cluster: MakeCluster) -> None:
+    cluster, stamp = move_after_a_copy(make_cluster)
+    with dead(cluster, 3, 4, 5):
+        put_directory_back(cluster)
+        check_whole_or_refused(cluster, stamp)
+        refusal = cluster("sensors", "native", "--rename", "local", expect=5).stderr
+        assert "the directory has lost changes" in refusal
+        cluster("late", "@0", stamp, "--class", "near", "--sensors", "*", expect=5)
+    eventually(lambda: "moved" in read_class(cluster, stamp).stdout)
+    cluster("sensors", "native", "--rename", "local")
+
+
+@known_bug("the class lacks the sensor", fails_at="check_whole_or_refused(cluster")
+def test_a_rename_while_that_class_is_down_hides_no_lost_move(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=3)
+    for sensor in "other", "moved":
+        place(cluster, sensor, 0)
+    for name in "beside-the-directory", "near":
+        cluster("dataset", "set", "live", "--class", name, "--lateness", "2ms")
+    write(cluster, record("native"), args=["--class", "near"])
+    copy_directory(cluster)
+    cluster("sensors", "moved", "--move-to-class", "near")
+    stamp = save(cluster, "moved")
+    kill_nodes(cluster, 6, 7, 8)
+    with dead(cluster, 3, 4, 5):
+        put_directory_back(cluster)
+        cluster("sensors", "other", "--rename", "renamed")
+    settle(cluster, 3, 4, 5)
+    check_whole_or_refused(cluster, stamp)

@@ -1,6 +1,7 @@
 """Events do not depend on where a span starts, or on how a stream is cut into spans."""
 
 import json
+import random
 import subprocess
 import time
 from typing import Any
@@ -8,7 +9,7 @@ from typing import Any
 import pytest
 
 from harness import Cluster, eventually
-from usage import now, record, rows, save, write
+from usage import nanos, now, record, rows, save, write
 
 
 def follow(cluster: Cluster, start: str, last: str, *args: str, within: float = 60) -> list[Any]:
@@ -74,3 +75,49 @@ def test_a_span_may_start_while_the_sensor_is_in_another_class(trio: Cluster,
     last = save(trio, "a", bool(where))
     assert [each["stamp"]
             for each in rows(trio, "events", away, last, "--class", "default", *where)] == [last]
+
+
+def change_sensors(cluster: Cluster, draw: random.Random) -> str:
+    """Gives the stamp of a last event, which is in each class."""
+    names = ["s0", "s1"]
+    write(cluster, *(record(name, 0) for name in names))
+    for step in range(2, 30):
+        place, what = draw.randrange(len(names)), draw.random()
+        if what < 0.15:
+            cluster("sensors", names[place], "--rename", f"s{step}")
+            names[place] = f"s{step}"
+        elif what < 0.4:
+            cluster("sensors", names[place], "--move-to-class", draw.choice(["default", "remote"]))
+        elif what < 0.45:
+            names.append(f"s{step}")
+            save(cluster, names[-1], 9)
+        else:
+            write(cluster, *(record(name, draw.choice([0, 9, None]))
+                             for name in draw.choices(names, k=3)))
+    return str(max(write(cluster, record(f"s-{name}", 9), args=["--class", name])[0]["stamp"]
+                   for name in ("default", "remote")))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_live_streams_equal_one_read_through_renames_moves_and_nan(trio: Cluster,
+                                                                   seed: int) -> None:
+    def unnamed(events: list[Any]) -> list[Any]:
+        """One read has the names of its end."""
+        return [{**each, "sensor": ""} for each in events if nanos(each["stamp"]) <= nanos(last)]
+
+    trio("dataset", "set", "live", "--class", "remote", "--lateness", "50ms")
+    for name in "default", "remote":
+        start = write(trio, record(f"s-{name}", 0), args=["--class", name])[0]["stamp"]
+    asked = [("--where", where, *among) for where in ("v > 5", "abs(v) > 5")
+             for among in (("--sensors", "s*"), ("--class", "default"), ("--class", "remote"))]
+    paths = [trio.dir / f"followed-{number}" for number in range(len(asked))]
+    for args, path in zip(asked, paths):
+        with path.open("w") as file:
+            trio.spawn("events", start, "--follow", "--json", *args, stdout=file,
+                       stderr=subprocess.DEVNULL)
+    last = change_sensors(trio, random.Random(seed))
+    for args, path in zip(asked, paths):
+        whole = rows(trio, "events", start, last, *args)
+        eventually(lambda: whole[-1]["stamp"] in path.read_text().rpartition("\n")[0])
+        followed = list(map(json.loads, path.read_text().splitlines()))
+        assert unnamed(followed) == unnamed(whole), args

@@ -5,7 +5,8 @@ import time
 
 import pytest
 from harness import Cluster, eventually
-from nodes import healthy, kill_nodes, settle, start_nodes, status
+from known_bugs import known_bug
+from nodes import healthy, kill_nodes, paused, settle, start_nodes, status
 from usage import MakeCluster, digest, digests, record, save, verdict
 
 
@@ -63,6 +64,28 @@ def test_an_old_disk_does_not_revive_it(make_cluster: MakeCluster, reboots: bool
     # Node 1 only catches up, if its image has the very config that it was recovered from.
     eventually(lambda: is_set_aside(cluster, 0) and is_set_aside(cluster, 2))
     eventually(lambda: digests(cluster, stamp) == [answer] * 3)
+
+
+@known_bug("the roster that was given up answers again", fails_at="assert digest(")
+def test_stand_ins_that_it_knew_as_drained_do_not_revive_it(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=2)
+    cluster("drain", 3, 4)
+    eventually(lambda: all((cluster.data_dir(node) / "nodes/drained").exists()
+                           for node in range(3)))
+    save(cluster, "meter", 1)
+    with paused(cluster):
+        for node in 0, 2:
+            shutil.copy(cluster.data_dir(node) / "nodes/drained", cluster.dir / f"list-{node}")
+    cluster("drain", "--undo", 3, 4)
+    stamp = give_up_0_and_2(cluster)
+    answer = digest(cluster, stamp)
+    for node in 0, 2:  # As if they had died before they heard of that.
+        shutil.copy(cluster.dir / f"list-{node}", cluster.data_dir(node) / "nodes/drained")
+    kill_nodes(cluster, 3, 4)
+    cluster.wipe(1)
+
+    start_nodes(cluster, 1, 0, 2)
+    assert digest(cluster, stamp, wait="5s") in (answer, "exit 3", "exit 5")
 
 
 def test_the_directory_fences_a_replica_whose_peers_are_gone(make_cluster: MakeCluster) -> None:

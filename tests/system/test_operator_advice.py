@@ -29,6 +29,14 @@ def test_enrolling_nodes_does_not_make_a_dropped_dataset_again(trio: Cluster) ->
     assert "live" not in trio.json("status", "--json", "--dataset", "west")["datasets"]
 
 
+def test_no_class_is_made_beside_a_replica_of_an_unknown_release(cluster: Cluster) -> None:
+    cluster.kill(5)
+    with dead(cluster, 3, 4):  # They forget what it ran.
+        pass
+    refused = cluster("dataset", "set", "live", "--class", "slow", "--lateness", "2s", expect=8)
+    assert "earlier release" in refused.stderr
+
+
 def test_no_class_is_made_beside_a_directory_replica_of_an_unknown_release(
         cluster: Cluster) -> None:
     cluster.kill(2)

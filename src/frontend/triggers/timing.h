@@ -26,6 +26,10 @@ constexpr Duration save_every = 1s;
 // A shorter wait is not worth a warning.
 constexpr Duration stall_shown_after = 5s;
 
+// A watcher that has stood still for so long checks each class by itself, for so long at a time.
+constexpr Duration scout_after = 2s;
+constexpr Duration scout_turn_max = 10s;
+
 // A node's stop may wait this long.
 constexpr Duration patience = 1s;
 

@@ -49,6 +49,7 @@ Watcher::Watcher(std::shared_ptr<Connection> connection, Trigger trigger,
       trigger_(std::move(trigger)),
       options_{.filter = trigger_.filter, .wait = timing::patience, .classes = trigger_.classes},
       file_(std::move(file)),
+      scouts_(*connection_),
       moved_at_(steady_now()),
       level_at_(moved_at_),
       thread_(std::bind_front(&Watcher::run, this)) {}
@@ -66,6 +67,8 @@ void Watcher::run(const std::stop_token& stop) {
     is_behind_ = false;
     const Result<> turn = take_turn();
     set_trouble(trouble_after(turn));
+    if (walk_ && logged_ != nullptr)
+      scouts_.take_turn(*dataset_, *logged_, walk_->position(), stop);
     if (!turn || !is_behind_) std::this_thread::sleep_for(timing::check_every);
   }
 }
@@ -136,7 +139,7 @@ Result<> Watcher::check_more(Instant stable) {
   }
   const Uptime began = steady_now();
   const Result<> read = walk_->read_to(to, [this](std::span<const Event> events) -> Result<> {
-    for (const Event& event : events) add(event);
+    for (const Event& event : events) add_firing(event, *logged_, bursts_);
     return {};
   });
   stretch_ = read && steady_now() < began + timing::check_every ? 2 * (to - from) : Duration();
@@ -197,18 +200,6 @@ Result<bool> Watcher::is_kept(Instant at) {
   const Result<Picture> picture = reader.at(at, watched);
   if (picture || reads::is_gone(picture)) return picture.has_value();
   return fail(picture.error());
-}
-
-void Watcher::add(const Event& event) {
-  if (!event.begins || event.stamp <= logged_->noted_through) return;
-  if (bursts_.empty() || event.stamp - bursts_.back().last > trigger_.before + trigger_.after) {
-    if (bursts_.size() > 2 * directory::trigger_holds_max) return;  // The trigger is full by then.
-    bursts_.emplace_back();
-  }
-  auto& [firings, last] = bursts_.back();
-  last = event.stamp;
-  if (firings.size() < directory::hold_firings_max)
-    firings.push_back({event.sensor->id, event.channel->name, event.stamp, event.value});
 }
 
 // Only what a whole read has covered, so that the firings of one stamp are never told in parts.

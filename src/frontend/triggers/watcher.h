@@ -7,6 +7,7 @@
 #include "admin/admin.h"
 #include "freezeframe/reader.h"
 #include "frontend/triggers/progress.h"
+#include "frontend/triggers/scouts.h"
 
 namespace freezeframe::reads {
 class EventWalk;
@@ -65,7 +66,6 @@ class Watcher {
   Result<> meet(const Error& error, Instant stable);
   Result<> pass_expired(Instant stable);
   Result<bool> is_kept(Instant at);
-  void add(const Event& event);
   Result<> tell_firings(Instant stable);
   Result<> tell_progress();
   std::string trouble_after(const Result<>& turn);
@@ -75,6 +75,7 @@ class Watcher {
   const Trigger trigger_;
   const ReadOptions options_;
   std::filesystem::path file_;
+  Scouts scouts_;
 
   std::shared_ptr<const Dataset> dataset_;
   const Trigger* logged_ = nullptr;  // In that.
@@ -83,7 +84,7 @@ class Watcher {
   Duration stretch_{};
   Duration lead_{};
   // That the directory has yet to hear of:
-  std::vector<NoteFirings::Burst> bursts_;
+  Bursts bursts_;
   std::vector<Hold> missed_;
   bool has_passed_ = false;
   Instant last_told_ = beginning_of_time;  // Firing.

@@ -1,5 +1,5 @@
 """A dataset with a brief retention, whose faults only its triggers keep. Its sensors come, go, are
-renamed, turn NaN or do not fit, and each fault that was saved must be logged and held."""
+renamed, change class, turn NaN or do not fit, and each saved fault must be logged and held."""
 
 import contextlib
 import itertools
@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .jobs import start, wait_for
-from .record import EXPIRED, Breach, Record
+from .record import CLASSES, EXPIRED, Breach, Record
 from .scene import Scene
 from .site import PATIENCE_S, Client, roster_of
 from .values import nanos
@@ -45,8 +45,10 @@ class Faults:
 
 
 class Bays:
-    def __init__(self, client: Client, record: Record, seed: int) -> None:
+    def __init__(self, client: Client, record: Record, seed: int, has_classes: bool) -> None:
         self.faults = Faults()
+        self._steps = ["fault"] * 4 + ["NaN", "NaN", "rename", "rename", "retire", "misfit"]
+        self._steps += ["move"] * 2 * has_classes
         self._client, self._record, self._draw = client, record, random.Random(seed)
         self._numbers = itertools.count(1)
         self._sensors: list[str] = []
@@ -73,8 +75,7 @@ class Bays:
         self._draw.shuffle(self._sensors)
         is_new = len(self._sensors) < 3
         sensor = f"bay/{number}" if is_new else self._sensors.pop()
-        what = "fault" if is_new else self._draw.choice(
-            ["fault"] * 4 + ["NaN", "NaN", "rename", "rename", "retire", "misfit"])
+        what = "fault" if is_new else self._draw.choice(self._steps)
         if what == "fault":
             stamps = self._write(sensor, {"v": number}, {"v": NORMAL})
             if sensor.startswith("bay/") and stamps:
@@ -87,6 +88,9 @@ class Bays:
         elif what == "rename":
             name = f"{self._draw.choice(['bay', 'bay', 'yard'])}/{number}"
             self._sensors += [name] * bool(self._operate("sensors", sensor, "--rename", name))
+        elif what == "move":
+            self._operate("sensors", sensor, "--move-to-class", self._draw.choice(CLASSES))
+            self._sensors.append(sensor)
         elif what == "retire":
             self._operate("sensors", sensor, "--retire")
         else:
@@ -131,7 +135,7 @@ def replace_watcher(scene: Scene) -> None:
 
 
 @contextlib.contextmanager
-def bays(client: Client, record: Record, seed: int) -> Iterator[None]:
+def bays(client: Client, record: Record, seed: int, has_classes: bool) -> Iterator[None]:
     def run() -> None:
         while not stopping.wait(0.3):
             if site.has_room():
@@ -142,10 +146,13 @@ def bays(client: Client, record: Record, seed: int) -> Iterator[None]:
             site.review()
 
     client.run("dataset", "create", BAYS, "--groups", 2, "--retention", "3s").check_returncode()
+    if has_classes:
+        client.run("dataset", "set", BAYS, "--class", CLASSES[1], "--lateness",
+                   "100ms").check_returncode()
     for name, condition in TRIGGERS.items():
         client.run("trigger", "add", name, *condition, "--sensors", "bay/*", "--before", "50ms",
                    "--after", "50ms", "--dataset", BAYS).check_returncode()
-    site, stopping = Bays(client, record, seed), threading.Event()
+    site, stopping = Bays(client, record, seed, has_classes), threading.Event()
     threads = [start(record, run), start(record, follow)]
     try:
         yield

@@ -206,7 +206,7 @@ class Trial:
             start_rollups(operator, record)
         if features.triggers:
             extras.enter_context(triggers(operator, record, writers))
-            extras.enter_context(bays(operator, record, self._seed))
+            extras.enter_context(bays(operator, record, self._seed, features.classes))
             self._datasets.append(BAYS)
             self._faults_of_features += [replace_watcher]
             self._wait_until_whole()

@@ -39,14 +39,19 @@ def missed_firings(trigger: Trigger, record: Record, history: History) -> list[F
             if firing.stamp <= full_from and not _is_in_doubt(firing, history)]
 
 
+def _joined(spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    joined: list[tuple[int, int]] = []
+    for start, end in sorted(spans):
+        if joined and joined[-1][1] >= start:
+            joined[-1] = joined[-1][0], max(joined[-1][1], end)
+        else:
+            joined.append((start, end))
+    return joined
+
+
 def _spans_around(firings: list[Firing], trigger: Trigger) -> list[tuple[int, int]]:
-    spans: list[tuple[int, int]] = []
-    for stamp, _, _ in sorted(firings):
-        start = stamp - max(trigger.before, 1)
-        if spans and spans[-1][1] >= start:
-            start, _ = spans.pop()
-        spans.append((start, stamp + trigger.after))
-    return spans
+    return _joined([(stamp - max(trigger.before, 1), stamp + trigger.after)
+                    for stamp, _, _ in firings])
 
 
 def check_triggers(record: Record, history: History) -> Iterator[Breach]:
@@ -61,6 +66,8 @@ def check_triggers(record: Record, history: History) -> Iterator[Breach]:
             yield Breach("D81", f"{name} no longer lists {sorted(gone)[:3]}")
         if trigger.skipped:
             yield Breach("D81", f"{name} skipped {trigger.skipped[:3]}")
+        if record.classes:  # A firing of a class that was down may bridge two holds.
+            holds = _joined(holds)
         if holds != (least := _spans_around(firings, trigger)):
             yield Breach("D82", f"{name} does not hold just the spans of its firings: "
                                 f"{sorted({*holds} ^ {*least})[:4]}")

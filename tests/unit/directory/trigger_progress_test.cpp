@@ -52,5 +52,42 @@ TEST_F(TriggerLog, NoRetentionMayComeToBeShorterThanItsSpan) {
   EXPECT_FALSE(change(SetDataset{"live", {.retention = 3s}}));
 }
 
+struct FiringsAhead : TriggerLog {
+  FiringsAhead() { catalog.datasets.at("live").classes.push_back({"slow", 1s}); }
+
+  void tell(bool is_ahead, const std::vector<Duration>& stamps) {
+    NoteFirings note{.dataset = "live", .life = live().life};
+    (is_ahead ? note.ahead_of : note.trigger) = 1;
+    for (const Duration each : stamps) note.burst.firings.push_back({{}, "v", Instant(each)});
+    note.burst.last = Instant(stamps.back());
+    EXPECT_TRUE(change(note));
+  }
+};
+
+TEST_F(FiringsAhead, AreNoProgressAndAreLoggedOnce) {
+  tell(true, {200s});
+  tell(true, {200s});
+  EXPECT_EQ(settings().unchecked_from, Instant(90s));
+  tell(false, {150s});
+  tell(false, {195s, 200s});
+  EXPECT_EQ(live().firings.size(), 3);
+  EXPECT_THAT(settings().holds, testing::ElementsAre(Hold{Instant(186s), Instant(200s)},
+                                                     Hold{Instant(141s), Instant(150s)}));
+}
+
+TEST_F(FiringsAhead, KeepNoHoldThatWasDropped) {
+  tell(true, {200s});
+  ASSERT_TRUE(change(DropHold{"live", 1}));
+  tell(false, {200s});
+  EXPECT_TRUE(live().holds.empty());
+}
+
+TEST_F(FiringsAhead, LeaveRoomForThoseBefore) {
+  for (int each = 0; each < 100; ++each) tell(true, {1000s + each * 10s});
+  EXPECT_EQ(live().holds.size(), 49);
+  tell(false, {150s});
+  EXPECT_EQ(live().holds.back().to, Instant(150s));
+}
+
 }  // namespace
 }  // namespace freezeframe::directory

@@ -37,6 +37,18 @@ TEST_P(ClassChange, ANewClassThatIsDownLosesNoRecord) {
   EXPECT_EQ(rig.stored(from).size(), 1U);
 }
 
+TEST_P(ClassChange, FirstRecordsAreInTheNewClassThoughItWasDown) {
+  rig.move_sensor(sensor, to);
+  rig.pause_group(to, true);
+  Station& writer = add_writer();
+  const std::uint64_t ticket = writer.send({sensor, 1, rig.now()});
+  rig.run_for(3s);
+  rig.pause_group(to, false);
+  ASSERT_EQ(writer.answer(ticket).verdict, Verdict::saved);
+  const ExpectedToFail known("rig.stored(from)");
+  EXPECT_EQ(rig.stored(from).size(), 0U);
+}
+
 TEST_P(ClassChange, ARecordFromBeforeTheMoveIsJudgedByTheOldClass) {
   rig.run_for(500ms);
   rig.move_sensor(sensor, to);

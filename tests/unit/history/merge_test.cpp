@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "history/tree.h"
 #include "log/twin_file.h"
+#include "support/expected_to_fail.h"
 #include "unit/history/traffic.h"
 
 namespace freezeframe::storage::merge_test {
@@ -135,6 +136,22 @@ TEST_F(Merge, ARestartedReplicaKeepsItsLogPastTheLastCheckpoint) {
   rig->copy_base(first.node);  // No config has the cuts of its streams any more.
   rig.run_with({&first}, 2s);
   ASSERT_EQ(rig->base(), first->base());
+  EXPECT_TRUE(rig.ask(DigestQuery{event}));
+}
+
+TEST_F(Merge, AReplicaKeepsWhatItSavedJustBeforeItWasKilled) {
+  rig.shape.checkpoint_bytes = 1 << 20;
+  rig.restart();
+  rig.configure(keeping(std::nullopt, 1));
+  live(rig, 200ms);
+  rig.restart();
+  first.configure(keeping(1s, 2));
+  live(first, 3s);
+  for (Rig* each : {&first, &rig}) each->configure(keeping(std::nullopt, 3));
+  rig->copy_base(first.node);
+  rig.run_with({&first}, 2s);
+  ASSERT_EQ(rig->base(), first->base());
+  const ExpectedToFail known("DigestQuery{event}");
   EXPECT_TRUE(rig.ask(DigestQuery{event}));
 }
 

@@ -1,4 +1,5 @@
 #include "wire/batch.h"
+#include "support/expected_to_fail.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -219,6 +220,19 @@ TEST_F(BatchTest, ChecksumSeesDamageAtEveryOffset) {
 TEST_F(BatchTest, MayNotHideARecordOutsideItsSpan) {
   batch.least += Duration{1};
   EXPECT_FALSE(decode_batch(batch, content));
+}
+
+// Where a word's low half equals that of XXH3's key, only the sum of the high halves counts.
+TEST(BatchChecksum, DiffersForBodiesThatWereChosenToCollide) {
+  const auto checksum_with_a_one_at = [](std::size_t place) {
+    Bytes body(512);
+    store(body.data(), std::uint32_t{0x396cfeb8});
+    store(&body[64], std::uint32_t{0x2c81017c});
+    body[place] = 1;
+    return make_batch(StreamId{1}, 1, Instant(), {SharedBytes(std::move(body))}).checksum;
+  };
+  const ExpectedToFail known("checksum_with_a_one_at");
+  EXPECT_NE(checksum_with_a_one_at(4), checksum_with_a_one_at(68));
 }
 
 }  // namespace
