@@ -42,6 +42,9 @@ constexpr Duration absent_writer_patience = 4s;
 // After one replica has said that it cannot search for a cause, the others get this long.
 constexpr Duration out_of_reach_patience = 1s;
 
+// Beyond the lateness and the grace. A writer that gets acks is never so slow to answer.
+constexpr Duration unexplained_patience = 10s;
+
 // The greatest effect of a cycle gives way. Only invented causes can make one.
 bool closes_a_cycle(const Key& effect, std::span<const Key> chain) {
   const auto again = std::ranges::find(chain, effect);
@@ -365,6 +368,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
       inquiry.ruled_out_once = false;
       inquiry.held_at = context_.now.steady;
       evidence.with_a_mute_writer = {};
+      evidence.unexplained = {};
       evidence.disowned = false;
       see_writer_in(news.term, evidence);
       // No stream of an archive is closed for its silence.
@@ -388,6 +392,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
   for (const Key& key : news.unknown) {
     with_evidence(key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       if (news.stream != StreamId{}) evidence.with_a_mute_writer = {};
+      if (news.stream != StreamId{} && !evidence.elsewhere) evidence.unexplained = {};
       inquiry.held_at = long_ago;
       // A replica that has only lost touch with the writer cannot tell what that remembers.
       evidence.disowned = evidence.disowned || news.stream != StreamId{} || !news.stalled;
@@ -432,6 +437,7 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   }
   if (has_writer) see_writer_in(cause.term, evidence);
   const bool outdated = !has_writer && cause.term != Term{} && cause.term < evidence.written_in;
+  if (has_writer || outdated) count_unexplained(from, cause.progress, inquiry, evidence);
   // A writer that may yet come here is of no account once the sensor's own has spoken elsewhere. It
   // may be waiting for the very frontier that the effect holds.
   const bool is_settled_elsewhere =
@@ -468,6 +474,20 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   Duration patience = patient || has_writer ? context_.grace() : 0ns;
   if (context_.dataset->archive) patience = absent_writer_patience;
   if (span >= inquiry.effect.lateness + patience) evidence.ruled_out = true;
+}
+
+// The last resort, so that no answer, and no lack of one, holds a frontier for good. A writer may
+// put off all but urgent questions, and each becomes urgent in its turn.
+void Causes::count_unexplained(NodeId from, std::uint64_t progress, const Inquiry& inquiry,
+                               Evidence& evidence) const {
+  const Uptime now = context_.now.steady;
+  if (context_.dataset->archive || now >= inquiry.urgent_until) return;
+  Unexplained& wait = evidence.unexplained;
+  if (std::exchange(wait.progress[from], progress) == progress) return;
+  wait.span += now - std::max(std::exchange(wait.counted_to, now), now - doubt_after);
+  if (wait.span < inquiry.effect.lateness + context_.grace() + unexplained_patience) return;
+  evidence.ruled_out = true;
+  evidence.elsewhere = false;
 }
 
 // A writer that has gone leaves many effects in each line, which must not each wait `lateness` in

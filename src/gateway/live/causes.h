@@ -1,5 +1,5 @@
-// Finds out what has become of the causes of waiting records, by evidence and never by a timeout.
-// docs/write-rules.md has the rules.
+// Finds out what has become of the causes of waiting records, by evidence. Only a wait that
+// nothing explains is ended by time. docs/write-rules.md has the rules.
 //
 // The cause's replicas report it as they sync it, and two reports settle it. Its writer is asked
 // too, through a replica. That sends the cause's batch at once; or tells of an older or a rejected
@@ -101,6 +101,14 @@ class Causes {
     Uptime at;
   };
 
+  // For how long the sensor's writer has been seen to get acks, while the log lacked the cause and
+  // that writer gave no reason to wait.
+  struct Unexplained {
+    Duration span{};
+    Uptime counted_to = long_ago;
+    boost::container::flat_map<NodeId, std::uint64_t> progress;  // As each replica last had it.
+  };
+
   // What is known of one group that the cause may be in.
   struct Evidence {
     bool in_log = false;    // It is sought there.
@@ -122,6 +130,7 @@ class Causes {
     Term written_in;        // The latest in which its sensor is known to have had a writer.
     Nodes out_of_reach_of;  // Replicas that cannot search for it, as while the tier is down.
     Uptime out_of_reach_since = never;
+    Unexplained unexplained;
     bool had_writer = false;
     bool ruled_out = false;
   };
@@ -184,6 +193,8 @@ class Causes {
   static void see_writer_in(const Term& term, Evidence& evidence);
   void on_missing(NodeId from, GroupId group, const CauseNews::Missing& cause,
                   const Inquiry& inquiry, Evidence& evidence);
+  void count_unexplained(NodeId from, std::uint64_t progress, const Inquiry& inquiry,
+                         Evidence& evidence) const;
   void share_absence(GroupId group, const CauseNews::Missing& cause, Uptime arrived,
                      Evidence& evidence);
   void settle(Key key, Outcome outcome, Uptime for_arrivals_by);

@@ -8,7 +8,8 @@
 namespace freezeframe::gateway {
 namespace {
 
-// The askers of any more repeat them.
+// The askers of any more repeat them. As many again may be urgent, since all the others could be
+// waiting for those.
 constexpr std::size_t questions_max = 1 << 14;
 
 // A stall leaves thousands. Reviewing those in every turn would leave little time to end it.
@@ -64,13 +65,14 @@ void Questions::add(NodeId via, const AskWriter& ask) {
   causes_.on_question();
   for (std::size_t nth = 0; nth < ask.keys.size(); ++nth) {
     const std::pair id(Route{via, ask.asker}, ask.keys[nth]);
-    if (questions_.size() >= questions_max && !questions_.contains(id)) continue;
-    const auto [entry, is_new] = questions_.try_emplace(id);
-    Question& question = entry->second;
-    if (is_new) ++tally_.questions;
     const bool detailed = nth < ask.details.size();
     const AskWriter::Detail detail =
         detailed ? ask.details[nth] : AskWriter::Detail{0ns, true, true, never};
+    if (questions_.size() >= (detail.urgent ? 2 : 1) * questions_max && !questions_.contains(id))
+      continue;
+    const auto [entry, is_new] = questions_.try_emplace(id);
+    Question& question = entry->second;
+    if (is_new) ++tally_.questions;
     if (is_new || detailed) question.age = std::clamp<Duration>(detail.age, 0ns, 24h);
     question.expires_at = now + Causes::question_lasts;
     question.arrived = detail.arrived;

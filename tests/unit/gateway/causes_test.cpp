@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "unit/gateway/rig.h"
+#include "wire/content_mark.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -25,6 +26,56 @@ TEST(Causes, GroupsThatEachSayItsSensorIsElsewhereDoNotRuleItOut) {
   };
   EXPECT_EQ(state_after_answers(never), Causes::Outcome::State::waiting);
   EXPECT_EQ(state_after_answers(Uptime{}), Causes::Outcome::State::failed);
+}
+
+// A replica has searched its log in vain, and sees the sensor's writer get its acks.
+TEST(Causes, OneIsAwaitedOnlyWhileItsWriterOrAnOutageExplainsIt) {
+  using State = Causes::Outcome::State;
+  Rig rig({});
+  Token token = rig.token({rig.add_sensor(0), 1});
+  token.content = 1;
+  const Key key = *token.key;
+  const auto state_after_a_minute = [&](WriterNews of_its_writer, bool is_acked = true) {
+    Context context(rig.node(0), {.options = {.dataset = "live"}}, rig.catalog());
+    Causes causes(context);
+    of_its_writer.stream = StreamId{1};
+    for (std::uint64_t count = 0; count < 6000; ++count) {
+      context.now.steady += 10ms;
+      causes.outcome_of(token, {});
+      causes.insist({&token, 1}, {});
+      causes.on_news(NodeId{}, GroupId{}, of_its_writer);
+      causes.on_news(
+          NodeId{}, GroupId{},
+          CauseNews{.missing = {{key, is_acked ? count : 0, {}, StreamId{1}, {}, true}}});
+    }
+    return causes.outcome_of(token, {}).state;
+  };
+  EXPECT_EQ(state_after_a_minute({}), State::failed);
+  EXPECT_EQ(state_after_a_minute({.acked = {{key, Verdict::saved, {}, content_unknown}}}),
+            State::failed);
+  EXPECT_EQ(state_after_a_minute({}, false), State::waiting);
+  EXPECT_EQ(state_after_a_minute({.held = {{key}}}), State::waiting);
+  EXPECT_EQ(state_after_a_minute({.held = {{key}}, .stalled = true}), State::waiting);
+  EXPECT_EQ(state_after_a_minute({.unknown = {key}}), State::waiting);  // It has a backlog to read.
+}
+
+// All those others may be waiting for the oldest effect.
+TEST(Causes, AWriterThatIsFullOfQuestionsStillAnswersTheOldestEffects) {
+  Rig rig({.groups = 2, .lateness = 500ms});
+  const SensorId relay = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({relay});
+  AskWriter ask;
+  for (std::uint64_t seq = 1; seq <= 20'000; ++seq) ask.keys.push_back({relay, 1, seq});
+  ask.details.resize(ask.keys.size());
+  ask.details.back() = {.age = 1s, .urgent = true};
+  std::vector<Key> lost;
+  rig.loses = [&](const KeyMessage& message) {
+    if (const auto* news = std::get_if<WriterNews>(&message)) lost = news->lost;
+    return true;
+  };
+  gateway.core().on_message(peer_of(NodeId{}), {GroupId{}, KeyMessage{ask}}, gateway.seat.now());
+  rig.run_for(30ms);
+  EXPECT_EQ(lost, std::vector{ask.keys.back()});
 }
 
 // A replica calls expired any key that may have been, and its sensor may be in another group.
