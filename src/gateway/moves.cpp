@@ -33,6 +33,23 @@ bool is_held_up(const Writer& writer, Duration patience, Uptime now) {
       now >= writer.acked_at() + patience ? patience : std::max(patience, ack_time_max));
 }
 
+// Whether the script keeps a stream for the sensor, but has let go of it or has yet to load it.
+bool expects_without_holding(const Writer& writer, std::uint32_t index) {
+  const SensorState& state = writer.sensors()[index];
+  return writer.stream().writer() != nullptr && !writer.stream().closing() &&
+         state.claim < SensorState::Claim::held && !state.released && !state.rival;
+}
+
+// P10. Another writer may carry out the move of an idle script's sensor, and the script follows the
+// note only with its next record. Until it has, the new group must wait for it too.
+void keep_room_for(const GroupWriter& from, std::uint32_t index, GroupWriter& to, Instant drained) {
+  to.keep_room(true);
+  if (!to.stream().is_open() || to.sealer().guard()) return;
+  if (!from.claims().unsettled().empty()) return to.sealer().guard_seal();
+  const Duration lateness = to.stream().lateness();
+  to.sealer().pin(std::min(from.sealer().safe_through(index, lateness), drained - lateness));
+}
+
 }  // namespace
 
 // P10. A group of a slow class joins its dataset with every instant sealed. Until the lateness has
@@ -92,11 +109,17 @@ void Core::advance_moves() {
   for (auto& [group, writer] : writers_) {
     writer.sealer().unpin();
     writer.set_awaits_a_sensor(false);
+    writer.keep_room(group == group_for_new_sensors_);
   }
   for (const auto& [sensor, move] : moves_) {
     if (waits(sensor, move)) continue;  // A stream with no sensor would make its group lag.
-    const auto listed = writers_.find(context_.dataset->find(sensor)->group);
+    const GroupId group = context_.dataset->find(sensor)->group;
     const Place from = places_[raw(sensor)];
+    if (context_.policy.is_short_lived && expects_without_holding(*from.writer, from.index) &&
+        !context_.roster_of(group).empty()) {
+      keep_room_for(from.live(), from.index, writer_of(group), context_.drained);
+    }
+    const auto listed = writers_.find(group);
     if (listed != writers_.end()) {
       GroupWriter& to = listed->second;
       to.sealer().pin(from.live().keep_for_move(from.index, to.drafts().seal()));

@@ -23,6 +23,54 @@ TEST(IdleScript, LosesNoRecordToAnOutageOfItsGroup) {
   }
 }
 
+// Another script moves its sensor to group 1, whose only other sensor is rising.
+class IdleScriptsMovedSensor : public testing::TestWithParam<std::optional<Duration>> {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(script.write({relay, 1, rig.now()}).verdict, Verdict::saved);
+    run(1200);
+    rig.move_sensor(relay, 1);
+    Station& mover = rig.add_gateway({relay}, {}, false);
+    mover.send({relay, 2});
+    run(300);
+    ASSERT_EQ(mover.count(Verdict::saved), 1U);
+    mover.core().finish();
+    run(300);
+  }
+
+  void run(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) { gateway.send({pmu, seq, rig.now()}); });
+  }
+
+  Rig rig{{.groups = 2, .lateness = 20ms, .slow = GetParam()}};
+  SensorId relay = rig.add_sensor(0);
+  SensorId pmu = rig.add_sensor(1, {.rate = 1000, .rising = true});
+  Station& gateway = rig.add_gateway({pmu});
+  Station& script = rig.add_gateway({relay}, {});
+};
+
+TEST_P(IdleScriptsMovedSensor, HasTheLatenessOfItsNewGroup) {
+  const Duration lateness = GetParam().value_or(20ms);
+  EXPECT_LT(rig.now() - rig.frontier(1), lateness + 30ms);
+  const std::uint64_t ticket = script.send({relay, 3, rig.now() - lateness + 1ms});
+  run(100);
+  EXPECT_EQ(script.answer(ticket).verdict, Verdict::saved);
+  EXPECT_EQ(rig.verdict_in_group({relay, 1, 3}, 1), Verdict::saved);
+}
+
+TEST_P(IdleScriptsMovedSensor, LosesNoRecordToAnOutageOfItsOldGroup) {
+  rig.pause_group(0, true);
+  const std::uint64_t ticket = script.send({relay, 3, rig.now()});
+  run(800);
+  const bool is_of_another_class = GetParam().has_value();
+  EXPECT_EQ(rig.now() - rig.frontier(1) < 300ms, is_of_another_class);
+  rig.pause_group(0, false);
+  EXPECT_EQ(script.answer(ticket).verdict, Verdict::saved);
+}
+
+INSTANTIATE_TEST_SUITE_P(Classes, IdleScriptsMovedSensor,
+                         testing::Values(std::nullopt, Duration{2ms}, Duration{100ms}));
+
 TEST(FarScript, WritesThoughARoundTripOutlastsItsUsualGrace) {
   for (const Duration hop : {60ms, 150ms, 400ms}) {
     Rig rig({.lateness = 2s});
