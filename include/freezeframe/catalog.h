@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "freezeframe/error.h"
+#include "freezeframe/name_changes.h"
 #include "freezeframe/records.h"
 #include "freezeframe/shared_vector.h"
 
@@ -313,6 +314,7 @@ struct DatasetHead {
   std::optional<Duration> rollup_retention;  // For ever if empty.
   // It was restored from a copy that lacked a part of the late log up to here.
   Instant late_log_lost_through = beginning_of_time;
+  NameChanges name_changes;
 
   std::uint64_t labels_version(GroupId group) const;
 

@@ -547,6 +547,7 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   for (const auto& [after, through] : dataset.lost) settings.lost.push_back({after, through});
   if (dataset.retention) settings.unchecked_from = unchecked_from(dataset);
+  settings.name_changes = dataset.name_changes;
   settings.rollup = dataset.rollup;
   settings.rollup_retention = dataset.rollup_retention;
   settings.tier = {dataset.tier, dataset.local_retention};

@@ -4,9 +4,13 @@
 #include <unordered_map>
 
 #include "base/fail.h"
+#include "wire/name_mark.h"
 
 namespace freezeframe::directory {
 namespace {
+
+// Every config of the dataset's groups has them. A script that has missed more waits.
+constexpr std::size_t passed_names_max = 64;
 
 Labels labels_in(const SensorFacts& facts) {
   return {facts.name,         facts.tags,    facts.timing.rate,
@@ -61,9 +65,14 @@ void announce_to_groups_of(const Sensor& sensor, DatasetHead& head) {
   announce_to(sensor.group, head);
 }
 
+struct FormerHolder {
+  const Sensor* sensor = nullptr;
+  std::uint64_t name_mark = 0;
+};
+
 // The sensors that once had a name which these edits give to another. A script may still be writing
 // each by that name.
-std::vector<const Sensor*> former_holders(const Catalog& catalog, const Edits& edits) {
+std::vector<FormerHolder> former_holders(const Catalog& catalog, const Edits& edits) {
   const Dataset* dataset = edits.empty() ? nullptr : catalog.find(dataset_in(edits.front()));
   if (dataset == nullptr || dataset->archive || dataset->label_changes.empty()) return {};
   std::unordered_map<std::string_view, std::optional<SensorId>> takers;
@@ -77,14 +86,25 @@ std::vector<const Sensor*> former_holders(const Catalog& catalog, const Edits& e
       }
     }
   }
-  std::vector<const Sensor*> holders;
+  std::vector<FormerHolder> holders;
   if (takers.empty()) return holders;
   for (const LabelChange& change : dataset->label_changes) {
     const auto taker = takers.find(change.before.name);
     if (taker != takers.end() && taker->second != change.sensor)
-      holders.push_back(dataset->find(change.sensor));
+      holders.push_back({dataset->find(change.sensor), mark_of_name(change.before.name)});
   }
   return holders;
+}
+
+void list_as_passed(const FormerHolder& holder, DatasetHead& head) {
+  std::vector<NameChanges::Passed>& passed = head.name_changes.passed;
+  std::erase_if(passed, [&](const NameChanges::Passed& each) {
+    return each.former == holder.sensor->id && each.name_mark == holder.name_mark;
+  });
+  passed.push_back({holder.sensor->id, holder.name_mark, head.settings_version});
+  if (passed.size() <= passed_names_max) return;
+  head.name_changes.unlisted_version = passed.front().version;
+  passed.erase(passed.begin());
 }
 
 // Of the classes that the sensor is in, or ever was.
@@ -116,7 +136,8 @@ std::optional<Instant> bound_of_classes(const Dataset& dataset, const LabelChang
 
 std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits) {
   std::set<GroupId> tied;
-  for (const Sensor* holder : former_holders(catalog, edits)) tied.insert(holder->group);
+  for (const FormerHolder& holder : former_holders(catalog, edits))
+    tied.insert(holder.sensor->group);
   std::optional<std::set<SensorId>> unfixed;
   for (const Edit& edit : edits) {
     const auto* put = std::get_if<PutSensor>(&edit);
@@ -166,6 +187,8 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     if (sensor.name != put->facts.name || sensor.retired != put->facts.retired)
       announce_to_groups_of(sensor, *head);
     for (const GroupId anchor : class_anchors(dataset)) announce_to(anchor, *head);
+    if (put->facts.retired && !sensor.retired)
+      head->name_changes.retired_version = head->settings_version;
     if (sensor.pictured_until != put->facts.pictured_until) {
       head->omissions_version = head->settings_version;
     }
@@ -176,9 +199,10 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
       put->timing->not_before = TRY(last_held(dataset, put->facts.name, sensor.id));
     }
   }
-  for (const Sensor* holder : former_holders(catalog, edits)) {
+  for (const FormerHolder& holder : former_holders(catalog, edits)) {
     if (!head) ++head.emplace(*catalog.find(dataset_in(edits.front()))).settings_version;
-    announce_to_groups_of(*holder, *head);
+    announce_to_groups_of(*holder.sensor, *head);
+    list_as_passed(holder, *head);
   }
   if (head) edits.emplace_back(PutDataset{std::move(*head)});
   return {};

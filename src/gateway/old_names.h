@@ -1,7 +1,7 @@
 // A script finds its sensors by name, and in an old catalogue a name may be another sensor's. So it
-// judges no record while a group shows that names have changed since its catalogue, or while it
-// hears neither that group nor the directory. If one of its names changed hands while it was out
-// of touch, it refuses the records that have waited by that name.
+// judges no record while a group shows that one of its names may have changed hands, or while it
+// hears neither that group nor the directory. If one did while it was out of touch, it refuses the
+// records by that name, and goes on with the rest.
 #pragma once
 
 #include "gateway/group_writer.h"
@@ -30,6 +30,11 @@ class OldNames {
 
  private:
   bool may_have_missed_news(const GroupWriter& writer) const;
+  bool is_out_of_touch() const;
+  std::uint64_t version_known() const;
+  bool heed(const Settings& shown, std::map<GroupId, GroupWriter>& writers);
+  const std::string* name_in_use(const NameChanges::Passed& passed) const;
+  bool refuse_for_a_moment(SensorId sensor, const std::string& name);
 
   Context& context_;
   std::map<std::string, SensorId> given_up_;  // Each still means that sensor, until another has it.
@@ -39,6 +44,7 @@ class OldNames {
   Uptime answered_at_ = long_ago;
   bool is_cut_off_ = false;  // From a group too.
   Uptime waits_since_ = never;
+  std::uint64_t version_asked_for_ = 0;
   std::uint64_t version_awaited_ = 0;
   int answers_in_wait_ = 0;
   std::uint64_t version_lost_ = 0;  // A group shows it, and the directory has none so late.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "freezeframe/name_changes.h"
 #include "wire/batch.h"
 #include "wire/running_sum.h"
 #include "wire/tier_facts.h"
@@ -89,8 +90,9 @@ struct Settings {
   std::optional<Duration>
       rollup;  // The step of the totals that outlive the records. None if empty.
   std::optional<Duration> rollup_retention;  // For ever if empty.
-  Instant unchecked_from = end_of_time;  // E1. A trigger may yet need the instants from here on.
-  std::vector<Hold> rollup_holds;        // The rollups of these outlive `rollup_retention`.
+  Instant unchecked_from = end_of_time;     // E1. A trigger may yet need the instants from here on.
+  std::vector<Hold> rollup_holds;           // The rollups of these outlive `rollup_retention`.
+  std::optional<NameChanges> name_changes;  // Empty if an earlier release has passed these on.
 };
 
 struct Stream {

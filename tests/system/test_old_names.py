@@ -3,9 +3,11 @@
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import PATIENCE_S, Cluster, pause_process
+from harness import PATIENCE_S, Cluster, eventually, pause_process
+from known_bugs import known_bug
 from namespaces import dropping
 from nodes import paused, settle
 from python_package import freezeframe as ff
@@ -77,24 +79,52 @@ def test_a_script_that_was_paused_meanwhile_goes_on_with_its_other_sensors(trio:
         assert values_of_the_former(trio) == [1] * 4
 
 
-def test_a_script_waits_for_names_that_it_missed_and_holds_no_frontier_for_long(
-        cluster: Cluster) -> None:
+def miss_changes_of_names(cluster: Cluster, names: list[str], reused: bool) -> Script:
+    """Gives a script that is still paused, and that also writes `feeder`."""
     cluster("dataset", "create", "first")
-    cluster("dataset", "create", "west", "--lateness", "500ms")  # On nodes 3 to 5.
+    cluster("dataset", "create", "west", "--lateness", "5s")  # On nodes 3 to 5.
+    cluster("sensors", "feeder", *names, "--add", "v", "--dataset", "west")
     script = Script(cluster, "--dataset", "west")
-    script.keep_saving(0.2, "feeder", "other")
+    script.keep_saving(0.2, "feeder", names[0])
     pause_process(script.process.pid)
-    cluster("sensors", "other", "--rename", "another", "--dataset", "west")
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda name: cluster("sensors", name, "--rename", f"former-{name}",
+                                           "--dataset", "west"), names))
+    if reused:
+        cluster("sensors", *names, "--add", "v", "--dataset", "west")
+    # This returns once the group has heard of it, and so of all that came before.
+    cluster("sensors", f"former-{names[0]}", "--rename", "gone", "--dataset", "west")
+    return script
+
+
+@pytest.mark.parametrize("reused", [False, True])
+def test_a_script_that_missed_a_change_of_names_goes_on_without_the_directory(
+        cluster: Cluster, reused: bool) -> None:
+    script = miss_changes_of_names(cluster, ["other"], reused)
+    with paused(cluster, 0, 1, 2):
+        script.process.send_signal(signal.SIGCONT)
+        time.sleep(1.5)
+        assert script.write(record("feeder", time=now()))["status"] == "saved"
+        assert script.write(record("other"))["status"] == ("invalid" if reused else "saved")
+    eventually(lambda: script.write(record("other"))["status"] == "saved")
+
+
+@known_bug("a script that missed over 64 reuses of names waits for the directory",
+           fails_at="timed")
+def test_a_script_that_missed_very_many_names_holds_no_frontier_for_long(cluster: Cluster) -> None:
+    script = miss_changes_of_names(cluster, [f"other{n}" for n in range(65)], reused=True)
     store = ff.connect(cluster.file)
-    store.at(now(), dataset="west", wait="60s")
+    store.at(now(-5), dataset="west", wait="60s")
     with paused(cluster, 0, 1, 2):
         script.process.send_signal(signal.SIGCONT)
         time.sleep(1.5)
         script.send(record("feeder", time=now()))
         script.send(record("feeder"))
-        assert len(store.at(now(0.5), dataset="west", wait="30s")) == 2
-    assert script.answer()["status"] in ("saved", "late")
-    assert script.answer()["status"] == "saved"
+        script.send(record("other0"))
+        assert len(store.at(now(), dataset="west", sensors="feeder", wait="60s")) == 1
+    timed, *others = (script.answer()["status"] for _ in range(3))
+    assert others == ["saved", "invalid"]
+    assert timed == "saved"
 
 
 def test_a_name_is_not_given_away_while_its_writer_could_not_be_told(cluster: Cluster) -> None:
