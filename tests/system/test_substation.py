@@ -35,6 +35,11 @@ def bus(isolated: Cluster) -> Iterator[Publisher]:
         yield publisher
 
 
+def wait_for_slow_samples(cluster: Cluster) -> None:
+    """On a busy machine the test's own sender stalls, and its samples would rightly be late."""
+    cluster("dataset", "set", "live", "--lateness", "5s")
+
+
 def send_for(bus: Publisher, seconds: float) -> None:
     enough = bus.sent + seconds * RATE
     eventually(lambda: bus.sent >= enough)
@@ -57,6 +62,7 @@ def reload(gateway: Gateway, text: str, outcome: str = "reloaded") -> None:
 
 def test_every_sample_is_kept_once_through_bad_frames_and_an_outage(isolated: Cluster,
                                                                     bus: Publisher) -> None:
+    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample(count, synch=1), tags=VLAN),
                                 sampled(sample(count, synch=1), trailer=PRP),
                                 sampled(sample(count, "unwanted"))]
@@ -73,8 +79,35 @@ def test_every_sample_is_kept_once_through_bad_frames_and_an_outage(isolated: Cl
     assert list(sensors(isolated)) == ["MU"]
 
 
+def test_no_sample_behind_an_overflowed_queue_is_good_in_another_second(isolated: Cluster,
+                                                                        bus: Publisher) -> None:
+    def send_at(due: int, number: int) -> None:
+        if (early := due - time.time_ns()) > 0:
+            time.sleep(early / SECOND)
+        bus.send(sampled(sample(number % RATE, values=[number - first] * 8)))
+
+    Gateway(isolated, SAMPLES + "rate = 4000")
+    first = time.time_ns() // STEP
+    before, queued, live = (range(first + start, first + end)
+                            for start, end in [(0, 2000), (2000, 3400), (7600, 14_000)])
+    sent = [*before, *queued, *live]
+    for number in before:
+        send_at(number * STEP, number)
+    for place, number in enumerate([*queued, *live]):
+        send_at(max(number * STEP, live[0] * STEP + place * STEP // 2), number)
+
+    def all_records() -> list[Any]:
+        found = rows(isolated, "range", "@1", "now", "--with-late", "--channels", "Ia", "--counts")
+        assert not [each for each in found if "bad_data" not in each["flags"]
+                    and nanos(each["time"]) != (first + each["values"]["Ia"]) * STEP][:3]
+        return found if len(found) == len(sent) else []
+
+    assert sorted(first + each["values"]["Ia"] for each in eventually(all_records)) == sent
+
+
 def test_a_pair_loses_no_sample_when_its_writer_is_killed(isolated: Cluster,
                                                           bus: Publisher) -> None:
+    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample(count))]
     first, _ = (Gateway(isolated, 'slot = "bay"\nstandby = true\n' + SAMPLES, name)
                 for name in "ab")
@@ -102,6 +135,7 @@ def test_namesakes_keep_their_own_sensors_through_a_restart(isolated: Cluster,
 
 def test_a_unit_with_no_clock_is_corrected_and_not_rejected(isolated: Cluster,
                                                             bus: Publisher) -> None:
+    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample((count + 1600) % RATE, synch=0))]
     Gateway(isolated, SAMPLES + "rate = 4000")
     start = now()
@@ -143,6 +177,7 @@ def test_what_the_kernel_drops_is_counted(isolated: Cluster, bus: Publisher) -> 
 
 def test_a_reload_leaves_no_gap(isolated: Cluster, bus: Publisher,
                                 make_device: Callable[..., Device]) -> None:
+    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample(count)),
                                 *[goose(0, 1, breaker(True))] * (count % 400 == 0)]
     device = make_device()

@@ -50,6 +50,7 @@ class HeardStream final : public Heard, public iec61850::Sink {
   PmuFacts facts_with(const TapSettings& settings) const;
 
   void on_mistimed(std::size_t /*count*/, SensorTime first, SensorTime last) override;
+  void on_second_unknown(SensorTime first) override;
   std::uint8_t* add_hearsay(SensorTime time, Instant arrival, std::uint32_t flags) override;
   void follow_lifetime();
 

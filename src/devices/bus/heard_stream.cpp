@@ -81,6 +81,13 @@ void HeardStream::on_mistimed(std::size_t /*count*/, SensorTime first, SensorTim
              {"why", "its samples were timed by a rate that its count has disproved"}});
 }
 
+void HeardStream::on_second_unknown(SensorTime first) {
+  log_event(Level::warning, "second_unknown",
+            {{"device", label},
+             {"from", format_instant(as_instant(first))},
+             {"why", "its samples did not come steadily, so they are marked as bad data"}});
+}
+
 void HeardStream::leave_route() {
   for (const RoutePtr& route : std::exchange(routes_, {})) route->current = false;
   router_.note_news();

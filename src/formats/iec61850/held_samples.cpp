@@ -1,4 +1,7 @@
-// How samples that wait for their stream's rate pass from one listener to the next.
+// How samples that wait for their rate or their second pass from one listener to the next.
+#include <algorithm>
+#include <iterator>
+
 #include "formats/iec61850/sampled_stream.h"
 
 namespace freezeframe::formats::iec61850 {
@@ -28,27 +31,26 @@ Instant SampledStream::held_from() const {
 }
 
 Instant SampledStream::uncopied_from() const {
-  return copied_ < held_.size() ? held_[copied_].arrival.at : end_of_time;
+  return std::min(
+      unplaced_copied_ < unplaced_.size() ? unplaced_[unplaced_copied_].arrival.at : end_of_time,
+      copied_ < held_.size() ? held_[copied_].arrival.at : end_of_time);
 }
 
 std::optional<HeldSamples> SampledStream::copy_held(Instant arrived_by) {
-  if (held_in_vain_ || held_.size() < std::max(copied_min, copied_ + 1) ||
-      held_.front().arrival.at > arrived_by)
-    return std::nullopt;
-  const auto samples = std::span(held_).subspan(copied_);
-  const auto data = std::span(held_data_).subspan(copied_ * identity.shape);
-  copied_ = held_.size();
-  return HeldSamples{identity,
-                     id,
-                     own_rate_,
-                     own_rate_unit_,
-                     {samples.begin(), samples.end()},
-                     {data.begin(), data.end()},
-                     destination};
+  HeldSamples copy{identity, id, own_rate_, own_rate_unit_, {}, {}, destination};
+  const auto add = [&](std::span<const Held> samples, ByteSpan data, std::size_t& copied) {
+    if (samples.empty() || samples.front().arrival.at > arrived_by) return;
+    std::ranges::copy(samples.subspan(copied), std::back_inserter(copy.samples));
+    std::ranges::copy(data.subspan(copied * identity.shape), std::back_inserter(copy.data));
+    copied = samples.size();
+  };
+  add(unplaced_, unplaced_data_, unplaced_copied_);
+  if (!held_in_vain_ && held_.size() >= copied_min) add(held_, held_data_, copied_);
+  return copy.samples.empty() ? std::nullopt : std::optional(std::move(copy));
 }
 
 std::size_t SampledStream::copied() const {
-  std::size_t count = copied_;
+  std::size_t count = copied_ + unplaced_copied_;
   for (const HeldSamples& copy : inherited_) count += copy.samples.size();
   return count;
 }
@@ -56,6 +58,9 @@ std::size_t SampledStream::copied() const {
 void SampledStream::leave_copied() {
   inherited_.clear();
   if (copied_ == held_.size()) forget_held();
+  if (unplaced_copied_ < unplaced_.size()) return;
+  forget_unplaced(unplaced_.size());
+  stall_ = Stall();
 }
 
 void SampledStream::inherit(HeldSamples copy) {
@@ -99,6 +104,7 @@ void SampledStream::finish() {
   }
   drop_inherited();
   drop_held();
+  restart_seconds();
 }
 
 }  // namespace freezeframe::formats::iec61850

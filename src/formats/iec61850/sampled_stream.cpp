@@ -24,8 +24,9 @@ constexpr Duration held_for_max = 3s;
 constexpr Duration proof_wait_max = 2100ms;
 constexpr Duration doubt_lasts = 100ms;  // It outlasts jitter.
 constexpr Duration restart_min = 500ms;
-constexpr Duration prompt_within = 20ms;
-constexpr Duration reordering_max = 2ms;  // Between two redundant networks.
+
+// A path may take this long to catch up.
+constexpr Duration second_awaited_max = 10s;
 
 // A stray frame makes no sensor.
 constexpr std::size_t first_samples = 3;
@@ -56,9 +57,7 @@ std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edit
 void SampledStream::take(const Sample& sample, Arrival arrival) {
   if (sample.refreshed != refreshed_) follow_clock(sample, arrival);
   doubts_rate_ = doubts_rate_ || arrival.at > last_taken_ + restart_min;
-  if (doubts_rate_ || stall_.is_lagging()) watch_for_stall(sample, arrival);
   last_taken_ = arrival.at;
-  last_count_ = sample.count;
   own_rate_ = sample.rate;
   own_rate_unit_ = sample.rate_unit;
   if (const std::uint32_t seen = finder_.take({sample.count, arrival.at}); seen != 0) [[unlikely]]
@@ -75,27 +74,6 @@ void SampledStream::take(const Sample& sample, Arrival arrival) {
 
 // A refrTm gives the second anyway, and a capture's arrivals are by no steady clock.
 bool SampledStream::may_be_held_up() const { return !lead_ && !port->options.is_capture; }
-
-void SampledStream::watch_for_stall(const Sample& sample, Arrival arrival) {
-  if (!described || rate_ == 0) return;
-  const auto rate = std::int64_t{rate_};
-  const std::int64_t steps = (sample.count + rate + rate / 2 - last_count_) % rate - rate / 2;
-  if (steps == 1 && arrival.at > last_taken_ + restart_min && may_be_held_up())
-    stall_.suspect(arrival);
-  const Duration step = Duration(1s) * steps / rate;
-  const bool breaks = std::chrono::abs(step) > reordering_max;
-  // A loss of just whole seconds makes no break, but the sample after it comes as a prompt one
-  // does.
-  const SensorTime second = arrival.time() - Duration(1s) * sample.count / rate;
-  const bool seems_prompt =
-      std::chrono::abs(second - std::chrono::round<std::chrono::seconds>(second)) < prompt_within;
-  if ((breaks || seems_prompt) && stall_.is_lagging()) {
-    release_held();
-    doubts_rate_ = true;
-    stall_.suspect(arrival);
-  }
-  stall_.watch(arrival, breaks ? 0s : step);
-}
 
 // Only a refrTm that has just changed tells the time, since some units seldom or never renew it.
 void SampledStream::follow_clock(const Sample& sample, Arrival arrival) {
@@ -121,7 +99,7 @@ bool SampledStream::believes_stated_lead() const {
 }
 
 void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
-  if (seen == rate_ && stall_.is_suspected()) return;
+  if (seen != rate_) restart_seconds();
   if (seen != rate_ && unproven_ > 0)
     sink->on_mistimed(unproven_, unproven_from_ - delay_max,
                       arrival.time() + lead_.value_or(0s) + delay_max);
@@ -137,7 +115,6 @@ void SampledStream::on_rate_seen(std::uint32_t seen, Arrival arrival) {
 // count to show it. Live samples would then be late, so they wait only if their arrivals belie it.
 bool SampledStream::may_go_by_rate() {
   if (!doubts_rate_ || held_.empty() || held_bytes_ >= held_bytes_max / 2) return true;
-  if (stall_.is_suspected()) return false;
   const Held& last = held_.back();
   if (last.arrival.at - held_.front().arrival.at > proof_wait_max) {
     if (port->options.is_capture) guess_rate();
@@ -254,6 +231,11 @@ void SampledStream::forget_held() {
 }
 
 void SampledStream::tick(Arrival now) {
+  if (!unplaced_.empty() && (now.at > unplaced_.front().arrival.at + second_awaited_max ||
+                             now.at > unplaced_.back().arrival.at + held_for_max)) {
+    stall_.give_up();
+    give_placed();
+  }
   if (!held_.empty() && now.at - held_.front().arrival.at > held_for_max) drop_held();
 }
 
@@ -271,6 +253,7 @@ bool SampledStream::guess_rate() {
   const bool is_guess = is_open && (!port->options.is_capture || port->options.rate <= last.count);
   if (is_open) {
     const std::uint32_t rate = is_guess ? rate_by_pace(first, last) : port->options.rate;
+    if (rate != rate_) restart_seconds();
     described = std::exchange(rate_, rate) == rate && described;
   }
   if (rate_ != 0) release_held();
@@ -293,8 +276,49 @@ void SampledStream::give(const Held& sample, ByteSpan data) {
   if (sensor.channels.empty()) return void(++port->dropped);
   Arrival by_its_clock = sample.arrival;
   if (sample.synch == 2) by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
-  SensorTime time = time_of(sample.count, by_its_clock);
-  if (may_be_held_up()) time = stall_.place(time, sample.arrival, Duration(1s) / rate_);
+  const SensorTime nearest = time_of(sample.count, by_its_clock);
+  if (!may_be_held_up()) {
+    if (!unplaced_.empty()) restart_seconds();
+    return record(sample, data, {nearest});
+  }
+  stall_.take({nearest, sample.arrival, sample.synch == 2}, Duration(1s) / rate_);
+  if (unplaced_.empty() && !stall_.placed.empty()) [[likely]] {
+    record(sample, data, stall_.placed.front());
+    return stall_.placed.clear();
+  }
+  held_bytes_ += sizeof(Held) + data.size();
+  unplaced_.push_back(sample);
+  unplaced_data_.insert(unplaced_data_.end(), data.begin(), data.end());
+  if (held_bytes_ >= held_bytes_max / 2) stall_.give_up();
+  give_placed();
+}
+
+void SampledStream::restart_seconds() {
+  stall_.restart();
+  give_placed();
+}
+
+void SampledStream::give_placed() {
+  const std::vector<Stall::Placed> placed = std::exchange(stall_.placed, {});
+  for (std::size_t i = 0; i < placed.size(); ++i)
+    record(unplaced_[i], ByteSpan(unplaced_data_).subspan(i * identity.shape, identity.shape),
+           placed[i]);
+  forget_unplaced(placed.size());
+}
+
+void SampledStream::forget_unplaced(std::size_t count) {
+  if (count == 0) return;
+  const auto samples = std::span(unplaced_).subspan(count);
+  const auto data = std::span(unplaced_data_).subspan(count * identity.shape);
+  held_bytes_ -= count * (sizeof(Held) + identity.shape);
+  unplaced_ = std::vector<Held>(samples.begin(), samples.end());
+  unplaced_data_ = Bytes(data.begin(), data.end());
+  unplaced_copied_ -= std::min(unplaced_copied_, count);
+}
+
+void SampledStream::record(const Held& sample, ByteSpan data, Stall::Placed placed) {
+  if (sensor.channels.empty()) return void(++port->dropped);
+  SensorTime time = placed.time;
   const std::uint32_t leap = port->leap.place(time, sample.arrival.lead);
   const std::uint64_t hash =
       checksum(data, static_cast<std::uint64_t>(time.time_since_epoch().count()) + leap);
@@ -303,7 +327,10 @@ void SampledStream::give(const Held& sample, ByteSpan data) {
   if (unproven_++ == 0) unproven_from_ = time;
   std::uint32_t any_quality = 0;
   for (const std::uint32_t at : qualities_at_) any_quality |= load_big_u32(&data[at]);
-  std::uint32_t flags = flags_of_qualities(any_quality) | leap;
+  // With no quality's bits, every channel is bad.
+  std::uint32_t flags = (placed.is_known ? flags_of_qualities(any_quality) : flag::bad_data) | leap;
+  if (std::exchange(knew_second_, placed.is_known) && !placed.is_known)
+    sink->on_second_unknown(time);
   if (sample.synch != 2)
     flags |= flag::unlocked | (sample.synch == 0 ? status::no_clock : status::local_clock);
   std::uint8_t* to = sink->add(time, sample.arrival.at, flags);

@@ -52,8 +52,8 @@ class SampledStream final : public Stream {
 
   // ---- held_samples.cpp ----
 
-  // When the first sample came that waits for the rate, or the first of which there is no copy.
-  // Otherwise `end_of_time`.
+  // When the first sample came that waits for the rate or its second, or the first of which there
+  // is no copy. Otherwise `end_of_time`.
   Instant held_from() const;
   Instant uncopied_from() const;
 
@@ -84,9 +84,12 @@ class SampledStream final : public Stream {
   void drop_held();
   void forget_held();
   bool may_be_held_up() const;
-  void watch_for_stall(const Sample& sample, Arrival arrival);
   SensorTime time_of(std::uint32_t count, Arrival arrival);
   void give(const Held& sample, ByteSpan data);
+  void restart_seconds();
+  void give_placed();
+  void forget_unplaced(std::size_t count);
+  void record(const Held& sample, ByteSpan data, Stall::Placed placed);
 
   std::uint32_t rate_ = 0;
   bool rate_was_seen_ = false;  // What is stated then no longer counts.
@@ -95,8 +98,6 @@ class SampledStream final : public Stream {
   std::uint32_t own_rate_unit_ = 0;
   RateFinder finder_;
   Duration delay_{};  // Of the last sample.
-  Stall stall_;
-  std::uint32_t last_count_ = 0;
   Instant last_taken_ = beginning_of_time;
   bool doubts_rate_ = true;  // As at its start, and after a silence in which it may have been set.
   Instant doubted_until_ = beginning_of_time;
@@ -116,6 +117,13 @@ class SampledStream final : public Stream {
   std::size_t copied_ = 0;     // Of those.
   bool held_in_vain_ = false;  // The last were dropped, so no more are copied.
   std::vector<HeldSamples> inherited_;
+
+  // Those that wait for their second. They came before any that waits for the rate.
+  Stall stall_;
+  std::vector<Held> unplaced_;
+  Bytes unplaced_data_;
+  std::size_t unplaced_copied_ = 0;
+  bool knew_second_ = true;  // Of the last record.
 
   // Hashes of the last samples, by their counts. A redundant network delivers each twice.
   std::array<std::uint64_t, 128> recent_{};

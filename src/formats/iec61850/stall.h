@@ -1,10 +1,12 @@
-// Samples that their path has held up for over half a second are nearest to another second than
-// their own. But their unit counts on without a break, and they then come in a
-// rush.
+// Finds the second of each live sample that has no refrTm. It is no earlier than the one that goes
+// on from the sample before, and no later than the one that is nearest to its arrival. If those
+// differ, either its path has held it up or whole seconds were lost. So it waits until the stream
+// has caught up, or comes steadily at its usual delay.
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
 #include <optional>
+#include <vector>
 
 #include "formats/iec61850/stream.h"
 
@@ -12,45 +14,74 @@ namespace freezeframe::formats::iec61850 {
 
 class Stall {
  public:
-  bool is_lagging() const { return lag_ && !suspected_; }
+  struct Heard {
+    SensorTime nearest;  // To its arrival.
+    Arrival arrival;
+    bool is_locked = false;  // To a global clock.
+  };
 
-  // The count goes on after a silence, or breaks in a rush. So the next samples may be old ones, or
-  // the present ones after a loss.
-  void suspect(Arrival arrival) { suspected_ = {arrival.at}; }
+  struct Placed {
+    SensorTime time;
+    bool is_known = true;  // Otherwise it is the earliest that is likely.
+  };
 
-  // Takes each sample that comes meanwhile, and how far it is past the last, until their pace has
-  // shown which.
-  bool is_suspected() const { return suspected_.has_value(); }
-  void watch(Arrival arrival, Duration step);
+  // Takes the stream's next sample.
+  void take(const Heard& sample, Duration period);
 
-  // Gives a sample's time, from the one that is nearest to its arrival.
-  SensorTime place(SensorTime nearest, Arrival arrival, Duration period) {
-    const bool leaps = last_time_ && nearest > *last_time_ + std::chrono::milliseconds(500);
-    if (!leaps && lag_ && arrival.at > lag_->fell_at) lag_.reset();
-    last_time_ = leaps ? place_after_leap(nearest, *last_time_, arrival, period) : nearest;
-    last_arrival_ = arrival;
-    return *last_time_;
-  }
+  // Places those that wait.
+  void give_up();
+
+  // The next sample is taken for the stream's first.
+  void restart();
+
+  // Each sample ends here, in their order. The caller empties it.
+  std::vector<Placed> placed;
 
  private:
-  struct Suspected {
-    Instant since;
-    Instant heard_at = since;
-    Duration sampled{};
+  // Places in `waiting_` before which whole seconds are likely to have been lost, if any were.
+  struct Breaks {
+    std::size_t first = 0;
+    std::size_t last = 0;
   };
 
-  struct Lag {
-    Duration least = Duration::max();
-    Instant fell_at;
+  struct Window {
+    SensorTime from;
+    Duration least_lag = Duration::max();
+    bool has_losses = false;
   };
 
-  SensorTime place_after_leap(SensorTime nearest, SensorTime last, Arrival arrival,
-                              Duration period);
+  // While the seconds are not known.
+  struct Doubt {
+    SensorTime since;  // Or since the last silence.
+    bool follows_silence = false;
+    bool is_first_try = true;
+    std::optional<Breaks> breaks;
+    std::optional<Window> earlier;
+    Window window;
+  };
 
-  std::optional<Suspected> suspected_;
-  std::optional<Lag> lag_;  // While the stream catches up.
-  std::optional<SensorTime> last_time_;
-  Arrival last_arrival_;
+  struct Waiting {
+    SensorTime continued;  // As if no second was lost.
+    SensorTime nearest;
+    Duration lag{};  // From `continued` to its arrival.
+  };
+
+  void wait(const Heard& sample, SensorTime continued, Duration period);
+  bool is_prompt(Duration lag, const Heard& sample) const;
+  void place_as_live(const Heard& sample);
+  void place_waiting(std::size_t known_until, std::size_t known_from, Duration lost);
+  void place(SensorTime time, bool is_known);
+  void note_delay(Duration delay, const Heard& sample);
+
+  std::optional<Heard> last_;
+  SensorTime continued_;  // Of that sample,
+  SensorTime highest_;    // and the latest of any, since a redundant network repeats some.
+  std::optional<SensorTime> last_placed_;
+  std::optional<Duration> usual_delay_;
+  SensorTime usual_at_;      // When that was last seen,
+  bool was_locked_ = false;  // and what the unit's clock then was.
+  std::optional<Doubt> doubt_;
+  std::vector<Waiting> waiting_;
 };
 
 }  // namespace freezeframe::formats::iec61850

@@ -84,6 +84,9 @@ class Sink {
 
   // The last so many records, whose times lie in that span, were timed by a rate that was false.
   virtual void on_mistimed(std::size_t /*count*/, SensorTime /*first*/, SensorTime /*last*/) {}
+
+  // From the next record on, some may be whole seconds later than their times. They are marked.
+  virtual void on_second_unknown(SensorTime /*first*/) {}
 };
 
 // When a frame came: by any steady clock, and how far the time of day is ahead of that.

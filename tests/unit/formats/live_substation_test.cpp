@@ -8,7 +8,6 @@
 #include "base/host.h"
 #include "formats/iec61850/goose_stream.h"
 #include "formats/iec61850/sampled_stream.h"
-#include "support/expected_to_fail.h"
 
 namespace freezeframe::formats::iec61850::live_substation_test {
 namespace {
@@ -122,7 +121,6 @@ TEST_F(LiveSubstation, HeldSamplesKeepTheirSecondIfTheFirstAreLost) {
   now.at += 1350ms;
   sample_for(200ms, 0);
   sample_for(3s);
-  const ExpectedToFail known("given == expected");
   EXPECT_TRUE(given == expected);
 }
 

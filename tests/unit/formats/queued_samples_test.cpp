@@ -1,0 +1,207 @@
+// Sampled Values without refrTm behind a queue: none is good at a false time, and none is lost.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <random>
+
+#include "base/bytes.h"
+#include "base/host.h"
+#include "formats/iec61850/sampled_stream.h"
+#include "support/expected_to_fail.h"
+
+namespace freezeframe::formats::iec61850::queued_samples_test {
+namespace {
+
+constexpr int rate = 4000;
+constexpr Duration period = 250us;
+constexpr SensorTime start{1'700'000'000s};
+
+struct Given {
+  SensorTime time;
+  std::uint32_t flags = 0;
+  std::array<std::uint8_t, 6> values{};  // Its number, and a quality.
+
+  bool is_good() const { return (flags & flag::bad_data) == 0; }
+  bool is_right() const { return time == start + load<std::uint32_t>(values.data()) * period; }
+};
+
+struct Recorder : Sink {
+  explicit Recorder(std::deque<Given>& to) : given(to) {}
+  void on_described(const Stream& /*stream*/) override {}
+  std::uint8_t* add(SensorTime time, Instant /*arrival*/, std::uint32_t flags) override {
+    return given.emplace_back(Given{time, flags}).values.data();
+  }
+
+  std::deque<Given>& given;
+};
+
+// A unit, a queue that drops what finds no room, and a listener.
+struct Path {
+  Path() { listen(); }
+
+  void listen() {
+    stream = std::make_unique<SampledStream>(Identity{.shape = 8}, "MU", port, held_bytes);
+    stream->sink = std::make_unique<Recorder>(given);
+  }
+
+  void hear(std::uint32_t sample, Instant at) {
+    std::array<std::uint8_t, 8> data{};
+    boost::endian::store_big_u32(data.data(), sample);
+    const Arrival arrival{at, start.time_since_epoch() + clock_error};
+    ++heard;
+    ++stream->frames;
+    stream->tick(arrival);
+    stream->take({.count = sample % rate, .synch = synch, .data = data}, arrival);
+  }
+
+  void run(Duration length) {
+    for (const auto end = number + length / period; number < end; ++number) {
+      const Instant sent{number * period + 1ms};
+      while (!queue.empty() && queue.front() <= sent) queue.pop_front();
+      if (std::ssize(queue) >= room / period) continue;
+      free_at = std::max(sent, free_at + std::chrono::round<Duration>(period / speed));
+      queue.push_back(free_at);
+      hear(number, free_at);
+    }
+  }
+
+  void lose(Duration length) { number += static_cast<std::uint32_t>(length / period); }
+  void stall(Duration length) { free_at = std::max(free_at, Instant{number * period}) + length; }
+
+  std::ptrdiff_t wrong() const {
+    return std::ranges::count_if(given,
+                                 [](const Given& g) { return g.is_good() && !g.is_right(); });
+  }
+
+  std::ptrdiff_t not_good() const { return heard - std::ranges::count_if(given, &Given::is_good); }
+
+  Duration room = 100s;
+  double speed = 10;
+  Duration clock_error{};
+  std::uint8_t synch = 2;
+
+  std::deque<Given> given;
+  std::ptrdiff_t heard = 0;
+  std::uint32_t number = 0;
+  std::deque<Instant> queue;
+  Instant free_at;
+  Port port{.options = {.rate = rate}};
+  std::size_t held_bytes = 0;
+  std::unique_ptr<SampledStream> stream;
+};
+
+TEST(QueuedSamples, AllAreGoodBehindAQueueThatOverflowsOrDrainsSlowly) {
+  for (const Duration stall : {620ms, 930ms, 1230ms, 1900ms, 2710ms}) {
+    for (const Duration room : {40ms, 330ms, 1100ms, 9000ms}) {
+      for (const double speed : {1.25, 2.0, 4.0, 50.0}) {
+        Path path;
+        path.room = room;
+        path.speed = speed;
+        path.run(1300ms);
+        path.stall(stall);
+        path.run(16s);
+        SCOPED_TRACE(testing::Message() << stall / 1ms << " " << room / 1ms << " " << speed);
+        EXPECT_EQ(path.wrong(), 0);
+        EXPECT_EQ(path.not_good(), 0);
+      }
+    }
+  }
+}
+
+TEST(QueuedSamples, ThoseWhoseSecondCannotBeKnownAreBadData) {
+  for (unsigned seed = 0; seed < 150; ++seed) {
+    std::mt19937 random(seed);
+    Path path;
+    path.room = (1 + random() % 15) * 100ms;
+    path.speed = std::array{1.3, 1.5, 2.0, 3.0, 20.0}[random() % 5];
+    path.clock_error = std::array{0ms, 0ms, -300ms, 40ms, 350ms}[random() % 5];
+    path.synch = random() % 4 == 0 ? 1 : 2;
+    path.run(1300ms);
+    // Whole seconds are lost only where nothing else is.
+    const auto stalls = 1 + random() % 3;
+    for (unsigned each = 0; each < stalls; ++each) {
+      path.stall((1 + random() % 25) * 100ms + (stalls > 1 ? 17ms : 0ms));
+      path.run(random() % 30 * 100ms + 100ms);
+    }
+    path.run(16s);
+    SCOPED_TRACE(seed);
+    EXPECT_EQ(path.wrong(), 0);
+    ASSERT_EQ(std::ssize(path.given), path.heard);
+    EXPECT_TRUE(
+        std::all_of(path.given.end() - rate, path.given.end(), std::mem_fn(&Given::is_good)));
+    EXPECT_EQ(path.held_bytes, 0U);
+  }
+}
+
+TEST(QueuedSamples, SoAreThoseOfAQueueThatStaysFull) {
+  for (const Duration room : {400ms, 500ms, 650ms, 1000ms}) {
+    Path path;
+    path.room = room;
+    path.run(1300ms);
+    path.speed = 0.5;
+    path.run(15s);
+    path.speed = 10;
+    path.run(3s);
+    EXPECT_EQ(path.wrong(), 0) << room / 1ms;
+    EXPECT_EQ(std::ssize(path.given), path.heard);
+    EXPECT_TRUE(path.given.back().is_good());
+  }
+}
+
+TEST(QueuedSamples, AListenerMayStartDuringABacklog) {
+  for (const Duration stall : {300ms, 700ms, 950ms, 1300ms, 2600ms}) {
+    Path path;
+    path.speed = 3;
+    path.stall(stall);
+    path.run(6s);
+    EXPECT_EQ(path.wrong(), 0) << stall / 1ms;
+    EXPECT_EQ(path.not_good(), 0) << stall / 1ms;
+  }
+}
+
+TEST(QueuedSamples, AfterAPlainOutageTheyWaitOnlyBriefly) {
+  for (const Duration outage : {600ms, 1000ms, 2345ms, 60'000ms}) {
+    Path path;
+    path.run(1300ms);
+    path.lose(outage);
+    path.run(45ms);
+    EXPECT_EQ(path.wrong(), 0) << outage / 1ms;
+    EXPECT_EQ(path.not_good(), 0) << outage / 1ms;
+  }
+}
+
+TEST(QueuedSamples, ThoseThatWaitPassToTheNextListener) {
+  Path path;
+  path.speed = 2;
+  path.run(1300ms);
+  path.stall(1700ms);
+  path.run(500ms);
+  std::optional<HeldSamples> copy = path.stream->copy_held(end_of_time);
+  ASSERT_TRUE(copy);
+  EXPECT_EQ(path.stream->uncopied_from(), end_of_time);
+  path.stream->leave_copied();
+  path.stream->finish();
+  path.listen();
+  path.stream->inherit(std::move(*copy));
+  path.run(5s);
+  EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(path.not_good(), 0);
+  EXPECT_EQ(path.held_bytes, 0U);
+}
+
+TEST(QueuedSamples, ACopyThatARedundantNetworkHeldUpKeepsItsSecond) {
+  Path path;
+  path.run(2s);
+  path.hear(path.number - rate + 100, path.free_at);
+  path.run(1s);
+  const ExpectedToFail known("path.wrong()");
+  EXPECT_EQ(path.wrong(), 0);
+}
+
+}  // namespace
+}  // namespace freezeframe::formats::iec61850::queued_samples_test
