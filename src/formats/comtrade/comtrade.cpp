@@ -11,6 +11,7 @@
 #include "formats/comtrade/timeline.h"
 #include "formats/csv/date.h"
 #include "formats/csv/number.h"
+#include "formats/last_line.h"
 
 namespace freezeframe::formats::comtrade {
 namespace {
@@ -109,9 +110,10 @@ Result<> add_ascii_row(const RecordConfig& config, const std::vector<std::string
 }
 
 Result<> read_ascii(const RecordConfig& config, std::string_view bytes, std::size_t line,
-                    Samples& samples) {
+                    Samples& samples, std::vector<Guess>& guesses) {
   std::string decoded;
-  std::string_view text = TRY(text_of_file(bytes, "", decoded));
+  const std::string_view whole = TRY(text_of_file(bytes, "", decoded));
+  std::string_view text = whole;
   std::size_t width = 0;
   for (std::vector<std::string_view> fields; !text.empty(); ++line) {
     const std::string_view row = take_line(text);
@@ -123,7 +125,7 @@ Result<> read_ascii(const RecordConfig& config, std::string_view bytes, std::siz
       added = fail(ErrorCode::invalid, "the sample has {} fields, unlike the one before", width);
     if (!added) return fail(ErrorCode::invalid, "line {}: {}", line, added.error().message);
   }
-  return {};
+  return bytes.ends_with('\x1A') ? Result<>() : check_last_line(whole, ',', guesses);
 }
 
 double load_raw(const RecordConfig& config, const std::uint8_t* from) {
@@ -295,7 +297,7 @@ Result<Contents> read_record(Part cfg, Part dat, std::string_view dat_name, cons
   note_date_order(config, *start, contents);
   Samples samples(config, *start, contents.recordings.front());
   Result<> read = config.encoding == Encoding::ascii
-                      ? read_ascii(config, dat.bytes, dat.first_line, samples)
+                      ? read_ascii(config, dat.bytes, dat.first_line, samples, contents.guesses)
                       : read_binary(config, dat.bytes, samples);
   if (read) read = samples.timeline.finish(contents.notes);
   if (read && samples.size() == 0) read = fail(ErrorCode::invalid, "it has no samples");

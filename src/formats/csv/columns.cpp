@@ -116,6 +116,7 @@ Result<> find_sensor(const CsvHeader& header, const FileOptions& options, const 
 struct Marks {
   std::size_t points = 0;
   std::size_t commas = 0;
+  bool groups = false;  // Some number has two marks.
   std::string_view doubtful;
   // By column. Whatever prints "987" and "12.500" side by side is likely to be grouping thousands.
   std::map<std::size_t, std::size_t> whole_digits;
@@ -141,6 +142,8 @@ struct Marks {
       const bool as_comma = parse_value(cell, {',', true}).kind != CellValue::other;
       points += as_point && !as_comma ? 1 : 0;
       commas += as_comma && !as_point ? 1 : 0;
+      groups =
+          groups || (as_point != as_comma && cell.find_first_of(".,") != cell.find_last_of(".,"));
       if (!as_point || !as_comma) continue;
       if (doubtful.find(',') == cell.npos) doubtful = cell;
       ends_in_zero[column] |= cell.ends_with('0');
@@ -184,7 +187,8 @@ Result<NumberStyle> find_style(const CsvHeader& header, const CsvColumns& column
   }
   if (marks.points + marks.commas > 0)
     return NumberStyle{marks.points >= marks.commas ? '.' : ',',
-                       marks.points == 0 || marks.commas == 0};
+                       marks.points == 0 || marks.commas == 0,
+                       !marks.groups && !marks.suggests_thousands()};
   const bool point_in_doubt =
       header.separator == ';' || (header.separator != ',' && marks.suggests_thousands());
   if (marks.doubtful.empty() || (!has_comma() && !point_in_doubt)) return NumberStyle{};
@@ -199,7 +203,10 @@ char find_time_mark(const CsvHeader& header, std::size_t column, NumberStyle sty
   Marks marks;
   for (const Cells& row : header.sample) marks.add(row, {.values = {{column}}});
   if (marks.points + marks.commas > 0) return marks.points >= marks.commas ? '.' : ',';
-  if (style.grouped) return style.decimal_mark;
+  const bool has_another =
+      !marks.doubtful.empty() && marks.doubtful.find(style.decimal_mark) == std::string_view::npos;
+  if (style.grouped && !(style.needs_two_marks && has_another && !marks.suggests_thousands()))
+    return style.decimal_mark;
   const bool in_doubt = header.separator == ';' ||
                         marks.doubtful.find(',') != std::string_view::npos ||
                         (header.separator != ',' && marks.suggests_thousands());
@@ -214,6 +221,7 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
                 header.headings.size(), fields_max);
   }
   CsvColumns columns;
+  columns.stats.resize(header.headings.size());
   TRY(find_time(header, options, columns));
   const Indexes skipped = TRY(header.find_given(options.skipped_columns));
   const Indexes text = TRY(header.find_given(options.text_columns));
@@ -229,15 +237,12 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
         columns.unused.push_back(column);
         continue;
       }
-      const bool is_stat =
-          !columns.stat && !has(text, column) && names_stat(header.headings[column].name);
+      const bool is_stat = !has(text, column) && names_any_stat(header.headings[column].name);
       const bool in_hex = is_stat && is_in_bare_hex(header.sample_of(column));
       const bool words = !in_hex && (has(text, column) || holds_words(header, column));
       columns.values.push_back({column, words});
-      if (is_stat && !words) {
-        columns.stat = column;
-        columns.stat_in_hex = in_hex;
-      }
+      if (is_stat && !words)
+        columns.stats[column] = in_hex ? CsvColumns::Stat::bare_hex : CsvColumns::Stat::plain;
     }
     columns.width = column + 1;
   }

@@ -12,6 +12,9 @@ struct CsvColumns {
     bool text = false;  // It holds words, not numbers.
   };
 
+  // Whether it has a PMU's status words, and whether as four hexadecimal digits with no "0x".
+  enum class Stat : std::uint8_t { none, plain, bare_hex };
+
   std::vector<std::size_t> time;
   bool dates_alone = false;         // It was not given, and has no time of day.
   std::optional<Zone> zone;         // If the time's heading names one.
@@ -19,8 +22,7 @@ struct CsvColumns {
   std::vector<std::size_t> sensor;  // Their cells, joined by '/', name each row's sensor.
   std::vector<Value> values;
   std::vector<std::size_t> unused;  // With no heading, and so far no value: they must stay empty.
-  std::optional<std::size_t> stat;  // Of a PMU's status words.
-  bool stat_in_hex = false;         // They have four hexadecimal digits, and no "0x".
+  std::vector<Stat> stats;          // For each column.
   std::size_t width = 0;            // The cells that a row needs.
   // Rows may leave their last cell empty, so one with a cell too many has had its values shifted.
   bool may_end_empty = false;

@@ -14,6 +14,7 @@
 #include "formats/csv/piece.h"
 #include "formats/csv/printed.h"
 #include "formats/csv/remarks.h"
+#include "formats/last_line.h"
 #include "formats/mixed_sources.h"
 #include "formats/parallel.h"
 
@@ -244,9 +245,9 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
   for (const char* row : header.unused_rows)
     notes.push_back(
         fmt::format("line {} is neither units nor data, and is left out", line_at(text, row)));
-  if (columns.stat && columns.stat_in_hex)
-    notes.push_back(describe_column(header, *columns.stat) + " is read as hexadecimal");
   for (const auto [column, words] : columns.values) {
+    if (columns.stats[column] == CsvColumns::Stat::bare_hex)
+      notes.push_back(describe_column(header, column) + " is read as hexadecimal");
     if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");
     if (!words && is_an_unknown_angle(header.headings[column]))
@@ -276,7 +277,11 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   std::string decoded;
   const std::string_view text = TRY(text_of_file(bytes, options.encoding, decoded));
   const CsvHeader header = TRY(find_header(text, options));
-  if (is_printed(header)) return read_printed(text, header, options);
+  if (is_printed(header)) {
+    Contents printed = TRY(read_printed(text, header, options));
+    TRY(check_last_line(header.body, header.separator, printed.guesses));
+    return printed;
+  }
   const CsvColumns columns = TRY(plan_columns(header, options));
   const auto times = TimeReader::plan(header, columns, options);
   if (!times) {
@@ -291,6 +296,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   }
 
   Contents contents{.notes = notes_on(text, header, columns)};
+  TRY(check_last_line(header.body, header.separator, contents.guesses));
   TimeReader::Needs needs;
   for (const CsvPiece& piece : pieces) {
     needs = {needs.zone || piece.needs.zone, needs.date_order || piece.needs.date_order,

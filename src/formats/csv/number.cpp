@@ -62,11 +62,14 @@ CellValue parse_local(std::string_view cell, NumberStyle style) {
     boost::replace_first(text, "\u2212", "-");
     for (const char* space : {"\u00A0", "\u202F", "\u2019"}) boost::replace_all(text, space, " ");
   }
+  const auto is_mark = [](char c) { return c == '.' || c == ','; };
+  const bool may_group =
+      style.grouped && (!style.needs_two_marks || std::ranges::count_if(text, is_mark) > 1);
   for (char& c : text) {
     if (c == style.decimal_mark) {
       c = '.';
     } else if (c == '.' || c == ',' || c == ' ' || c == '\'') {
-      if (!style.grouped && (c == '.' || c == ',')) return {};
+      if (!may_group && is_mark(c)) return {};
       c = '_';
       grouped = true;
     }

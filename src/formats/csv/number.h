@@ -9,6 +9,8 @@ namespace freezeframe::formats {
 struct NumberStyle {
   char decimal_mark = '.';
   bool grouped = false;  // The decimal mark is certain, so the other one may group thousands.
+  // Nothing shows that it does. So in "1.234", with no more marks, it may be a second decimal mark.
+  bool needs_two_marks = false;
 };
 
 struct CellValue {

@@ -88,8 +88,10 @@ class PieceParser {
   }
 
   CellValue value_in(const Cells& row, std::size_t column) const {
-    return column == columns_.stat ? parse_stat(row[column], columns_.style, columns_.stat_in_hex)
-                                   : parse_value(row[column], columns_.style);
+    const CsvColumns::Stat stat = columns_.stats[column];
+    return stat == CsvColumns::Stat::none
+               ? parse_value(row[column], columns_.style)
+               : parse_stat(row[column], columns_.style, stat == CsvColumns::Stat::bare_hex);
   }
 
   bool add_number(const CellValue& value, CsvPiece::Column& column) {
@@ -108,14 +110,23 @@ class PieceParser {
       return fail(ErrorCode::invalid, "{} has text of more than {} bytes: --skip {} leaves it out",
                   describe_column(header_, column), word_size_max, column + 1);
     }
-    if (column == columns_.stat) {
+    if (columns_.stats[column] != CsvColumns::Stat::none) {
       return fail(
           ErrorCode::invalid,
           "{0} has {1}, but its first rows {2}: begin each word in hexadecimal with 0x, or give "
           "--text {3} or --skip {3}",
           describe_column(header_, column), quote(cell),
-          columns_.stat_in_hex ? "have four hexadecimal digits" : "do not show bare hexadecimal",
+          columns_.stats[column] == CsvColumns::Stat::bare_hex ? "have four hexadecimal digits"
+                                                               : "do not show bare hexadecimal",
           column + 1);
+    }
+    if (const char mark = columns_.style.decimal_mark;
+        columns_.style.grouped && parse_value(cell, {mark, true}).kind != CellValue::other) {
+      return fail(ErrorCode::invalid,
+                  "{} has {}, but other numbers have a decimal {}: give --decimal {} if that one "
+                  "groups thousands, or else correct it",
+                  describe_column(header_, column), quote(cell), mark == '.' ? "point" : "comma",
+                  mark);
     }
     // Among words, the odd one out is the number.
     const auto has_value = std::bind_front(&PieceParser::is_value, this);

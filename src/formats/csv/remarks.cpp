@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-
 #include <set>
+#include <utility>
+
 #include "base/fail.h"
 #include "base/numbers.h"
 #include "formats/c37/data.h"
@@ -15,13 +16,12 @@
 namespace freezeframe::formats {
 namespace {
 
-// Where the first channel of text, or of numbers, with such a name is among a row's values.
-std::optional<std::pair<std::size_t, Field>> find_channel(const Recording& recording, bool is_text,
-                                                          bool (*is_its_name)(std::string_view)) {
+// Where the first channel of text with such a name is among a row's values.
+std::optional<std::pair<std::size_t, Field>> find_text(const Recording& recording,
+                                                       bool (*is_its_name)(std::string_view)) {
   std::size_t offset = 0;
   for (const Channel& channel : recording.sensor.channels) {
-    const ChannelType type = channel.field.type;
-    if ((is_text ? type == ChannelType::text : !is_bytes(type)) && is_its_name(channel.name))
+    if (channel.field.type == ChannelType::text && is_its_name(channel.name))
       return std::pair(offset, channel.field);
     offset += channel.field.size;
   }
@@ -29,16 +29,15 @@ std::optional<std::pair<std::size_t, Field>> find_channel(const Recording& recor
 }
 
 // NaN where a row has none. A table that was never text may have kept hexadecimal ones as text.
-std::vector<double> stat_words_of(const Recording& recording) {
+std::vector<double> stat_words_of(const Recording& recording, std::size_t offset, Field field) {
   std::vector<double> words;
-  if (const auto stat = find_channel(recording, false, names_stat)) {
+  if (!is_bytes(field.type)) {
     for (std::size_t row = 0; row < recording.size(); ++row)
-      words.push_back(number_at(&recording.values_of(row)[stat->first], stat->second.type));
-  } else if (const auto text = find_channel(recording, true, names_stat)) {
+      words.push_back(number_at(&recording.values_of(row)[offset], field.type));
+  } else if (field.type == ChannelType::text) {
     Cells cells;
     for (std::size_t row = 0; row < recording.size(); ++row) {
-      const std::string_view cell =
-          as_text(recording.values_of(row).subspan(text->first, text->second.size));
+      const std::string_view cell = as_text(recording.values_of(row).subspan(offset, field.size));
       cells.push_back(cell.substr(0, cell.find('\0')));
     }
     for (const bool in_bare_hex = is_in_bare_hex(cells); const std::string_view cell : cells) {
@@ -47,6 +46,10 @@ std::vector<double> stat_words_of(const Recording& recording) {
     }
   }
   return words;
+}
+
+bool is_no_stat_word(double word) {
+  return !std::isnan(word) && (word < INT16_MIN || word > UINT16_MAX || word != std::trunc(word));
 }
 
 bool names_units(std::string_view heading) {
@@ -58,7 +61,7 @@ bool names_units(std::string_view heading) {
 
 Result<> apply_unit_column(Recording& recording) {
   std::vector<Channel>& channels = recording.sensor.channels;
-  const auto units = find_channel(recording, true, names_units);
+  const auto units = find_text(recording, names_units);
   const auto value = std::ranges::find(channels, "value",
                                        [](const Channel& each) { return plain_name(each.name); });
   if (!units || value == channels.end() || !value->unit.empty()) return {};
@@ -77,15 +80,25 @@ Result<> apply_unit_column(Recording& recording) {
 }
 
 void apply_stat_column(Recording& recording, StatCounts& counts) {
-  const std::vector<double> words = stat_words_of(recording);
   std::vector<std::size_t> bad;
-  for (std::size_t row = 0; row < words.size(); ++row) {
-    const double word = words[row];
-    if (std::isnan(word)) continue;
-    if (word < INT16_MIN || word > UINT16_MAX || word != std::trunc(word))
-      return void(++counts.unread);
-    if ((static_cast<std::int32_t>(word) & c37::stat::data_error) != 0) bad.push_back(row);
+  bool has_unread = false;
+  for (std::size_t end = 0; const Channel& channel : recording.sensor.channels) {
+    const std::size_t offset = std::exchange(end, end + channel.field.size);
+    if (!names_any_stat(channel.name)) continue;
+    const std::vector<double> words = stat_words_of(recording, offset, channel.field);
+    if (std::ranges::any_of(words, is_no_stat_word)) {
+      has_unread = true;
+      continue;
+    }
+    for (std::size_t row = 0; row < words.size(); ++row) {
+      if (!std::isnan(words[row]) &&
+          (static_cast<std::int32_t>(words[row]) & c37::stat::data_error) != 0)
+        bad.push_back(row);
+    }
   }
+  std::ranges::sort(bad);
+  bad.erase(std::unique(bad.begin(), bad.end()), bad.end());
+  if (has_unread) ++counts.unread;
   if (!bad.empty()) recording.flags.resize(recording.size());
   for (const std::size_t row : bad) recording.flags[row] |= flag::bad_data;
   counts.bad += bad.size();

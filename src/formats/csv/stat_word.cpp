@@ -1,7 +1,10 @@
 #include "formats/csv/stat_word.h"
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <string>
+#include <vector>
 
 #include "formats/characters.h"
 
@@ -33,6 +36,15 @@ bool is_missing(std::string_view cell) { return parse_value(cell, {}).kind == Ce
 bool names_stat(std::string_view heading) {
   const std::string name = plain_name(heading);
   return name == "stat" || name == "statword";
+}
+
+bool names_any_stat(std::string_view heading) {
+  std::vector<std::string> words;
+  boost::split(words, heading, !boost::is_alnum());
+  std::erase(words, "");
+  if (names_stat(heading) || words.empty()) return !words.empty();
+  if (boost::icontains(heading, "pmu")) return std::ranges::any_of(words, names_stat);
+  return words.back() == "STAT" || (names_stat(words.back()) && heading.find(':') != heading.npos);
 }
 
 bool is_in_bare_hex(const Cells& words) {

@@ -9,6 +9,9 @@ namespace freezeframe::formats {
 
 bool names_stat(std::string_view heading);
 
+// The same, or with the name of its PMU, as in "PMU1:STAT". But "pump stat" may be any state.
+bool names_any_stat(std::string_view heading);
+
 // Whether all the words have four digits, and some have a letter or a leading zero.
 bool is_in_bare_hex(const Cells& words);
 

@@ -92,7 +92,8 @@ std::uint32_t time_base_of(const Heading& heading) {
                                              {"n", "nano", 1'000'000'000U}}) {
     const std::string symbol = letter + std::string("s");
     if (name == symbol || name.starts_with(symbol + "ec") ||
-        name.starts_with(prefix + std::string("s")))
+        name.starts_with(prefix + std::string("s")) || name == prefix ||
+        name == prefix + std::string("tm"))
       return base;
   }
   return 0;
@@ -234,7 +235,9 @@ Result<> find_fraction(const CsvHeader& header, CsvColumns& columns) {
     return cell.find_first_of(".,", cell.find(':') == cell.npos ? 0 : cell.find(':')) != cell.npos;
   });
   if (!whole_seconds) return {};
-  const Indexes fractions = header.find_named({"fracsec", "fraction", "fractionofsecond", "fos"});
+  const Indexes fractions =
+      header.find_named({"fracsec", "fraction", "fractionofsecond", "fos", "fractionalseconds",
+                         "subsec", "subsecond", "subseconds"});
   const bool has_room = columns.time.size() == 1;
   for (std::size_t column = 0; column < header.headings.size(); ++column) {
     const std::uint32_t base = time_base_of(header.headings[column]);
