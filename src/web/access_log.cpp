@@ -1,5 +1,11 @@
 #include "web/access_log.h"
 
+#include <condition_variable>
+#include <cstdio>
+#include <future>
+#include <mutex>
+#include <thread>
+
 #include "runtime/clock.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
@@ -8,6 +14,48 @@ namespace freezeframe::web {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr auto patience = std::chrono::seconds(5);
+
+// Writes on a thread of its own, since standard error may block for ever.
+class LineWriter {
+ public:
+  LineWriter() {
+    std::thread([this] { run(); }).detach();
+  }
+
+  bool write(std::string line) {
+    const auto deadline = std::chrono::steady_clock::now() + patience;
+    std::unique_lock lock(mutex_);
+    if (!idle_.wait_until(lock, deadline, [this] { return line_.empty(); })) return false;
+    line_ = std::move(line);
+    written_ = {};
+    std::future<bool> written = written_.get_future();
+    lock.unlock();
+    given_.notify_one();
+    return written.wait_until(deadline) == std::future_status::ready && written.get();
+  }
+
+ private:
+  [[noreturn]] void run() {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      given_.wait(lock, [this] { return !line_.empty(); });
+      lock.unlock();
+      const bool is_written = std::fwrite(line_.data(), 1, line_.size(), stderr) == line_.size();
+      lock.lock();
+      written_.set_value(is_written);
+      line_.clear();
+      idle_.notify_one();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable given_;
+  std::condition_variable idle_;
+  std::string line_;  // Until it has been written.
+  std::promise<bool> written_;
+};
 
 // A console asks for the two that are left out every second, and they have no records.
 bool is_logged(const Request& request) {
@@ -24,8 +72,9 @@ bool write_line(const Request& request, std::string_view event, const Json& deta
             {"certificate", request.client->serial},
             {"page", request.path}};
   line.update(details);
-  const std::string text = json_line(line);
-  return std::fwrite(text.data(), 1, text.size(), stderr) == text.size();
+  // Never destroyed, since its thread may be stuck in a write when the process ends.
+  static auto* const writer = new LineWriter;
+  return writer->write(json_line(line));
 }
 
 }  // namespace

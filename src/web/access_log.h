@@ -1,12 +1,12 @@
 // Who asked for what: a line of JSON on standard error for each request that has a credential.
-// No line is ever dropped, so a request waits for its own.
+// A request waits for its own line, and is not answered without it.
 #pragma once
 
 #include "web/http.h"
 
 namespace freezeframe::web {
 
-// Before it is answered. It fails if the line cannot be written.
+// Before it is answered. It fails if the line cannot be written within 5 s.
 Result<> log_request(const Request& request);
 
 void log_refusal(const Request& request, const Error& error);
