@@ -95,8 +95,9 @@ SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& sett
   for (const DeviceSettings& device : settings.devices) devices_[device.label()] = &device;
   for (std::uint32_t id = 0; id < dataset.sensors.size(); ++id) {
     const Sensor& sensor = *dataset.find(SensorId{id});
-    if (sensor.retired || origin_of(sensor.tags).empty()) continue;
-    by_station_.insert({{sensor.installation.station, sensor.installation.device}, &sensor});
+    if (origin_of(sensor.tags).empty()) continue;
+    (sensor.retired ? retired_by_station_ : by_station_)
+        .insert({{sensor.installation.station, sensor.installation.device}, &sensor});
   }
   for (std::size_t place = 0; place < dataset.label_changes.size(); ++place) {
     const LabelChange& change = dataset.label_changes[place];
@@ -338,6 +339,18 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   // name that it has never had.
   const std::vector<std::string> names = names_for(pmu);
   const Installation& site = pmu.spec.installation;
+  const auto keeps_it = [&](const Sensor& sensor) {
+    const bool is_its_own = is_own(sensor) && device_of(sensor) == pmu.device;
+    const auto is_its_name = [&](const std::string& name) { return was_named_after(sensor, name); };
+    return names.empty() ||
+           ((is_its_own || is_of_bus(pmu.device)) && std::ranges::any_of(names, is_its_name));
+  };
+  for (auto [each, end] = retired_by_station_.equal_range({site.station, site.device}); each != end;
+       ++each) {
+    const Sensor& sensor = *each->second;
+    all_retired =
+        all_retired || (was_its_sensor(sensor) && continues(pmu.spec, sensor) && keeps_it(sensor));
+  }
   std::vector<const Sensor*> moved;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
@@ -346,11 +359,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
       all_retired = false;
       same_retired = same_retired && !has_just_ended(sensor);
     }
-    const bool is_its_own = is_own(sensor) && device_of(sensor) == pmu.device;
-    const auto is_its_name = [&](const std::string& name) { return was_named_after(sensor, name); };
-    if (names.empty() ||
-        ((is_its_own || is_of_bus(pmu.device)) && std::ranges::any_of(names, is_its_name)) ||
-        match_of(sensor) == Match::operators_word)
+    if (keeps_it(sensor) || match_of(sensor) == Match::operators_word)
       consider(sensor, Match::address);
     // Its device is no longer at that address, so it may have moved to this one.
     if (!device_of(sensor).empty() || !was_named_after(sensor, pmu.spec.name) ||

@@ -109,6 +109,7 @@ class SensorChooser {
   const std::vector<TapSettings>& taps_;
   // Those that a device was heard for, by station and id.
   std::multimap<std::pair<std::string_view, std::string_view>, const Sensor*> by_station_;
+  decltype(by_station_) retired_by_station_;
   std::map<std::string, SensorSpec> planned_;  // Those that are not in the catalogue.
   std::multimap<SensorId, std::string_view> former_names_;
   std::map<std::string, Holder> holders_;
