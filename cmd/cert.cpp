@@ -73,6 +73,19 @@ Result<Identity> identity_for(const ClusterFile& cluster, CertOptions& options) 
       implied.value_or(given.value_or(Role::reader)), options.name, {}, options.sensors};
 }
 
+// A renewal that leaves out the globs would let a guest read everything.
+Result<> check_stays_a_guest(const ClusterFile& cluster, const Identity& fresh) {
+  const std::vector<Issued> issued = TRY(list_issued(cluster));
+  const auto last = std::find_if(issued.rbegin(), issued.rend(), [&](const Issued& each) {
+    return each.identity.name == fresh.name && check_not_revoked(cluster, each.identity);
+  });
+  if (!fresh.sensors.empty() || last == issued.rend() || last->identity.sensors.empty()) return {};
+  return fail(ErrorCode::unsafe,
+              "\"{0}\" is a guest. To renew it, give --sensors '{1}'. To let it read every sensor, "
+              "run `freezeframe cert --revoke {0}` first",
+              fresh.name, fmt::join(last->identity.sensors, "' --sensors '"));
+}
+
 void print(const ClusterFile& cluster, const std::vector<Issued>& credentials, bool json) {
   Table table({"SERIAL", "NAME", "ROLE", "EXPIRES", "REVOKED", "SENSORS"});
   nlohmann::ordered_json listed = nlohmann::ordered_json::array();
@@ -169,6 +182,7 @@ Result<> cert(CertOptions& options) {
                   "`freezeframe cert --revoke {1}`, then take the name out of `revoked`",
                   cluster.path.native(), identity.name);
     }
+    TRY(check_stays_a_guest(cluster, identity));
     for (std::string& host : options.hosts) host = TRY(parse_address(Address{host, 1}.text())).host;
     written = {options.out.empty() ? credential_file_of(cluster, identity.name)
                                    : std::filesystem::path(options.out)};

@@ -1,6 +1,7 @@
 #include "freezeframe/ranking.h"
 
 #include <algorithm>
+#include <array>
 
 #include "client/conditions.h"
 #include "text/channel_columns.h"
@@ -18,14 +19,22 @@ std::optional<Deviation> furthest_in(const Summary& summary, const reads::Condit
   std::optional<Deviation> furthest;
   for (std::size_t i = 0; i < summary.cells.size(); ++i) {
     const Channel& channel = sensor.schema->channels[i];
-    const double limit = reads::limit_for(channel.field.type, condition.limit);
-    for (const double value : {summary.cells[i].min, summary.cells[i].max}) {
-      const double deviation = std::abs(value - limit);
-      if (!reads::is_wanted(channel, {&glob, 1}) || !threshold.holds(value, limit) ||
+    long double limit = reads::limit_for(channel.field.type, condition.limit);
+    std::array<long double, 2> bounds{summary.cells[i].min, summary.cells[i].max};
+    if (channel.field.type == ChannelType::int64 && i < summary.integers.size() &&
+        !summary.integers[i].empty()) {
+      if (may_be_rounded(condition.limit)) limit = condition.fine_limit;
+      bounds = {static_cast<long double>(summary.integers[i].min),
+                static_cast<long double>(summary.integers[i].max)};
+    }
+    for (const long double value : bounds) {
+      const auto past = static_cast<double>(value - limit);
+      const double deviation = std::abs(past);
+      if (!reads::is_wanted(channel, {&glob, 1}) || !threshold.holds(past, 0) ||
           (furthest && furthest->deviation >= deviation))
         continue;
       furthest = {sensor.name, condition.is_expression ? condition.channel : channel.name,
-                  unit_label(channel), value, deviation};
+                  unit_label(channel), static_cast<double>(value), deviation};
     }
   }
   return furthest;

@@ -79,7 +79,7 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   if (shape != Shape::object) {
     ReadOptions sized = asked;
     sized.filter = read.options.filter;
-    read.room = TRY(site.room_for(*read.reader, sized));
+    read.room = TRY(site.room_for(response.guest_name, *read.reader, sized));
   }
   read.instants = TRY(moments.resolve(*read.reader, read.options));
   if (guest) {

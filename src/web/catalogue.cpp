@@ -16,7 +16,7 @@ Result<Extent> extent_for(Call& call, const std::string& dataset,
   const std::shared_ptr<Reader> reader = TRY(call.reader_of(dataset, classes));
   ReadOptions options;
   if (call.guest) options = {call.guest->sensors_in(*reader->dataset()), {call.guest->globs()}};
-  const Allowance::Share room = TRY(call.site.room_for(*reader, options));
+  const Allowance::Share room = TRY(call.site.room_for(call.response.guest_name, *reader, options));
   return find_extent(*reader, {}, options.wait, classes, options.sensors);
 }
 

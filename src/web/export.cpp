@@ -1,5 +1,4 @@
 // The page that gives the COMTRADE files of `export`, as one ZIP archive.
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "export/comtrade_files.h"
@@ -13,7 +12,6 @@ namespace {
 
 // An export is made in memory, where it takes about three times the size of its records.
 constexpr std::size_t record_bytes_max = 64 << 20;
-constexpr std::size_t exports_in_progress_max = 4;
 
 Result<Files> files_of(const Read& read, double line_frequency) {
   std::size_t bytes = 0;
@@ -49,11 +47,7 @@ Result<> serve_export(Call& call) {
     return fail(ErrorCode::usage, "an export takes neither `format` nor `counts`");
   const unsigned line_frequency = TRY(call.query.take_number("line_frequency")).value_or(0);
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  std::atomic<std::size_t>& in_progress = call.site.counts.exports_in_progress;
-  const absl::Cleanup leave = [&] { --in_progress; };
-  if (++in_progress > exports_in_progress_max)
-    return fail(ErrorCode::overloaded, "{} exports are in progress already",
-                exports_in_progress_max);
+  const Allowance::Share turn = TRY(call.site.exports_in_progress.take(call.response.guest_name));
   const Files files = TRY(files_of(read, line_frequency));
   TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);

@@ -84,7 +84,7 @@ Result<> serve_metrics(Call& call) {
   page.counter("http_failures_total", "HTTP requests that were refused or cut short.",
                static_cast<double>(counts.failures));
   page.gauge("http_reads_in_progress", "Reads being answered, subscriptions included.",
-             static_cast<double>(counts.reads_in_progress));
+             static_cast<double>(call.site.reads_in_progress.used()));
   if (const ClusterFile cluster = TRY(read_cluster_file(call.site.cluster_file()));
       cluster.uses_tls()) {
     const auto tls = TRY(runtime::TlsContext::create(cluster, {Role::reader}));

@@ -9,7 +9,7 @@ constexpr std::size_t piece_size = 64 << 10;
 
 // A picture, or a list of gaps, is held whole until its client has taken it. One may have any size.
 constexpr std::size_t large_size = 1 << 20;
-Allowance large_answers(512 << 20, "answers wait for their clients");
+Allowance large_answers(512, "MiB of answers wait for their clients", mebibyte);
 
 unsigned status_of(ErrorCode code) {
   switch (code) {
@@ -39,7 +39,8 @@ unsigned status_of(ErrorCode code) {
 }  // namespace
 
 Result<> Response::write(std::string_view text) {
-  if (!written_ && text.size() > large_size) share_ = TRY(large_answers.take(text.size()));
+  if (!written_ && text.size() > large_size)
+    share_ = TRY(large_answers.take(guest_name, text.size()));
   if (held_.size() >= piece_size) TRY(flush());
   held_ += text;
   written_ = true;

@@ -56,6 +56,8 @@ class Response {
   Result<> check_rights();
   std::function<Result<>()> further_check;
 
+  std::string guest_name;  // For an Allowance. It is empty unless the client is a guest.
+
   bool untouched() const { return !written_; }
 
   // For a handler that waits with nothing to write.

@@ -1,15 +1,10 @@
 #include "web/routes.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "console_files.h"
 #include "web/access_log.h"
 
 namespace freezeframe::web {
 namespace {
-
-// Each holds a thread, and perhaps a whole picture as text.
-constexpr std::size_t reads_in_progress_max = 256;
 
 // A page is open to guests only if it honours `Call::guest`.
 enum class Open : bool { to_full_readers, to_guests };
@@ -52,10 +47,8 @@ constexpr std::array health_routes{
 };
 
 Result<> run_read(const Route& route, Call& call) {
-  std::atomic<std::size_t>& in_progress = call.site.counts.reads_in_progress;
-  const absl::Cleanup leave = [&] { --in_progress; };
-  if (++in_progress <= reads_in_progress_max) return route.run(call);
-  return fail(ErrorCode::overloaded, "{} reads are in progress already", reads_in_progress_max);
+  const Allowance::Share turn = TRY(call.site.reads_in_progress.take(call.response.guest_name));
+  return route.run(call);
 }
 
 Result<> run(std::string_view path, Call& call) {
@@ -98,6 +91,7 @@ Result<> route(Site& site, const Request& request, Response& response) {
   Call call{site, Query(request), response};
   if (request.client && !request.client->sensors.empty()) {
     call.guest.emplace(request.client->sensors);
+    response.guest_name = request.client->name;
     response.further_check = [&] { return call.guest->check_still_covers(); };
   }
   Result<> outcome = answer(request, call);

@@ -56,7 +56,8 @@ void Site::forget_reader(const std::string& dataset) {
   std::erase_if(readers_, [&](const OpenReader& open) { return open.dataset == dataset; });
 }
 
-Result<Allowance::Share> Site::room_for(Reader& reader, const ReadOptions& options, double rate) {
+Result<Allowance::Share> Site::room_for(const std::string& guest, Reader& reader,
+                                        const ReadOptions& options, double rate) {
   const std::size_t names = bytes_of_new_names(options);
   const auto held = [&](std::size_t bytes, std::size_t sensors) {
     return (rate > 0 ? bytes * pictures_held_max(bytes, rate) : bytes) + sensors * names;
@@ -70,12 +71,12 @@ Result<Allowance::Share> Site::room_for(Reader& reader, const ReadOptions& optio
       bytes = held(picture_bytes(*known, selected), selected.size());
     }
   }
-  return pictures_.take(bytes);
+  return pictures_.take(guest, bytes);
 }
 
 Result<Extent> Site::extent_of(const std::string& dataset) {
   const std::shared_ptr<Reader> reader = TRY(reader_of(dataset));
-  const Allowance::Share room = TRY(room_for(*reader, {}));
+  const Allowance::Share room = TRY(room_for("", *reader, {}));
   const auto remember = [&](const std::optional<Extent>& extent) {
     const std::scoped_lock lock(readers_mutex_);
     const auto open = std::ranges::find(readers_, reader, &OpenReader::reader);

@@ -1,6 +1,7 @@
 // What the pages of `freezeframe serve` share: readers, and a recent look at the cluster.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "admin/survey.h"
@@ -30,7 +31,8 @@ class Site {
   Result<std::shared_ptr<const Survey>> recent_survey();
 
   // Any read may hold a picture of its sensors, and a subscription at this rate holds several.
-  Result<Allowance::Share> room_for(Reader& reader, const ReadOptions& options, double rate = 0);
+  Result<Allowance::Share> room_for(const std::string& guest, Reader& reader,
+                                    const ReadOptions& options, double rate = 0);
 
   // Lets a client with no credential write, as a cluster without TLS needs for `POST /v1/write`.
   // Off, since such a server may have been opened to others, or put behind a proxy, for reading.
@@ -40,15 +42,18 @@ class Site {
   struct Counts {
     std::atomic<std::uint64_t> requests = 0;
     std::atomic<std::uint64_t> failures = 0;
-    std::atomic<std::size_t> reads_in_progress = 0;
-    std::atomic<std::size_t> writes_in_progress = 0;
-    std::atomic<std::size_t> exports_in_progress = 0;
   } counts;
+
+  // Each holds a thread, and perhaps a whole picture as text.
+  Allowance reads_in_progress{256, "reads are in progress already"};
+  // Each holds its body, and a gateway with its threads.
+  Allowance writes_in_progress{32, "writes are in progress already"};
+  Allowance exports_in_progress{4, "exports are in progress already"};
 
  private:
   std::unique_ptr<Admin> admin_;
   std::string dataset_;
-  Allowance pictures_{std::size_t{1} << 30U, "pictures are being read"};
+  Allowance pictures_{1024, "MiB of pictures are being read", mebibyte};
 
   struct OpenReader {
     std::string dataset;

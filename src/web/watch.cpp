@@ -24,7 +24,8 @@ Result<> serve_watch(Call& call) {
 
   ReportStream stream = TRY(ReportStream::open(*read.reader, options));
   read.room.reset();
-  read.room = TRY(call.site.room_for(*read.reader, read.options, options.rate));
+  read.room =
+      TRY(call.site.room_for(call.response.guest_name, *read.reader, read.options, options.rate));
   PictureSeries series(*read.reader, read.options,
                        read.raw ? std::nullopt : std::optional(read.notation));
   const auto while_wanted = [&](const std::optional<Error>&) -> Result<> {

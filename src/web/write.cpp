@@ -1,5 +1,4 @@
 // The page that does what `write` does. Each request is a script of its own.
-#include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 
 #include "runtime/descriptor.h"
@@ -10,9 +9,6 @@
 
 namespace freezeframe::web {
 namespace {
-
-// Each holds its body, and a gateway with its threads.
-constexpr std::size_t writes_in_progress_max = 32;
 
 // The answers of one request, which go to its client as they are printed.
 struct Answers {
@@ -58,10 +54,7 @@ Result<> serve_write(const Request& request, Call& call) {
                 request.client ? "" : ", or without TLS, `serve --allow-writes`");
   }
   const GatewayOptions options = TRY(take_options(call));
-  std::atomic<std::size_t>& in_progress = call.site.counts.writes_in_progress;
-  const absl::Cleanup leave = [&] { --in_progress; };
-  if (++in_progress > writes_in_progress_max)
-    return fail(ErrorCode::overloaded, "{} writes are in progress already", writes_in_progress_max);
+  const Allowance::Share turn = TRY(call.site.writes_in_progress.take(call.response.guest_name));
 
   const Descriptor input = TRY(as_file(TRY(call.response.read_body())));
   call.response.type = "application/x-ndjson";

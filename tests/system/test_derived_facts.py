@@ -2,13 +2,14 @@
 
 import json
 import math
+import time
 from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
 from python_package import freezeframe
 from test_channel_quality import rows
-from usage import EXPIRED, SECOND, digests, import_text, nanos, place, save
+from usage import EXPIRED, SECOND, digests, import_text, nanos, place, save, write
 
 ALL = "@1", "now", "--wait", "60s"
 
@@ -50,6 +51,34 @@ def test_a_summary_with_derived_channels_has_exact_integers(trio: Cluster) -> No
     trio("write", input=json.dumps({"sensor": "meter", "values": {"n": 2**63 - 1, "v": 1},
                                     "types": {"n": "int64"}}))
     assert rows(trio, "summary", *ALL, "--derive", "w = v")[0]["max"] == 2**63 - 1
+
+
+def test_a_rank_compares_integers_exactly(trio: Cluster) -> None:
+    trio("write", input="\n".join(
+        json.dumps({"sensor": f"meter-{more}", "values": {"n": 2**60 + more},
+                    "types": {"n": "int64"}}) for more in (1, 2, 4)))
+    ranked = rows(trio, "events", *ALL, "--rank", "--where", f"n > {2**60 + 1}")
+    assert [(each["sensor"], each["deviation"]) for each in ranked] == [("meter-4", 3),
+                                                                        ("meter-2", 1)]
+
+
+@pytest.mark.parametrize("more", [("--derive", "ka = amps / 1000"), ("--where", "abs(amps) < 0")])
+def test_a_derivation_changes_no_event_of_a_stored_channel(trio: Cluster,
+                                                           more: tuple[str, str]) -> None:
+    def report(amps: int, closed: bool, *flags: str) -> str:
+        line = {"sensor": "bay", "values": {"amps": amps, "closed": closed}, "flags": flags}
+        return str(write(trio, line)[0]["stamp"])
+
+    report(3000, True)
+    report(0, False, "bad_data")
+    time.sleep(1.1)
+    span = report(0, False, "bad_data"), report(3000, False), "--wait", "60s"
+    conditions = "--where", "amps > 2000", "--where", "closed > 0"
+    plain = rows(trio, "events", *span, *conditions)
+    assert [each["channel"] for each in plain] == ["closed"]
+    assert rows(trio, "events", *span, *more, *conditions) == plain
+    if more[0] == "--derive":
+        assert [each["channel"] for each in rows(trio, "events", *span, *more)] == ["closed"]
 
 
 @pytest.mark.parametrize("angles, mean", [((179, -179), 180), ((0, 0, 170), 9.706)])

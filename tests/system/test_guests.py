@@ -1,5 +1,6 @@
 """Credentials for some sensors only."""
 
+import contextlib
 import http.client
 import json
 import re
@@ -123,3 +124,25 @@ def test_only_serve_takes_the_credential_and_it_logs_each_request(site: TlsSite)
                == [("nora", issued["serial"], "/v1/at", {"t": [f"@{n + 1}"]}) for n in range(30)])
     cluster("cert", "--revoke", own)
     eventually(lambda: site.ask("nora", "at", t="stable")[0] == 403)
+
+
+def test_a_guest_that_holds_all_it_can_leaves_room_for_the_others(site: TlsSite) -> None:
+    site.cluster("cert", "omar", "--role", "reader", "--sensors", "tie/*")
+    start = site.cluster.json("at", "now-2s", "--json", "--wait", "60s")["at"]
+    with contextlib.ExitStack() as held:
+        codes = [held.enter_context(site.open("nora", f"/v1/watch?rate=1&from={start}")).status
+                 for _ in range(256)]
+        assert codes == [200] * 64 + [429] * 192
+        for who in ("reader", "omar"):
+            assert site.ask(who, "at", t="stable", wait="60s")[0] == 200
+    eventually(lambda: site.ask("nora", "at", t="stable")[0] == 200)
+
+
+def test_a_renewal_cannot_make_a_guest_a_reader_of_everything(site: TlsSite) -> None:
+    renewal = "cert", "nora", "--role", "reader"
+    assert "--sensors 'tie/*' --sensors 'ü, v'" in site.cluster.run(*renewal, expect=8).stderr
+    assert b"secret" not in site.ask("nora", "sensors")[1]
+    site.cluster(*renewal, "--sensors", "tie/*")
+    site.cluster("cert", "--revoke", "nora")
+    site.cluster(*renewal)
+    assert b"secret" in site.ask("nora", "sensors")[1]
