@@ -10,4 +10,6 @@
 
 **Test.** `ReadServiceTest.AReadOfTheLeastInstantIsAnswered`. Only a build with UBSan can fail it.
 
+**The same elsewhere.** Five minutes of the collector's fuzzer found that a reader added 50 ms to a forged seal of the greatest instant. It now first cuts the seal to the end of time.
+
 **Cost.** None.

@@ -94,11 +94,22 @@ Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
     if (is_not_found(search)) search = Search{.misfit = why};
   }
   auto [derivation, finder, misfit] = TRY(std::move(search));
-  if (position_ > beginning_of_time)
-    TRY(finder.start(position_,
-                     {std::bind_front(&EventWalk::look_back, this, derivation),
-                      std::bind_front(&EventWalk::picture, this, derivation)},
-                     &finder_));
+  const auto past_with = [&](const DerivationPtr& derived) {
+    return EventFinder::Past{std::bind_front(&EventWalk::look_back, this, derived),
+                             std::bind_front(&EventWalk::picture, this, derived)};
+  };
+  EventFinder::Past past = past_with(derivation);
+  if (derivation) {
+    past.of_stored = [&](std::vector<SensorId> sensors,
+                         std::vector<Condition> conditions) -> Result<EventFinder> {
+      EventFinder stored =
+          TRY(EventFinder::of({.dataset = (*choice)->dataset, .sensors = std::move(sensors)},
+                              std::move(conditions), options_.channels, options_.counts, true));
+      TRY(stored.start(position_, past_with(nullptr)));
+      return stored;
+    };
+  }
+  if (position_ > beginning_of_time) TRY(finder.start(position_, past, &finder_));
   if (manner_ == Manner::watching) finder.count_first_values();
   has_fitted_ = has_fitted_ || (fits && manner_ != Manner::one_span);
   choice_ = fits || is_lenient ? choice.value_or(nullptr) : nullptr;

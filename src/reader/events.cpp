@@ -246,6 +246,36 @@ Result<> EventFinder::start(Instant from, const Past& past, const EventFinder* f
     from = earlier;
     look = std::min(look, end_of_time.time_since_epoch() / look_growth) * look_growth;
   }
+  return past.of_stored ? ask_of_stored(std::move(unknown), past) : Result<>();
+}
+
+// The channel and the condition of one threshold.
+std::pair<std::string_view, std::string_view> EventFinder::subject_of(SensorId sensor,
+                                                                      std::size_t index) const {
+  const Watch& watch = *tracks_.at(sensor).watch;
+  return {dataset_->find(sensor)->schema->channels[watch.thresholds[index].channel].name,
+          conditions_.empty() ? std::string_view() : conditions_[watch.conditions[index]].text};
+}
+
+Result<> EventFinder::ask_of_stored(std::vector<SensorId> unknown, const Past& past) {
+  std::erase_if(unknown, [&](SensorId id) {
+    return std::ranges::all_of(tracks_.at(id).states.unknown(), &Threshold::is_derived);
+  });
+  if (unknown.empty()) return {};
+  std::vector<Condition> conditions = conditions_;
+  std::erase_if(conditions, std::mem_fn(&Condition::is_expression));
+  const EventFinder stored = TRY(past.of_stored(std::move(unknown), std::move(conditions)));
+  for (const auto& [id, found] : stored.tracks_) {
+    std::map<std::pair<std::string_view, std::string_view>, std::optional<bool>> states;
+    for (std::size_t i = 0; i < found.watch->thresholds.size(); ++i)
+      states[stored.subject_of(id, i)] = found.states.state(i);
+    Track& track = tracks_.at(id);
+    track.began_earlier = found.began_earlier;
+    for (std::size_t i = 0; i < track.watch->thresholds.size(); ++i) {
+      if (!track.watch->thresholds[i].is_derived && !track.states.state(i))
+        track.states.set_state(i, states[subject_of(id, i)]);
+    }
+  }
   return {};
 }
 
@@ -326,12 +356,11 @@ Result<> EventFinder::take_row(const Records& records, std::size_t row) {
     const Threshold& threshold = track.watch->thresholds[index];
     const Channel& channel = sensor.schema->channels[threshold.channel];
     const bool begins = track.states.is_met(index);
-    if (!before && track.began_earlier) in_doubt = &channel;
+    if (!before && track.began_earlier && !threshold.is_derived) in_doubt = &channel;
     // A boolean's first value is no change, unless its sensor reports only when something happens.
     const bool first_counts = begins && (!conditions_.empty() || sensor.timing.rate == 0);
     if (!before && !first_counts) return;
-    const std::string_view condition =
-        conditions_.empty() ? std::string_view() : conditions_[track.watch->conditions[index]].text;
+    const std::string_view condition = subject_of(sensor.id, index).second;
     events_.push_back({&sensor, &channel, condition, begins, records.stamp[row], records.time[row],
                        records.flags[row], value,
                        records.values_of(row).subspan(threshold.offset, channel.field.size)});

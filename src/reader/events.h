@@ -42,6 +42,9 @@ class EventFinder {
   struct Past {
     std::function<Result<>(RangeQuery, const Take&)> range;
     std::function<Result<std::shared_ptr<const Records>>(Instant, std::vector<SensorId>)> picture;
+    // With derived channels, `range` does not reach far. This then gives a started finder of those
+    // conditions in those sensors' stored channels.
+    std::function<Result<EventFinder>(std::vector<SensorId>, std::vector<Condition>)> of_stored;
   };
 
   // Watches the conditions or, with none, the booleans; among `channels`, if any are named. Fails
@@ -98,6 +101,9 @@ class EventFinder {
   Result<> look_back(std::vector<SensorId>& unknown, Instant from, Instant to, const Past& past);
   Result<> look_to_edge(std::vector<SensorId>& unknown, Instant gone, Instant kept,
                         const Past& past);
+  Result<> ask_of_stored(std::vector<SensorId> unknown, const Past& past);
+  std::pair<std::string_view, std::string_view> subject_of(SensorId sensor,
+                                                           std::size_t index) const;
   Result<> take_row(const Records& records, std::size_t row);
 
   DatasetPtr dataset_;

@@ -94,8 +94,8 @@ bool GroupLink::row_counts(NodeId node) const {
   if (is_member(node)) return true;
   const Row* own = rows_.latest_row(node);
   // One that has just been evicted is mostly back before the instant comes.
-  if (own != nullptr &&
-      (own->epoch == *rows_.latest_epoch() || own->sealed + timing::live_age_max > frontier_)) {
+  if (own != nullptr && (own->epoch == *rows_.latest_epoch() ||
+                         std::min(own->sealed, end_of_time) + timing::live_age_max > frontier_)) {
     return true;
   }
   const Row* row = rows_.latest_row(favourite());

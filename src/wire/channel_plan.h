@@ -129,6 +129,8 @@ class ThresholdStates {
   // Takes each state that is not known here from `earlier`, which has the same thresholds.
   void fill_from(const ThresholdStates& earlier);
 
+  void set_state(std::size_t index, std::optional<bool> met) { met_[index] = met; }
+  std::optional<bool> state(std::size_t index) const { return met_[index]; }
   bool is_met(std::size_t index) const { return met_[index].value_or(false); }
   bool all_known() const;
   std::vector<Threshold> unknown() const;
