@@ -18,6 +18,7 @@
 #include "runtime/monitoring/log.h"
 #include "runtime/monitoring/node_monitoring.h"
 #include "runtime/object_stores/open_store.h"
+#include "runtime/object_stores/outage_guard.h"
 #include "runtime/scheduling.h"
 #include "runtime/timing.h"
 
@@ -63,7 +64,7 @@ tier::Host tier_host_of(const NodeEntry& self, const std::filesystem::path& fold
   std::error_code ignored;  // The folder has been opened.
   const std::string place = fmt::format("{} in {}", self.address.text(),
                                         std::filesystem::canonical(folder, ignored).native());
-  return {.open = open_object_store,
+  return {.open = runtime::guard_against_outages(open_object_store),
           .name = name,
           .run{.place = place, .folder_born = birth_of(folder)}};
 }

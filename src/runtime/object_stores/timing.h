@@ -19,6 +19,10 @@ constexpr Duration mount_per_byte_max = 1us;
 constexpr int attempts_max = 4;
 constexpr Duration first_pause = 50ms;
 
+// A store that has fallen silent is tried this often, until nobody has called it for so long.
+constexpr Duration probe_pause = 200ms;
+constexpr Duration probed_unasked_max = 60s;
+
 // The credentials file is read again this often, so that a key can be changed with no restart.
 constexpr Duration settings_life = 5s;
 
