@@ -29,6 +29,8 @@ struct CaptureFacts {
   std::vector<std::vector<Tag>> copies;
   // When a GOOSE publisher was first and last heard. A row before that rests on its word alone.
   std::optional<std::pair<SensorTime, SensorTime>> heard;
+  Duration awaited_for{};  // Its last frame's lifetime, if the capture ends within that.
+  std::pair<SensorTime, SensorTime> span;  // Of that publisher's whole capture.
 };
 
 struct Recording {

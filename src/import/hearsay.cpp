@@ -28,8 +28,16 @@ void HeardSpans::drop_hearsay(formats::Recording& recording) {
                              [&](const auto& each) { return each.second.to >= changed; });
     const Sensor* sensor = archive_ != nullptr ? archive_->find(recording.sensor.name) : nullptr;
     if (sensor != nullptr && archive_->imports.contains(sensor->id)) {
-      for (const ImportedRows& rows : archive_->imports.at(sensor->id))
-        is_covered = is_covered || (rows.last >= changed && rows.last < from);
+      const auto covers = [&](const ImportedRows& rows) {
+        return rows.last >= changed && rows.last < from;
+      };
+      const auto is_itself = [&](const ImportedRows& rows) {
+        return rows.first == changed && rows.last == recording.times.back() &&
+               rows.count == recording.size();
+      };
+      const auto& imported = archive_->imports.at(sensor->id);
+      is_covered = (is_covered || std::ranges::any_of(imported, covers)) &&
+                   std::ranges::none_of(imported, is_itself);
     }
   }
   if (!own->second.is_covered) return;

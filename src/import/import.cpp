@@ -16,6 +16,7 @@
 #include "import/captured_names.h"
 #include "import/hearsay.h"
 #include "import/pieces.h"
+#include "import/silent_publishers.h"
 #include "stream/opening.h"
 #include "text/time_text.h"
 #include "wire/amendment_keys.h"
@@ -137,8 +138,10 @@ class Import {
   // Reads and checks every input. `existing` is the archive, if there is one yet.
   Result<> survey(const Dataset* existing) {
     std::size_t kept_bytes = 0;
+    SilentPublishers publishers;
     for (const ImportSource& source : sources_) {
       formats::Contents contents = TRY(load(source));
+      publishers.add(contents);
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       for (formats::Guess& guess : contents.guesses) guesses_.push_back(std::move(guess.note));
       Input& input = inputs_.emplace_back();
@@ -149,6 +152,7 @@ class Import {
       if (kept_bytes > kept_bytes_max && &source != &sources_.back() && !input.trimmed)
         input.recordings.clear();
     }
+    TRY(add_silences(publishers, existing));
     if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
     for (auto& [sensor, paces] : paces_) tag_paces(sensors_[sensor], std::move(paces));
     std::ranges::copy(guesses_, std::back_inserter(report_.notes));
@@ -204,6 +208,7 @@ class Import {
     std::vector<Part> parts;
     std::vector<Recording> recordings;  // One for each part, unless they were dropped.
     bool trimmed = false;  // Of rows that an earlier input has, so it cannot just be read again.
+    bool is_inferred = false;  // From the others, so it is of no second source.
   };
 
   Result<formats::Contents> load(const ImportSource& source) {
@@ -221,7 +226,8 @@ class Import {
     std::set<std::uint64_t> held;  // The hashes of the earlier pieces that it holds whole.
     for (ImportPiece& piece : cut(std::move(recording), sensor, input)) {
       if (piece.known) held.insert(piece.rows.hash);
-      if (!piece.known) TRY(add_import(sensor, piece, held));
+      if (!piece.known && input.is_inferred) imports_[sensor].push_back(piece.rows);
+      if (!piece.known && !input.is_inferred) TRY(add_import(sensor, piece, held));
       const bool copy = !seen_.emplace(sensor, piece.rows.session, piece.rows.hash).second;
       if (copy) {
         note_copies(shown.origin, piece.rows.count, shown.sensor);
@@ -241,6 +247,21 @@ class Import {
     }
     report_.rows += shown.rows;
     if (shown.rows > 0) report_.parts.push_back(std::move(shown));
+    return {};
+  }
+
+  // They are an input of their own. The archive may know better, or have that very row already.
+  Result<> add_silences(const SilentPublishers& publishers, const Dataset* existing) {
+    for (SilentPublishers::Silence& silence : publishers.find()) {
+      const std::size_t sensor = sensor_by_name_.at(silence.row.sensor.name);
+      const auto is_meanwhile = [&](const ImportedRows& rows) {
+        return rows.last > silence.heard_until && rows.first < silence.row.times.front() &&
+               !seen_.contains({sensor, rows.session, rows.hash});
+      };
+      if (std::ranges::any_of(imports_[sensor], is_meanwhile)) continue;
+      inputs_.emplace_back().is_inferred = true;
+      TRY(survey(std::move(silence.row), existing, inputs_.back()));
+    }
     return {};
   }
 

@@ -112,6 +112,11 @@ class Collector {
                               describe_duration(std::chrono::abs(*lead))),
                   "such changes are timed by the capture's clock");
     }
+    if (sampled == nullptr && !rows.recordings.empty()) {
+      if (const Instant expires = static_cast<GooseStream&>(stream).expires();
+          expires != end_of_time)
+        rows.recordings.back().capture.awaited_for = expires - stream.last_arrival;
+    }
     for (Recording& recording : rows.recordings) {
       const Duration lead = -options_.clock_error.value_or(0s);
       if (sampled == nullptr && stream.first_arrival != Instant())
@@ -191,6 +196,7 @@ Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
              .has_unchecked_clock = !options.clock_error}};
   Decoder decoder([](const Stream&) { return std::make_unique<CapturedRows>(); });
   Arrival last{.lead = -options.clock_error.value_or(0s)};
+  SensorTime began = SensorTime::max();
   std::uint64_t number = 0;
   Duration leap{};
   std::string first_damage;
@@ -203,6 +209,7 @@ Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
     }
     captured += leap;
     last.at = std::max(last.at, captured);
+    began = std::min(began, last.time());
     port.leap.follow(Arrival{captured, last.lead}.time(), last.lead);
     const std::optional<LinkFrame> frame = open_link(link_type, bytes);
     if (frame && is_iec61850(*frame)) decoder.take(*frame, {captured, last.lead}, port);
@@ -216,6 +223,7 @@ Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
     collector.add(*stream);
   }
   Contents& contents = collector.contents;
+  for (Recording& recording : contents.recordings) recording.capture.span = {began, last.time()};
   const auto note = [&](std::uint64_t count, const std::string& what) {
     if (count > 0) contents.notes.push_back(fmt::format("{}, left out: {}", what, count));
   };

@@ -26,6 +26,9 @@ class GooseStream final : public Stream {
     awaits_a_frame_ = awaits_a_frame;
   }
 
+  // When it is overdue, unless it is so already or gives no lifetime: then `end_of_time`.
+  Instant expires() const { return expires_; }
+
   std::uint64_t missed_states() const { return missed_states_; }
 
   // How far its time was ahead of its arrival, at the last change whose time could not be right.

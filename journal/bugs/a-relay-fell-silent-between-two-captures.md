@@ -1,0 +1,17 @@
+# A relay that fell silent between two parts of a capture stayed good
+
+**Who found it.** An independent test of imports.
+
+**How it showed.** The whole capture gave a record with `bad_data`. Cut in two within the lifetime of the relay's last frame, it gave none.
+
+**Cause.** Each file is decoded by itself. The first ends before the relay is overdue, and the second has never heard of it.
+
+**Fix.** An import notes the publishers that each file still awaits. Once it has read all its files, it adds the record for any that another file shows to be overdue. That file must share a GOOSE publisher with the first, or the captures of two substations would silence each other's relays.
+
+**Not taken.** Adding the record to the first file's rows. They would then depend on what is imported with them, and a second import would not know them again.
+
+**Tests.** `test_a_relay_that_falls_silent_in_a_capture_of_parts_is_bad`, `test_a_capture_of_another_network_shows_no_relay_to_be_silent`.
+
+**Cost.** One row in memory for each publisher of each file.
+
+**What is left.** Parts that are given to separate commands, or to an amendment, or that share no publisher. Nothing then shows that they are of one network, since an archive does not keep a file's publishers or their lifetimes. `test_a_relay_that_falls_silent_between_two_imports_is_bad` is expected to fail.
