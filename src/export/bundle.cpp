@@ -217,8 +217,13 @@ Result<std::uint64_t> verify_against(Reader& reader, Duration wait, const fs::pa
   const auto compare_named_at = [&](std::optional<Instant> names_at) {
     auto result = compare(reader, wait, folder, bundle, may_have_forgotten, {names_at});
     if (!differs(result) || bundle.head.gaps == 0) return result;
-    auto older = compare(reader, wait, folder, bundle, may_have_forgotten, {names_at, true});
-    return differs(older) ? result : older;
+    for (const bool as_of_0_4 : {false, true}) {
+      auto older = compare(
+          reader, wait, folder, bundle, may_have_forgotten,
+          {.names_at = names_at, .gaps_as_of_0_4 = as_of_0_4, .retirements_are_gaps = true});
+      if (!differs(older)) return older;
+    }
+    return result;
   };
   Result<std::uint64_t> today = compare_named_at({});
   // By other names, its expressions may meet a sensor that they do not fit.

@@ -153,7 +153,12 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
     if (sensor != nullptr && !sensor->retired && !sensor->schema->channels.empty())
       TRY(part_for(id, dataset, parts));
   }
-  const GapEffort effort{.as_of_0_4 = as_before.gaps_as_of_0_4, .accepts_doubt = true};
+  GapEffort effort{.as_of_0_4 = as_before.gaps_as_of_0_4, .accepts_doubt = true};
+  if (as_before.retirements_are_gaps) {
+    const auto with_no_past = std::make_shared<Dataset>(dataset);
+    with_no_past->label_changes = {};
+    effort.rates_of = with_no_past;
+  }
   Gaps found = TRY(reader.gaps(from, to, options, effort));
   excerpt.gaps = std::move(found.gaps);
   excerpt.gaps_in_doubt = found.in_doubt;

@@ -41,10 +41,11 @@ using EarlierStates = std::map<SensorId, formats::comtrade::GoodValues::States>;
 
 // For reading it again as an earlier export did.
 struct AsBefore {
-  std::optional<Instant> names_at;  // With `current_names`: when they were current.
-  bool gaps_as_of_0_4 = false;      // As in a GapEffort.
-  bool as_of_0_7 = false;           // As in the head of a bundle.
-  EarlierStates earlier_states;     // That it found, from records that may have expired since.
+  std::optional<Instant> names_at;    // With `current_names`: when they were current.
+  bool gaps_as_of_0_4 = false;        // As in a GapEffort.
+  bool retirements_are_gaps = false;  // Once they have ended, as up to release 0.7.0.
+  bool as_of_0_7 = false;             // As in the head of a bundle.
+  EarlierStates earlier_states;       // That it found, from records that may have expired since.
 };
 
 // `each`, if given, also sees the range go by. Fails as a range does; and with `not_found` if there

@@ -1,6 +1,8 @@
 #include "reader/gaps.h"
 
 #include <algorithm>
+#include <map>
+#include <utility>
 
 #include "base/fail.h"
 #include "reader/gatherer.h"
@@ -45,6 +47,42 @@ GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Inst
       query_.steps.push_back({.first = sensor, .step_max = step_max});
   }
   query_.sensors = std::move(sensors);
+  find_retirements();
+}
+
+// A change tells only what was so before it. So the sensor's next change shows what it did.
+void GapFinder::find_retirements() {
+  std::map<SensorId, bool> retired;
+  std::map<SensorId, Instant> restored_at;
+  for (std::size_t place = dataset_.label_changes.size(); place-- > 0;) {
+    const LabelChange& change = dataset_.label_changes[place];
+    if (!std::ranges::binary_search(*query_.sensors, change.sensor)) continue;
+    bool& next =
+        retired.try_emplace(change.sensor, dataset_.find(change.sensor)->retired).first->second;
+    const Instant at = change.after.value_or(end_of_time);
+    if (std::exchange(next, change.before.retired) == change.before.retired || at >= query_.to)
+      continue;
+    if (change.before.retired) {
+      restored_at[change.sensor] = at;
+    } else if (const auto restored = restored_at.extract(change.sensor)) {
+      retirements_.push_back({change.sensor, at, restored.mapped()});
+    }
+  }
+  std::ranges::sort(retirements_, {},
+                    [](const Stretch& each) { return std::pair(each.sensor, each.first); });
+}
+
+// What is left of a span with no record, without each retirement that ends within it.
+std::vector<Hold> GapFinder::in_service(SensorId sensor, Hold span) const {
+  std::vector<Hold> parts;
+  for (const Stretch& retirement : those_of(sensor, retirements_)) {
+    if (retirement.last <= std::max(span.from, retirement.first) || retirement.last > span.to)
+      continue;
+    if (retirement.first > span.from) parts.push_back({span.from, retirement.first});
+    span.from = retirement.last;
+  }
+  parts.push_back(span);
+  return parts;
 }
 
 void GapFinder::add_start(const Records& picture) {
@@ -95,11 +133,14 @@ void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretc
     const bool resumes = stretch + 1 != stretches.end() && stretch[1].first <= to;
     const Instant stop = std::min(resumes ? stretch[1].first : std::min(to, end),
                                   left_classes_at(sensor.id, stretch->last));
-    // The last report that was missed may have been due before the span.
-    const Instant last_due = resumes ? stop - step_max / 3 * 2 - step_max / 1000 : stop;
-    if (stop - stretch->last <= step_max || last_due <= from || (!resumes && sensor.retired))
-      continue;
-    gaps.push_back({sensor.id, std::max(stretch->last, from), stop});
+    if (stop - stretch->last <= step_max || (!resumes && sensor.retired)) continue;
+    for (const Hold& part : in_service(sensor.id, {stretch->last, stop})) {
+      // The last report that was missed may have been due before the span.
+      const Instant last_due =
+          resumes && part.to == stop ? stop - step_max / 3 * 2 - step_max / 1000 : part.to;
+      if (part.to - part.from > step_max && last_due > from)
+        gaps.push_back({sensor.id, std::max(part.from, from), part.to});
+    }
   }
 }
 
@@ -151,9 +192,11 @@ std::vector<Gap> GapFinder::finish(Instant end, std::span<const Silence> silence
     const std::span<const Stretch> own = those_of(silence.sensor, all);
     if (dataset_.find(silence.sensor)->retired && (own.empty() || own.back().last <= silence.to))
       continue;
-    const Gap gap{silence.sensor, std::max(silence.from, query_.from),
-                  std::min(silence.to, query_.to), 0, false};
-    if (gap.from < gap.to) gaps.push_back(gap);
+    for (const Hold& part : in_service(silence.sensor, {silence.from, silence.to})) {
+      const Gap gap{silence.sensor, std::max(part.from, query_.from), std::min(part.to, query_.to),
+                    0, false};
+      if (gap.from < gap.to) gaps.push_back(gap);
+    }
   }
   std::ranges::sort(gaps, {}, place_of);
   return gaps;

@@ -61,6 +61,8 @@ class GapFinder {
     GroupId group{};
   };
 
+  void find_retirements();
+  std::vector<Hold> in_service(SensorId sensor, Hold span) const;
   Instant left_classes_at(SensorId sensor, Instant stamp) const;
   void add_absent(const Sensor& sensor, const Absent& absent, std::vector<Silence>& silences) const;
   void add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
@@ -73,6 +75,7 @@ class GapFinder {
   std::vector<Absent> absences_;
   std::map<SensorId, Instant> latest_;  // Of the sensors with no rate.
   std::vector<MovedSensor> moves_;
+  std::vector<Stretch> retirements_;  // Those that have ended, by sensor and then by time.
   bool may_lack_silences_ = false;
 };
 

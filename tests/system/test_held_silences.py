@@ -4,9 +4,8 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
-from usage import (EXPIRED, MS, MakeCluster, Script, digests, now, place, record, rows, save,
-                   shifted)
+from usage import (EXPIRED, MS, MakeCluster, Script, digests, nanos, now, place, record, rows,
+                   save, shifted)
 
 
 @pytest.mark.parametrize("returns", [False, True], ids=["still silent", "back again"])
@@ -88,15 +87,22 @@ def test_a_retired_sensor_keeps_the_gaps_before_its_last_record(trio: Cluster) -
     assert gaps() == both[:1]
 
 
-@known_bug("a retirement is a gap only once it has ended", fails_at="== while_retired")
-def test_a_retirement_is_the_same_gap_in_every_span(trio: Cluster) -> None:
+def test_a_retirement_is_no_gap_in_any_span(trio: Cluster) -> None:
+    def gaps_at(instant: str, end: str) -> int:
+        return sum(nanos(gap["from"]) < nanos(instant) <= nanos(gap["to"])
+                   for gap in rows(trio, "gaps", "@1", end))
+
+    def stable_soon() -> str:
+        return str(trio.json("at", now(0.5), "--wait", "60s", "--json")["at"])
+
     trio("sensors", "pmu", "--add", "v", "--rate", 1000)
     save(trio, "pmu")
     trio("sensors", "pmu", "--retire")
-    while_retired = len(rows(trio, "gaps", "@1", now(0.2)))
+    retired = eventually(lambda: gaps_at(at := stable_soon(), at) == 0 and at)
     trio("sensors", "pmu", "--restore")
-    trio("at", now(0.2), "--wait", "60s")
-    assert len(rows(trio, "gaps", "@1", save(trio, "pmu"))) == while_retired
+    restored = eventually(lambda: gaps_at(at := stable_soon(), at) == 1 and at)
+    end = save(trio, "pmu")
+    assert (gaps_at(retired, end), gaps_at(restored, end)) == (0, 1)
 
 
 def test_a_held_gap_stays_though_its_sensor_moves(cluster: Cluster) -> None:

@@ -27,10 +27,14 @@ struct Case {
   Sensor sensor{.timing = {100}};
   std::vector<Stretch> absences;
   Instant end = end_of_time;
+  std::vector<std::int64_t> service;  // When it was retired, restored, retired again and so on.
 
   std::vector<Gap> gaps() const {
     Dataset dataset;
     dataset.sensors.push_back(sensor);
+    for (std::size_t nth = 0; nth < service.size(); ++nth)
+      dataset.label_changes.push_back(
+          {.before = {.retired = nth % 2 == 1}, .after = at(service[nth])});
     GapFinder finder(dataset, {SensorId{}}, at(100), at(200));
     finder.add_start(records_at(before));
     const RangeAnswer page{.records = SharedBytes(encoded(records_at(saved))),
@@ -63,6 +67,18 @@ TEST(Gaps, CountNoFutureRecord) {
   std::vector found{gap(110, 150)};
   count_late(dataset, records_at({120, 130}), std::vector{Verdict::future, Verdict::late}, found);
   EXPECT_THAT(found, ElementsAre(gap(110, 150, 1)));
+}
+
+TEST(Gaps, LeaveOutARetirementThatHasEnded) {
+  EXPECT_THAT((Case{.before = {100}, .saved = {190, 200}, .service = {105, 185}}.gaps()),
+              IsEmpty());
+  EXPECT_THAT((Case{.before = {100}, .saved = {190, 200}, .service = {130, 160}}.gaps()),
+              ElementsAre(gap(100, 130), gap(160, 190)));
+  EXPECT_THAT((Case{.before = {20}, .service = {50, 120, 150, 170, 250, 300}}.gaps()),
+              ElementsAre(gap(120, 150), gap(170, 200)));
+  EXPECT_THAT(
+      (Case{.sensor = {}, .absences = {{{}, at(110), at(190)}}, .service = {130, 160}}.gaps()),
+      ElementsAre(gap(110, 130, 0, false), gap(160, 190, 0, false)));
 }
 
 TEST(Gaps, AreCutToTheSpan) {
