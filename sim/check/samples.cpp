@@ -287,13 +287,11 @@ void Samples::on_verdict(const Record& record, Verdict verdict, bool of_impostor
   if (verdict == Verdict::unknown) return check_unknown(sample, now);
   const bool logged_again = entry != nullptr && is_passed(entry->verdict) && is_passed(verdict) &&
                             may_miss_first_entry(sample);
-  // Two gateways' entries are in order of their logging stamps, whichever was delivered first. So
-  // either may stand, but only one.
-  if (verdict != Verdict::conflict && !logged_again && sample.heard_by_two && entry != nullptr &&
-      entry->verdict != Verdict::saved) {
-    REQUIRE(std::exchange(sample.impostor_stands, of_impostor) != !of_impostor,
-            "{} and its impostor are both called {}", show(record.key), name_of(verdict));
-    of_impostor = false;
+  // Of two gateways' entries, the one with the earlier logging stamp stands. If that is the
+  // impostor's, the true record is the one that must be a conflict.
+  if (sample.heard_by_two && sample.has_impostor && entry != nullptr &&
+      !std::ranges::equal(truth_.record(*entry).values, sample.values)) {
+    of_impostor = !of_impostor;
   }
   if (verdict == Verdict::conflict || (of_impostor && !logged_again)) {
     REQUIRE(verdict == Verdict::conflict && sample.has_impostor,

@@ -30,9 +30,8 @@ struct Sample {
   bool may_seem_early = false;
   bool may_seem_sound = false;
   bool may_be_corrected = false;
-  bool heard_by_two = false;            // Gateways.
-  bool has_impostor = false;            // Its key is sent again with other values.
-  std::optional<bool> impostor_stands;  // Once either has been told that its entry is the first.
+  bool heard_by_two = false;  // Gateways.
+  bool has_impostor = false;  // Its key is sent again with other values.
   std::optional<Verdict> told;
 };
 
