@@ -66,7 +66,10 @@ std::unique_ptr<SpoolHeir> CoreThread::make_heir(const GatewayOptions& options) 
 Setup CoreThread::observed(Setup setup) {
   setup.spool_disk = spool_disk_.get();
   setup.workers = &loop_->workers();
-  if (hooks_ != nullptr) setup.lost_from = hooks_->lost_from;
+  if (hooks_ != nullptr) {
+    setup.lost_from = hooks_->lost_from;
+    setup.listens_since = hooks_->listens_since;
+  }
   setup.options.on_verdicts = [this, listener = setup.options.on_verdicts](const Verdicts& each) {
     rejections_.add(each, core_.clock());
     if (listener) listener(each);

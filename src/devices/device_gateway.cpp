@@ -76,6 +76,7 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   self->trace_ = std::make_unique<RunTrace>(cluster_file, self->former_->waiting_folders().back());
   self->feed_ = TRY(Feed::open({}, {timing::measuring_time, queued_bytes_max}));
   self->feed_->listen_to(own.devices, own.taps);
+  self->hooks_.listens_since = steady_now();
   if (self->former_->left_no_spool()) {
     log_event(Level::info, "spool_begun",
               {{"spool", own.spool.string()},

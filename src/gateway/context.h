@@ -48,6 +48,7 @@ struct Setup {
   Disk* spool_disk = nullptr;        // With no disk there is no spool.
   Workers* workers = nullptr;        // For that disk.
   std::optional<Instant> lost_from;  // Its sources' earlier runs may have lost all from then on.
+  Uptime listens_since = never;      // Its sources do, if they began before it.
 };
 
 // Where a draft is spread out in columns, to be encoded or reported. All share it, so it stays in

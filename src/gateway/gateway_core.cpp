@@ -169,6 +169,7 @@ Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
     }
     if (const Place* known = place_of(id)) {
       Sensors& sensors_there = known->writer->sensors();
+      sensors_there[known->index].has_no_source = false;
       if (std::exchange(sensors_there[known->index].released, false)) {
         sensors_there.set_reported(known->index, beginning_of_time);
       }
@@ -200,6 +201,8 @@ const Core::Place* Core::place_for_leftovers(SensorId id) {
   if (sensor != nullptr && place_of(id) == nullptr) {
     place(*sensor);
     release({&id, 1});
+    const Place& placed = places_[raw(id)];
+    placed.writer->sensors()[placed.index].has_no_source = true;
   }
   return place_of(id);
 }

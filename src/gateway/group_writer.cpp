@@ -374,6 +374,10 @@ void GroupWriter::start_or_end_streams() {
   group_.claims.set_resting(rests);
   if (rests && wanted && group_.stream.has_claims() && !sealer_.guard()) {
     RARE_PATH("gateway: an idle script lets go");
+    group_.stream.leave(take_still_absent());
+    on_closed();
+  }
+  if (wanted && group_.stream.has_hidden_an_absence()) {
     group_.stream.leave();
     on_closed();
   }
@@ -473,6 +477,7 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   StreamWriter* writer = stream.writer();
   if (writer == nullptr) return std::min({next, next_start(), watch_the_other()});
   stream.pass_on_hearing();
+  stream.pass_on_listening();
   if (context_.now.steady < kept_open_until_) next = std::min(next, kept_open_until_);
   // Until its clock is confirmed it takes no sensor on, and so judges no record.
   if (!stream.closing()) {
@@ -536,6 +541,7 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
         dataset.class_of(group_.id) != dataset.class_of(dataset.find(sensor.id)->group))
       sensor.moves_first_until = context_.now.steady + class_change_wait;
     Writer::load(index, tail);
+    if (stream().found_absent(sensor.id)) sensor.absent_after = group_.sensors.latest_stamp(index);
     const auto noted =
         tail != nullptr && sensor.carried ? last_move_in(context_, group_.id, *tail) : std::nullopt;
     if (!noted || noted->move->after < sensor.arrived_after) sealer_.note_arrival(index);

@@ -109,7 +109,7 @@ void Writer::start_or_end_stream(bool wanted) {
   // An Open is best closed once it has taken effect. A standby's may never.
   if (stream.opened()) {
     if (!group_.drafts.open().empty()) cut();
-    stream.finish();
+    stream.finish(take_still_absent());
     group_.sensors.set_writable(false);
     flowing_ = false;
   } else if (stream.standing_by() || stream.fatal() || group_.claims.stopped()) {
@@ -117,6 +117,19 @@ void Writer::start_or_end_stream(bool wanted) {
   } else if (stream.asks_the_wrong_nodes()) {
     ask_for_stream();
   }
+}
+
+// A script that only moves a sensor, or logs a late record of it, does not stand in for its
+// gateway.
+std::vector<SensorId> Writer::take_still_absent() {
+  std::vector<SensorId> absent;
+  for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
+    SensorState& sensor = group_.sensors[index];
+    const std::optional<Instant> after = std::exchange(sensor.absent_after, {});
+    if (after ? *after == group_.sensors.latest_stamp(index) : stream().found_absent(sensor.id))
+      absent.push_back(sensor.id);
+  }
+  return absent;
 }
 
 Uptime Writer::next_start() const {

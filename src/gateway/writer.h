@@ -100,6 +100,7 @@ class Writer {
   bool is_idle() const;
   Uptime idle_at() const;
   void start_or_end_stream(bool wanted);
+  std::vector<SensorId> take_still_absent();
   Uptime next_start() const;
   Uptime tend_claims();
 

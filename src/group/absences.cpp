@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
@@ -124,14 +125,41 @@ bool may_have_forgotten_absence(const Config& config, std::size_t sensors) {
 }
 
 void begin_absence(Config& config, const Stream& stream) {
-  if (stream.claims.empty()) return;
-  config.absences.push_back({stream.claims, stream.cut.seal});
+  begin_absence(config, stream, stream.claims);
+}
+
+void begin_absence(Config& config, const Stream& stream, std::vector<SensorId> among) {
+  std::ranges::sort(among);
+  Absence absence{{}, stream.cut.seal};
+  std::ranges::set_intersection(stream.claims, among, std::back_inserter(absence.sensors));
+  if (absence.sensors.empty()) return;
+  config.absences.push_back(std::move(absence));
   pack_absences(config);
 }
 
+void note_found_absent(const Config& config, Stream& stream) {
+  for (const Absence& absence : config.absences) {
+    if (absence.to != end_of_time) continue;
+    std::ranges::set_intersection(stream.claims, absence.sensors,
+                                  std::back_inserter(stream.found_absent));
+  }
+  std::ranges::sort(stream.found_absent);
+}
+
+Instant start_of_listening(const Open& open, Instant clock) {
+  if (open.listens_since <= Instant() || clock <= Instant() || open.listened_for < Duration::zero())
+    return beginning_of_time;
+  return std::min({open.listens_since, clock - open.listened_for, end_of_time});
+}
+
 void note_restart(Config& config, const Stream& stream, Instant started) {
-  if (stream.claims.empty() || started <= stream.cut.seal) return;
-  config.absences.push_back({stream.claims, stream.cut.seal, started});
+  // An earlier stream may have told of the first part, and have sealed none of it.
+  Instant from = stream.cut.seal;
+  for_each_absence(config, [&](const std::vector<SensorId>& sensors, const Hold& span) {
+    if (span.to > from && span.to != end_of_time && sensors == stream.claims) from = span.to;
+  });
+  if (stream.claims.empty() || started <= from) return;
+  config.absences.push_back({stream.claims, from, started});
   pack_absences(config);
 }
 

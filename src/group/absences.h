@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/epoch.h"
+#include "wire/group_messages.h"
 #include "wire/query.h"
 
 namespace freezeframe::protocol {
@@ -9,12 +10,22 @@ namespace freezeframe::protocol {
 // Before the stream is closed.
 void begin_absence(Config& config, const Stream& stream);
 
+// The same for some of its sensors, in any order.
+void begin_absence(Config& config, const Stream& stream, std::vector<SensorId> among);
+
+// Before `end_absences`, for a script's stream.
+void note_found_absent(const Config& config, Stream& stream);
+
 // Once the stream has claimed more sensors. Its writer heard nothing before it `started`, which is
 // past its floor if the frontier stood still meanwhile.
 void end_absences(Config& config, const Stream& stream, Instant started = beginning_of_time);
 
 // Before a later run of its gateway, which `started` then, takes an open stream's place.
 void note_restart(Config& config, const Stream& stream, Instant started);
+
+// A named gateway heard nothing before this. `clock` is the latest of the replicas' clocks, so that
+// neither a fast gateway nor a slow replica can mislead.
+Instant start_of_listening(const Open& open, Instant clock);
 
 // For a config whose `absences` were filled in by other means.
 void pack_absences(Config& config);

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/fail.h"
 #include "base/overloaded.h"
+#include "group/absences.h"
 #include "group/clock_stream.h"
 #include "stream/opening.h"
 
@@ -123,6 +124,8 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  [&](Open& open) {
                    publisher_.on_open(from, open, now);
                    drop_unlisted(open.claims);
+                   open.listens_since =
+                       start_of_listening(open, std::max(now.wall, peers_.latest_clock(now)));
                    resumption_.on_open(from, open,
                                        state_.committed ? &*state_.committed : state_.latest(),
                                        now.steady);

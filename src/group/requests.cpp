@@ -28,6 +28,7 @@ bool is_of_a_pair(const Open& open) { return open.after_silence && open.run == 0
 void close(Stream& stream) {
   stream.closed = true;
   stream.claims = {};
+  stream.found_absent = {};
 }
 
 Stream& open_stream(Config& config, Slot slot, Instant floor) {
@@ -81,28 +82,23 @@ bool allow_side_streams(Config& config, const Circumstances& circumstances) {
   return true;
 }
 
-// A named gateway heard nothing before this. A run is numbered by its clock at its start, but its
-// sources listen already while it waits for the directory. Erring the other way would put its first
-// record inside the absence, whose gap begins only after the last such.
-Instant start_of(const Open& open, const Settings& settings, Instant wall) {
-  constexpr Duration listens_ahead_max = 2s;
-  const Instant stated =
-      open.run != 0 ? Instant(Duration(static_cast<std::int64_t>(open.run))) : open.hears_from;
-  if (stated <= Instant() || stated >= end_of_time) return beginning_of_time;
-  return std::min(stated, wall) - listens_ahead_max - (open.run != 0 ? 0ns : settings.lateness);
+void note_claims(Config& config, Stream& stream, const Open& open, Instant started) {
+  if (open.run == 0 && !open.after_silence) note_found_absent(config, stream);
+  end_absences(config, stream, started);
 }
 
 bool apply_open(Config& config, const Open& open, std::optional<Duration> after_silence,
-                Instant wall, const Circumstances& circumstances) {
+                const Circumstances& circumstances) {
   if (open.side) return open_side_stream(config, open.nonce, open);
-  const Instant started = start_of(open, config.settings, wall);
+  const Instant started = open.listens_since > Instant() ? open.listens_since - first_record_age_max
+                                                         : beginning_of_time;
   if (const auto mine = std::ranges::find(config.streams, open.nonce, &Stream::nonce);
       mine != config.streams.end()) {
     if (mine->closed || !mine->takes_from(open.writer) ||
         !extend_claims(config, *mine, open.claims))
       return false;
     mine->hears_from = std::max(mine->hears_from, open.hears_from);
-    end_absences(config, *mine, started);
+    note_claims(config, *mine, open, started);
     return true;
   }
   const Stream* latest = config.latest_in(open.slot);
@@ -116,6 +112,7 @@ bool apply_open(Config& config, const Open& open, std::optional<Duration> after_
     if (config.settings.kind == DatasetKind::live) {
       floor = std::max(floor, latest->cut.seal);
       note_restart(config, *latest, started);
+      begin_absence(config, *latest, open.still_absent);
     }
     close(*std::ranges::find(config.streams, latest->id, &Stream::id));
   }
@@ -128,7 +125,7 @@ bool apply_open(Config& config, const Open& open, std::optional<Duration> after_
   stream.run = open.run;
   stream.writer = open.writer;
   stream.claims = open.claims;
-  end_absences(config, stream, started);
+  note_claims(config, stream, open, started);
   open_side_stream(config, open.with_side, open);
   return true;
 }
@@ -228,11 +225,10 @@ void Requests::add(Open open, Now now) {
   if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
   const Nonce nonce = open.nonce;
   silent_standbys_.erase(nonce);
-  wall_ = now.wall;
   opens_[nonce] = {std::move(open), now.steady + timing::open_lifetime};
 }
 
-void Requests::add(Finish finish, Now now) {
+void Requests::add(const Finish& finish, Now now) {
   opens_.erase(finish.withdrawn);
   silent_standbys_.erase(finish.withdrawn);
   if (finishes_.size() < opens_max) {
@@ -293,8 +289,7 @@ bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   });
   for (const auto* open : opens) {
     if (gives_way(open->request, config)) continue;
-    changed |=
-        apply_open(config, open->request, silence_before(open->request), wall_, circumstances);
+    changed |= apply_open(config, open->request, silence_before(open->request), circumstances);
   }
   // A sensor that nobody has claimed may have late records, or records in a spool.
   config.sensors_claimed = std::max(config.sensors_claimed, circumstances.sensors_listed);
@@ -321,10 +316,14 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
                         circumstances.silent_for(stream.id) >= stream.grace &&
                         !awaits_standby(stream, config);
     if (silent) RARE_PATH("term: silent stream closed");
-    const bool finished =
-        finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
-    if ((finished ? leaves_nobody(stream) : silent) && config.settings.kind == DatasetKind::live)
-      begin_absence(config, stream);
+    const auto finish = finishes_.find({stream.id, {}});
+    const bool finished = finish != finishes_.end() || finishes_.contains({{}, stream.nonce});
+    if ((silent || finished) && config.settings.kind == DatasetKind::live) {
+      begin_absence(config, stream,
+                    !finished || leaves_nobody(stream) ? stream.claims
+                    : finish != finishes_.end()        ? finish->second.request.still_absent
+                                                       : stream.found_absent);
+    }
     if (silent || finished || stream.split) {
       close(stream);
       changed = true;

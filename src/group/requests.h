@@ -28,7 +28,7 @@ bool has_sane_durations(const Settings& settings);
 class Requests {
  public:
   void add(Open open, Now now);
-  void add(Finish finish, Now now);
+  void add(const Finish& finish, Now now);
   void add(const Amend& amend, Now now);
   void expire(Now now);
 
@@ -63,7 +63,6 @@ class Requests {
 
   std::map<Nonce, Pending<Open>> opens_;
   Duration allowance_{};
-  Instant wall_ = beginning_of_time;                // When the last of those came.
   std::map<Nonce, Pending<Open>> silent_standbys_;  // Less their claims.
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;

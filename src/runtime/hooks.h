@@ -30,6 +30,7 @@ struct Hooks {
   std::optional<Instant> lost_from;
   // The same, of those that have ended since it was last called; or `end_of_time`. From any thread.
   std::function<Instant()> newly_lost_from;
+  Uptime listens_since = never;  // Gateways only. The source has listened since then.
   bool has_successor = false;  // As it finishes: its sources go on to another gateway of its slot.
   bool directory_is_silent = false;  // Gateways only. The source has just waited for it.
   // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.

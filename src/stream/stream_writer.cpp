@@ -118,7 +118,7 @@ Poll StreamWriter::poll() const {
 GroupMessage StreamWriter::request() const {
   // L1: a replica that does not know of side streams would open an ordinary one.
   if (open_.side && !(config_ && config_->has_side_streams())) return poll();
-  if (may_finish()) return Finish{stream_};
+  if (may_finish()) return Finish{.stream = stream_, .still_absent = open_.still_absent};
   if (state_ == State::opening || !wanted_.empty()) return opening();
   return poll();
 }

@@ -74,6 +74,15 @@ class StreamWriter {
     open_.after_silence = silence;
   }
 
+  // Changes `listens_since` and `listened_for`, likewise.
+  void open_as_listening(Instant since, Duration listened_for) {
+    open_.listens_since = since;
+    open_.listened_for = listened_for;
+  }
+
+  // Changes `still_absent`, in an Open and a Finish.
+  void set_still_absent(std::vector<SensorId> sensors) { open_.still_absent = std::move(sensors); }
+
   // Changes `grace`, likewise.
   void open_with_grace(Duration grace) { open_.grace = grace; }
 

@@ -116,6 +116,7 @@ struct Stream {
   bool split = false;  // Its writer has sent the replicas different batches, so it is closed.
   std::vector<BatchSum> void_batches;  // W5. Whoever has one drops it, and all after it.
   LastBatches reported;                // W4. Only in the config of a Report: what its sender holds.
+  std::vector<SensorId> found_absent;  // Sorted. A script's claims that ended an absence.
 
   bool takes_from(WriterId sender) const { return writer == WriterId{} || writer == sender; }
   bool holds_frontier() const { return !closed && !side; }

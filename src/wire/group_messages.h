@@ -30,7 +30,15 @@ struct Open {
   std::uint64_t run = 0;            // Higher for a later run of the slot. Zero if it is not known.
   WriterId writer{};                // The node fills it in.
   bool of_a_rival = false;          // L5. This side stream logs sensors that another slot writes.
+  // Set by a named gateway: when its sources began to listen, by its clock, and how long ago.
+  Instant listens_since = beginning_of_time;
+  Duration listened_for{};
+  std::vector<SensorId> still_absent;  // As in a Finish, of the stream that it `replaces`.
 };
+
+// An absence ends this long before `listens_since`. Otherwise a first record that was on its way
+// would fall inside the absence, whose gap begins only after the last such.
+constexpr Duration first_record_age_max = std::chrono::seconds(2);
 
 // How long a replica took to ack a batch. Only the writer can time all the replicas alike.
 struct AckTime {
@@ -69,6 +77,8 @@ struct Poll {
 struct Finish {
   StreamId stream{};
   Nonce withdrawn{};  // Or takes back an Open, and closes its stream if that has just opened.
+  // A script found these with no gateway, and has saved no record of them.
+  std::vector<SensorId> still_absent;
 };
 
 // ---- To a writer ----

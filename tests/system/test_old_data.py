@@ -19,21 +19,16 @@ from pathlib import Path
 import pytest
 from gateways import settings
 from harness import Cluster, eventually
+from old_clusters import OLD_DATA, unpacked
 from usage import EXPIRED, agreed_digests, digests, write
 
-ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("storage-*.tar.xz"))
+ARCHIVES = sorted(OLD_DATA.glob("storage-*.tar.xz"))
 
 
 @pytest.fixture(params=ARCHIVES, ids=[path.name for path in ARCHIVES])
 def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    shutil.unpack_archive(request.param, folder := tmp_path / "old")
-    cluster = Cluster(folder, groups=len(list(folder.glob("node-*/"))) // 3)
-    cluster.file.write_text(cluster.file.read_text().replace("127.0.0.1", cluster.host))
-    try:
-        cluster.up()
+    with unpacked(request.param, tmp_path) as cluster:
         yield cluster
-    finally:
-        cluster.close()
 
 
 def without_units(text: bytes) -> bytes:

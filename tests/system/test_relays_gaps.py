@@ -1,6 +1,9 @@
 """A relay has a gap for as long as no gateway listens, however the last one ended."""
 
+import shutil
 import time
+from collections.abc import Container
+from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
@@ -8,15 +11,15 @@ from known_bugs import known_bug
 from site_gateway import Gateway
 from substation import Publisher, breaker, goose, write_capture
 from test_substation import STATES, bus
-from usage import SECOND, archived, nanos, picture, rows
+from usage import SECOND, archived, nanos, now, picture, rows
 
 __all__ = ["bus"]
 
+START = 1_700_000_000 * SECOND
 
-@pytest.mark.parametrize("end, standby", [
-    ("clean stop", False), ("clean stop", True), ("power cut", False),
-    pytest.param("power cut", True, marks=known_bug(
-        "one of a pair does not tell its group when it started", fails_at="assert any("))])
+
+@pytest.mark.parametrize("standby", [False, True])
+@pytest.mark.parametrize("end", ["clean stop", "power cut"])
 def test_a_relay_has_a_gap_while_its_gateway_is_away(isolated: Cluster, bus: Publisher, end: str,
                                                      standby: bool) -> None:
     frame = goose(time.time_ns(), 1, breaker(True), 2000)
@@ -41,16 +44,75 @@ def test_a_relay_has_a_gap_while_its_gateway_is_away(isolated: Cluster, bus: Pub
                for gap in rows(isolated, "gaps", "@1", f"@{back}"))
 
 
-@pytest.mark.parametrize("cut", [29, pytest.param(10, marks=known_bug(
-    "a relay that falls silent between two captures stays good", fails_at='"bad_data"'))])
-def test_a_relay_that_falls_silent_in_a_capture_of_two_parts_is_bad(trio: Cluster,
-                                                                    cut: int) -> None:
-    start = 1_700_000_000 * SECOND
-    files = [write_capture(trio.dir / f"{part.start}.pcap", [
-        (start + n * SECOND, goose(start, 1, breaker(sender == 1), 2000, sender=sender))
-        for n in part for sender in (1, 2) if sender == 2 or n < 10])
-        for part in (range(cut), range(cut, 30))]
+def test_a_gateway_that_comes_back_with_no_spool_leaves_no_gap_while_it_listens(
+        isolated: Cluster, bus: Publisher) -> None:
+    """It has no copy of the catalogue either, so it can only listen until the nodes are back."""
+    frame = goose(time.time_ns(), 1, breaker(True), 60_000)
+    bus.report = lambda count: [frame] * (count % 400 == 0)
+    gateway = Gateway(isolated, settings := 'slot = "site"\n' + STATES)
+    eventually(lambda: picture(isolated, "now"))
+    for node in range(3):
+        isolated.kill(node)
+    gateway.kill()
+    away = time.time_ns()
+    shutil.rmtree(gateway.folder)
+    time.sleep(3)
+    gateway = Gateway(isolated, settings, wait=False)
+    eventually(lambda: "spool_begun" in gateway.log())
+    listening = time.time_ns()
+    time.sleep(4)
+    isolated.up()
+    gateway.wait_until_ready()
+    eventually(lambda: not rows(isolated, "gaps", "now-1ms", "now"))
+    gaps = rows(isolated, "gaps", f"@{away}", "now")
+    assert gaps and nanos(gaps[0]["from"]) == away
+    assert nanos(gaps[-1]["to"]) < listening
+
+
+def test_a_change_of_class_does_not_end_the_gap(isolated: Cluster, bus: Publisher) -> None:
+    isolated("dataset", "set", "live", "--class", "slow", "--lateness", "500ms")
+    frame = goose(time.time_ns(), 1, breaker(True), 60_000)
+    bus.report = lambda count: [frame] * (count % 400 == 0)
+    gateway = Gateway(isolated, STATES)
+    eventually(lambda: picture(isolated, "now"))
+    gateway.stop()
+    isolated("sensors", "*", "--move-to-class", "slow")
+    eventually(lambda: rows(isolated, "gaps", now(1), now(1.1)))
+    eventually(lambda: "is away" in isolated("status").stdout)
+
+
+def capture(cluster: Cluster, seconds: range, heard: Container[int], other: int = 2) -> Path:
+    """The first relay is `heard` in some seconds, and the `other` in all."""
+    return write_capture(cluster.dir / f"{seconds.start}.pcap", [
+        (START + n * SECOND, goose(START, 1, breaker(sender == 1), 2000, sender=sender))
+        for n in seconds for sender in (1, other) if sender == other or n in heard])
+
+
+def silent_at(cluster: Cluster) -> list[float]:
+    return [(nanos(each["stamp"]) - START) / SECOND for each in archived(cluster, "a")
+            if "bad_data" in each["flags"]]
+
+
+@pytest.mark.parametrize("parts", [
+    [(0, 29), (29, 30)], [(0, 10), (10, 30)], [(10, 30), (0, 10)], [(0, 5), (5, 10), (10, 30)]],
+    ids=str)
+@pytest.mark.parametrize("heard", [range(10), [*range(10), *range(20, 30)]], ids=["gone", "back"])
+def test_a_relay_that_falls_silent_in_a_capture_of_parts_is_bad(
+        trio: Cluster, parts: list[tuple[int, int]], heard: Container[int]) -> None:
+    files = [capture(trio, range(*part), heard) for part in parts]
+    trio("import", *files, "--dataset", "a", "--keep-open")
     trio("import", *files, "--dataset", "a")
-    records = archived(trio, "a")
-    last = [each for each in records if each["sensor"] == records[0]["sensor"]][-1]
-    assert "bad_data" in last["flags"]
+    assert silent_at(trio) == [11]
+
+
+def test_a_capture_of_another_network_shows_no_relay_to_be_silent(trio: Cluster) -> None:
+    trio("import", capture(trio, range(10), range(10)), capture(trio, range(10, 30), [], other=3),
+         "--dataset", "a")
+    assert not silent_at(trio)
+
+
+@known_bug("a relay that falls silent between two imports stays good", fails_at="== [11]")
+def test_a_relay_that_falls_silent_between_two_imports_is_bad(trio: Cluster) -> None:
+    trio("import", capture(trio, range(10), range(10)), "--dataset", "a", "--keep-open")
+    trio("import", capture(trio, range(10, 30), []), "--dataset", "a")
+    assert silent_at(trio) == [11]

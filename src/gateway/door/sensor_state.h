@@ -57,6 +57,7 @@ struct SensorState {
 
   bool doubted = false;             // A record of it is in doubt, and its later ones wait behind.
   bool released = false;            // No more records are expected, so it holds no seal.
+  bool has_no_source = false;       // Its records are all from a spool, or the other of a pair.
   bool rising = false;              // Its reports may advance the seal.
   Uptime distrusted_at = long_ago;  // When its times last failed to rise.
   Uptime noted_at = long_ago;
@@ -69,6 +70,9 @@ struct SensorState {
   std::optional<SensorTail> carried;
 
   std::optional<GroupId> gone_to;
+
+  // Its latest stamp, if this script found that its gateway was away.
+  std::optional<Instant> absent_after;
 
   // This gateway's catalogue may be too old to show them all.
   std::vector<Stay> stays;

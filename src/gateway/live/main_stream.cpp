@@ -47,6 +47,7 @@ void MainStream::start(std::vector<SensorId> claims, Duration patience, Nonce si
   if (context_.policy.shares_slot) stream.after_silence = patience;
   if (!writer_) asked_at_ = context_.now.steady;
   writer_.emplace(context_.network, std::move(stream));
+  writer_->set_still_absent(still_absent_);
   if (context_.run != 0) rank_this_run();
 }
 
@@ -87,6 +88,7 @@ MainStream::News MainStream::on_message(NodeId from, const GroupMessage& message
     note_fatal();
   } else if (!std::exchange(opened_, true)) {
     news.opened = true;
+    still_absent_.clear();
     trouble_.reset();
     last_stream_ = writer_->stream();
   }
@@ -99,6 +101,25 @@ void MainStream::pass_on_hearing() {
     const auto heard = context_.heard_at.find(node);
     if (heard != context_.heard_at.end()) writer_->on_heard(heard->second);
   }
+}
+
+Uptime MainStream::listens_since() const {
+  return std::min(context_.started_at, context_.setup.listens_since);
+}
+
+void MainStream::pass_on_listening() {
+  if (!context_.policy.has_named_slot) return;
+  const Instant since = context_.clock_at(listens_since());
+  writer_->open_as_listening(since, context_.now.steady - listens_since());
+  if (!context_.clock_confirmed) told_unconfirmed_ = std::min(told_unconfirmed_, since);
+}
+
+bool MainStream::has_hidden_an_absence() {
+  if (told_unconfirmed_ == end_of_time || !is_open() || !context_.clock_confirmed) return false;
+  const Instant told = std::exchange(told_unconfirmed_, end_of_time);
+  const Instant since = context_.clock_at(listens_since());
+  return since - context_.dataset->max_skew > told &&
+         since - first_record_age_max > writer_->sent().seal;
 }
 
 // A wrong clock may have given a dead forerunner the higher number, but no seal from after its
@@ -122,8 +143,9 @@ void MainStream::note_fatal() {
   }
 }
 
-void MainStream::finish() {
+void MainStream::finish(std::vector<SensorId> still_absent) {
   closing_ = true;
+  writer_->set_still_absent(std::move(still_absent));
   writer_->finish();
 }
 
@@ -165,6 +187,11 @@ bool MainStream::standing_by() const {
 bool MainStream::has_claims() const {
   const Stream* own = is_open() ? writer_->config()->find(writer_->stream()) : nullptr;
   return own != nullptr && !own->claims.empty();
+}
+
+bool MainStream::found_absent(SensorId sensor) const {
+  const Stream* own = opened_ ? writer_->config()->find(writer_->stream()) : nullptr;
+  return own != nullptr && std::ranges::binary_search(own->found_absent, sensor);
 }
 
 bool MainStream::has_company() const {

@@ -29,16 +29,29 @@ class MainStream {
   // Tells the writer when its nodes were last heard, about any group. Call it in each turn.
   void pass_on_hearing();
 
+  // Has the writer tell the group since when a named gateway listens. Call it in each turn.
+  void pass_on_listening();
+
+  // True once, when the nodes have shown that the open stream told that by a slow clock. Only the
+  // next stream can then tell the group of the time in which nobody listened.
+  bool has_hidden_an_absence();
+
   // Closes the open stream once all is acked.
-  void finish();
+  void finish(std::vector<SensorId> still_absent);
 
   // The next stream is to take this one's place, with no break in which the frontier could pass.
   // Call `on_closed` next.
-  void leave() { closing_ = true; }
+  void leave(std::vector<SensorId> still_absent = {}) {
+    closing_ = true;
+    still_absent_ = std::move(still_absent);
+  }
 
   // Whether the open stream has any sensor; and whether another writer's holds the frontier too.
   bool has_claims() const;
   bool has_company() const;
+
+  // Whether the open stream's claim of the sensor ended an absence. Only a script is told.
+  bool found_absent(SensorId sensor) const;
 
   // Each of these leaves no writer.
   void on_closed();
@@ -70,6 +83,7 @@ class MainStream {
  private:
   std::optional<Duration> silence_before_opening(const Stream* latest) const;
   void rank_this_run();
+  Uptime listens_since() const;
   bool has_a_successor() const;
   void note_fatal();
 
@@ -78,14 +92,16 @@ class MainStream {
   std::optional<StreamWriter> writer_;
   bool opened_ = false;
   bool closing_ = false;
+  std::vector<SensorId> still_absent_;  // Of the stream that it has left.
   Nodes replicas_;
   Nonce nonce_{};
   StreamId last_stream_{};
   Term term_seen_;
   Uptime asked_at_;  // For the latest stream.
   Uptime start_at_ = long_ago;
-  Uptime lost_at_ = long_ago;  // When a stream last closed against its will.
-  Duration back_off_{};        // As of then.
+  Uptime lost_at_ = long_ago;               // When a stream last closed against its will.
+  Duration back_off_{};                     // As of then.
+  Instant told_unconfirmed_ = end_of_time;  // The earliest `listens_since` by such a clock.
   std::optional<Error> trouble_;
   std::optional<Error> fatal_;
 };

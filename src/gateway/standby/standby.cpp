@@ -34,10 +34,12 @@ bool Standby::begin() {
   return !std::exchange(stood_by_, true);
 }
 
-// Of 1 Hz or more. It cannot tell whether the other hears that one.
+// One that no source has taken on, or a silent one of 1 Hz or more. It cannot tell whether the
+// other hears that one.
 bool Standby::lacks_a_sensor() const {
   const Sensors& sensors = group_.sensors;
   for (std::uint32_t index = 0; index < sensors.size(); ++index) {
+    if (sensors[index].has_no_source && sensors[index].is_here()) return true;
     const ClockTracker& clock = sensors.clock(index);
     const Duration overdue = context_.clock - clock.last_arrival() - silent_after;
     if (overdue <= 0ns || !sensors[index].is_here() || sensors[index].released) continue;
@@ -121,6 +123,7 @@ void Standby::listen() {
 }
 
 void Standby::on_frontier() {
+  if (may_be_deaf_) deaf_until_ = context_.now.steady;
   if (context_.now.steady >= reviewed_at_ + review_every) {
     reviewed_at_ = context_.now.steady;
     draining_ = late_.oldest() < reviewed_at_ - old_backlog;
@@ -191,7 +194,9 @@ Duration Standby::patience() const {
   Duration wanted = std::max(group_.stream.back_off(), (context_.clock - lateness - frontier) / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   // Taking over before it hears everything would make late what only the other has.
-  if (may_be_deaf_ || std::max(frontier, watch_.slot_sealed()) < hears_from())
+  const Instant sealed = std::max(frontier, watch_.slot_sealed());
+  if (may_be_deaf_ || sealed < hears_from() ||
+      (deaf_until_ && sealed < context_.clock_at(*deaf_until_)))
     return std::max(least, context_.grace());
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }

@@ -65,6 +65,7 @@ class Standby {
   Uptime reviewed_at_ = long_ago;
   bool draining_ = false;  // As of then.
   bool may_be_deaf_ = false;
+  std::optional<Uptime> deaf_until_;  // When that was last so.
 };
 
 }  // namespace freezeframe::gateway

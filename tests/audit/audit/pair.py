@@ -28,6 +28,8 @@ class Pair:
         self.splits: list[tuple[int, int]] = []
         self.kills: list[tuple[int, int]] = []
         self._down_since: dict[str, int] = dict.fromkeys(GATEWAYS, 0)
+        self._ended: set[Process] = set()
+        self._ending = threading.Lock()
         self._turn = threading.Lock()
         self._stopping = False
 
@@ -41,14 +43,16 @@ class Pair:
                                     stdout=subprocess.PIPE) as process:
                 self.processes[host] = process
                 for line in process.stdout or ():
-                    self._take_report(host, json.loads(line))
+                    self._take_report(host, process, json.loads(line))
             if process.returncode not in (0, -signal.SIGKILL):
                 self._record.troubles.append(f"{host} exited {process.returncode}")
             self._client.cut_power(host)
 
-    def _take_report(self, host: str, report: dict[str, object]) -> None:
+    def _take_report(self, host: str, process: Process, report: dict[str, object]) -> None:
         if report["state"] == "ready":
-            self.failed(host, self._down_since.pop(host, NEVER))
+            with self._ending:
+                if process not in self._ended:  # Its last words say nothing of its successor.
+                    self.failed(host, self._down_since.pop(host, NEVER))
         elif report.get("lost"):  # No buffer is ever full here.
             self._record.troubles.append(f"{host} counted records as lost: {report}")
 
@@ -100,8 +104,10 @@ class Pair:
 
     def end(self, hosts: list[str], how: signal.Signals = signal.SIGKILL) -> None:
         processes = [self.processes[host] for host in hosts]
-        for host in hosts:
-            self._down_since.setdefault(host, time.time_ns())
+        for host, process in zip(hosts, processes):
+            with self._ending:
+                self._ended.add(process)
+                self._down_since.setdefault(host, time.time_ns())
             if how == signal.SIGKILL:
                 self.kills.append((gateway := GATEWAYS.index(host), now := time.time_ns()))
                 self.switch.kills.put((1 << gateway, now))

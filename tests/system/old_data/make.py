@@ -150,6 +150,13 @@ def back_up_past_a_stall(scratch: Path, kept: Path) -> None:
     (kept / "stalled-answers.json").write_text(json.dumps(answers))
 
 
+def pack(cluster: Cluster, folder: Path, archive: Path) -> None:
+    text = cluster.file.read_text().replace(cluster.host, "127.0.0.1")
+    (folder / "cluster.toml").write_text(text)
+    subprocess.run(["tar", "-cf", archive, "-I", "xz -9", "--sort=name", "--exclude=*.log",
+                    "--exclude=.ballast", "--numeric-owner", "-C", folder, "."], check=True)
+
+
 def main(archive: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         cluster = Cluster(Path(scratch, "old"), groups=2)
@@ -165,10 +172,7 @@ def main(archive: Path) -> None:
             cluster.close()
         (kept / "answers.json").write_text(json.dumps(answers))
         back_up_past_a_stall(Path(scratch), kept)
-        text = cluster.file.read_text().replace(cluster.host, "127.0.0.1")
-        (kept / "cluster.toml").write_text(text)
-        subprocess.run(["tar", "-cf", archive, "-I", "xz -9", "--sort=name", "--exclude=*.log",
-                        "--exclude=.ballast", "--numeric-owner", "-C", kept, "."], check=True)
+        pack(cluster, kept, archive)
 
 
 if __name__ == "__main__":

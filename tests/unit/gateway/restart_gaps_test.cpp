@@ -1,0 +1,110 @@
+// What a group learns of the times when a sensor had no gateway.
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway::restart_gaps_test {
+namespace {
+
+std::vector<Absence> absences_in(Rig& rig, std::uint32_t group) {
+  const Seat& seat = rig.node(3 * group);
+  const auto status = static_cast<Node&>(*seat.machine).status(seat.now());
+  return status.at(GroupId{group}).config.value().absences;
+}
+
+// Whether the gateway is one of a pair, by how many seconds its clock is ahead on its return, and
+// whether its stream opens before the nodes have told it the time.
+using AfterAnOutageOfBoth = testing::TestWithParam<std::tuple<bool, int, bool>>;
+
+TEST_P(AfterAnOutageOfBoth, TheSilenceEndsJustBeforeTheGatewayListenedAgain) {
+  const auto [standby, ahead, opens_first] = GetParam();
+  const GatewayOptions options{.slot = "north", .standby = standby};
+  Rig rig({});
+  const SensorId relay = rig.add_sensor(0);
+  Station& first = rig.add_gateway({relay}, options);
+  rig.run_for(300ms);
+  first.kill();
+  rig.pause_group(0, true);
+  const Instant gone = rig.now();
+  rig.run_for(5s);
+
+  const Instant back = rig.now();
+  rig.gateway_clock_error = ahead * 1s;
+  Station& second = rig.add_gateway({relay}, options, false);
+  rig.run_for(4s);
+  rig.pause_group(0, false);
+  if (opens_first)
+    rig.loses = [](const KeyMessage& each) { return std::holds_alternative<Frontier>(each); };
+  rig.run_for(1s);
+  rig.loses = nullptr;
+  rig.run_for(3s);
+  ASSERT_EQ(second.write({relay, 1}).verdict, Verdict::saved);
+
+  const std::vector<Absence> absences = absences_in(rig, 0);
+  ASSERT_FALSE(absences.empty());
+  EXPECT_LE(absences.front().from, gone);
+  for (std::size_t nth = 1; nth < absences.size(); ++nth)
+    EXPECT_EQ(absences[nth].from, absences[nth - 1].to);
+  EXPECT_LT(std::chrono::abs(absences.back().to - (back - 2s)) / 1ms, 150);
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, AfterAnOutageOfBoth,
+                         testing::Combine(testing::Bool(), testing::Values(0, -1, -30, 30),
+                                          testing::Bool()));
+
+// Whether the script ends. Otherwise it falls idle.
+class ScriptWhileTheGatewayIsAway : public testing::TestWithParam<bool> {
+ protected:
+  Station& start_script() {
+    rig.add_gateway({relay, other}).kill();
+    rig.run_for(1s);
+    return rig.add_gateway({relay, other}, {});
+  }
+
+  void let_go(Station& script) {
+    if (GetParam()) script.core().finish();
+    rig.run_for(2s);
+  }
+
+  std::vector<SensorId> absent_in(std::uint32_t group) {
+    std::vector<SensorId> absent;
+    for (const Absence& each : absences_in(rig, group)) {
+      if (each.to == end_of_time)
+        absent.insert(absent.end(), each.sensors.begin(), each.sensors.end());
+    }
+    return absent;
+  }
+
+  Rig rig{{.groups = 2}};
+  SensorId relay = rig.add_sensor(0);
+  SensorId other = rig.add_sensor(0);
+};
+
+TEST_P(ScriptWhileTheGatewayIsAway, EndsOnlyTheSilenceOfASensorThatItSaves) {
+  Station& script = start_script();
+  ASSERT_EQ(script.write({relay, 1, rig.now() - 500ms}).verdict, Verdict::late);
+  ASSERT_EQ(script.write({other, 1, rig.now()}).verdict, Verdict::saved);
+  let_go(script);
+  EXPECT_EQ(absent_in(0), std::vector{relay});
+
+  Station& next = GetParam() ? rig.add_gateway({relay}, {}) : script;
+  ASSERT_EQ(next.write({relay, 2}).verdict, Verdict::saved);
+  let_go(next);
+  EXPECT_TRUE(absent_in(0).empty());
+}
+
+TEST_P(ScriptWhileTheGatewayIsAway, TakesTheSilenceAlongInAMove) {
+  Station& script = start_script();
+  ASSERT_EQ(script.write({other, 1}).verdict, Verdict::saved);
+  for (const SensorId sensor : {relay, other}) rig.move_sensor(sensor, 1);
+  rig.run_for(200ms);
+  let_go(script);
+  EXPECT_EQ(absent_in(1), std::vector{relay});
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, ScriptWhileTheGatewayIsAway, testing::Bool());
+
+}  // namespace
+}  // namespace freezeframe::gateway::restart_gaps_test
