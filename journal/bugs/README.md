@@ -7,7 +7,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [`--derive` rounded a summary's integers](derive-rounded-integers.md)
 - [`/v1/late` ignored its revision](the-late-page-ignored-its-revision.md)
 - [132 kV was stored as 66 V](a-cfg3-was-never-asked-for.md)
-- [A backlog behind causes never drains (not fixed)](a-backlog-behind-causes-never-drains.md)
+- [A backlog behind causes never drains (fixed in part)](a-backlog-behind-causes-never-drains.md)
 - [A backlog kept the sources unread, and a kill lost seconds](a-backlog-kept-the-sources-unread.md)
 - [A backlog lost its longer grace](a-backlog-lost-its-longer-grace.md)
 - [A backlog was saved with no seal, and filled tight disks for good](a-backlog-was-saved-with-no-seal.md)
@@ -40,6 +40,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A change of scale went unseen](a-change-of-scale-went-unseen.md)
 - [A change that was refused took effect later](a-refused-change-took-effect-later.md)
 - [A changed file was stored twice](a-changed-file-was-stored-twice.md)
+- [A class was read before a lost move was back](a-class-was-read-before-a-lost-move-was-back.md)
 - [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
 - [A clean stop closed streams that a kill would have left open](a-clean-stop-closed-streams-too-soon.md)
 - [A collector's credential could delete a group](a-collectors-word.md)
@@ -60,6 +61,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A dead script's successor sealed past its own records](a-dead-scripts-successor-sealed-past-its-records.md)
 - [A deaf gateway stopped sooner with a spool than without](a-deaf-gateway-with-a-spool-stopped.md)
 - [A denial came for the next sensor](a-denial-came-for-the-next-sensor.md)
+- [A derivation changed the events of stored channels](a-derivation-changed-stored-channels-events.md)
 - [A derived secondary value was exported as primary](a-derived-secondary-was-primary.md)
 - [A device changed its scale as the gateway connected](a-change-as-the-gateway-connected.md)
 - [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
@@ -144,6 +146,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A list of numbers made a channel of integers](a-list-of-numbers-made-integers.md)
 - [A long alias took gigabytes](a-long-alias-took-gigabytes.md)
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
+- [A look at an earlier copy hid the latest cut](a-look-at-an-earlier-copy-hid-the-latest-cut.md)
 - [A loss that no spool showed raised no alarm](a-loss-that-no-spool-showed.md)
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
 - [A lost sensor came back with only one of its groups](a-lost-sensor-came-back-in-one-group.md)
@@ -167,6 +170,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A newcomer chased its peer's base](a-newcomer-chased-its-peers-base.md)
 - [A newcomer kept a stale replica waiting (open)](a-newcomer-kept-a-stale-replica-waiting.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
+- [A node of 0.6.0 that was down could come to serve a dataset with classes](a-silent-old-node-got-a-class.md)
 - [A node took up another authority's credential](a-foreign-credential.md)
 - [A notice left out a gap before the first record](a-notice-left-out-a-first-gap.md)
 - [A pair had less grace than a lone gateway](each-of-a-pair-has-a-grace.md)
@@ -191,8 +195,11 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
 - [A quality that came before its value](a-quality-before-its-value.md)
 - [A quick restart left the spool unsent](a-quick-restart-left-the-spool-unsent.md)
+- [A quiet sensor is in neither class's picture, and first records can stay behind](a-quiet-sensor-is-between-classes.md)
 - [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
+- [A rank rounded its integers](a-rank-rounded-integers.md)
 - [A read bound its names more than once](names-were-bound-again.md)
+- [A read of the least instant overflowed](a-read-of-the-least-instant-overflowed.md)
 - [A rebalance undid a change of class](a-rebalance-undid-a-change-of-class.md)
 - [A record in doubt was passed](a-record-in-doubt-was-passed.md)
 - [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
@@ -209,6 +216,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A reload dropped a device's unread frames](a-reload-dropped-unread-frames.md)
 - [A reload threw away unread samples](a-reload-threw-away-unread-samples.md)
 - [A reload with a mistake was accepted](a-reload-with-a-mistake-was-accepted.md)
+- [A rename that was under way in a backup refused reads after the restore](a-restored-rename-refused-reads.md)
+- [A renewal made a guest a reader of everything](a-renewal-made-a-guest-a-reader.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
 - [A repair gave up what no peer had (open for some files)](a-repair-gave-up-what-no-peer-had.md)
 - [A repair slowed itself down](a-repair-slowed-itself-down.md)
@@ -258,8 +267,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
 - [A script saved a record in a sensor that had lost its name](a-script-wrote-by-an-old-name.md)
 - [A script sealed past the records that its caller had kept (open)](a-script-sealed-what-its-caller-kept.md)
-- [A script that is full of late records holds every picture (open)](a-full-script-held-every-picture.md)
+- [A script that is full of late records held every picture](a-full-script-held-every-picture.md)
 - [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
+- [A script that missed a rename held pictures for 10 s](a-missed-rename-held-pictures.md)
 - [A script that was far from its nodes could never write](a-far-script-could-never-write.md)
 - [A script that was run again in an outage exited 6](a-dead-script-was-blamed-for-an-outage.md)
 - [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
@@ -277,10 +287,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A shorter retention deleted a former hold without asking](a-former-hold-was-deleted-unasked.md)
 - [A shorter retention deleted history without asking](a-shorter-retention-did-not-ask.md)
 - [A shorter retention overlooked the late log](a-shorter-retention-overlooked-the-late-log.md)
+- [A silent tier held up the cuts of a healthy one](a-silent-tier-held-up-a-healthy-one.md)
 - [A site that was given up went on making the cuts](a-given-up-site-made-the-cuts.md)
 - [A slow cause just before a gateway is cut off](a-slow-cause-before-a-cut.md)
 - [A slow class stalled the cuts again and again](a-slow-class-stalled-the-cuts.md)
 - [A slow clock won a takeover](a-slow-clock-won-a-takeover.md)
+- [A slow dataset that was made again needed `NAME@ID`](a-slower-namesake-needed-its-id.md)
 - [A slow machine cut a backup early](a-slow-machine-cut-a-backup-early.md)
 - [A slow restart made a whole backlog late](a-slow-restart-made-a-backlog-late.md)
 - [A sorted log was stored an hour or a day off](a-sorted-log-was-an-hour-or-a-day-off.md)
@@ -318,9 +330,11 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
 - [A tracked device's clock stepped back, and nothing noticed](a-devices-clock-stepped-back.md)
 - [A tracked device's step forward was only worked off](a-devices-clock-stepped-forward.md)
+- [A trailing peer never heard that a node had a new process](a-trailing-peer-never-heard-of-a-successor.md)
 - [A true frame passed for a repeat of its `future` twin](a-true-frame-passed-for-its-future-twin.md)
 - [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
 - [A wait and a silent group](a-wait-and-a-silent-group.md)
+- [A wait for a cause had no last resort](a-wait-for-a-cause-had-no-last-resort.md)
 - [A wiped node was well for its first moments](a-wiped-node-was-well-at-first.md)
 - [A write on full disks exited 1](a-write-on-full-disks-exited-1.md)
 - [A writer could make up its replicas' rows](rows-made-up-by-a-writer.md)
@@ -360,6 +374,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An idle client lost a cluster that had moved](an-idle-client-lost-a-cluster-that-moved.md)
 - [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
 - [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)
+- [An idle script's record was late after its sensor had moved](an-idle-scripts-moved-sensor-was-late.md)
 - [An idle side stream kept a full disk full](an-idle-side-stream-kept-a-full-disk-full.md)
 - [An import gave a relay a rate](an-import-gave-a-relay-a-rate.md)
 - [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
@@ -370,7 +385,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An object that the server would not give stopped all eviction](an-object-that-the-server-withheld.md)
 - [An old catalogue called a group lost](an-old-catalogue-called-a-group-lost.md)
 - [An old disk revived a roster that had been given up](an-old-disk-revived-a-roster.md)
-- [An old list of drained nodes makes the directory wait](an-old-list-of-drained-nodes.md)
+- [An old list of drained nodes made the directory wait](an-old-list-of-drained-nodes.md)
 - [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
@@ -441,6 +456,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Old firings filled a trigger again](old-firings-filled-a-trigger-again.md)
 - [On-time records that a final picture has passed (open)](records-that-a-final-picture-has-passed.md)
 - [One bad quality hid a whole record](one-bad-quality-hid-a-record.md)
+- [One class that was down held up a whole trigger](one-class-held-up-a-whole-trigger.md)
 - [One dataset stopped the backup of all](one-dataset-stopped-every-backup.md)
 - [One early device kept a fast gateway's clock](one-early-device-outvoted-the-nodes.md)
 - [One extra HTTP answer shifted all the rest](an-extra-http-answer.md)
@@ -450,6 +466,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [One full replica never applied a retention](full-replica-never-rejoined.md)
 - [One GOOSE trip was stored as two](one-goose-trip-was-stored-as-two.md)
 - [One guessed rate invented and hid gaps](one-guessed-rate-invented-and-hid-gaps.md)
+- [One guest took every read of `serve`](one-guest-took-every-read.md)
 - [One machine counted as two hosts](one-machine-counted-as-two.md)
 - [One node on a folder of another life took over its group](folder-of-another-life.md)
 - [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
@@ -481,6 +498,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Reads behind a full link](reads-behind-a-full-link.md)
 - [Records expired before their trigger had checked them](unchecked-records-expired.md)
 - [Records expired without their rollups](records-expired-without-their-rollups.md)
+- [`recover` waited out the lateness, and blamed a sound node](recover-waited-out-the-lateness.md)
 - [Repeated glitches dragged a tracked clock's correction along](repeated-glitches-dragged-the-correction.md)
 - [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
 - [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
@@ -524,6 +542,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The records that a pushed-back caller had kept were late](a-pushed-back-callers-records-were-late.md)
 - [The span of a kill began too late](the-lost-span-began-too-late.md)
 - [The span of `extent` was expired](the-span-of-extent-was-expired.md)
+- [The tier's keepers stopped the backups of a cluster that had only moved](keepers-stopped-the-backups.md)
 - [The time that a group had kept was not used](the-time-that-a-group-kept-was-not-used.md)
 - [The two of a pair told their callers different things about one key](two-entries-for-one-key.md)
 - [The wait for a CFG-3 made a new device's frames late](the-wait-for-a-cfg3-made-frames-late.md)
