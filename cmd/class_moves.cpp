@@ -14,6 +14,10 @@ constexpr std::size_t adopted_at_once = 2048;
 
 constexpr Duration look_again_after = 50ms;
 
+// An idle script has no claim, and hears of a change only when it next fetches the catalogue. Until
+// then the new group would not wait for its records.
+constexpr Duration idle_scripts_hear_within = 1500ms;
+
 // The sensors whose records may still go to another class than the catalogue's.
 class Stragglers {
  public:
@@ -92,6 +96,12 @@ class Stragglers {
                                                AskStatus{}, timing::answer_wait);
     const ReplicaStatus* best = best_informed(status[group]);
     if (best == nullptr) return;
+    const auto is_idle = [](const Stream& stream) {
+      return stream.writer_holds_frontier() && stream.claims.empty();
+    };
+    if (steady_now() < began_ + idle_scripts_hear_within &&
+        std::ranges::any_of(best->config->streams, is_idle))
+      return;
     for (const auto& [id, arrived_after] : found_in_.at(group)) {
       if (claimant_of(*best->config, id) == nullptr && unwritten.size() < adopted_at_once &&
           can_arrive(id))
@@ -113,6 +123,7 @@ class Stragglers {
   std::map<GroupId, std::map<SensorId, Instant>> found_in_;  // With the instant of its arrival.
   std::map<GroupId, bool> answers_;  // Whether each new group did, in this look.
   std::string obstacle_;
+  const Uptime began_ = steady_now();
 };
 
 Result<> adopt_briefly(const std::string& cluster, const std::string& dataset,

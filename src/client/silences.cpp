@@ -43,13 +43,32 @@ void start_after(const Records& picture, std::span<Silence> silences) {
   }
 }
 
+// Of a moved sensor's groups, only the one that has the silence keeps that picture for a hold.
+Result<> start_by_its_own_group(DatasetReads& reads, const ReadOptions& options, Silence& silence) {
+  const PictureQuery query{.at = silence.ended_there, .sensors = std::vector{silence.sensor}};
+  const Parts parts =
+      TRY(reads.gatherer.update([&](Placement& known) { return known.plan(query); }));
+  const auto own =
+      std::ranges::find(parts, silence.group, [](const Part& part) { return part.question.group; });
+  const Error gone{ErrorCode::expired, "the end of the silence has expired"};
+  if (parts.size() == 1 || own == parts.end()) return fail(gone);
+  Records picture;
+  TRY(decode_picture(TRY(reads.await(reads.ask(own->question, options), query.at)), picture));
+  if (!picture.empty() && picture.stamp[0] > silence.to) return fail(gone);
+  start_after(picture, {&silence, 1});
+  return {};
+}
+
 // A hold keeps the picture at the end of each silence that outlasts it, and the group knows the
 // last record in one that has not ended. But an earlier release may have let that picture expire.
 Result<> start_without_picture(DatasetReads& reads, Instant to, ReadOptions options,
                                std::span<Silence> silences) {
   for (Silence& silence : silences) {
     if (silence.latest <= silence.to) silence.from = std::max(silence.from, silence.latest);
-    silence.in_doubt = silence.to != end_of_time && !silence.has_other_groups;
+    if (silence.ended_there == end_of_time) continue;
+    const Result<> found = start_by_its_own_group(reads, options, silence);
+    silence.in_doubt = is_gone(found);
+    if (!silence.in_doubt) TRY(found);
   }
   options.sensors = sensors_of(silences);
   auto picture = launch<Picture>([&](auto done) { reads.read_at(to, options, true, done); });

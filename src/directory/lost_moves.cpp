@@ -57,18 +57,24 @@ Edits LostMoves::take_back_labels(const Dataset& dataset) const {
   return with_new_settings(std::move(head));
 }
 
-// From each sensor's first move to a group that it is not known to have been in.
+// From each sensor's first move that the catalogue lacks. A return to a former group may be the
+// work of a writer with an old catalogue, so it counts only if that group shows a loss.
 LostMoves::Paths LostMoves::find_lost(const Dataset& dataset) {
   std::vector<ReplicaStatus::Move> moves;
   for (const GroupId group : dataset.groups)
     std::ranges::copy(std::exchange(shown_.at(group), {}), std::back_inserter(moves));
   std::ranges::stable_sort(moves, {}, &ReplicaStatus::Move::after);
   Paths lost;
+  std::map<SensorId, std::ptrdiff_t> reached;  // The place in its list of groups.
   for (const auto& [after, id, to] : moves) {
     const Sensor* sensor = dataset.find(id);
     if (sensor == nullptr || std::ranges::count(dataset.groups, to) == 0) continue;
-    if (lost.contains(id) ||
-        (sensor->group != to && std::ranges::count(sensor->former_groups, to) == 0)) {
+    std::vector<GroupId> listed = sensor->former_groups;
+    listed.push_back(sensor->group);
+    const auto next = std::find(listed.begin() + reached[id], listed.end(), to);
+    if (!lost.contains(id) && next != listed.end()) {
+      reached[id] = next - listed.begin();
+    } else if (lost.contains(id) || is_ahead(dataset, to) || std::ranges::count(listed, to) == 0) {
       lost[id].push_back(to);
     }
   }

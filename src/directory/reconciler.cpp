@@ -80,6 +80,12 @@ Duration frontiers_interval(const Dataset* dataset) {
   return std::max<Duration>(shortest / 32, timing::repeat_every);
 }
 
+bool must_fix_labels(const Dataset& dataset, GroupId group) {
+  return std::ranges::any_of(dataset.unfixed_changes, [&](std::size_t place) {
+    return dataset.find(dataset.label_changes[place].sensor)->home() == group;
+  });
+}
+
 Edit in_state(Group group, Group::State state) {
   group.state = state;
   return PutGroup{std::move(group)};
@@ -122,6 +128,8 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (kept.config) lost_moves_.on_labels(group, kept.config->settings.labels_version);
   if (auto moves = std::exchange(kept.moves, std::nullopt))
     lost_moves_.on_shown(group, std::move(*moves));
+  if (is_verified(kept) && kept.frontier > watch.passed.first && kept.frontier < end_of_time)
+    watch.passed = {kept.frontier, now.steady};
   // One that joins with a full disk would never catch up, and its group would stay at two.
   const bool joins_in_vain = kept.full && watch.joining == from;
   if (joins_in_vain) failed_to_join_.insert(from);
@@ -222,6 +230,20 @@ Instant Reconciler::stable_beside(const Dataset& dataset, GroupId group) const {
     stable = std::min(stable, frontier_of(watch->second.status));
   }
   return stable;
+}
+
+// C2. It is no earlier than this, by what the dataset's other groups have sealed.
+std::optional<Instant> Reconciler::time_beside(const Dataset& dataset, GroupId group,
+                                               Now now) const {
+  std::optional<Instant> time;
+  for (const GroupId id : dataset.groups) {
+    const auto watch = watches_.find(id);
+    if (id == group || watch == watches_.end()) continue;
+    const auto& [frontier, heard_at] = watch->second.passed;
+    if (frontier > beginning_of_time)
+      time = std::max(time, std::optional(frontier + (now.steady - heard_at)));
+  }
+  return time;
 }
 
 void Reconciler::hasten(GroupId group) {
@@ -607,6 +629,9 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     if (telling.stand_aside) nodes_.unsettle(node, now);
     if (dataset != nullptr) telling.listed = listings_.next_for(node, watch.status, *dataset);
     if (telling.listed) telling.listed->others_stable = others_stable;
+    if (const auto last = watch.status.find(node);
+        dataset != nullptr && last != watch.status.end() && last->second.awaits_time)
+      telling.clock = time_beside(*dataset, group.id, now);
     telling.wants_moves =
         dataset != nullptr && !dataset->archive && !lost_moves_.has_heard(group.id);
     network_.send(peer_of(node), {group.id, telling, watch.life});
@@ -628,7 +653,8 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
 
   const bool quiet = config != nullptr && group.state == Group::State::ready && !watch.last_call &&
                      is_one_of<AskStatus>(request) && losses_.has_heard(group.id) &&
-                     (dataset == nullptr || !lacks_listing(watch.status, *dataset));
+                     (dataset == nullptr || (!lacks_listing(watch.status, *dataset) &&
+                                             !must_fix_labels(*dataset, group.id)));
   if (quiet) {
     // A little apart for each group, so that the answers do not all come at once.
     const Duration interval = std::min(quiet_interval(catalog), frontiers_interval(dataset));

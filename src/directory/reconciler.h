@@ -57,6 +57,8 @@ class Reconciler {
     std::optional<Config> elsewhere;   // Of a replica on a node that the catalogue lacks.
     Uptime seek_at = never;            // When to ask every node for such a one.
     Duration seek_interval{};
+    // Its frontier, and when that was first heard.
+    std::pair<Instant, Uptime> passed{beginning_of_time, long_ago};
     Life life{};
     Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
@@ -82,6 +84,7 @@ class Reconciler {
   void hasten(GroupId group);
   void send_placements(const Catalog& catalog, const Config& own, Now now);
   Instant stable_beside(const Dataset& dataset, GroupId group) const;
+  std::optional<Instant> time_beside(const Dataset& dataset, GroupId group, Now now) const;
   void send_drops(const Catalog& catalog, Now now);
 
   Network& network_;

@@ -62,6 +62,10 @@ void GroupClock::on_client_clock(Peer from, Instant clock) {
   if (!is_node(from) && is_a_time(clock) && lacks_a_ceiling()) witnesses_.hear(from, clock);
 }
 
+void GroupClock::on_time_of_siblings(Instant time, Now now) {
+  if (is_a_time(time) && lacks_a_ceiling()) of_siblings_ = offset_of(time, now);
+}
+
 void GroupClock::on_writer_clock(Peer from, StreamId stream, Instant clock) {
   if (!lacks_a_ceiling()) return;
   on_client_clock(from, clock);
@@ -272,6 +276,8 @@ bool GroupClock::is_borne_out(Duration middle, Now now) const {
   const Instant time = instant_at(middle, now);
   if (awaited_ > time - timing::long_wait && awaited_ < time + timing::long_wait) return true;
   const auto latest = witnesses_.latest();
+  // A group that no writer uses may hear no client at all.
+  if (!latest && of_siblings_ && is_near(*of_siblings_)) return true;
   return (latest && is_near(latest->offset)) ||
          (!is_new && is_near(offset_of(bound, {.steady = working_since_})));
 }

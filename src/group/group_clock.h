@@ -24,6 +24,8 @@ class GroupClock {
   std::optional<Duration> ceiling() const { return ceiling_; }
 
   void on_client_clock(Peer from, Instant clock);
+  // From the directory: by the frontier of another group of the dataset, it is at least so late.
+  void on_time_of_siblings(Instant time, Now now);
   void on_writer_clock(Peer from, StreamId stream, Instant clock);
   void on_disconnect(Peer peer) { witnesses_.forget(peer); }
 
@@ -122,6 +124,7 @@ class GroupClock {
   std::optional<Duration> recalled_;
   std::optional<Duration> outrun_;
   Witnesses witnesses_;
+  std::optional<Duration> of_siblings_;
   std::set<StreamId> writers_heard_;
   Instant awaited_ = beginning_of_time;
   Uptime working_since_ = never;

@@ -161,6 +161,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](AskStatus& ask) {
                    clock_.on_client_clock(from, ask.clock.value_or(end_of_time));
+                   if (ask.clock && is_node(from)) clock_.on_time_of_siblings(*ask.clock, now);
                    if (ask.listed && is_node(from))
                      state_.listing.tell(*ask.listed, node_of(from), state_.running);
                    if (is_node(from)) greet_successors(ask.moved_to);

@@ -153,9 +153,12 @@ void GapFinder::add_absent(const Sensor& sensor, const Absent& absent,
   const auto known = latest_.find(sensor.id);
   const Instant latest = known != latest_.end() ? known->second : beginning_of_time;
   const auto stay_until = [&](Instant left) {
-    const Silence silence{sensor.id, std::max(absent.stretch.first, arrived),
-                          std::min(absent.stretch.last, left), latest,
-                          !sensor.former_groups.empty()};
+    const Silence silence{sensor.id,
+                          std::max(absent.stretch.first, arrived),
+                          std::min(absent.stretch.last, left),
+                          latest,
+                          absent.group,
+                          absent.stretch.last};
     if (group == absent.group && silence.from < silence.to) silences.push_back(silence);
   };
   for (const MovedSensor& move : those_of(sensor.id, moves_)) {

@@ -17,7 +17,8 @@ struct Silence {
   Instant from;
   Instant to;
   Instant latest = beginning_of_time;  // The sensor's last record that any answer showed.
-  bool has_other_groups = false;  // Its sensor has. They keep no picture at its end for a hold.
+  GroupId group{};
+  Instant ended_there = end_of_time;  // Past `to`, if the sensor left that group first.
   bool in_doubt = false;  // Records that it may have had are gone, so its gap may begin later.
 
   // Its records are known once this is stable.

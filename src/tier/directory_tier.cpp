@@ -37,9 +37,12 @@ class DirectoryTier::Cutters {
       if (is_dropped && (!done || cutter.knows_of_the_drop())) continue;
       std::string why = done ? warrant.doubt() : done.error().message;
       if (why.empty() && !is_dropped) why = cutter.flaw();
-      if (why.empty() || outcome.trouble) continue;
-      outcome.trouble = {
-          url, fmt::format("the tier {}, in the cuts of '{}': {}", url, dataset.head.name, why)};
+      if (why.empty()) continue;
+      // Whatever its code, an error ends only this dataset's round, and hides no other's.
+      if (!outcome.trouble) outcome.trouble = {url};
+      std::string& shown = outcome.trouble->trouble;
+      shown += fmt::format("{}the tier {}, in the cuts of '{}': {}", shown.empty() ? "" : "; ", url,
+                           dataset.head.name, why);
     }
     return outcome;
   }

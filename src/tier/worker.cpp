@@ -20,6 +20,33 @@ bool has_evicted(Round& round) {
   }
 }
 
+// After any error, `status` shows it, and the next round tries the same task again.
+bool lets_the_round_go_on(ErrorCode code) {
+  switch (code) {
+    // A full tier still lets what it has be evicted, and deleted.
+    case ErrorCode::no_space:
+      return true;
+    // The later tasks would meet the same.
+    case ErrorCode::unavailable:
+    case ErrorCode::overloaded:
+    case ErrorCode::unstable:
+    case ErrorCode::denied:
+    case ErrorCode::usage:
+    case ErrorCode::failed:
+    // The tier is not as this replica took it to be, so nothing may be evicted or deleted.
+    case ErrorCode::damaged:
+    case ErrorCode::not_found:
+    case ErrorCode::lost:
+    case ErrorCode::expired:
+    case ErrorCode::invalid:
+    case ErrorCode::mismatch:
+    case ErrorCode::rejected:
+    case ErrorCode::unsafe:
+      break;
+  }
+  return false;
+}
+
 }  // namespace
 
 Worker::Worker(Seat seat, Note note, storage::Folder folder, GroupId group,
@@ -82,8 +109,7 @@ void Worker::work_as_a_keeper(Round& round) {
     const Result<> done = task();
     if (done) continue;
     if (!round.out.failure) round.out.failure = done.error();
-    // A full tier still lets what it has be evicted, and deleted.
-    if (&task == tasks.data() || done.error().code != ErrorCode::no_space) break;
+    if (&task == tasks.data() || !lets_the_round_go_on(done.error().code)) break;
   }
 }
 

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import PATIENCE_S, Cluster
+from harness import PATIENCE_S, Cluster, eventually
 from nodes import paused
 from usage import Script, now, picture, record, save, verdict, write
 
@@ -82,3 +82,17 @@ def test_two_scripts_do_not_lead_each_other_into_a_group_that_is_too_new(cluster
     Script(cluster).save("one", time=taken)
     for _ in range(3):
         save(cluster, "two", time=taken)
+
+
+def test_a_change_of_class_gives_an_idle_script_time_to_hear_of_it(trio: Cluster) -> None:
+    def waits(name: str) -> bool:
+        script.write(record("relay", time=now()))
+        time.sleep(2)
+        began = time.monotonic()
+        trio("sensors", "relay", "--move-to-class", name)
+        return time.monotonic() - began > 1
+
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")
+    script = Script(trio)
+    # A starved script may not be idle yet.
+    eventually(lambda: all([waits("slow"), waits("default")]))

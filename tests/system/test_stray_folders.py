@@ -59,6 +59,17 @@ def test_a_lost_change_of_class_comes_back(cluster: Cluster) -> None:
     eventually(lambda: sensors(stamp) == ["a", "b"], 20)
 
 
+def test_so_does_one_to_a_class_that_the_sensor_had_been_in(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "300ms")
+    save(trio, "a")
+    for name in "slow", "default":
+        trio("sensors", "a", "--move-to-class", name)
+    with directory_put_back(trio):
+        trio("sensors", "a", "--move-to-class", "slow")
+        picture(trio, save(trio, "a"))
+    eventually(lambda: trio.json("sensors", "a", "--json")["sensors"][0]["class"] == "slow")
+
+
 def records_of_a_lost_sensor(cluster: Cluster, lateness: str, is_stable: bool) -> int:
     save(cluster, "a")
     cluster("dataset", "set", "live", "--class", "slow", "--lateness", lateness, "--groups", 2)
