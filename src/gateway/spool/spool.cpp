@@ -245,9 +245,15 @@ void Spool::start_sync() {
   syncing_ = true;
   const std::set<std::string> paths = std::exchange(unsynced_, {});
   const auto job = [&disk = disk_, paths]() -> Result<> {
+    const auto is_gone = [](const Result<std::shared_ptr<File>>& file) {
+      return !file && file.error().code == ErrorCode::not_found;
+    };
+    // A spent file is removed on another lane, before its sync or during it.
     for (const std::string& path : paths) {
-      const Result<std::shared_ptr<File>> file = disk.open(path);  // It may have been removed.
-      if (file || file.error().code != ErrorCode::not_found) TRY(TRY(file)->sync());
+      const Result<std::shared_ptr<File>> file = disk.open(path);
+      if (is_gone(file)) continue;
+      Result<> synced = TRY(file)->sync();
+      if (!synced && !is_gone(disk.open(path))) return synced;
     }
     return disk.sync_folder("");
   };
