@@ -21,6 +21,17 @@ constexpr std::uint64_t replayed_per_turn_max = 1 << 16;
 // A sensor's first records wait this long for its change of class, in case a group is out of reach.
 constexpr Duration class_change_wait = 2s;
 
+// A named gateway's stream leaves a silence from its last seal. In a slow class that can be long
+// before the move of its last sensor, which would have a gap in between.
+bool has_a_move_to_seal(const GroupState& group) {
+  if (!group.context.policy.has_named_slot || !group.stream.is_open()) return false;
+  for (std::uint32_t index = 0; index < group.sensors.size(); ++index) {
+    const SensorState& sensor = group.sensors[index];
+    if (sensor.gone_to && sensor.stayed_until > group.drafts.seal()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
@@ -315,7 +326,8 @@ bool GroupWriter::wants_stream() const {
   if (keeps_room_) return true;
   // A successor may have to follow a sensor through other groups before it is back in this one.
   if (group_.stream.opened() ? sealer_.guard().has_value() : visiting_) return true;
-  if (!group_.sensors.any_present()) return group_.stream.opened() && awaits_a_sensor_;
+  if (!group_.sensors.any_present())
+    return (group_.stream.opened() && awaits_a_sensor_) || has_a_move_to_seal(group_);
   return !is_idle() || expects_times();
 }
 
@@ -640,6 +652,7 @@ Migrant GroupWriter::release(const Departure& departure) {
   migrant.waiting = group_.waiting.take(index);
   give_up(index);
   group_.sensors[index].gone_to = departure.move.group;
+  group_.sensors[index].stayed_until = departure.move.after;
   SensorState& sensor = migrant.state;
   group_.unheard.erase(sensor.id);
   sensor.moved_away = false;

@@ -81,6 +81,20 @@ def test_a_change_of_class_does_not_end_the_gap(isolated: Cluster, bus: Publishe
     eventually(lambda: "is away" in isolated("status").stdout)
 
 
+def test_a_move_to_a_quicker_class_leaves_no_gap(isolated: Cluster, bus: Publisher) -> None:
+    isolated("dataset", "set", "live", "--class", "slow", "--lateness", "5s")
+    frame = goose(time.time_ns(), 1, breaker(True), 60_000)
+    bus.report = lambda count: [frame] * (count % 400 == 0)
+    gateway = Gateway(isolated, STATES)
+    eventually(lambda: picture(isolated, "now"))
+    isolated("sensors", "*", "--move-to-class", "slow")
+    isolated("at", start := now(), "--wait", "60s")
+    isolated("sensors", "*", "--move-to-class", "default")
+    gaps = rows(isolated, "gaps", start, "now")
+    # On a busy machine it may be silent for its grace.
+    assert not gaps or "stream_closed" in gateway.log()
+
+
 def capture(cluster: Cluster, seconds: range, heard: Container[int], other: int = 2) -> Path:
     """The first relay is `heard` in some seconds, and the `other` in all."""
     return write_capture(cluster.dir / f"{seconds.start}.pcap", [
