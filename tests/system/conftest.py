@@ -37,7 +37,7 @@ def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, Any, None]:
     from longest_first import expected_seconds
     # Long tests start together and take a while to reach their load, so they look for longer.
     look = min(max(expected_seconds().get(item.nodeid, 0) / 30, 0.05), 5)
-    seats = max(len(os.sched_getaffinity(0)) // 6, 1)
+    seats = max(len(os.sched_getaffinity(0)) // 4, 1)
     with admitted(Path(item.config.option.basetemp).parent, seats, lambda: spare_share(look)):
         yield
 
