@@ -21,4 +21,4 @@ That instant is not among the holds that a replica must have, since an earlier r
 
 **Holds that 0.6.0 kept.** If that release had already expired the end of such a silence, the true answer is gone. A sensor whose last record is the last one held leaves the same bytes as one that went on for a second more.
 The base's counts of expired keys looked like a way to tell, but they leave out automatic keys, and give no times. Guessing from how far the records ran ahead of the seal would swap a false gap for a hidden one.
-So `gaps` refuses that span as `expired`, and a bundle verifies with those gaps not confirmed. The first case now ends in that refusal. No test of the project covers it, since it needs the older program.
+So `gaps` refuses that span as `expired`, and a bundle verifies with those gaps not confirmed. The first case now ends in that refusal. `test_lost_silences.py` checks it on a cluster that 0.6.0 wrote.

@@ -9,4 +9,6 @@ The key still has one record, and both gateways agree on which.
 
 **What was tried.** No fix: it was found too late to test one.
 
-**Test.** `LoggedByEachOfAPair.AKeyKeepsItsEarlierRecord`, which is expected to fail. It passes if the second record comes a second later.
+**Test.** `LoggedByEachOfAPair.AKeyKeepsTheRecordWithTheEarlierLoggingStamp` holds it to the rule that the limits state.
+
+**The simulator's check.** For a while it let either record stand. It now works out from the delivered batches which entry has the earlier stamp, and demands that the other record is a `conflict`.

@@ -19,4 +19,6 @@ The other does the same, and then the one that has heard for longer goes on. No 
 
 **What to try next.** Let each `Open` list the spans that its gateway has heard, and let the group tell the writer how far it may seal. That is a change of the protocol.
 
+**Why no simple rule will do.** A sensor's records must be stamped in order, and each gateway has some that fall between the other's. So either the stream changes hands once for each restart, or the records do. Both need the writer to hold its seal for a gateway that may be dead, which is what broke P12 above. The promises state the exception.
+
 **Test.** `PairThatIsRestartedInAnOutage.*`, which is expected to fail.

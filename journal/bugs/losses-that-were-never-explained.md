@@ -5,7 +5,7 @@ A review of the project's own records listed four. This is how far each has been
 | What was seen | What was done | Outcome |
 |---|---|---|
 | With 200 merging units, 41,600 of 10,560,000 samples were neither saved nor counted. That is 43 ms of each unit. | 50 units ran against release 0.7.0, once each way, and the interface's own count was compared with the gateway's totals. With the gateway started first, 0.6 ms of each unit was unaccounted for: 18 packets, probably the interface's own. With both started together, 37 ms were. | Very likely samples that came before the gateway had opened its ring. It never heard them. |
-| An overloaded run lacked 7,310 final records. | Not reproduced. Its settings were not recorded. | Open |
+| An overloaded run lacked 7,310 final records. | Not reproduced. Its settings were not recorded. Under overload, [a standby could make on-time records late](a-standby-took-over-before-it-heard.md), but nothing shows that the run had a pair. | Open |
 | A record that came 250 ms before a kill had no verdict, on a starved host. | Only read. The 200 ms assume that the gateway gets a core, and a starved one can be any distance behind. The span that it reports goes by what it has written, and not by that bound. | Not reproduced |
 | 124,587 records of a starved pair had no verdict. | [An earlier entry](a-starved-pair-gave-no-verdicts.md) has two causes, with tests. The run was not repeated. | Probably mended |
 
