@@ -164,7 +164,7 @@ void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, N
   status.canvassed = {canvass, process_};
   if (const std::optional<UnusedNodes>& unused = drained_.nodes(); unused && canvass != Nonce{})
     status.canvassed = {canvass, process_, unused->drained, unused};
-  status.canvassed->folder_born = host_.tier.run.folder_born;
+  status.canvassed->place = host_.tier.run.place_checksum();
   if (group == directory_group) {
     status.warnings = warnings_;
     status.node = facts_;

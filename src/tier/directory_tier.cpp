@@ -67,10 +67,8 @@ DirectoryTier::DirectoryTier(const Host& host, Network& network, Workers& worker
     : host_(host), network_(network), jobs_(workers), cutters_(std::make_shared<Cutters>(host)) {}
 
 void DirectoryTier::on_status(NodeId from, GroupId group, const ReplicaStatus& status) {
-  const bool knows_keepers = status.canvassed && status.canvassed->folder_born;
-  heard_.runs[from] = knows_keepers
-                          ? Run{{}, raw(status.canvassed->process), *status.canvassed->folder_born}
-                          : Run();
+  const bool knows_keepers = status.canvassed && status.canvassed->place;
+  if (knows_keepers) heard_.places[from] = *status.canvassed->place;
   if (group == directory_group || !status.tier) return;
   std::vector<Voucher>& vouchers =
       heard_.vouchers[status.config ? status.config->settings.tier.life : status.life];

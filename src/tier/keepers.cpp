@@ -4,6 +4,8 @@
 
 namespace freezeframe::tier {
 
+std::uint64_t Run::place_checksum() const { return checksum(serialize(place)); }
+
 // One that is damaged is as good as none.
 Result<std::optional<Keeper>> Keepers::at(const std::string& key) const {
   const Result<Bytes> bytes = store_->get(key, {});
@@ -21,7 +23,8 @@ Result<std::optional<Keeper>> Keepers::of(GroupId group, NodeId node) const {
   return at(Home{life_, group}.keeper(node));
 }
 
-Result<std::vector<Keeper>> Keepers::some(std::size_t count) const {
+Result<std::vector<Keeper>> Keepers::some() const {
+  constexpr std::size_t count = 64;
   const std::vector<std::string> keys = TRY(store_->list(keepers_of(life_), "", count));
   std::vector<Keeper> keepers;
   for (const std::string& key : keys) {

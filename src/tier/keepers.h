@@ -17,6 +17,8 @@ struct Run {
   std::uint64_t id = 0;
   // When the file system made that folder's mark. A move keeps this, and a copy's is later.
   Instant folder_born = beginning_of_time;
+
+  std::uint64_t place_checksum() const;
 };
 
 // Stored as it is.
@@ -25,6 +27,9 @@ struct Keeper {
   bool is_sure = false;                 // Otherwise it waits to see if the last run is still alive.
   std::optional<std::uint64_t> ousted;  // That run began in this place while this one was alive.
   NodeId node{};
+
+  // It only stands for a run of release 0.7.0, which noted none.
+  bool is_presumed() const { return run.id == 0; }
 };
 
 // Those of one dataset. Every call that gives a Result blocks.
@@ -33,7 +38,7 @@ class Keepers {
   Keepers(std::shared_ptr<ObjectStore> store, Life life) : store_(std::move(store)), life_(life) {}
 
   Result<std::optional<Keeper>> of(GroupId group, NodeId node) const;
-  Result<std::vector<Keeper>> some(std::size_t count) const;
+  Result<std::vector<Keeper>> some() const;
   Result<bool> bear_out_any(std::span<const Voucher> vouchers) const;
 
   // What a node tells the operator, if it may not change the tier for that reason.

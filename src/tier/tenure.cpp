@@ -14,9 +14,11 @@ Result<bool> Tenure::sign(bool is_sure, std::optional<std::uint64_t> ousted) {
   return is_sure;
 }
 
-// For a node that the tier does not know. A keeper that has left the group vouches for nobody.
+// For a node that the tier does not know. A group's first keeper may have left it before it had
+// vouched for anybody.
 Result<bool> Tenure::is_unclaimed(const Facts& facts) const {
-  if (facts.manifest.claims.empty()) return TRY(keepers_.some(1)).empty();
+  if (facts.manifest.claims.empty()) return TRY(keepers_.some()).empty();
+  if (TRY(store_->list(home_.keepers(), "", 2)).size() > 1) return false;
   for (const NodeId node : facts.replicas) {
     if (TRY(keepers_.of(home_.group, node))) return false;
   }
@@ -42,8 +44,10 @@ Result<bool> Tenure::succeed(std::optional<Keeper> last, const Facts& facts) {
       had_a_note_ = true;
     }
   }
-  const bool may_be_the_original =
-      last ? run_.folder_born <= last->run.folder_born : TRY(is_unclaimed(facts));
+  // An image of the disks is as old as they are, so age counts only until a keeper is noted.
+  bool may_be_the_original = !last && TRY(is_unclaimed(facts));
+  if (last && last->is_presumed() && run_.folder_born <= last->run.folder_born)
+    may_be_the_original = std::ranges::all_of(TRY(keepers_.some()), &Keeper::is_presumed);
   only_waits_ = may_be_the_original && !lull_.has_seen_use();
   return may_be_the_original && lull_.has_lasted() ? sign(true) : false;
 }

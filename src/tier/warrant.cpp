@@ -1,18 +1,17 @@
 #include "tier/warrant.h"
 
+#include <algorithm>
+
 namespace freezeframe::tier {
 
 // A dropped dataset has no replica left that could become a keeper again.
 Result<bool> Warrant::has_the_last_keepers(const Heard& heard, Uptime now) {
-  constexpr std::size_t keepers_max = 64;
-  const std::vector<Keeper> keepers = TRY(keepers_.some(keepers_max));
-  bool may_be_the_original = keepers.empty();
-  for (const Keeper& keeper : keepers) {
-    const auto run = heard.runs.find(keeper.node);
-    if (run == heard.runs.end()) continue;
-    if (keeper.is_sure && keeper.run.id == run->second.id) return true;
-    may_be_the_original |= run->second.folder_born <= keeper.run.folder_born;
-  }
+  const std::vector<Keeper> keepers = TRY(keepers_.some());
+  const auto is_in_place = [&](const Keeper& keeper) {
+    const auto place = heard.places.find(keeper.node);
+    return place != heard.places.end() && place->second == keeper.run.place_checksum();
+  };
+  const bool may_be_the_original = keepers.empty() || std::ranges::any_of(keepers, is_in_place);
   const Cuts cuts = TRY(cuts_if_any(store_, life_));
   lull_.see(cuts.latest ? cuts.latest->at : beginning_of_time, now);
   return may_be_the_original && lull_.has_lasted();

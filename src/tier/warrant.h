@@ -11,7 +11,7 @@ namespace freezeframe::tier {
 // What a directory has heard from the nodes of its own cluster.
 struct Heard {
   std::map<Life, std::vector<Voucher>> vouchers;  // The latest few, and the latest first.
-  std::map<NodeId, Run> runs;                     // With no places.
+  std::map<NodeId, std::uint64_t> places;         // Their checksums.
 };
 
 class Warrant {

@@ -368,7 +368,7 @@ struct CanvassAnswer {
   Nonce process{};                     // Drawn at each start of the node.
   std::optional<Nodes> drained;        // As the directory last told it. An empty disk cannot say.
   std::optional<UnusedNodes> unused;   // Likewise.
-  std::optional<Instant> folder_born;  // O9. As in a tier::Run.
+  std::optional<std::uint64_t> place;  // O9. A checksum of its address and its data folder.
 };
 
 struct ReplicaStatus {

@@ -165,13 +165,25 @@ def test_nodes_that_move_one_at_a_time_need_no_operator(site: Site) -> None:
     await_cut(cluster, store, now())
 
 
-@pytest.mark.parametrize("has_keepers", [True, False])
-def test_nodes_that_all_get_new_addresses_need_no_operator(site: Site, has_keepers: bool) -> None:
+def test_an_image_of_the_disks_at_other_addresses_is_no_keeper(site: Site) -> None:
+    """The folders themselves stand for the image, since it has their birth times."""
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, now())
     kill_nodes(cluster, *cluster.nodes)
-    if not has_keepers:
-        remove(store, "*/keepers")
+    keepers, cut = keepers_in(store), cut_of(cluster, store)
+    cluster.file.write_text(on_other_hosts(cluster))
+    start_nodes(cluster, *cluster.nodes)
+    eventually(lambda: save(cluster, "relay"))
+    eventually(lambda: "in the cuts of 'live': this node may be a copy" in troubles(cluster)
+               or keepers_in(store) != keepers, PATIENCE_S)
+    assert (keepers_in(store), cut_of(cluster, store)) == (keepers, cut)
+
+
+def test_nodes_that_get_new_addresses_in_their_upgrade_need_no_operator(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, now())
+    kill_nodes(cluster, *cluster.nodes)
+    remove(store, "*/keepers")  # As under 0.7.0.
     cluster.file.write_text(on_other_hosts(cluster))
     start_nodes(cluster, *cluster.nodes)
     await_keepers(store, f"{cluster.network}.11:", 1)

@@ -201,7 +201,8 @@ TEST_F(DeletionTest, ACopyOfTheDirectoryNeitherCutsNorPurges) {
   snapshot(-5);
   const std::size_t objects = bucket.objects.size();
   for (const NodeId node : replicas) {
-    const Heard heard{{{home.life, {{home.group, node, 2}}}}, {{node, {"", 2, second(2)}}}};
+    const Heard heard{{{home.life, {{home.group, node, 2}}}},
+                      {{node, tier::Run{"there"}.place_checksum()}}};
     Cutter copy(store, home.life, {});
     Warrant warrant(store, home.life, {});
     for (const int weeks : {0, 1, 2, 3, 4, 5, 6, 7, 8}) {

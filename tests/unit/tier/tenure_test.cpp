@@ -82,8 +82,8 @@ TEST_F(TenureTest, ANewNodeOrACopiedFolderNeedsAVoucherThatThisTierBearsOut) {
   }
 }
 
-TEST_F(TenureTest, AFolderThatHasMovedGoesOnByItselfAndWarnsOfNothing) {
-  ASSERT_TRUE(renew(original));
+TEST_F(TenureTest, AFolderThatMovesAsItIsUpgradedGoesOnByItselfAndWarnsOfNothing) {
+  store_as_node_0();
   Tenure moved = start("there");
   for (int round = 0; !renew(moved); ++round) {
     ASSERT_LT(round, 20);
@@ -91,12 +91,10 @@ TEST_F(TenureTest, AFolderThatHasMovedGoesOnByItselfAndWarnsOfNothing) {
   }
 }
 
-TEST_F(TenureTest, AnImageOfTheDiskTakesNoOutageForTheEndOfItsOriginal) {
+TEST_F(TenureTest, AnImageOfTheDiskWaitsForAnOperatorThoughItsOriginalIsDown) {
   ASSERT_TRUE(renew(original));
   Tenure image = start("there");
-  EXPECT_FALSE(renew(image));
-  now += 1h;  // The tier is down.
-  EXPECT_FALSE(ever_keeps(image, {}, &original));
+  EXPECT_FALSE(ever_keeps(image));
   EXPECT_NE(image.doubt(), "");
   for (int pause = 0; pause < 10; ++pause) EXPECT_FALSE(ever_keeps(image));
   ASSERT_TRUE(store->remove(home.keeper({})));
@@ -116,11 +114,12 @@ TEST_F(TenureTest, ACopyLeavesTheTierToAnOriginalOfAnEarlierRelease) {
   }
 }
 
-TEST_F(TenureTest, AnOriginalTakesTheTierBackOnceItsCopyHasStopped) {
-  Tenure copy = start("there", {}, 1min);
-  ASSERT_TRUE(renew(copy));
-  EXPECT_TRUE(ever_keeps(original));
-  for (int pause = 0; pause < 10; ++pause) EXPECT_FALSE(ever_keeps(copy));
+TEST_F(TenureTest, ACopyGainsNothingByReplacingEveryReplica) {
+  Tenure first = start("first", NodeId{3});
+  Tenure second = start("second", NodeId{4});
+  ASSERT_TRUE(renew(first) && renew(second, {{home.group, NodeId{3}, first.run_if_keeper()}}));
+  Tenure spare = start("there", NodeId{1});
+  for (int pause = 0; pause < 10; ++pause) EXPECT_FALSE(ever_keeps(spare));
 }
 
 }  // namespace
