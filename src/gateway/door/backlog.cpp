@@ -45,9 +45,12 @@ std::vector<Parcel> pack(Context& context, Sensors& sensors,
     ++parcel.count;
   }
   // A later run puts the spool in order by these, and a sensor's line may span several.
-  Uptime earliest = never;
-  for (Parcel& parcel : boost::adaptors::reverse(parcels))
-    earliest = parcel.arrival.earliest = std::min(earliest, parcel.arrival.earliest);
+  Arrival rest;
+  for (Parcel& parcel : boost::adaptors::reverse(parcels)) {
+    rest.include(parcel.arrival);
+    parcel.arrival.earliest = rest.earliest;
+    if (parcel.arrival.unspooled != never) parcel.arrival.unspooled = rest.unspooled;
+  }
   return parcels;
 }
 

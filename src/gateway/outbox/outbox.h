@@ -108,6 +108,7 @@ class Outbox {
   void set_bytes(Cut& cut, std::size_t bytes) { bytes_ += bytes - std::exchange(cut.bytes, bytes); }
 
   // shelf.cpp
+  void put_dates_in_order(Uptime arrived_by);
   void spool(Cut& cut);
   void shelve(StreamWriter& writer);
   std::optional<std::size_t> read_back(std::size_t first, std::size_t bytes, StreamWriter& writer);
@@ -118,6 +119,7 @@ class Outbox {
   const bool shelves_;
   std::unique_ptr<Draft> open_;
   std::size_t open_spooled_ = 0;  // Of its records.
+  Uptime spooled_through_ = context_.now.steady;
   std::deque<Cut> cut_;
   std::size_t acked_ = 0;            // How many of `cut_`.
   std::size_t shelved_ = 0;          // How many after those.

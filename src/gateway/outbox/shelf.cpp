@@ -32,7 +32,27 @@ std::size_t Outbox::Cut::spooled_bytes() const {
   return sum;
 }
 
+// A later run orders the spool's entries by these dates. A record that has waited must not take its
+// batch, or the lines that are packed with it, ahead of an earlier batch. So the batches that are
+// due, and all before them, are dated just after the last review.
+void Outbox::put_dates_in_order(Uptime arrived_by) {
+  bool is_due = false;
+  Uptime next = spooled_through_ + Duration(cut_.size() + 2);
+  const auto date = [&](Draft& draft) {
+    const Uptime own = draft.arrival().unspooled;
+    if (own == never || draft.offers() == 0) return;
+    is_due = is_due || own <= arrived_by;
+    if (!is_due) return;
+    next = std::min(own, next - 1ns);
+    draft.include({.unspooled = next});
+  };
+  date(*open_);
+  for (std::size_t nth = cut_.size(); nth > acked_ + shelved_; --nth) date(*cut_[nth - 1].draft);
+  spooled_through_ = std::max(spooled_through_, arrived_by);
+}
+
 void Outbox::spool(Uptime arrived_by) {
+  put_dates_in_order(arrived_by);
   Spool& disk = *context_.spool;
   for (std::size_t nth = acked_ + shelved_; nth < cut_.size(); ++nth) {
     if (disk.lacks(cut_[nth].draft->arrival(), arrived_by) && !disk.puts_off()) spool(cut_[nth]);

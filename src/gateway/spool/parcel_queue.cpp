@@ -78,8 +78,12 @@ void ParcelQueue::push_back(Parcel parcel) {
   count_in(parcels_.emplace_back(std::move(parcel)));
 }
 
+// A later run orders the spool by `unspooled`.
 void ParcelQueue::push_front(std::vector<Parcel> parcels) {
+  Uptime next = empty() ? never : front().arrival.unspooled;
   for (; !parcels.empty(); parcels.pop_back()) {
+    if (Uptime& own = parcels.back().arrival.unspooled; own != never)
+      own = next = std::min(own, next);
     count_in(parcels_.emplace_front(std::move(parcels.back())));
   }
 }

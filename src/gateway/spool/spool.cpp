@@ -118,7 +118,10 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   }
   refused_ = refused_before;
   const FilePtr& file = file_for(group);
-  const Uptime earliest = label.arrival.earliest;
+  // A record that the spool has already has its place in the order, too.
+  const Uptime earliest = rewriting_ || label.arrival.unspooled == never
+                              ? label.arrival.earliest
+                              : std::max(label.arrival.unspooled, started_at_);
   SpoolLabel stored{earliest < started_at_ ? beginning_of_time : context_.clock_at(earliest),
                     context_.clock, label.drained, context_.greatest_base_of(label),
                     label.has_untimed};

@@ -137,5 +137,64 @@ TEST(LinesInTheSpool, KeepTheirOrderThroughARestart) {
     ASSERT_LT(load<double>(stored[row].values.data()), 2) << stored.seq[row];
 }
 
+// An effect waits from before a key's first record, and then shares an entry with its second.
+class BatchesInTheSpool : public testing::TestWithParam<int> {};
+
+TEST_P(BatchesInTheSpool, KeepTheirOrderThroughARestart) {
+  MemoryDisk spool;
+  Rig rig({.groups = 2, .lateness = 1s});
+  rig.spool = &spool;
+  const std::vector sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(1)};
+  const Token cause = rig.token({sensors[2], 1});
+  Station& first = rig.add_gateway(sensors);
+  rig.run_for(200ms);
+  first.seat.cut_off_from = GroupId{0};
+  first.send({sensors[1], 1, rig.now(), 0, {cause}});
+  rig.run_for(10ms);
+  const Instant time = rig.now();
+  first.send({sensors[0], 1, time, 1});
+  rig.run_for(GetParam() * 1ms);
+  first.send({sensors[2], 1, rig.now()});
+  for (int tick = 0; tick < 60; ++tick) {
+    first.send({sensors[0], 1, time, 2});
+    rig.run_for(Rig::tick);
+  }
+  first.stop();
+  rig.add_gateway(sensors);
+  rig.run_for(1500ms);
+  const Records stored = rig.stored();
+  const auto row = std::ranges::find(stored.sensor, sensors[0]);
+  ASSERT_NE(row, stored.sensor.end());
+  EXPECT_EQ(load<double>(stored[row - stored.sensor.begin()].values.data()), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, BatchesInTheSpool, testing::Values(10, 90, 200));
+
+// The second waits in a line, and shares an entry with an effect from before the first.
+TEST(LinesInTheSpool, PassNoBatchInARestart) {
+  MemoryDisk spool;
+  Rig rig({.groups = 2, .lateness = 1s});
+  rig.spool = &spool;
+  const std::vector sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(1)};
+  const Token cause = rig.token({sensors[2], 1});
+  Station& first = rig.add_gateway(sensors);
+  first.seat.cut_off_from = GroupId{0};
+  first.send({sensors[1], 1, rig.now(), 0, {cause}});
+  rig.run_for(10ms);
+  first.send({.sensor = sensors[0], .seq = 1, .value = 1, .session = 1});
+  rig.run_for(10ms);
+  first.send({.sensor = sensors[0], .seq = 1, .value = 2, .causes = {cause}, .session = 2});
+  rig.run_for(10ms);
+  first.stop();
+  rig.add_gateway(sensors).send({sensors[2], 1});
+  rig.run_for(1500ms);
+  const Records stored = rig.stored();
+  std::vector<double> values;
+  for (std::size_t row = 0; row < stored.size(); ++row) {
+    if (stored.sensor[row] == sensors[0]) values.push_back(load<double>(stored[row].values.data()));
+  }
+  EXPECT_EQ(values, (std::vector<double>{1, 2}));
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -73,32 +73,5 @@ TEST(SavedCauses, OneThatOnlyTheStandbyHadHasItsEffectInTheSameGroupSaved) {
   EXPECT_EQ(effect, Verdict::saved);
 }
 
-TEST(BatchesInTheSpool, KeepTheirOrderThroughARestart) {
-  MemoryDisk spool;
-  Rig rig({.groups = 2, .lateness = 1s});
-  rig.spool = &spool;
-  const std::vector sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(1)};
-  Station& first = rig.add_gateway(sensors);
-  first.seat.cut_off_from = GroupId{0};
-  first.send({sensors[1], 1, rig.now(), 0, {rig.token({sensors[2], 1})}});
-  rig.run_for(10ms);
-  const Instant time = rig.now();
-  first.send({sensors[0], 1, time, 1});
-  rig.run_for(10ms);
-  first.send({sensors[2], 1, rig.now()});
-  for (int tick = 0; tick < 60; ++tick) {
-    first.send({sensors[0], 1, time, 2});
-    rig.run_for(Rig::tick);
-  }
-  first.stop();
-  rig.add_gateway(sensors);
-  rig.run_for(1500ms);
-  const Records stored = rig.stored();
-  ASSERT_EQ(stored.size(), 2U);
-  const auto value = load<double>(stored[0].values.data());
-  const ExpectedToFail known("value");
-  EXPECT_EQ(value, 1);
-}
-
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -1,6 +1,7 @@
 // What a script holds, and for how long.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -26,7 +27,7 @@ TEST(IdleScript, LosesNoRecordToAnOutageOfItsGroup) {
 // Another script moves its sensor to group 1, whose only other sensor is rising.
 class IdleScriptsMovedSensor : public testing::TestWithParam<std::optional<Duration>> {
  protected:
-  void SetUp() override {
+  void let_another_move_it() {
     ASSERT_EQ(script.write({relay, 1, rig.now()}).verdict, Verdict::saved);
     run(1200);
     rig.move_sensor(relay, 1);
@@ -50,6 +51,7 @@ class IdleScriptsMovedSensor : public testing::TestWithParam<std::optional<Durat
 };
 
 TEST_P(IdleScriptsMovedSensor, HasTheLatenessOfItsNewGroup) {
+  let_another_move_it();
   const Duration lateness = GetParam().value_or(20ms);
   EXPECT_LT(rig.now() - rig.frontier(1), lateness + 30ms);
   const std::uint64_t ticket = script.send({relay, 3, rig.now() - lateness + 1ms});
@@ -59,6 +61,7 @@ TEST_P(IdleScriptsMovedSensor, HasTheLatenessOfItsNewGroup) {
 }
 
 TEST_P(IdleScriptsMovedSensor, LosesNoRecordToAnOutageOfItsOldGroup) {
+  let_another_move_it();
   rig.pause_group(0, true);
   const std::uint64_t ticket = script.send({relay, 3, rig.now()});
   run(800);
@@ -66,6 +69,17 @@ TEST_P(IdleScriptsMovedSensor, LosesNoRecordToAnOutageOfItsOldGroup) {
   EXPECT_EQ(rig.now() - rig.frontier(1) < 300ms, is_of_another_class);
   rig.pause_group(0, false);
   EXPECT_EQ(script.answer(ticket).verdict, Verdict::saved);
+}
+
+TEST_P(IdleScriptsMovedSensor, HasARecordSavedBeforeTheScriptsNextCatalogue) {
+  script.hears_catalog = false;
+  let_another_move_it();
+  const std::uint64_t ticket = script.send({relay, 3, rig.now()});
+  run(100);
+  script.core().on_catalog_fetched(rig.catalog());
+  const Verdict verdict = script.answer(ticket).verdict;
+  const ExpectedToFail known("verdict");
+  EXPECT_EQ(verdict, Verdict::saved);
 }
 
 INSTANTIATE_TEST_SUITE_P(Classes, IdleScriptsMovedSensor,
