@@ -1,4 +1,4 @@
-# A restart reordered a line (fixed in part)
+# A restart reordered a line
 
 **Who found it.** An independent test of the gateway.
 
@@ -8,9 +8,14 @@
 
 **Fix.** No entry claims a later arrival than one that was packed after it.
 
-**Cost.** None.
+**A second cause.** The first case still showed after that, in two runs of four. A batch that took up a record which had waited was dated by that one, and so went before earlier batches. So did an entry of lines.
 
-**What remains.** The first case still shows, in two runs of four, so that was not its only cause. A batch that takes up a record which has waited is dated by that one, and so goes before earlier batches.
-A whole fix needs each record's own order of arrival in the spool. Neither record has had a verdict, so no answer changes. `BatchesInTheSpool.KeepTheirOrderThroughARestart` is expected to fail.
+**Its fix.** An entry is dated only by the records that the spool lacked. The batches that are due, and all before them, are dated in order, just after the last review. Parcels that go back to a queue keep their order too.
 
-**Test.** `LinesInTheSpool.KeepTheirOrderThroughARestart`.
+**Not taken.** Each record's own order of arrival in the spool would change its format, and cost every spooled record.
+
+**Cost.** A batch may be spooled up to 100 ms sooner, if a later one has a record that waited.
+
+**What remains.** Entries that are written again after a failure of the disk are still dated by their oldest records. No test shows that.
+
+**Tests.** `LinesInTheSpool` and `BatchesInTheSpool`. The first case's script was no longer at hand.

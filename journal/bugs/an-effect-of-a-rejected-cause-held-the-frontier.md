@@ -10,6 +10,7 @@ The asker kept that outcome, but would not use one of unknown content for a toke
 It takes no fault. The question need only come over 12 ms plus the lateness after the cause's ack, to a writer that has been asked before. Faults and a busy machine supplied that delay.
 
 **Why the simulator missed it.** Its tokens had no content. Now half of them do, and 4 of the first 1,000 seeds then failed.
+That also showed a pair's writer holding pictures for 300 ms, for an untimed cause that never came. In the effect's own group that wait is mostly in vain, since the standby hands a record over only once the frontier has passed it. That is still open, so those causes' tokens have no content in the simulator.
 
 **Wrong guesses.** We suspected the backlog in runs, and the wait for names, since `status` had once spoken of a backlog. It says that of any gateway whose seal is behind.
 

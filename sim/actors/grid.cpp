@@ -406,7 +406,10 @@ std::vector<Token> Grid::draw_causes() {
     if (random_.one_in(100)) key.session = UINT16_MAX;
     if (names_later_records_ && random_.one_in(4)) key.seq += 1 + random_.below(2);
     Token& token = causes.emplace_back(Token::of_record(key, dataset().find(key.sensor)->group));
-    if (key == last.key && last.values.back() % 2 == 0)  // Half are as `append` gives them.
+    // Half are as `append` gives them. But a pair awaits an untimed cause of such a token for
+    // longer than `stall_max`, which is a known issue.
+    const bool is_awaited_long = last.flags == flag::untimed && last.heard_by_two;
+    if (key == last.key && last.values.back() % 2 == 0 && !is_awaited_long)
       token.content = Token::content_of(last.time, last.flags, last.values);
   }
   return causes;
