@@ -73,5 +73,19 @@ TEST(SavedCauses, OneThatOnlyTheStandbyHadHasItsEffectInTheSameGroupSaved) {
   EXPECT_EQ(effect, Verdict::saved);
 }
 
+TEST(MissingCauses, OneWithNoTimeStopsNoPictureOfAPair) {
+  Rig rig({});
+  const SensorId relay = rig.add_sensor(0);
+  const SensorId breaker = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({relay, breaker}, {.slot = "north", .standby = true});
+  Token cause = rig.token({relay, 1});
+  cause.content = Token::content_of({}, flag::untimed, {});
+  writer.send({breaker, 1, rig.now(), 0, {cause}});
+  rig.run_for(200ms);
+  const Duration lag = rig.now() - rig.frontier(0);
+  const ExpectedToFail known("(lag) <");
+  EXPECT_LT(lag, 100ms);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
