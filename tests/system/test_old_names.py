@@ -109,6 +109,17 @@ def test_a_script_that_missed_a_change_of_names_goes_on_without_the_directory(
     eventually(lambda: script.write(record("other"))["status"] == "saved")
 
 
+@known_bug("a name that was given away and back is refused", fails_at="script.write")
+def test_a_script_goes_on_by_a_name_that_has_come_back(cluster: Cluster) -> None:
+    script = miss_changes_of_names(cluster, ["other"], reused=True)
+    cluster("sensors", "other", "--rename", "stand-in", "--dataset", "west")
+    cluster("sensors", "gone", "--rename", "other", "--dataset", "west")
+    with paused(cluster, 0, 1, 2):
+        script.process.send_signal(signal.SIGCONT)
+        time.sleep(1.5)
+        assert script.write(record("other"))["status"] == "saved"
+
+
 @known_bug("a script that missed over 64 reuses of names waits for the directory",
            fails_at="timed")
 def test_a_script_that_missed_very_many_names_holds_no_frontier_for_long(cluster: Cluster) -> None:
