@@ -5,8 +5,9 @@ import shutil
 from collections.abc import Iterator
 
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import dead, kill_nodes, settle, start_nodes
-from usage import MakeCluster, digest, digests, loaded, picture, record, rows, save, write
+from usage import MakeCluster, digest, digests, loaded, picture, record, rows, save, within, write
 
 
 def test_a_replica_whose_files_are_deleted_copies_them_again(trio: Cluster) -> None:
@@ -68,6 +69,19 @@ def test_so_does_one_to_a_class_that_the_sensor_had_been_in(trio: Cluster) -> No
         trio("sensors", "a", "--move-to-class", "slow")
         picture(trio, save(trio, "a"))
     eventually(lambda: trio.json("sensors", "a", "--json")["sensors"][0]["class"] == "slow")
+
+
+@known_bug("a lost move that was not stable in its old group stays lost", fails_at="assert within")
+def test_so_does_one_that_is_not_stable_yet(trio: Cluster) -> None:
+    def is_back() -> bool:
+        return bool(trio.json("sensors", "a", "--json")["sensors"][0]["class"] == "default")
+
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "1h")
+    write(trio, record("a"), args=("--class", "slow"))
+    with directory_put_back(trio):
+        trio("sensors", "a", "--move-to-class", "default")
+        save(trio, "a")
+    assert within(5, is_back)
 
 
 def records_of_a_lost_sensor(cluster: Cluster, lateness: str, is_stable: bool) -> int:
