@@ -22,9 +22,14 @@ std::string_view take_last_line(std::string_view& text) {
   return line;
 }
 
+bool is_number(std::string_view cell) {
+  const std::size_t first = cell.find_first_not_of("+-.,");
+  return first != std::string_view::npos && is_digit(cell[first]);
+}
+
 // Whether the cell could be the start of one that is spelled like the other.
 bool is_shorter(std::string_view cell, std::string_view other) {
-  if (std::ranges::none_of(other, is_digit)) return other.starts_with(cell) && other != cell;
+  if (!is_number(other)) return other.starts_with(cell) && other != cell;
   // So 9.75 is as long as 10.25.
   const auto reach = [](std::string_view number) {
     const std::size_t mark = number.find_last_of(".,");
@@ -50,10 +55,12 @@ Result<> check_last_line(std::string_view rows, char separator, std::vector<Gues
   if (!has_values(last) || cell.ends_with('"')) return {};
   std::size_t compared = 0;
   std::size_t longer = 0;
+  bool are_numbers = true;
   while (!rows.empty() && compared < compared_max) {
     const std::string_view line = take_last_line(rows);
     if (!has_values(line)) continue;
     ++compared;
+    are_numbers = are_numbers && is_number(last_cell(line));
     if (is_shorter(cell, last_cell(line))) ++longer;
   }
   if (longer == 0) return {};
@@ -61,7 +68,8 @@ Result<> check_last_line(std::string_view rows, char separator, std::vector<Gues
       "it ends in {} with no line end, so that value may be cut short: delete the last line, or "
       "end it if it is whole",
       quote(cell));
-  if (longer == compared && compared > 1) return fail(ErrorCode::invalid, "{}", question);
+  if (are_numbers && longer == compared && compared > 1)
+    return fail(ErrorCode::invalid, "{}", question);
   guesses.push_back(
       {fmt::format("it ends in {} with no line end, and that value is taken to be whole",
                    quote(cell)),

@@ -188,7 +188,8 @@ Result<NumberStyle> find_style(const CsvHeader& header, const CsvColumns& column
   if (marks.points + marks.commas > 0)
     return NumberStyle{marks.points >= marks.commas ? '.' : ',',
                        marks.points == 0 || marks.commas == 0,
-                       !marks.groups && !marks.suggests_thousands()};
+                       (header.separator != ',' || marks.commas > 0) && !marks.groups &&
+                           !marks.suggests_thousands()};
   const bool point_in_doubt =
       header.separator == ';' || (header.separator != ',' && marks.suggests_thousands());
   if (marks.doubtful.empty() || (!has_comma() && !point_in_doubt)) return NumberStyle{};

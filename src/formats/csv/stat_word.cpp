@@ -44,7 +44,7 @@ bool names_any_stat(std::string_view heading) {
   std::erase(words, "");
   if (names_stat(heading) || words.empty()) return !words.empty();
   if (boost::icontains(heading, "pmu")) return std::ranges::any_of(words, names_stat);
-  return words.back() == "STAT" || (names_stat(words.back()) && heading.find(':') != heading.npos);
+  return names_stat(words.back()) && heading.find(':') != heading.npos;
 }
 
 bool is_in_bare_hex(const Cells& words) {

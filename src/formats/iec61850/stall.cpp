@@ -90,10 +90,14 @@ void Stall::wait(const Heard& sample, SensorTime continued, Duration period) {
   const Window& later = doubt_->window;
   if (const std::optional<Window>& earlier = doubt_->earlier) {
     // A queue that has filled by degrees is steady too, but loses samples all the time.
+    const bool is_whole = !earlier->has_losses && !later.has_losses;
     const bool is_steady =
         std::chrono::abs(later.least_lag - earlier->least_lag) <= length / gain_is_one_in &&
-        (doubt_->follows_silence || (!earlier->has_losses && !later.has_losses));
-    if (is_steady && is_prompt(later.least_lag, sample)) return place_as_live(sample);
+        (doubt_->follows_silence || is_whole);
+    // After an outage it may come by a slower path.
+    const bool may_be_rerouted = doubt_->follows_silence && is_whole && !doubt_->is_first_try;
+    if (is_steady && (may_be_rerouted || is_prompt(later.least_lag, sample)))
+      return place_as_live(sample);
     doubt_->is_first_try = false;
   }
   doubt_->earlier = std::exchange(doubt_->window, Window{came});

@@ -17,7 +17,7 @@ Result<Contents> parsed(std::string_view text, const FileOptions& options = {}) 
 }
 
 TEST(CsvDoubts, ALastValueThatIsCutShortIsRefused) {
-  for (const std::string_view value : {"230.125", "-4711", "1.25e+05", "closed", "0x21F0"}) {
+  for (const std::string_view value : {"230.125", "-4711", "1.25e+05", "0x21F0"}) {
     const std::string whole =
         fmt::format("time,a,v\n1700000000,1,{0}\n1700000001,2,{0}\n1700000002,3,{0}", value);
     ASSERT_EQ(rows_in(parsed(whole)).size(), 3U);
@@ -32,16 +32,20 @@ TEST(CsvDoubts, OneThatMayBeIsAGuess) {
   EXPECT_THAT(said_of(*parsed(above + "10.7")), Contains(says("'10.7' with no line end")));
   EXPECT_TRUE(parsed(above + "10.7\n")->guesses.empty());
   EXPECT_TRUE(parsed(above + "9.75")->guesses.empty());
+  EXPECT_EQ(parsed("time,state\n1700000000,OK\n1700000001,OK\n1700000002,").value().guesses.size(),
+            1U);
 }
 
 TEST(CsvDoubts, ASecondDecimalMarkIsNotTakenToGroupThousands) {
   for (const char* text : {"time;v;hz\n1700000000;230,5;59.981\n1700000001;230,6;60.002\n",
                            "time;v;hz\n1700000000;230.5;59,981\n1700000001;230.6;60,002\n",
                            "time;hz\n1700000000;59,98\n1700000001;60.002\n",
-                           "time,hz\n1700000000,59.98\n1700000001,\"60,002\"\n"})
+                           "time,hz\n1700000000,\"59,98\"\n1700000001,60.002\n"})
     EXPECT_THAT(error_of(parsed(text)), says("--decimal")) << text;
   EXPECT_THAT(rows_in(parsed("time;v;n\n1700000000;230,5;59.981\n", {.decimal_mark = ','})),
               ElementsAre(EndsWith("230.5 59981")));
+  EXPECT_THAT(rows_in(parsed("time,hz,v\n1700000000,59.98,\"230,123\"\n")),
+              ElementsAre(EndsWith("59.98 230123")));
 }
 
 TEST(CsvDoubts, APartOfASecondIsNotLeftOutOfTheTime) {
@@ -53,7 +57,7 @@ TEST(CsvDoubts, APartOfASecondIsNotLeftOutOfTheTime) {
 }
 
 TEST(CsvDoubts, AStatusWordMayHaveItsPmusName) {
-  for (const char* heading : {"PMU1:STAT", "North.STAT", "north:stat", "stat_pmu1"}) {
+  for (const char* heading : {"PMU1:STAT", "north:stat", "stat_pmu1"}) {
     const auto contents = parsed(fmt::format(
         "time,{},PMU2 STAT\n1700000000,0000,0000\n1700000001,8000,0000\n1700000002,0000,41E0\n",
         heading));
@@ -62,7 +66,7 @@ TEST(CsvDoubts, AStatusWordMayHaveItsPmusName) {
     EXPECT_THAT(contents->recordings[0].flags, ElementsAre(0, flag::bad_data, flag::bad_data));
   }
   EXPECT_TRUE(
-      parsed("time,pump stat,STAT_AMPS\n1700000000,-1,20000\n")->recordings[0].flags.empty());
+      parsed("time,pump stat,INV_STAT\n1700000000,-1,20000\n")->recordings[0].flags.empty());
 }
 
 }  // namespace

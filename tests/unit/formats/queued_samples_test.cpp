@@ -61,7 +61,7 @@ struct Path {
 
   void run(Duration length) {
     for (const auto end = number + length / period; number < end; ++number) {
-      const Instant sent{number * period + 1ms};
+      const Instant sent{number * period + delay};
       while (!queue.empty() && queue.front() <= sent) queue.pop_front();
       if (std::ssize(queue) >= room / period) continue;
       free_at = std::max(sent, free_at + std::chrono::round<Duration>(period / speed));
@@ -82,6 +82,7 @@ struct Path {
 
   Duration room = 100s;
   double speed = 10;
+  Duration delay = 1ms;
   Duration clock_error{};
   std::uint8_t synch = 2;
 
@@ -172,6 +173,19 @@ TEST(QueuedSamples, AfterAPlainOutageTheyWaitOnlyBriefly) {
     path.run(45ms);
     EXPECT_EQ(path.wrong(), 0) << outage / 1ms;
     EXPECT_EQ(path.not_good(), 0) << outage / 1ms;
+  }
+}
+
+TEST(QueuedSamples, AUnitMayComeBackByASlowerPath) {
+  for (const Duration outage : {2000ms, 2300ms}) {
+    Path path;
+    path.run(1300ms);
+    path.lose(outage);
+    path.delay += 70ms;
+    path.run(300ms);
+    EXPECT_EQ(path.wrong(), 0);
+    // With no break in the count, nothing shows that the first window's are live.
+    EXPECT_EQ(path.not_good(), outage == 2s ? 81 : 0);
   }
 }
 
