@@ -136,6 +136,7 @@ std::vector<Admission::Request> Admission::decide(const Catalog& catalog, const 
   for (const Seen& seen : routes) {
     const Sensor* sensor = seen.state == State::admitted ? dataset.find(seen.sensor) : nullptr;
     if (sensor != nullptr) chooser.reserve(sensor->name, seen.route->pmu.device, seen.current);
+    if (seen.current) chooser.note_heard(seen.route->pmu);
   }
   std::vector<Request> requests;
   ClusterStatus statuses;

@@ -202,6 +202,12 @@ bool SensorChooser::has_just_ended(const Sensor& sensor) const {
   return recorded_.contains(sensor.id) && (holder == holders_.end() || !holder->second.current);
 }
 
+bool SensorChooser::is_heard_at(const std::string& device, const Sensor& sensor) const {
+  return std::ranges::any_of(heard_, [&](const PmuFacts* pmu) {
+    return pmu->device == device && continues(pmu->spec, sensor);
+  });
+}
+
 // A tag that a sensor lacks, as those of earlier versions do, is no reason to leave it.
 SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
@@ -313,7 +319,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     best = found;
     choice.known = &sensor;
   };
-  bool same_retired = false;
+  std::optional<SensorId> same_retired;  // The latest that it would have continued.
   bool all_retired = false;  // Only then is a PMU that has changed not meant to be recorded.
   const auto was_its_sensor = [&](const Sensor& sensor) {
     return has_same_id(pmu.spec, sensor.tags) && match_of(sensor) >= Match::shared;
@@ -327,12 +333,15 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
       const SensorSpec& other = planned->second;
       if (!continues(pmu.spec, other.channels, other.tags, other.timing)) continue;
       if (is_of_bus(pmu.device) && origin_of(other.tags) != origin_of(pmu.spec.tags)) continue;
-      same_retired = all_retired = false;
+      same_retired.reset();
+      all_retired = false;
       break;
     }
     if (match_of(*sensor) == Match::nothing) continue;
     if (!sensor->retired) consider(*sensor, Match::unknown_gateway);
-    same_retired = same_retired || continues(pmu.spec, *sensor);
+    // Another substation may have the same private addresses.
+    if (match_of(*sensor) != Match::address && continues(pmu.spec, *sensor))
+      same_retired = std::max(same_retired, std::optional(sensor->id));
     all_retired = all_retired || (sensor->retired && was_its_sensor(*sensor));
   }
   // A sensor keeps its PMU under whatever name it has been given since, unless the settings give a
@@ -348,8 +357,8 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   for (auto [each, end] = retired_by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
     const Sensor& sensor = *each->second;
-    all_retired =
-        all_retired || (was_its_sensor(sensor) && continues(pmu.spec, sensor) && keeps_it(sensor));
+    if (was_its_sensor(sensor) && continues(pmu.spec, sensor) && keeps_it(sensor))
+      same_retired = std::max(same_retired, std::optional(sensor.id));
   }
   std::vector<const Sensor*> moved;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
@@ -357,7 +366,10 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     const Sensor& sensor = *each->second;
     if (was_its_sensor(sensor) && !continues(pmu.spec, sensor)) {
       all_retired = false;
-      same_retired = same_retired && !has_just_ended(sensor);
+      // It has gone back to its former settings, unless that sensor is of another PMU beside it.
+      if (same_retired && (has_just_ended(sensor) ||
+                           (sensor.id > *same_retired && !is_heard_at(pmu.device, sensor))))
+        same_retired.reset();
     }
     if (keeps_it(sensor) || match_of(sensor) == Match::operators_word)
       consider(sensor, Match::address);
@@ -377,7 +389,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   if (choice.known == nullptr && !moved.empty() && std::ranges::all_of(moved, is_of_the_first))
     choice.spec.tags.push_back({std::string(follows_tag), std::to_string(raw(moved.front()->id))});
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
-  choice.retired = choice.known == nullptr && (same_retired || all_retired);
+  choice.retired = choice.known == nullptr && (same_retired.has_value() || all_retired);
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&
                       !tag_in(choice.known->tags, gateway_tag).empty();
   choice.foreign = best == Match::address || best == Match::unknown_gateway;

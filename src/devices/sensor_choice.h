@@ -62,6 +62,9 @@ class SensorChooser {
   // Notes that the gateway was recording the sensor until now.
   void note_recorded(SensorId sensor) { recorded_.insert(sensor); }
 
+  // Notes that a device is sending this PMU now. It must outlive the chooser.
+  void note_heard(const PmuFacts& pmu) { heard_.push_back(&pmu); }
+
   // The one that it is known to have, or null.
   const Sensor* sensor_of(const PmuFacts& pmu) const;
 
@@ -97,6 +100,7 @@ class SensorChooser {
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
   bool was_left_by_its_device(const Sensor& sensor) const;
   bool has_just_ended(const Sensor& sensor) const;
+  bool is_heard_at(const std::string& device, const Sensor& sensor) const;
   bool is_shared(const Sensor& sensor) const;
   void note_sharers(Choice& choice) const;
   bool has_former_name(const Sensor& sensor) const;
@@ -114,6 +118,7 @@ class SensorChooser {
   std::multimap<SensorId, std::string_view> former_names_;
   std::map<std::string, Holder> holders_;
   std::set<SensorId> recorded_;
+  std::vector<const PmuFacts*> heard_;
 };
 
 }  // namespace freezeframe::devices

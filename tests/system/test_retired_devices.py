@@ -1,9 +1,41 @@
-"""A gateway records no device whose sensor is retired, whatever that is called by then."""
+"""A retired sensor stops the recording of its own device, under any name, and of no other."""
 
 from gateways import MakeDevice, listing
 from harness import Cluster, eventually
+from pmu import Layout
 from site_gateway import Gateway
 from usage import now, rows
+
+
+def await_records(cluster: Cluster, sensor: str) -> None:
+    since = now()
+    eventually(lambda: sensor in {each["sensor"] for each in
+                                  rows(cluster, "range", since, "now", "--with-late")}, 30)
+
+
+def test_a_pmu_that_is_set_back_while_its_gateway_is_off_is_recorded(
+        trio: Cluster, make_device: MakeDevice) -> None:
+    device = make_device()
+    for layout, sensor in (Layout(), "North"), (Layout(analogs=1), "North~2"):
+        device.state = (layout, 0)
+        gateway = Gateway(trio, listing(device))
+        await_records(trio, sensor)
+        gateway.stop()
+    trio("sensors", "North", "--retire")
+    device.state = (Layout(), 0)
+    Gateway(trio, listing(device), wait=False)
+    await_records(trio, "North~3")
+
+
+def test_so_is_a_retired_pmus_twin_at_another_gateway(trio: Cluster,
+                                                      make_device: MakeDevice) -> None:
+    text = listing(make_device())
+    west = Gateway(trio, 'slot = "west"\n' + text, "west")
+    await_records(trio, "North")
+    west.stop()
+    trio("sensors", "North", "--retire")
+    Gateway(trio, 'slot = "east"\n' + text, "east", wait=False)
+    await_records(trio, "North~2")
 
 
 def test_a_renamed_sensor_stays_retired(trio: Cluster, make_device: MakeDevice) -> None:
