@@ -197,6 +197,7 @@ Result<ImportReport> import_files(const Arguments& arguments) {
   }
   ImportOptions with_progress = arguments.import;
   with_progress.one_source = !arguments.file.sensor.empty();
+  with_progress.has_spools = std::ranges::any_of(paths, is_spool);
   with_progress.on_progress = [&](std::uint64_t saved, std::uint64_t total) {
     progress.show("saving row", saved, total);
   };

@@ -234,7 +234,25 @@ class Amendment {
     return {};
   }
 
+  // A file may have its sensor's name of then, or of now. A capture's was found by its source.
+  Result<> check_name_was_not_anothers(const Recording& recording) const {
+    if (options_.one_source || recording.capture.is_captured || options_.has_spools) return {};
+    const std::string& name = recording.sensor.name;
+    for (const LabelChange& change : dataset().label_changes) {
+      const std::string& present = dataset().find(change.sensor)->name;
+      if (change.before.name != name || present == name ||
+          change.after.value_or(end_of_time) < as_instant(std::ranges::min(recording.times)))
+        continue;
+      return fail(ErrorCode::invalid,
+                  "{}: its rows are from before '{}' was renamed to '{}'. An amendment cannot be "
+                  "undone: give --sensor with the present name of the sensor that is meant",
+                  recording.origin, name, present);
+    }
+    return {};
+  }
+
   Result<> survey(Recording& recording) {
+    TRY(check_name_was_not_anothers(recording));
     formats::sort_by_time(recording);
     const std::string name = recording.sensor.name;
     const auto mismatch = [&](const Error& error) {

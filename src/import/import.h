@@ -16,6 +16,7 @@ struct ImportOptions {
   // Off, since two devices' files would be merged unseen. `--sensor` turns it on, for one device's
   // overlapping logs. It has no measured gain. See journal/bugs/a-changed-file-was-stored-twice.md.
   bool one_source = false;
+  bool has_spools = false;  // Those give their sensors' present names.
   // Of an amendment: the user has said that values are in their sensors' units, where only one of
   // the two states any.
   bool same_units = false;

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "formats/iec61850/stream.h"
+#include "history/late/late_entries.h"
 #include "import/hearsay.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -111,13 +112,30 @@ class StoredRowFinder::Search {
       const Span part{std::max(from, kept.from), std::min(to, kept.to)};
       if (part.from > part.to) continue;
       if (part.from > reached_) TRY(read_last_by(part.from));
-      TRY(finder_.reader_.range(part.from, part.to, options_, [this](const Records& records) {
-        take(records);
-        return Result<>();
-      }));
+      for (const auto& [span, is_lost] : finder_.parts_of(part))
+        TRY(is_lost ? read_late_log(span) : read_view(span));
       reached_ = part.to;
     }
     return {};
+  }
+
+  Result<> read_view(Span span) {
+    return finder_.reader_.range(span.from, span.to, options_, [this](const Records& records) {
+      take(records);
+      return Result<>();
+    });
+  }
+
+  Result<> read_late_log(Span span) {
+    ReadOptions options = options_;
+    options.with_late = false;
+    const auto take_shown = [this](const Records& records, std::span<const Verdict> reasons) {
+      for (std::size_t row = 0; row < records.size(); ++row) {
+        if (storage::is_shown(reasons[row], records.stamp[row])) take_row(records, row);
+      }
+      return Result<>();
+    };
+    return finder_.reader_.rejected(span.from, span.to, options, take_shown);
   }
 
   // A picture still shows a sensor's last record from before the span that is kept. Only between
@@ -128,7 +146,7 @@ class StoredRowFinder::Search {
     // A late record would hide the saved one before it, which the final view still shows.
     for (const bool with_late : {true, false}) {
       options.with_late = with_late;
-      const auto records = TRY(finder_.reader_.at(at, options)).records;
+      const auto records = TRY(finder_.reader_.at(finder_.last_shown_by(at), options)).records;
       if (records->empty() || records->stamp[0] <= reached_) break;
       take(*records);
       last = std::max(last, records->stamp[0]);
@@ -142,15 +160,17 @@ class StoredRowFinder::Search {
 
   void take(const Records& records) {
     finder_.note_corrections(records);
-    for (std::size_t row = 0; row < records.size(); ++row) {
-      const std::uint32_t flags = records.flags[row];
-      has_passed_ |= records.stamp[row] > due_ && (flags & (flag::lifted | flag::late)) == 0;
-      if (const auto& heard = recording_.capture.heard) match_by_state(records, row, heard->first);
-      if (clock_.is_right && (flags & flag::corrected) != 0) {
-        match_by_stamp(records, row);
-      } else {
-        match_by_time(records, row);
-      }
+    for (std::size_t row = 0; row < records.size(); ++row) take_row(records, row);
+  }
+
+  void take_row(const Records& records, std::size_t row) {
+    const std::uint32_t flags = records.flags[row];
+    has_passed_ |= records.stamp[row] > due_ && (flags & (flag::lifted | flag::late)) == 0;
+    if (const auto& heard = recording_.capture.heard) match_by_state(records, row, heard->first);
+    if (clock_.is_right && (flags & flag::corrected) != 0) {
+      match_by_stamp(records, row);
+    } else {
+      match_by_time(records, row);
     }
   }
 
@@ -276,15 +296,47 @@ StoredRowFinder::StoredRowFinder(Reader& reader, DatasetHead dataset, Duration l
       longest_delay_(longest_delay),
       options_(std::move(options)) {}
 
-// One record at most is read.
+std::vector<StoredRowFinder::Part> StoredRowFinder::parts_of(Span span) const {
+  std::vector<Part> parts;
+  for (const auto& [after, through] : dataset_.lost) {
+    if (after >= span.to || through < span.from) continue;
+    if (after > span.from) parts.push_back({{std::exchange(span.from, after), after}});
+    parts.push_back({{span.from, std::min(through, span.to)}, true});
+    if (through >= span.to) return parts;
+    span.from = through;
+  }
+  parts.push_back({span});
+  return parts;
+}
+
+Instant StoredRowFinder::last_shown_by(Instant at) const {
+  for (std::size_t place = dataset_.lost.size(); place-- > 0;) {
+    const LostSpan& lost = dataset_.lost[place];
+    if (at > lost.after && at <= lost.through) at = lost.after;
+  }
+  return at;
+}
+
+// One record of each part at most is read.
 Result<bool> StoredRowFinder::has_expired(Instant from, Instant to) {
-  bool has_begun = false;
-  const Result<> read = reader_.range(from, to, options_, [&](const Records&) -> Result<> {
-    has_begun = true;
-    return fail(ErrorCode::failed, "that is enough");
-  });
-  if (!has_begun && !is_expired(read)) TRY(read);
-  return !has_begun && !read;
+  for (const Part& part : parts_of({from, to})) {
+    Span span = part.span;
+    // Its late log is kept no longer than the instant after it.
+    while (part.is_lost && last_shown_by(span.to) != span.to) {
+      const auto is_over_it = [&](const LostSpan& lost) { return lost.through >= span.to; };
+      span.from = span.to = std::ranges::find_if(dataset_.lost, is_over_it)->through + 1ns;
+    }
+    bool has_begun = false;
+    const Result<> read =
+        reader_.range(span.from, span.to, options_, [&](const Records&) -> Result<> {
+          has_begun = true;
+          return fail(ErrorCode::failed, "that is enough");
+        });
+    if (has_begun) continue;
+    if (is_expired(read)) return true;
+    TRY(read);
+  }
+  return false;
 }
 
 // What is kept is the holds, and everything from some horizon on.
@@ -327,14 +379,14 @@ void StoredRowFinder::note_corrections(const Records& records) {
 Result<Instant> StoredRowFinder::catch_up() {
   stable_ = TRY(reader_.stable(options_));
   saved_through_ = std::max(wall_now(), stable_) + dataset_.max_skew;
-  note_corrections(*TRY(reader_.at(stable_, options_)).records);
+  note_corrections(*TRY(reader_.at(last_shown_by(stable_), options_)).records);
   return stable_;
 }
 
 Result<Duration> StoredRowFinder::correction_by(SensorId sensor, Instant at) {
   ReadOptions options = options_;
   options.sensors = {sensor};
-  note_corrections(*TRY(reader_.at(at, options)).records);
+  note_corrections(*TRY(reader_.at(last_shown_by(at), options)).records);
   return std::max(-corrections_[sensor].least, corrections_[sensor].greatest);
 }
 

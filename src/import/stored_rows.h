@@ -67,6 +67,14 @@ class StoredRowFinder {
     Instant to;
   };
 
+  // A restore may have left out some instants. Only the late log has anything of those.
+  struct Part {
+    Span span;
+    bool is_lost = false;
+  };
+
+  std::vector<Part> parts_of(Span span) const;
+  Instant last_shown_by(Instant at) const;
   Result<bool> has_expired(Instant from, Instant to);
   Result<> find_kept_spans();
   void note_corrections(const Records& records);

@@ -34,6 +34,17 @@ def exported(cluster: Cluster, folder: Path, *args: object) -> list[list[str]]:
     return [line.split(",")[2:] for line in data.read_text().splitlines()]
 
 
+def test_a_table_without_a_channels_word_does_not_make_it_good(trio: Cluster,
+                                                               tmp_path: Path) -> None:
+    import_samples(trio, tmp_path, 4100, lambda n: 1000, lambda n: n >= 100)
+    table = tmp_path / "cut.csv"
+    table.write_text(trio("range", *SPAN, "--channels", "Ia*", "--channels", "Ib", "--format",
+                          "csv").stdout)
+    trio("import", table, "--dataset", "cut")
+    [cell] = rows(trio, "summary", *SPAN[:2], "--dataset", "cut", "--channels", "Ib")
+    assert (cell["count"], cell["bad"]) == (100, 4000)
+
+
 def test_an_invalid_input_hides_no_other(trio: Cluster, tmp_path: Path) -> None:
     import_samples(trio, tmp_path, 12_000, lambda n: 9_000_000 if 6000 <= n < 6400 else 1000,
                    lambda n: n >= 4000)

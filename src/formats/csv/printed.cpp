@@ -11,8 +11,10 @@
 #include "base/fail.h"
 #include "formats/characters.h"
 #include "formats/csv/number.h"
+#include "formats/iec61850/stream.h"
 #include "text/cells.h"
 #include "text/channel_columns.h"
+#include "wire/quality.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -272,6 +274,28 @@ class PrintedTable {
     return sources;
   }
 
+  // The words that a table has would vouch for a channel whose own word it lacks. Without the bits
+  // of a bad quality, `bad_data` covers the whole row.
+  static void widen_bad_data(Recording& recording, const Schema& whole) {
+    const std::vector<Quality> qualities = qualities_of(whole);
+    const auto has = [&](std::size_t place) {
+      return std::ranges::count(recording.sensor.channels, whole.channels[place].name,
+                                &Channel::name) > 0;
+    };
+    bool has_a_word = false;
+    bool lacks_a_word = false;
+    for (std::size_t place = 0; place < qualities.size(); ++place) {
+      const Quality& quality = qualities[place];
+      if (!quality || !has(place)) continue;
+      has_a_word = has_a_word || quality->is_word;
+      lacks_a_word = lacks_a_word || (quality->word && !has(quality->word->channel));
+    }
+    if (!has_a_word || !lacks_a_word) return;
+    for (std::uint32_t& flags : recording.flags) {
+      if (is_partly_bad(flags)) flags &= ~iec61850::status::qualities;
+    }
+  }
+
   bool read_as_namesake(Rows& sensor) {
     SensorSpec& spec = sensor.recording.sensor;
     for (const Sensor& known :
@@ -279,6 +303,7 @@ class PrintedTable {
       const std::optional<Sources> sources = sources_in(sensor, *known.schema);
       if (!sources || !read_values(sensor, *sources)) continue;
       take_facts(spec, known);
+      widen_bad_data(sensor.recording, *known.schema);
       return true;
     }
     return false;
