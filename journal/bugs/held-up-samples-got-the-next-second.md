@@ -15,7 +15,7 @@ A high priority for the sender starved the test's other threads.
 
 **Cost.** A few comparisons and one division for each sample. Samples after a loss of exactly whole seconds wait 200 ms, and may be late.
 
-**What is left.** A path that holds samples up for over half a second, and loses the first of them, still gives them the wrong second. So does one that catches up at under 1.5 times their rate. So it does to the last 20 ms of a queue that has lost just whole seconds.
+**What was left,** until [a later fix](live-samples-behind-a-queue-got-the-wrong-second.md). A path that holds samples up for over half a second, and loses the first of them, still gives them the wrong second. So does one that catches up at under 1.5 times their rate. So it does to the last 20 ms of a queue that has lost just whole seconds.
 The fix also makes one case wrong that was right. If a queue overflows and takes over 100 ms to drain, the live samples behind it come in a rush too, and about 1,300 were a second early. Before, as many held ones were a second late. That has no test.
 Under the same overload 6 runs of 24 still fail: each process then gets a tenth of a core, which is less than the sender needs.
 
