@@ -19,10 +19,11 @@ One that is not known is kept with `bad_data`. A stream's first samples wait too
 **Not taken.** Dropping the unknown ones would lose their values. Marking every sample that waited would spoil the first samples after each plain outage on a path with jitter. Holding the frontier for them would delay other sensors.
 
 **Wrong guesses.** The first version took every sample within half a period of the steady delay for live. One seed of 150 then had the last two samples of a queue in the wrong second.
+It also accepted only the usual delay. An independent test brought a unit back by a path 70 ms slower, and all its samples were bad from then on. After a silence, any steady delay without losses now counts.
 
 **Tests.** `QueuedSamples.*`, and `test_no_sample_behind_an_overflowed_queue_is_good_in_another_second`.
 `SamplesThatTheirPathHoldsUpKeepTheirSecond` needs 6 s of simulated samples at its end for a sound reason: after 2 s its path is still 0.9 s behind, so some samples still wait.
 
 **Cost.** After a silence of half a second, samples wait 40 ms, or about 300 ms if they come unevenly. With a shorter lateness they go to the late log.
 
-**What is left.** A loss of whole seconds, to within 2 ms, is not seen beside another loss in the same stall. A redundant network that is over half a second behind its twin still gets the wrong second, since both feed one stream.
+**What is left.** A loss of whole seconds, to within 2 ms, is not seen beside another loss in the same stall. A redundant network that is over half a second behind its twin still gets the wrong second, since both feed one stream. So does a queue that rests for 200 ms while it is that far behind. A next run drops the samples that it inherits if their pace fits another usual rate.

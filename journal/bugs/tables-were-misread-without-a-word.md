@@ -10,6 +10,7 @@
 | `8000` under `PMU1:STAT` was saved as eight thousand, and its row was good. | Only the bare heading was known. | Every column of STAT words is read, with or without its PMU's name. |
 
 **What failed.** We tried to know a part of a second under any heading, by its rising within each second and starting again. A column of sources' ids does just that too, so it was taken out.
+The first version took any heading that ends in STAT for a PMU's, and an independent test found `P_STAT` read as hexadecimal. It also refused a quoted `230,123` between commas, and a short last word.
 Refusing every file without a last line end would refuse many sound ones. So a cut value that is as long as those above it is still not seen.
 
 **Tests.** `CsvDoubts.*`.

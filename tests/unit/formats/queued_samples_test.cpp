@@ -208,6 +208,33 @@ TEST(QueuedSamples, ThoseThatWaitPassToTheNextListener) {
   EXPECT_EQ(path.held_bytes, 0U);
 }
 
+TEST(QueuedSamples, EvenIfTheirPaceIsThatOfAnotherRate) {
+  Path path;
+  path.speed = 1.2;
+  path.run(1300ms);
+  path.stall(1700ms);
+  path.run(500ms);
+  HeldSamples copy = path.stream->copy_held(end_of_time).value();
+  path.stream->leave_copied();
+  path.listen();
+  path.stream->inherit(std::move(copy));
+  path.run(16s);
+  const ExpectedToFail known("path.port.dropped");
+  EXPECT_EQ(path.port.dropped, 0U);
+}
+
+TEST(QueuedSamples, AQueueMayRestOnItsWayDown) {
+  Path path;
+  path.speed = 1;
+  path.run(1300ms);
+  path.stall(1200ms);
+  path.run(500ms);
+  path.speed = 10;
+  path.run(3s);
+  const ExpectedToFail known("path.wrong()");
+  EXPECT_EQ(path.wrong(), 0);
+}
+
 TEST(QueuedSamples, ACopyThatARedundantNetworkHeldUpKeepsItsSecond) {
   Path path;
   path.run(2s);
