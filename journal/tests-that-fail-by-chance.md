@@ -38,7 +38,7 @@ The epochs are now counted before the standby starts, with the same bound. A sto
 
 **An interrupted restore.** The test killed a restore once a node had its first file, but the restore might end first. Its links now lose everything from that moment, so it cannot end.
 
-**Not mended.** The tests of Sampled Values fail if their own sender falls half a second behind, since a sample does not say which second it is of. We saw that only with about ten clusters on three crowded cores.
+**Sampled Values.** Their tests failed if their own sender fell a second behind. That was [the product's bug](bugs/live-samples-behind-a-queue-got-the-wrong-second.md). Such samples are also rightly late, so the four tests that need every sample in the final view have a lateness of 5 s, as the tests of PMUs do.
 
 ## A host that withholds its cores
 
