@@ -35,7 +35,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A cause was queued behind its own effect](a-cause-behind-its-effect.md)
 - [A cause was saved after its effect had been rejected](a-cause-saved-after-its-effect-was-rejected.md)
 - [A change during a backup was half restored](a-change-during-a-backup-was-half-restored.md)
+- [A change of class ended the gap of a relay whose gateway was away](a-script-ended-a-dead-gateways-gap.md)
 - [A change of class left records behind](a-change-of-class-left-records-behind.md)
+- [A change of class overtook an idle script](a-move-overtook-an-idle-script.md)
 - [A change of class was reported before it was made](a-change-of-class-was-not-seen-through.md)
 - [A change of scale went unseen](a-change-of-scale-went-unseen.md)
 - [A change that was refused took effect later](a-refused-change-took-effect-later.md)
@@ -115,11 +117,13 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A gateway waited for a starved thread's lock](a-gateway-waited-for-a-starved-threads-lock.md)
 - [A gateway's expiring credential showed only on the machine that issued it](an-expiry-showed-only-where-it-was-issued.md)
 - [A gateway's own pause was taken for a slow path](a-pause-was-taken-for-a-slow-path.md)
+- [A gateway's return was misdated if its group had been down too](a-restart-misdated-a-relays-gap.md)
 - [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
 - [A GOOSE state was shown before it came](a-goose-state-was-shown-before-it-came.md)
 - [A group that had been wholly replaced was called lost](a-replaced-group-was-called-lost.md)
 - [A group that restarted over slow links kept a slow time](slow-links-set-a-slow-ceiling.md)
 - [A group whose first term was forced had no earlier revisions](a-forced-first-term-had-no-revisions.md)
+- [A group with no writer stopped all triggers and cuts after an outage](an-unused-group-awaited-a-witness.md)
 - [A guess about a file was for ever, or unseen](guesses-about-files.md)
 - [A guest was told too much, and too little](a-guest-was-told-too-much.md)
 - [A heading with two zones was read as UTC](a-heading-with-two-zones-was-utc.md)
@@ -148,6 +152,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A look at an earlier copy hid the latest cut](a-look-at-an-earlier-copy-hid-the-latest-cut.md)
 - [A loss that no spool showed raised no alarm](a-loss-that-no-spool-showed.md)
+- [A lost move back to a former class stayed lost](a-lost-return-to-a-class-stayed-lost.md)
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
 - [A lost sensor came back with only one of its groups](a-lost-sensor-came-back-in-one-group.md)
 - [A lower `max_skew` closed a sound writer's stream](a-lower-max-skew-closed-a-stream.md)
@@ -158,8 +163,10 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A move overtook a backlog whose gap a file had filled](a-move-overtook-a-backlog.md)
 - [A move that never happened](a-move-that-never-happened.md)
 - [A move that the directory had lost made a class's pictures smaller](a-lost-move-made-pictures-smaller.md)
+- [A move to a quicker class gave a relay a false gap](a-move-to-a-quicker-class-made-a-gap.md)
 - [A move's note remembered records that a restore left out](a-moves-note-outlived-a-restore.md)
 - [A moved node's old process still voted](a-moved-nodes-old-process-voted.md)
+- [A moved sensor gained a false gap under a hold](a-moved-sensors-hold-gained-a-false-gap.md)
 - [A moved sensor's on-time records were late while a former group was out](a-followed-sensors-records-were-late.md)
 - [A name merged the sensors of a table](a-name-merged-a-tables-sensors.md)
 - [A name with brackets had no rollups, and a hold lacked its firing](two-small-holes-past-the-retention.md)
@@ -209,6 +216,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
 - [A refused `dataset set` left a class](a-refused-setting-left-a-class.md)
 - [A refused twin went on in the other's sensor](a-refused-twin-went-on-in-the-others-sensor.md)
+- [A relay that fell silent between two parts of a capture stayed good](a-relay-fell-silent-between-two-captures.md)
 - [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
 - [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
 - [A relay's state was observed without being heard, or not at all](a-relay-was-observed-unheard-or-not-at-all.md)
@@ -234,7 +242,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A restart forgot what was evicted](a-restart-forgot-what-was-evicted.md)
 - [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
-- [A restart reordered a line (fixed in part)](a-restart-reordered-a-line.md)
+- [A restart reordered a line](a-restart-reordered-a-line.md)
 - [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
 - [A restore dropped datasets that were not its own](a-restore-dropped-what-was-not-its-own.md)
 - [A restore from a tier stopped the triggers](a-restore-stopped-the-triggers.md)
@@ -249,6 +257,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A restored rename had another instant](a-restored-rename-had-another-instant.md)
 - [A restored replica fetched its last block back from the tier](a-restored-replica-fetched-its-last-block.md)
 - [A retention that was put back between two cuts left no earlier copy](a-mistake-between-two-cuts.md)
+- [A retirement became a gap once it had ended](a-retirement-became-a-gap.md)
 - [A retry overtook its first attempt](a-retry-overtook-its-first-attempt.md)
 - [A returning site revived the history that was given up](a-returning-site-revived-its-history.md)
 - [A reused name was two sensors' at one instant](a-reused-name-was-two-sensors.md)
@@ -295,9 +304,11 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A slow dataset that was made again needed `NAME@ID`](a-slower-namesake-needed-its-id.md)
 - [A slow machine cut a backup early](a-slow-machine-cut-a-backup-early.md)
 - [A slow restart made a whole backlog late](a-slow-restart-made-a-backlog-late.md)
+- [A slow spool passed for a failed one](a-slow-spool-passed-for-a-failed-one.md)
 - [A sorted log was stored an hour or a day off](a-sorted-log-was-an-hour-or-a-day-off.md)
 - [A sound bundle failed after a second change of rate](a-sound-bundle-and-a-third-rate.md)
 - [A span came back without its objects](a-span-came-back-without-its-objects.md)
+- [A span that a restore lost stopped amendments](a-lost-span-stopped-amendments.md)
 - [A span that came back was not uploaded again](a-returned-span-was-not-uploaded.md)
 - [A span that one replica alone had was cut short, or missed by a backup](a-lone-span-was-partly-lost.md)
 - [A spare of 0.6.0 deleted every rollup](an-old-spare-deleted-every-rollup.md)
@@ -312,6 +323,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
 - [A standby that had just started took over too soon](a-restarted-standby-took-over-too-soon.md)
 - [A standby that had lost a device took over at a short stall](a-deaf-standby-took-over-at-a-stall.md)
+- [A standby took over before it heard its device](a-standby-took-over-before-it-heard.md)
 - [A standby waited for a dead elder, though there was no stream to take over](a-standby-waited-for-a-dead-elder.md)
 - [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
 - [A starved pair stored records and told nobody](a-starved-pair-gave-no-verdicts.md)
@@ -324,6 +336,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A stranded spool could not be read](a-stranded-spool-could-not-be-read.md)
 - [A stream's new name was ignored](a-streams-new-name-was-ignored.md)
 - [A substation's leap second was lost](a-substations-leap-second-was-lost.md)
+- [A table without a channel's quality word made that channel good](a-table-without-a-quality-word-made-its-channel-good.md)
 - [A tag stopped a healthy class while another was down](a-tag-stopped-a-healthy-class.md)
 - [A tier that was only a backup was never checked](a-tier-that-was-only-a-backup-was-never-checked.md)
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
@@ -358,6 +371,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An amendment missed records that were corrected far](an-amendment-missed-corrected-records.md)
 - [An amendment replaced a saved value](an-amendment-replaced-a-saved-value.md)
 - [An amendment took what had expired for absent](an-amendment-took-expired-for-absent.md)
+- [An amendment went to a name's later holder](an-amendment-went-to-a-names-later-holder.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
 - [An earlier copy was never mended](an-earlier-copy-was-never-mended.md)
 - [An early frame that came by TCP in a pause was saved](an-early-frame-in-a-pause-was-saved.md)
@@ -439,6 +453,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Large records fill a disk](large-records-fill-a-disk.md)
 - [Late records of a reused name](late-records-of-a-reused-name.md)
 - [`late` silently lacked the entries that a restore had lost](late-silently-lacked-entries.md)
+- [Live Sampled Values behind a queue got the wrong second](live-samples-behind-a-queue-got-the-wrong-second.md)
 - [Losses that earlier runs left unexplained](losses-that-were-never-explained.md)
 - [Many slow sensors swelled the index](slow-sensors-swell-the-index.md)
 - [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
@@ -504,6 +519,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
 - [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
 - [Restored rollups expired under the restore's hold](restored-rollups-expired.md)
+- [Retiring a sensor stopped the wrong PMUs](retiring-a-sensor-stopped-the-wrong-pmus.md)
 - [Revocations that were made together were lost](revocations-together-were-lost.md)
 - [Rollups that were made during an upgrade differed for ever](rollups-of-an-upgrade-differed.md)
 - [Rounded times doubled rows](rounded-times-doubled-rows.md)
@@ -511,6 +527,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Runs with a very old clock made the same keys](keys-of-an-old-clock.md)
 - [Sampled Values that were held up got the next second](held-up-samples-got-the-next-second.md)
 - [Samples got the wrong second](samples-got-the-wrong-second.md)
+- [`serve` hung if nobody read its standard error](serve-hung-on-an-unread-log.md)
 - [`serve` took writes from anyone](serve-took-writes-from-anyone.md)
 - [Short scripts ignored a move](short-scripts-ignored-a-move.md)
 - [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
@@ -522,6 +539,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [`status` missed a client's expiry](status-missed-an-expiry.md)
 - [`status` went by an old roster](status-went-by-an-old-roster.md)
 - [`summary --every` ignored the rollups](a-grid-ignored-the-rollups.md)
+- [Tables were misread without a word](tables-were-misread-without-a-word.md)
 - [Tables were misread, with exit 0](tables-were-misread.md)
 - [Terms waited for a replica that could not answer](terms-waited-for-a-replica-that-could-not-answer.md)
 - [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
