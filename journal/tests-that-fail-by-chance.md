@@ -47,3 +47,7 @@ The host was withholding 45 to 59% of the cores' time, and the load average was 
 
 We did not change any test. A test now [starts only when there is room](../tests/system/room.py), nothing is built beside the tests with Arrow, and a run ends by repeating each failure.
 Fewer workers would have been simpler, but a number that is safe for five audits on half a machine wastes most of it for the two thousand tests that only wait.
+
+**A wait that was shorter than the manual's.** A test waited 60 s for an instant to expire under rollups of 1 s. That takes until the next whole minute, plus the retention. So it failed if its instant fell at the start of a minute.
+
+**Two backups with nothing expired between them.** A test took them 4 s apart by the clock. When the first was slow, there was no earlier copy. It now waits for the expiry.

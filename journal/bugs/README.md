@@ -575,6 +575,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Three verdicts that a gateway's input cannot settle](three-verdicts-that-the-input-cannot-settle.md)
 - [Three ways to get a leap second wrong](three-ways-to-miss-a-leap-second.md)
 - [Times of day had the wrong day](times-of-day-had-the-wrong-day.md)
+- [Two backlogs wait for each other's reminders (not fixed)](two-backlogs-wait-for-reminders.md)
 - [Two columns had one heading](two-columns-had-one-heading.md)
 - [Two fast rates in milliseconds gave false gaps](two-rounded-rates-gave-false-gaps.md)
 - [Two files filled one gap twice](two-files-filled-one-gap-twice.md)

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from harness import Cluster
-from usage import SECOND, loaded, nanos, now, sleep_until
+from harness import Cluster, eventually
+from usage import EXPIRED, SECOND, digests, loaded, nanos, now, sleep_until
 
 INDEX_SPAN = 16 * 60 * SECOND // 200  # Sixteen leaves, of 60 steps each.
 
@@ -17,7 +17,9 @@ def test_those_of_a_held_span_stay_when_their_index_is_partly_expired(
     end = start + INDEX_SPAN + SECOND
     trio("hold", "add", f"@{start}", f"@{end}", "--why", "a storm")
 
-    for seconds in 10, 14:
-        sleep_until(f"@{start + seconds * SECOND}")
-        trio("backup", "--to", tmp_path / "vault")
+    sleep_until(f"@{start + 10 * SECOND}")
+    [first] = trio.json("backup", "--to", tmp_path / "vault", "--json")["datasets"]
+    sleep_until(f"@{start + 14 * SECOND}")
+    eventually(lambda: digests(trio, first["at"]) == [EXPIRED] * 3)
+    trio("backup", "--to", tmp_path / "vault")
     trio("restore", "--from", tmp_path / "vault", "--dataset", "live", "--copy", 1, "--as", "past")

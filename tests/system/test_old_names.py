@@ -121,7 +121,7 @@ def test_a_script_goes_on_by_a_name_that_has_come_back(cluster: Cluster) -> None
 
 
 @known_bug("a script that missed over 64 reuses of names waits for the directory",
-           fails_at="timed")
+           fails_at="timed ==")
 def test_a_script_that_missed_very_many_names_holds_no_frontier_for_long(cluster: Cluster) -> None:
     script = miss_changes_of_names(cluster, [f"other{n}" for n in range(65)], reused=True)
     store = ff.connect(cluster.file)

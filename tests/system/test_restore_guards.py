@@ -114,7 +114,8 @@ def test_changes_that_are_made_during_a_backup_are_not_half_restored(
     summary = ("summary", f"@{start * 10**9}", f"@{int(time.time() + 1) * 10**9}", "--points", 1,
                "--sensors", "relay", "--wait", "60s")
     totals = trio(*summary).stdout
-    eventually(lambda: trio("at", summary[2], "--sensors", "relay", expect=4))
+    # With this step, records outlive their retention by up to a minute.
+    eventually(lambda: trio("at", summary[2], "--sensors", "relay", expect=4), PATIENCE_S)
     assert trio(*summary).stdout == totals
     backup = trio.spawn("backup", "--to", vault)
     eventually((vault / "group-2").exists)

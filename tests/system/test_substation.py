@@ -35,11 +35,6 @@ def bus(isolated: Cluster) -> Iterator[Publisher]:
         yield publisher
 
 
-def wait_for_slow_samples(cluster: Cluster) -> None:
-    """On a busy machine the test's own sender stalls, and its samples would rightly be late."""
-    cluster("dataset", "set", "live", "--lateness", "5s")
-
-
 def send_for(bus: Publisher, seconds: float) -> None:
     enough = bus.sent + seconds * RATE
     eventually(lambda: bus.sent >= enough)
@@ -62,7 +57,6 @@ def reload(gateway: Gateway, text: str, outcome: str = "reloaded") -> None:
 
 def test_every_sample_is_kept_once_through_bad_frames_and_an_outage(isolated: Cluster,
                                                                     bus: Publisher) -> None:
-    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample(count, synch=1), tags=VLAN),
                                 sampled(sample(count, synch=1), trailer=PRP),
                                 sampled(sample(count, "unwanted"))]
@@ -107,7 +101,6 @@ def test_no_sample_behind_an_overflowed_queue_is_good_in_another_second(isolated
 
 def test_a_pair_loses_no_sample_when_its_writer_is_killed(isolated: Cluster,
                                                           bus: Publisher) -> None:
-    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample(count))]
     first, _ = (Gateway(isolated, 'slot = "bay"\nstandby = true\n' + SAMPLES, name)
                 for name in "ab")
@@ -135,7 +128,6 @@ def test_namesakes_keep_their_own_sensors_through_a_restart(isolated: Cluster,
 
 def test_a_unit_with_no_clock_is_corrected_and_not_rejected(isolated: Cluster,
                                                             bus: Publisher) -> None:
-    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample((count + 1600) % RATE, synch=0))]
     Gateway(isolated, SAMPLES + "rate = 4000")
     start = now()
@@ -177,7 +169,6 @@ def test_what_the_kernel_drops_is_counted(isolated: Cluster, bus: Publisher) -> 
 
 def test_a_reload_leaves_no_gap(isolated: Cluster, bus: Publisher,
                                 make_device: Callable[..., Device]) -> None:
-    wait_for_slow_samples(isolated)
     bus.report = lambda count: [sampled(sample(count)),
                                 *[goose(0, 1, breaker(True))] * (count % 400 == 0)]
     device = make_device()
