@@ -1,5 +1,6 @@
 """Restoring from a tier after every node is lost, and restoring one dataset beside others."""
 
+import os
 import signal
 from pathlib import Path
 from typing import Any
@@ -33,12 +34,16 @@ def test_a_new_cluster_attaches_to_the_tier(site: Site, make_store: MakeStore) -
     await_cut(old, store, written.end)
     missed = save(old, "quiet", 4, seq=6)
     old.close()
+    uploaded = " ".join(name for _, folders, files in os.walk(site.path / "store")
+                        for name in folders + files)
 
     new = site.cluster(store)
     restored = restore(new, store)
     assert nanos(written.end) <= nanos(restored["at"]) < nanos(missed)
     assert nanos(missed) <= nanos(restored["lost_through"])
-    assert not local_blocks(new)
+    # It copies no block. It may make one of its own from the log, and then evicts that.
+    assert not [path for path in local_blocks(new) if path.name in uploaded]
+    eventually(lambda: not local_blocks(new))
     for replica in range(3):
         assert answers(new, written, "--replica", replica) == before
     for read in (("at", missed), ("digest", shifted(restored["at"], 1)),
