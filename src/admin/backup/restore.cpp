@@ -186,6 +186,7 @@ class Restore {
       const Dataset* dataset = catalog->find(restored.name);
       if (dataset == nullptr || dataset->unfixed_changes.empty()) continue;
       std::vector<SensorId> sensors;
+      sensors.reserve(dataset->unfixed_changes.size());
       for (const std::size_t place : dataset->unfixed_changes)
         sensors.push_back(dataset->label_changes[place].sensor);
       std::ranges::sort(sensors);
