@@ -1,6 +1,5 @@
 """Restoring from a tier after every node is lost, and restoring one dataset beside others."""
 
-import os
 import signal
 from pathlib import Path
 from typing import Any
@@ -31,19 +30,17 @@ def test_a_new_cluster_attaches_to_the_tier(site: Site, make_store: MakeStore) -
     assert verdict(old, keyed) == "saved"
     written = fill(old, 96)
     before = answers(old, written)
-    await_cut(old, store, written.end)
+    # From an earlier cut, the new nodes would get log that is due to become a block.
+    eventually(lambda: not local_blocks(old))
+    await_cut(old, store, now())
     missed = save(old, "quiet", 4, seq=6)
     old.close()
-    uploaded = " ".join(name for _, folders, files in os.walk(site.path / "store")
-                        for name in folders + files)
 
     new = site.cluster(store)
     restored = restore(new, store)
     assert nanos(written.end) <= nanos(restored["at"]) < nanos(missed)
     assert nanos(missed) <= nanos(restored["lost_through"])
-    # It copies no block. It may make one of its own from the log, and then evicts that.
-    assert not [path for path in local_blocks(new) if path.name in uploaded]
-    eventually(lambda: not local_blocks(new))
+    assert not local_blocks(new)
     for replica in range(3):
         assert answers(new, written, "--replica", replica) == before
     for read in (("at", missed), ("digest", shifted(restored["at"], 1)),
