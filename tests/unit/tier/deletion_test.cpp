@@ -10,7 +10,7 @@
 namespace freezeframe::tier::deletion_test {
 namespace {
 
-constexpr Instant second(int count) { return Instant(std::chrono::seconds(count)); }
+constexpr Instant second(std::int64_t count) { return Instant(std::chrono::seconds(count)); }
 
 constexpr Home home{Life{7}, GroupId{0}};
 constexpr Duration grace = Timing().grace;
@@ -63,7 +63,8 @@ class DeletionTest : public testing::Test {
     static_cast<DatasetHead&>(dataset.catalog.datasets[""]) = dataset.head = head;
     do {
       // The wall clock is years ahead.
-      TRY(cutter.run(dataset, {second(clock * 100'000'000), Uptime(uptime)}, {}, may_change));
+      TRY(cutter.run(dataset, {second(std::int64_t{clock} * 100'000'000), Uptime(uptime)}, {},
+                     may_change));
     } while (cutter.is_purging());
     return {};
   }
