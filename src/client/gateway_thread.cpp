@@ -142,6 +142,9 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 
 // The clock is read afresh, since arrivals are timed by it.
 Uptime CoreThread::on_turn(Now /*at_start*/) {
+  if (hooks_ != nullptr && hooks_->check_right) {
+    if (Result<> right = hooks_->check_right(); !right) core_.stop(std::move(right.error()));
+  }
   const Now now = loop_->now();
   inbox_.begin_turn(now.steady);
   Uptime next = core_.on_turn(now);

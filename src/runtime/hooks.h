@@ -37,6 +37,8 @@ struct Hooks {
   std::function<void(Uptime, bool)> on_spool_safe;
   // Gateways only. Called as it comes to write a group, or to stand by for the other of its pair.
   std::function<void(GroupId, bool writes)> on_role;
+  // Gateways only. Called before each turn. Once it fails, nothing more is stamped.
+  std::function<Result<>()> check_right;
   std::optional<std::string> host;  // Nodes only: the machine that it stands for.
   bool rewrites_all = false;        // Likewise. As in `HistoryShape`.
   // Nodes only. Called twice a second with the directory's log, which is empty unless it is here.

@@ -37,12 +37,15 @@ Result<> serve_guests_status(Call& call, const Guest& guest) {
   const bool is_named = call.query.has("dataset");
   std::string name = call.take_dataset();
   TRY(call.query.finish());
-  const CatalogPtr catalog = TRY(call.site.recent_survey())->catalog;
+  const std::shared_ptr<const Survey> survey = TRY(call.site.recent_survey());
+  const CatalogPtr& catalog = survey->catalog;
   std::vector<std::string> names;
   for (const auto& [each, dataset] : catalog->datasets) {
     if (!guest.sensors_in(dataset).empty()) names.push_back(each);
   }
   if (std::ranges::count(names, name) == 0) {
+    if (!survey->has_writer && (is_named || names.empty()))
+      return fail(ErrorCode::unavailable, "the directory does not answer");
     if (is_named || names.empty()) return Guest::nothing_matches();
     name = names.front();
   }

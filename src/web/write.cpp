@@ -2,6 +2,7 @@
 #include <sys/mman.h>
 
 #include "runtime/descriptor.h"
+#include "runtime/hooks.h"
 #include "text/time_text.h"
 #include "web/routes.h"
 #include "web/timing.h"
@@ -53,7 +54,10 @@ Result<> serve_write(const Request& request, Call& call) {
     return fail(ErrorCode::denied, "this needs a writer's credential{}",
                 request.client ? "" : ", or without TLS, `serve --allow-writes`");
   }
-  const GatewayOptions options = TRY(take_options(call));
+  // The gateway has the client's right, since a line may wait in it for a minute.
+  const Hooks hooks{.check_right = [&] { return call.response.check_rights(); }};
+  GatewayOptions options = TRY(take_options(call));
+  options.hooks = &hooks;
   const Allowance::Share turn = TRY(call.site.writes_in_progress.take(call.response.guest_name));
 
   const Descriptor input = TRY(as_file(TRY(call.response.read_body())));

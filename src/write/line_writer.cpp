@@ -241,6 +241,8 @@ Result<> LineWriter::take_on_sensors() {
   }
   if (!known.empty()) TRY(gateway_.adopt(known));
   if (of_new_sensors.empty()) return {};
+  if (const GatewayStatus status = gateway_.status(); status.stopped && status.trouble)
+    return fail(*status.trouble);
   registering_ = std::async(std::launch::async, [this, lines = std::move(of_new_sensors)] {
     return register_sensors(gateway_, dataset_, lines);
   });

@@ -84,6 +84,26 @@ def test_an_open_upload_saves_nothing_once_it_is_revoked(site: TlsSite) -> None:
     eventually(lambda: requests_of(site, "carl", "request_failed") == 3)
 
 
+@pytest.mark.parametrize("lines", [3, 300_000])
+def test_lines_that_wait_are_not_saved_once_it_is_revoked(make_cluster: MakeCluster,
+                                                          lines: int) -> None:
+    site = site_of(make_cluster, 2)
+    cluster = site.cluster
+    cluster("cert", "carl", "--role", "writer")
+    upload = site.connect("carl")
+    body = (json.dumps(record("tie/a", 4242)) + "\n") * lines
+    with cluster.paused(3), cluster.paused(4), cluster.paused(5):
+        upload.request("POST", "/v1/write?wait=60s", body)
+        eventually(lambda: requests_of(site, "carl") == 1)
+        cluster("cert", "--revoke", "carl")
+        eventually(lambda: site.ask("carl", "nowhere")[0] == 403)
+    assert not outcome(upload)[0]
+    eventually(lambda: any(line["event"] == "request_failed" and "/v1/write" in str(line)
+                           for line in list(site.log)))
+    saved = cluster("range", "@1", "now", "--sensors", "tie/a", "--json", "--wait", "60s").stdout
+    assert saved.count("\n") == 1
+
+
 def test_a_guest_gets_nothing_by_a_catalogue_that_is_too_old(make_cluster: MakeCluster) -> None:
     site = site_of(make_cluster, 2)
     cluster = site.cluster
@@ -139,6 +159,24 @@ def test_an_unfit_file_stops_no_running_process(site: TlsSite, name: str,
             eventually(lambda: "cluster_file_ignored" in cluster.log(0))
     finally:
         file.write_text(sound)
+
+
+def test_a_running_process_keeps_its_tls(site: TlsSite) -> None:
+    sound = (file := site.cluster.file).read_text()
+    file.write_text(sound.replace("certificates =", "# certificates ="))
+    try:
+        link = site.connect("writer")
+        link.request("POST", "/v1/write?wait=60s", json.dumps(record("other", 1)))
+        assert outcome(link)[0]
+    finally:
+        file.write_text(sound)
+
+
+def test_a_guest_is_not_told_that_it_has_no_sensor_while_the_directory_is_down(
+        make_cluster: MakeCluster) -> None:
+    site = site_of(make_cluster, 2)
+    with site.cluster.paused(0), site.cluster.paused(1), site.cluster.paused(2):
+        assert site.ask("nora", "status")[0] in (200, 503)
 
 
 def test_a_guest_is_not_told_the_servers_troubles(site: TlsSite) -> None:

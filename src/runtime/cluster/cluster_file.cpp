@@ -129,11 +129,12 @@ Result<ClusterFile> read_cluster_file(const std::filesystem::path& path) {
   Result<ClusterFile> cluster = text ? parse_cluster_file(*text, path) : fail(text.error());
   auto& last_sound = LastSound<ClusterFile>::of_process();
   const std::string name = std::filesystem::absolute(path).lexically_normal();
-  if (cluster) {
-    last_sound.keep(name, *cluster);
-  } else if (std::optional<ClusterFile> last = last_sound.find(name)) {
-    return std::move(*last);
-  }
+  std::optional<ClusterFile> last = last_sound.find(name);
+  if (!cluster) return last ? std::move(*last) : std::move(cluster);
+  // Its open connections keep their TLS until it restarts, and so do its new ones.
+  if (last && last->id == cluster->id && !cluster->uses_tls())
+    cluster->certificates = last->certificates;
+  last_sound.keep(name, *cluster);
   return cluster;
 }
 
