@@ -176,6 +176,20 @@ TEST_F(Pressure, AGatewayThatWakesReadsItsSourceBeforeItLogsWhatIsLate) {
   ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
 }
 
+TEST_F(Pressure, AGatewayThatWakesDoesNotStopTheFrontierAgain) {
+  start({.slot = "north"});
+  run(20);
+  gateway->seat.paused = true;
+  run(3000);
+  ASSERT_GT(rig.frontier(), rig.now() - 50ms);
+  gateway->per_poll = 40;
+  gateway->seat.paused = false;
+  stall = {};
+  run(300);
+  const ExpectedToFail known("stall");
+  EXPECT_LT(stall, 50ms);
+}
+
 TEST_F(Pressure, ASourceThatIsAlwaysBehindDoesNotStopTheLateLane) {
   const SensorId slow = rig.add_sensor(0);
   Station& station = rig.add_gateway({slow});

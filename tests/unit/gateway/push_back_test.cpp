@@ -1,6 +1,7 @@
 // P10 for records that a caller keeps while it is pushed back.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -17,7 +18,7 @@ class Caller : public CallersQueue {
     if (was_blocked) {
       ++times_blocked;
       offer(intake);  // It was in the inbox.
-      free_at_ = rig_.now() + 20ms;
+      free_at_ = rig_.now() + wakes_after;
     } else if (rig_.now() >= free_at_ && next_ <= rig_.now()) {
       offer(intake);
       free_at_ = rig_.now() + 200us;
@@ -30,6 +31,7 @@ class Caller : public CallersQueue {
   }
 
   Duration delay{};  // Of its readings, on their way to it.
+  Duration wakes_after = 20ms;
   int times_blocked = 0;
   std::uint64_t offered = 0;
 
@@ -72,6 +74,14 @@ TEST_P(PushedBackCaller, HasNoRecordLateThoughItTakesLongToHandThemOn) {
   EXPECT_EQ(writer.core().status().rejected, 0U);
   EXPECT_GT(writer.core().status().saved, 2000U);
   EXPECT_GT(rig.frontier(), rig.now() - 20ms);
+}
+
+TEST_P(PushedBackCaller, HasNoRecordLateThoughItIsSlowToWake) {
+  caller.wakes_after = 150ms;
+  rig.run_for(1s);
+  ASSERT_GT(caller.times_blocked, 0);
+  const ExpectedToFail known("rejected");
+  EXPECT_EQ(writer.core().status().rejected, 0U);
 }
 
 TEST_P(PushedBackCaller, WhoseRecordsStayOverdueDoesNotStopTheFrontier) {
