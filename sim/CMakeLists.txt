@@ -9,12 +9,7 @@ if(FREEZEFRAME_TESTS)
   add_dependencies(unit-tests sim)
   add_test(NAME sim-seeds COMMAND sim --seeds 1000)
   add_test(NAME sim-seeds-unprompted COMMAND sim --unprompted --seeds 500)
-  add_test(NAME sim-seeds-tier COMMAND sim --tier --seeds 198)
-  add_test(NAME sim-seeds-tier-200 COMMAND sim --tier --first 200 --seeds 1)
-  # A known issue: two writers' backlogs, with cycles of causes between them, drain too slowly.
-  add_test(NAME sim-seeds-tier-199-expected-to-fail COMMAND sim --tier --first 199 --seeds 1)
-  set_tests_properties(sim-seeds-tier-199-expected-to-fail PROPERTIES PASS_REGULAR_EXPRESSION
-                       "stuck: waited in vain for answers after the faults")
+  add_test(NAME sim-seeds-tier COMMAND sim --tier --seeds 200)
   add_test(NAME sim-seeds-many-writers COMMAND sim --many-writers --seeds 20)
   add_test(NAME sim-seeds-lost-site COMMAND sim --lost-site --seeds 100)
   add_test(NAME sim-beyond-the-model COMMAND sim --beyond --seeds 300)

@@ -196,8 +196,8 @@ void Causes::insist(std::span<const Token> causes, Instant oldest) {
     Inquiry& inquiry = found->second;
     if (std::exchange(first, false)) unpark(found->first, inquiry);
     if (now < inquiry.urgent_until && oldest > inquiry.urgent_for) continue;
-    const bool is_news = now >= inquiry.urgent_until + ask_every_max;
-    if (is_news && now > inquiry.effect.arrived + ask_every_max)
+    // Reminders are too far apart to be what tells the writer.
+    if (oldest < inquiry.asked_urgently_for && now > inquiry.effect.arrived + ask_every_max)
       ask_by(found->first, inquiry, long_ago);
     inquiry.urgent_until = now + ask_every_max;
     inquiry.urgent_for = oldest;
@@ -530,6 +530,7 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
                            inquiry.effect.holds_seal,    !inquiry.effect.first_in_line,
                            inquiry.urgent_for,           true};
   detail.content = inquiry.content;
+  inquiry.asked_urgently_for = detail.urgent ? inquiry.urgent_for : end_of_time;
   const Duration unread = context_.clock - std::max(context_.drained, context_.clock - 1h);
   const Duration usual = round_trips_allowed * post_.round_trip();
   const Duration patience = std::clamp(std::max((detail.age + unread) / age_per_doubt, 2 * usual),

@@ -154,6 +154,7 @@ class Causes {
     Uptime held_at = long_ago;  // A writer said that it has the question, and none has gone since.
     Uptime urgent_until = long_ago;
     Instant urgent_for;
+    Instant asked_urgently_for = end_of_time;  // As the last question had it, if that was urgent.
     bool parked = false;  // Nothing is asked until others have been settled.
     bool ruled_out_once = false;
   };

@@ -182,6 +182,17 @@ bool Questions::is_overdue(const Question& question) const {
              (may_be_handed ? context_.dataset->max_skew + handed_within : 0ns);
 }
 
+// A cycle is found only as its chain goes round. An old effect's reminders are far apart, and if
+// each link waited for one, a backlog would drain the more slowly the longer it was.
+bool Questions::has_a_new_chain(const Key& key, const Question& question,
+                                const Waiting::Line* line) const {
+  if (!question.urgent || question.behind_others || line == nullptr || line->wait != Wait::cause ||
+      context_.now.steady < question.due_by - group_.stream.lateness() + Causes::ask_every_max) {
+    return false;
+  }
+  return held(key, line).chain != question.chain_told && line->has(key);
+}
+
 // For a key that is not new.
 void Questions::look_for(std::uint32_t index, const Key& key, Question& question) const {
   question.judged = acked_.find(index, key);
@@ -200,7 +211,7 @@ void Questions::look_for(std::uint32_t index, const Key& key, Question& question
 bool Questions::answer(const Key& key, Question& question,
                        const std::function<WriterNews&()>& news) {
   Sensors& sensors = group_.sensors;
-  const bool repeated = std::exchange(question.repeated, false);
+  bool repeated = std::exchange(question.repeated, false);
   const std::optional<std::uint32_t> index = sensors.find(key.sensor);
   const bool gone = !index || !sensors[*index].is_here();
   const bool is_new = !gone && sensors.is_new(*index, key);
@@ -234,6 +245,7 @@ bool Questions::answer(const Key& key, Question& question,
   }
 
   const Waiting::Line* line = group_.waiting.line_of(*index);
+  repeated = repeated || has_a_new_chain(key, question, line);
   const bool overdue = is_overdue(question);
   const bool passed =
       is_new && !context_.dataset->archive && !sensors.fits(*index, key, group_.drafts.seal());
@@ -251,7 +263,8 @@ bool Questions::answer(const Key& key, Question& question,
   }
   if (question.in_line || !sensors.is_ready(*index) || (is_new && !overdue && !passed)) {
     const bool with_chain = question.in_line && !question.behind_others;
-    if (repeated) news().held.push_back(held(key, with_chain ? line : nullptr));
+    if (repeated)
+      question.chain_told = news().held.emplace_back(held(key, with_chain ? line : nullptr)).chain;
     return false;
   }
   if (is_new) {

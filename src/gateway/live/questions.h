@@ -60,6 +60,7 @@ class Questions {
     bool behind_others = false;
     bool in_line = false;  // The record is known to wait here.
     Instant urgent_for;
+    std::vector<Key> chain_told;
     std::uint64_t reported_from = UINT64_MAX;  // The replicas watch this batch, and later ones.
     std::optional<Judged> judged;              // Its values are not kept.
     std::uint64_t content_named = 0;           // By the effect's token.
@@ -79,6 +80,7 @@ class Questions {
   void follow_look_ups();
   bool reads_on_for(const Question& question) const;
   bool is_overdue(const Question& question) const;
+  bool has_a_new_chain(const Key& key, const Question& question, const Waiting::Line* line) const;
   void look_for(std::uint32_t index, const Key& key, Question& question) const;
   bool answer(const Key& key, Question& question, const std::function<WriterNews&()>& news);
   WriterNews::Held held(const Key& key, const Waiting::Line* line) const;

@@ -87,6 +87,32 @@ TEST_F(Chains, ABacklogsCausesAreNotSoughtInTheLog) {
   expect_all_saved();
 }
 
+// In each cycle, every record names the one after the next gateway's, and so only one gives way.
+TEST_F(Chains, ABacklogWithCyclesDrains) {
+  rig.hop = 300us;
+  start(2);
+  std::size_t cycles = 0;
+  const CausesOf some = [&](std::uint32_t group, std::size_t nth) {
+    if (nth != 0 || last % 50 != 0) return std::vector<Token>();
+    cycles += group == 0 ? 1 : 0;
+    return std::vector{latest_of((group + 1) % groups, 0, 1)};
+  };
+  run(10);
+  for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, true);
+  run(3000, some);
+  for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, false);
+  run(2000, some);
+  const Duration lag = rig.now() - rig.frontier(0);
+  EXPECT_LT(lag / 1ms, 100);
+  run(100);
+  std::size_t rejected = 0;
+  for (Station* gateway : gateways) {
+    ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == 2 * last; }));
+    rejected += 2 * last - gateway->count(Verdict::saved);
+  }
+  EXPECT_EQ(rejected, cycles);
+}
+
 TEST_F(Chains, AnEffectThatIsAheadDoesNotFillAnotherGatewaysBuffer) {
   constexpr std::size_t buffer = 256 << 10;
   start(10, {.buffer_bytes = buffer});
