@@ -96,11 +96,15 @@ std::vector<FormerHolder> former_holders(const Catalog& catalog, const Edits& ed
   return holders;
 }
 
+void unlist_as_passed(SensorId sensor, std::uint64_t name_mark, DatasetHead& head) {
+  std::erase_if(head.name_changes.passed, [&](const NameChanges::Passed& each) {
+    return each.former == sensor && each.name_mark == name_mark;
+  });
+}
+
 void list_as_passed(const FormerHolder& holder, DatasetHead& head) {
   std::vector<NameChanges::Passed>& passed = head.name_changes.passed;
-  std::erase_if(passed, [&](const NameChanges::Passed& each) {
-    return each.former == holder.sensor->id && each.name_mark == holder.name_mark;
-  });
+  unlist_as_passed(holder.sensor->id, holder.name_mark, head);
   passed.push_back({holder.sensor->id, holder.name_mark, head.settings_version});
   if (passed.size() <= passed_names_max) return;
   head.name_changes.unlisted_version = passed.front().version;
@@ -186,6 +190,9 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     announce_to(sensor.home(), *head);
     if (sensor.name != put->facts.name || sensor.retired != put->facts.retired)
       announce_to_groups_of(sensor, *head);
+    // A script that never heard that the name was away is right again.
+    if (sensor.name != put->facts.name)
+      unlist_as_passed(sensor.id, mark_of_name(put->facts.name), *head);
     for (const GroupId anchor : class_anchors(dataset)) announce_to(anchor, *head);
     if (put->facts.retired && !sensor.retired)
       head->name_changes.retired_version = head->settings_version;

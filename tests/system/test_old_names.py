@@ -109,7 +109,6 @@ def test_a_script_that_missed_a_change_of_names_goes_on_without_the_directory(
     eventually(lambda: script.write(record("other"))["status"] == "saved")
 
 
-@known_bug("a name that was given away and back is refused", fails_at="script.write")
 def test_a_script_goes_on_by_a_name_that_has_come_back(cluster: Cluster) -> None:
     script = miss_changes_of_names(cluster, ["other"], reused=True)
     cluster("sensors", "other", "--rename", "stand-in", "--dataset", "west")
