@@ -290,6 +290,7 @@ void Samples::on_verdict(const Record& record, Verdict verdict, bool of_impostor
   // Of two gateways' entries, the one with the earlier logging stamp stands. If that is the
   // impostor's, the true record is the one that must be a conflict.
   if (sample.heard_by_two && sample.has_impostor && entry != nullptr &&
+      entry->verdict != Verdict::saved &&
       !std::ranges::equal(truth_.record(*entry).values, sample.values)) {
     of_impostor = !of_impostor;
   }
