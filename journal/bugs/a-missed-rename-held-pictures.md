@@ -13,8 +13,8 @@ One that does waits for the catalogue while it is in touch, which is 1.2 s at mo
 
 **What remains.** The script still waits if it has missed more than the list holds, if a node of 0.7.0 has dropped the list, or if it has never reached the directory and a sensor has been retired since its catalogue.
 
-**What the fix broke (open).** An independent test gave a name away and back, unseen by a script. With the directory down, its sound records by that name were `invalid`, where they used to wait.
-`list_as_passed` should drop the entry of the sensor that takes the name. `test_a_script_goes_on_by_a_name_that_has_come_back` is expected to fail.
+**What the fix broke.** An independent test gave a name away and back, unseen by a script. With the directory down, its sound records by that name were `invalid`, where they used to wait.
+The list now loses the entry of a sensor that takes its name back. `test_a_script_goes_on_by_a_name_that_has_come_back` shows it.
 
 **Tests.** `test_a_script_that_missed_a_change_of_names_goes_on_without_the_directory`. `test_a_script_that_missed_very_many_names_holds_no_frontier_for_long` is expected to fail.
 

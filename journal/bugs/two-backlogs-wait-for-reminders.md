@@ -1,11 +1,17 @@
-# Two backlogs wait for each other's reminders (not fixed)
+# Two backlogs waited for each other's reminders
 
-**How it showed.** `sim --tier --seed 199` is stuck. From 5.4 s to 13.1 s, with no fault, the frontier went only from 3.0 s to 5.4 s. Two writers' records name each other, and some causes make cycles. No check of an answer failed.
+**How it showed.** `sim --tier --seed 199` was stuck. From 5.4 s to 13.1 s, with no fault, the frontier went only from 3.0 s to 5.4 s. Two writers' records named each other, and some causes made cycles. No check of an answer failed.
 
 **Who found it.** The simulator.
 
-**Cause.** Verdicts come in bursts of about 20 ms, each at a multiple of 256 ms, which is `reminders_apart_max`. So the writers wait for a reminder. Inferred from the code: `Causes::insist` asks at once only if the question has not been urgent lately, so a renewed urgency, or a cycle's chain, waits for the next reminder.
+**Cause.** A cycle is found as the chain of waiting records goes round it, and a writer told its chain only in answer to a reminder. Those are an eighth of the effect's age apart, up to 256 ms. So each cycle took the longer, the longer the backlog was.
+A question that became urgent again, or urgent for an older effect, could also wait for a reminder before its writer heard so.
 
-**Fix.** None was tried. The first to try is to repeat an urgent question at the quick pace, whatever its age, and to measure that on the backlog with dense chains.
+**Fix.** A writer tells each new chain unasked, if the question is urgent and its effect is over 64 ms old. An asker asks at once whenever a question is more urgent than the writer was last told.
 
-**Test.** `sim-seeds-tier-199-expected-to-fail`. Any change of timing may make that seed pass without mending this, so a fix needs a unit test of its own.
+**Not taken.** Repeating urgent questions at the quick pace. Every group has one during a stall, so that would bring back the flood of reminders that [kept a laggard behind](../catching-up.md).
+Telling every question of its chain would cost messages in each dense backlog. A cycle that is not urgent becomes so once it holds its group's oldest effect.
+
+**Test.** `Chains.ABacklogWithCyclesDrains` has a cycle of three writers each 50 ms. Two seconds after an outage of 3 s, it was 4.6 s behind, and now has caught up. Seed 199 passes too, but any change of timing might have done that.
+
+**Cost.** In a backlog, one more answer for each change of an urgent question's chain. No format changes.
