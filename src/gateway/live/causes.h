@@ -155,7 +155,7 @@ class Causes {
     Uptime urgent_until = long_ago;
     Instant urgent_for;
     Instant asked_urgently_for = end_of_time;  // As the last question had it, if that was urgent.
-    bool parked = false;  // Nothing is asked until others have been settled.
+    bool parked = false;                       // Nothing is asked until others have been settled.
     bool ruled_out_once = false;
   };
 
