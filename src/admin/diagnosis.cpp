@@ -226,8 +226,21 @@ std::string fate_of_dead_replicas(const Survey& survey) {
   if (!survey.has_writer) return "no replica is replaced while the directory is down";
   if (!after)
     return "no spare will take a dead replica's place, because of `replace --after never`";
-  if (std::ranges::none_of(directory::spares_of(*survey.catalog), is_running))
+  const std::set<NodeId> spares = directory::spares_of(*survey.catalog);
+  if (std::ranges::none_of(spares, is_running))
     return "no spare will take a dead replica's place, because none is running";
+  RoomForACopy room;
+  for (const auto& [node, machine] : survey.nodes) {
+    if (machine.facts) room.free_bytes[node] = machine.facts->free_bytes;
+  }
+  const auto can_take_it = [&](NodeId node) { return is_running(node) && room.fits(node); };
+  for (const auto& [id, group] : survey.catalog->groups) {
+    if (group.replacement || std::ranges::all_of(group.roster, is_running)) continue;
+    room.size = size_of_a_copy(survey.status.at(id));
+    if (std::ranges::none_of(spares, can_take_it))
+      return fmt::format("no spare will take a dead replica's place in {}, because none has room",
+                         describe_group(id));
+  }
   return fmt::format("a spare takes a dead replica's place after {}, if its group has two others",
                      format_duration(*after));
 }

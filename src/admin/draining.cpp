@@ -65,7 +65,7 @@ Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes) {
     // A group may have several replicas to move, and each needs a node of its own.
     while (directory::is_on_a_drained_node(catalog, group)) {
       const Group::Replacement move = TRY(directory::plan_drain(catalog, group, status, facts));
-      facts.at(move.joining).free_bytes -= directory::size_of_a_copy(status);
+      facts.at(move.joining).free_bytes -= size_of_a_copy(status);
       suppose(move, group, status);
     }
   }

@@ -23,7 +23,7 @@ std::vector<ReplaceReplica> moves_out_of_lost_sites(const Survey& survey) {
     const GroupStatus& status = survey.status.at(id);
     const Result<Group::Replacement> move = directory::plan_drain(catalog, group, status, facts);
     if (!move || survey.catalog->drained.contains(move->leaving)) continue;
-    facts.at(move->joining).free_bytes -= directory::size_of_a_copy(status);
+    facts.at(move->joining).free_bytes -= size_of_a_copy(status);
     moves.push_back({id, move->leaving, move->joining, std::make_optional(group.replacement)});
     group.replacement = *move;
   }

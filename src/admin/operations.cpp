@@ -262,7 +262,8 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
   if (affected.empty()) {
     return fail(ErrorCode::not_found, "node {} has no replica to replace", raw(leaving));
   }
-  for (const auto& [id, status] : link_->poll(affected, AskStatus{}, 2 * timing::answer_wait)) {
+  ClusterStatus statuses = link_->poll(affected, AskStatus{}, 2 * timing::answer_wait);
+  for (const auto& [id, status] : statuses) {
     const Group& group = known->groups.at(id);
     Result<> safe = check_not_restoring(*known, group);
     if (safe) safe = check_can_replace(group, status, leaving);
@@ -272,7 +273,15 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
   TRY(learn_nodes());
   std::set<NodeId> candidates = joining ? std::set{*joining} : directory::nodes_of(*cached());
   candidates.erase(leaving);
-  candidates = running(candidates, timing::answer_wait);
+  ClusterStatus answers =
+      ask_replicas({{directory_group, Nodes(candidates.begin(), candidates.end())}},
+                   AskStatus{.measures_room = true}, timing::answer_wait);
+  candidates.clear();
+  RoomForACopy room;
+  for (const auto& [node, answer] : answers[directory_group]) {
+    candidates.insert(node);
+    if (answer.node) room.free_bytes[node] = answer.node->free_bytes;
+  }
   if (joining && !candidates.contains(*joining)) {
     return fail(ErrorCode::unsafe, "node {} cannot take its place: it is not another running node",
                 raw(*joining));
@@ -283,13 +292,34 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     };
     if (std::ranges::any_of(spares_of(*cached()), is_another)) candidates.erase(*failed);
   }
+  const auto choose = [&](const Catalog& latest, const Group& group,
+                          RoomForACopy& left) -> Result<NodeId> {
+    const GroupStatus& status = statuses[group.id];
+    left.size = size_of_a_copy(status);
+    for (const auto& [node, replica] : status) {
+      if (group.replacement && node == group.replacement->joining && left.free_bytes.contains(node))
+        left.free_bytes[node] += replica.stored_bytes;  // It has begun this very copy.
+    }
+    const NodeId chosen =
+        joining ? *joining : TRY(choose_replacement(latest, group, leaving, candidates, left));
+    if (!left.fits(chosen)) {
+      return fail(ErrorCode::unsafe, "node {} has no room for the {} MB of {}", raw(chosen),
+                  (left.size >> 20) + 1, describe_group(group.id));
+    }
+    left.deduct(chosen, left.size);
+    return chosen;
+  };
+  // Nothing is begun unless all of it fits.
+  const CatalogPtr before = cached();
+  for (RoomForACopy left = room; const auto& [id, replicas] : affected) {
+    if (const Group* group = before->find(id)) TRY(choose(*before, *group, left));
+  }
   // Groups of live datasets come first, so theirs are the racks that decide.
   for (const auto& [id, replicas] : affected) {
     const CatalogPtr latest = cached();
     if (latest->find(id) == nullptr) continue;  // Its dataset was dropped.
     const Group& group = latest->groups.at(id);
-    const NodeId chosen =
-        joining ? *joining : TRY(choose_replacement(*latest, group, leaving, candidates));
+    const NodeId chosen = TRY(choose(*latest, group, room));
     if (needs_release_0_7(*latest, group))
       TRY(check_upgraded_to(
           {0, 7}, ask_replicas({{directory_group, {chosen}}}, AskStatus{}, timing::answer_wait)));

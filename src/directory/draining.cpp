@@ -15,12 +15,6 @@ constexpr std::size_t moves_at_once = 16;
 
 }  // namespace
 
-std::uint64_t size_of_a_copy(const GroupStatus& status) {
-  std::uint64_t size = 0;
-  for (const auto& [node, replica] : status) size = std::max(size, replica.stored_bytes);
-  return size;
-}
-
 bool is_on_a_drained_node(const Catalog& catalog, const Group& group) {
   return std::ranges::any_of(replicas_of(group),
                              [&](NodeId node) { return catalog.drained.contains(node); });

@@ -9,8 +9,6 @@ namespace freezeframe::directory {
 
 using FactsByNode = std::map<NodeId, NodeFacts>;  // Of the nodes that could take a replica now.
 
-std::uint64_t size_of_a_copy(const GroupStatus& status);
-
 bool is_on_a_drained_node(const Catalog& catalog, const Group& group);
 
 // The next move for such a group, or why there can be none now.

@@ -102,7 +102,6 @@ Uptime Editor::on_turn(Now now) {
     next = now.steady;
   } else if (writer_.unacked().empty() && reconciler_.due() <= now.steady) {
     // The reconciler acts on other groups, so it must see nothing that may yet be undone.
-    first_asked_at_ = std::min(first_asked_at_, now.steady);
     Edits edits = reconciler_.tend(catalog_, *writer_.config(), now);
     if (!edits.empty())
       CHECK(write({.edits = std::move(edits)}, now), "the reconciler's edits fit");
@@ -123,20 +122,10 @@ std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
   return std::ranges::find_if(requests_, [&](Request& request) {
     const Change& change = request.asked.change;
     if (served_.contains(request.id) || request.asked.withdrawn == true ||
-        (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group() &&
-         !may_hide_a_lost_move(change, now)))
+        (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group()))
       return true;
     request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
     return now.steady >= request.waits_until;
-  });
-}
-
-// A new writer first lets the groups that are up show their versions of the labels.
-bool Editor::may_hide_a_lost_move(const Change& change, Now now) const {
-  if (first_asked_at_ != never && now.steady >= first_asked_at_ + timing::status_life) return false;
-  if (!is_one_of<RegisterSensors, RenameSensor, RetireSensors, MoveSensors>(change)) return false;
-  return std::ranges::any_of(catalog_.datasets, [this](const auto& each) {
-    return !each.second.classes.empty() && reconciler_.losses().unheard_of(each.second);
   });
 }
 
@@ -209,13 +198,24 @@ std::optional<GroupId> Editor::Request::silent_group() const {
 }
 
 Result<> Editor::check_tied_groups(Request& request, const Edits& edits) {
-  for (const GroupId group : groups_tied_by(catalog_, edits)) {
+  std::set<GroupId> needed = groups_relabelled_by(catalog_, edits);
+  std::erase_if(needed, [this](GroupId group) { return reconciler_.losses().has_heard(group); });
+  const std::set<GroupId> tied = groups_tied_by(catalog_, edits);
+  needed.insert(tied.begin(), tied.end());
+  for (const GroupId group : needed) {
     if (!request.tied.try_emplace(group).second) continue;
     reconciler_.ask_soon(group);
     request.waits_until = never;
   }
   const std::optional<GroupId> silent = request.silent_group();
   if (!silent) return {};
+  if (!tied.contains(*silent)) {
+    return fail(
+        ErrorCode::unavailable,
+        "nothing was changed: {} has not answered since the directory's writer started, and "
+        "may know of a change of class that the directory has lost; see `freezeframe status`",
+        describe_group(*silent));
+  }
   return fail(ErrorCode::unavailable,
               "nothing was changed: the labels of a sensor that changes class, or once did, need "
               "each of its "

@@ -50,7 +50,6 @@ class Editor {
 
   std::deque<Request>::iterator next_request(Now now);
   Result<> may_give_ids(const Change& change) const;
-  bool may_hide_a_lost_move(const Change& change, Now now) const;
   void replay_some();
   bool serve(Request& request, Now now);  // False if it must first wait for groups.
   Result<> make_change(Request& request, Now now);
@@ -63,7 +62,6 @@ class Editor {
   EntryLog& log_;
   StreamWriter writer_;
   Reconciler reconciler_;
-  Uptime first_asked_at_ = never;  // The groups.
   Catalog catalog_;
   std::map<RequestId, Changed::Trace> served_;
   std::deque<Request> requests_;

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "directory/spreading.h"
 #include "directory/topology.h"
 #include "wire/message.h"
 
@@ -132,8 +133,28 @@ Result<> check_stayers_reach_the_tier(const GroupStatus& status, NodeId leaving,
   return {};
 }
 
+std::uint64_t size_of_a_copy(const GroupStatus& status) {
+  std::uint64_t size = 0;
+  for (const auto& [node, replica] : status) size = std::max(size, replica.stored_bytes);
+  return size;
+}
+
+void RoomForACopy::deduct(NodeId node, std::uint64_t bytes) {
+  if (const auto free = free_bytes.find(node); free != free_bytes.end())
+    free->second -= std::min(free->second, bytes);
+}
+
+bool RoomForACopy::fits(NodeId node) const {
+  return !free_bytes.contains(node) || free_bytes.at(node) >= size;
+}
+
+bool RoomForACopy::is_ample(NodeId node) const {
+  return !free_bytes.contains(node) ||
+         directory::has_room_for(size, {.free_bytes = free_bytes.at(node)});
+}
+
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
-                                  const std::set<NodeId>& running) {
+                                  const std::set<NodeId>& running, const RoomForACopy& room) {
   std::set<NodeId> usable = running;
   for (const NodeId node : group.roster) usable.erase(node);
   for (const NodeId node : catalog.drained) usable.erase(node);
@@ -144,6 +165,19 @@ Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, No
     spares.insert(found->second);
   }
   std::erase_if(spares, [&](NodeId node) { return !usable.contains(node); });
+  const bool any_runs = !spares.empty();
+  std::erase_if(usable, [&](NodeId node) { return !room.is_ample(node); });
+  // A spare like the nodes of a well filled cluster has no more room than they have.
+  const bool is_tight =
+      std::ranges::none_of(spares, [&](NodeId node) { return usable.contains(node); });
+  std::erase_if(spares,
+                [&](NodeId node) { return is_tight ? !room.fits(node) : !usable.contains(node); });
+  if (any_runs && spares.empty()) {
+    return fail(ErrorCode::unsafe,
+                "no spare node has room for the {} MB of {}, which would be left with two copies; "
+                "make room, or add a node",
+                (room.size >> 20) + 1, describe_group(group.id));
+  }
   Nodes staying;
   std::ranges::remove_copy(group.roster, std::back_inserter(staying), leaving);
   const std::optional<NodeId> spare = directory::choose_node(catalog, spares, staying, successor);

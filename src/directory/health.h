@@ -36,11 +36,23 @@ std::string describe_group(GroupId group);
 // Fails with `unsafe` unless the group can do without `leaving` while a newcomer copies.
 Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId leaving);
 
+struct RoomForACopy {
+  std::uint64_t size = 0;
+  std::map<NodeId, std::uint64_t> free_bytes;  // A node that does not say counts as having room.
+
+  void deduct(NodeId node, std::uint64_t bytes);  // That it has yet to get of another copy.
+  bool fits(NodeId node) const;
+  bool is_ample(NodeId node) const;  // As a drain needs.
+};
+
+std::uint64_t size_of_a_copy(const GroupStatus& status);
+
 // A node to take the place of `leaving`, from those that are `running`: the spare that is furthest
 // from the rest of the roster, or the node that takes its other replicas if that is as far. A node
 // in use is taken only where each of those would put two copies on one host.
+// Nodes with room to spare come first, and one that the copy would not fit is never taken.
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
-                                  const std::set<NodeId>& running);
+                                  const std::set<NodeId>& running, const RoomForACopy& room = {});
 
 // Those of its roster that it has not heard lately; and whether that is all its peers.
 Nodes unheard_by(const ReplicaStatus& replica);

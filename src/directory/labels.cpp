@@ -193,7 +193,8 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     // A script that never heard that the name was away is right again.
     if (sensor.name != put->facts.name)
       unlist_as_passed(sensor.id, mark_of_name(put->facts.name), *head);
-    for (const GroupId anchor : class_anchors(dataset)) announce_to(anchor, *head);
+    // Any other class may be down, with a version that the directory has lost.
+    for (const GroupId anchor : anchors_of(dataset, sensor)) announce_to(anchor, *head);
     if (put->facts.retired && !sensor.retired)
       head->name_changes.retired_version = head->settings_version;
     if (sensor.pictured_until != put->facts.pictured_until) {

@@ -12,8 +12,34 @@ constexpr std::size_t moves_per_entry = 2000;
 
 }  // namespace
 
-void LostMoves::on_shown(GroupId group, std::vector<ReplicaStatus::Move> moves) {
-  shown_.try_emplace(group, std::move(moves));
+std::set<GroupId> groups_relabelled_by(const Catalog& catalog, const Edits& edits) {
+  std::set<GroupId> groups;
+  for (const Edit& edit : edits) {
+    const auto* put = std::get_if<PutDataset>(&edit);
+    const Dataset* dataset = put != nullptr ? catalog.find(put->head.name) : nullptr;
+    if (dataset == nullptr || dataset->classes.empty() ||
+        put->head.labels_versions == dataset->labels_versions)
+      continue;
+    for (const GroupId group : dataset->groups) {
+      if (put->head.labels_version(group) != dataset->labels_version(group)) groups.insert(group);
+    }
+  }
+  return groups;
+}
+
+bool LostMoves::has_heard(GroupId group) const {
+  const auto found = shown_.find(group);
+  return found != shown_.end() && found->second.by_majority;
+}
+
+void LostMoves::on_shown(NodeId from, GroupId group, const Config& config,
+                         std::span<const ReplicaStatus::Move> moves) {
+  Shown& shown = shown_[group];
+  if (shown.by_majority) return;
+  for (const ReplicaStatus::Move& move : moves)
+    shown.moves.emplace(move.after, move.sensor, move.to);
+  if (!contains(shown.by, from)) shown.by.push_back(from);
+  shown.by_majority = config.is_majority(shown.by);
 }
 
 void LostMoves::on_labels(GroupId group, std::uint64_t version) {
@@ -31,19 +57,13 @@ std::uint64_t LostMoves::labels_version(const Dataset& dataset, GroupId group) c
 }
 
 Result<> LostMoves::check_hide_none(const Catalog& catalog, const Edits& edits) const {
-  for (const Edit& edit : edits) {
-    const auto* put = std::get_if<PutDataset>(&edit);
-    const Dataset* dataset = put != nullptr ? catalog.find(put->head.name) : nullptr;
-    if (dataset == nullptr || put->head.labels_versions == dataset->labels_versions) continue;
-    for (const GroupId group : dataset->groups) {
-      if (!is_ahead(*dataset, group) ||
-          put->head.labels_version(group) == dataset->labels_version(group))
-        continue;
-      return fail(ErrorCode::unavailable,
-                  "nothing was changed: the directory has lost changes to the sensors of '{}', and "
-                  "needs an answer from each of its groups first; see `freezeframe status`",
-                  dataset->name);
-    }
+  for (const GroupId group : groups_relabelled_by(catalog, edits)) {
+    const Dataset& dataset = *catalog.find(catalog.find(group)->dataset);
+    if (!is_ahead(dataset, group)) continue;
+    return fail(ErrorCode::unavailable,
+                "nothing was changed: the directory has lost changes to the sensors of '{}', and "
+                "needs an answer from each of its groups first; see `freezeframe status`",
+                dataset.name);
   }
   return {};
 }
@@ -60,10 +80,8 @@ Edits LostMoves::take_back_labels(const Dataset& dataset) const {
 // From each sensor's first move that the catalogue lacks. A return to a former group may be the
 // work of a writer with an old catalogue, so it counts only if that group shows a loss.
 LostMoves::Paths LostMoves::find_lost(const Dataset& dataset) {
-  std::vector<ReplicaStatus::Move> moves;
-  for (const GroupId group : dataset.groups)
-    std::ranges::copy(std::exchange(shown_.at(group), {}), std::back_inserter(moves));
-  std::ranges::stable_sort(moves, {}, &ReplicaStatus::Move::after);
+  decltype(Shown::moves) moves;
+  for (const GroupId group : dataset.groups) moves.merge(std::exchange(shown_.at(group).moves, {}));
   Paths lost;
   std::map<SensorId, std::ptrdiff_t> reached;  // The place in its list of groups.
   for (const auto& [after, id, to] : moves) {

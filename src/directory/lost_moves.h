@@ -6,6 +6,8 @@
 #pragma once
 
 #include <deque>
+#include <set>
+#include <tuple>
 
 #include "directory/edit.h"
 #include "wire/group_messages.h"
@@ -14,8 +16,10 @@ namespace freezeframe::directory {
 
 class LostMoves {
  public:
-  bool has_heard(GroupId group) const { return shown_.contains(group); }
-  void on_shown(GroupId group, std::vector<ReplicaStatus::Move> moves);
+  // One of any majority has the note of a move that was made, whether or not it is stable yet.
+  bool has_heard(GroupId group) const;
+  void on_shown(NodeId from, GroupId group, const Config& config,
+                std::span<const ReplicaStatus::Move> moves);
 
   void on_labels(GroupId group, std::uint64_t version);
 
@@ -32,13 +36,23 @@ class LostMoves {
  private:
   using Paths = std::map<SensorId, std::deque<GroupId>>;
 
+  struct Shown {
+    Nodes by;
+    bool by_majority = false;
+    std::set<std::tuple<Instant, SensorId, GroupId>> moves;  // Empty once they are judged.
+  };
+
   Paths find_lost(const Dataset& dataset);
   bool is_ahead(const Dataset& dataset, GroupId group) const;
   Edits take_back_labels(const Dataset& dataset) const;
 
-  std::map<GroupId, std::vector<ReplicaStatus::Move>> shown_;  // Empty once they are judged.
-  std::map<GroupId, std::uint64_t> labels_;                    // The latest that each has shown.
-  std::map<GroupId, Paths> lost_;                              // By the dataset's anchor.
+  std::map<GroupId, Shown> shown_;
+  std::map<GroupId, std::uint64_t> labels_;  // The latest that each has shown.
+  std::map<GroupId, Paths> lost_;            // By the dataset's anchor.
 };
+
+// The groups whose version of the labels these edits raise, in a dataset with classes. Until such a
+// group has answered, the new version may be one that was lost.
+std::set<GroupId> groups_relabelled_by(const Catalog& catalog, const Edits& edits);
 
 }  // namespace freezeframe::directory

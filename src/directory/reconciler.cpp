@@ -126,8 +126,8 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   discount_if_foreign(kept, watch.life);
   losses_.on_status(from, group, kept);
   if (kept.config) lost_moves_.on_labels(group, kept.config->settings.labels_version);
-  if (auto moves = std::exchange(kept.moves, std::nullopt))
-    lost_moves_.on_shown(group, std::move(*moves));
+  if (const auto moves = std::exchange(kept.moves, std::nullopt); moves && kept.config)
+    lost_moves_.on_shown(from, group, *kept.config, *moves);
   if (is_verified(kept) && kept.frontier > watch.passed.first && kept.frontier < end_of_time)
     watch.passed = {kept.frontier, now.steady};
   // One that joins with a full disk would never catch up, and its group would stay at two.
@@ -438,7 +438,9 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
   }
   if (!catalog.replace_after) return {};
   const auto dead = std::ranges::find_if(group.roster, is_dead);
-  if (dead == group.roster.end() || !check_can_replace(group, watch.status, *dead)) return {};
+  if (dead == group.roster.end() || !check_can_replace(group, watch.status, *dead) ||
+      !check_stayers_reach_the_tier(watch.status, *dead, replicas_of(group)))
+    return {};
   const ReplicaStatus& best = *best_informed(watch.status);
   // A group whose frontier moves evicts a dead member. If it has not, the fault is in the link from
   // here.
@@ -447,10 +449,22 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
   std::set<NodeId> running = nodes_.running(now);
   if (needs_release_0_7(catalog, group))
     std::erase_if(running, [&](NodeId node) { return !nodes_.find(node, now)->facts; });
+  RoomForACopy room{size_of_a_copy(watch.status)};
+  for (const NodeId node : running) {
+    if (const std::optional<NodeFacts>& facts = nodes_.find(node, now)->facts)
+      room.free_bytes[node] = facts->free_bytes;
+  }
+  for (const auto& [id, other] : catalog.groups) {
+    if (!other.replacement) continue;
+    const NodeId joiner = other.replacement->joining;
+    const GroupStatus& status = watches_[id].status;
+    room.deduct(joiner, size_of_a_copy(status) -
+                            (status.contains(joiner) ? status.at(joiner).stored_bytes : 0));
+  }
   std::set<NodeId> untried = running;
   std::erase_if(untried, [&](NodeId node) { return failed_to_join_.contains(node); });
-  Result<NodeId> joining = choose_replacement(catalog, group, *dead, untried);
-  if (!joining && (joining = choose_replacement(catalog, group, *dead, running))) {
+  Result<NodeId> joining = choose_replacement(catalog, group, *dead, untried, room);
+  if (!joining && (joining = choose_replacement(catalog, group, *dead, running, room))) {
     failed_to_join_.clear();  // Any may have room by now, so each is tried again in turn.
   }
   if (!joining) return {};

@@ -158,7 +158,7 @@ void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, N
   if (!is_node(to)) status.listed.reset();
   if (with_moves && hosted != nullptr && is_verified(status)) {
     status.moves.emplace();
-    for (const MovedSensor& move : hosted->history()->moves(beginning_of_time, status.frontier))
+    for (const MovedSensor& move : hosted->history()->moves(beginning_of_time, end_of_time))
       status.moves->push_back({move.after, move.sensor, move.group});
   }
   status.canvassed = {canvass, process_};

@@ -443,7 +443,7 @@ struct ReplicaStatus {
     SensorId sensor{};
     GroupId to{};
   };
-  std::optional<std::vector<Move>> moves;  // If wanted: all out of this group that are stable.
+  std::optional<std::vector<Move>> moves;  // If wanted: all out of this group that it has noted.
 };
 
 using GroupMessage =

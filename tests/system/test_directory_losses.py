@@ -7,7 +7,6 @@ import time
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, settle
 from usage import (MakeCluster, agreed_digests, archived, digests, import_text, now, place, record,
                    rows, save, verdict, write)
@@ -218,7 +217,6 @@ def test_a_class_is_refused_until_a_lost_move_to_it_is_back(make_cluster: MakeCl
     cluster("sensors", "native", "--rename", "local")
 
 
-@known_bug("the class lacks the sensor", fails_at="check_whole_or_refused(cluster")
 def test_a_rename_while_that_class_is_down_hides_no_lost_move(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=3)
     for sensor in "other", "moved":
@@ -233,5 +231,7 @@ def test_a_rename_while_that_class_is_down_hides_no_lost_move(make_cluster: Make
     with dead(cluster, 3, 4, 5):
         put_directory_back(cluster)
         cluster("sensors", "other", "--rename", "renamed")
+        assert "has not answered since" in cluster("sensors", "native", "--rename", "local",
+                                                   expect=5).stderr
     settle(cluster, 3, 4, 5)
     check_whole_or_refused(cluster, stamp)

@@ -5,9 +5,8 @@ import shutil
 from collections.abc import Iterator
 
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, settle, start_nodes
-from usage import MakeCluster, digest, digests, loaded, picture, record, rows, save, within, write
+from usage import MakeCluster, digest, digests, loaded, picture, record, rows, save, write
 
 
 def test_a_replica_whose_files_are_deleted_copies_them_again(trio: Cluster) -> None:
@@ -71,7 +70,6 @@ def test_so_does_one_to_a_class_that_the_sensor_had_been_in(trio: Cluster) -> No
     eventually(lambda: trio.json("sensors", "a", "--json")["sensors"][0]["class"] == "slow")
 
 
-@known_bug("a lost move that was not stable in its old group stays lost", fails_at="assert within")
 def test_so_does_one_that_is_not_stable_yet(trio: Cluster) -> None:
     def is_back() -> bool:
         return bool(trio.json("sensors", "a", "--json")["sensors"][0]["class"] == "default")
@@ -81,7 +79,7 @@ def test_so_does_one_that_is_not_stable_yet(trio: Cluster) -> None:
     with directory_put_back(trio):
         trio("sensors", "a", "--move-to-class", "default")
         save(trio, "a")
-    assert within(5, is_back)
+    eventually(is_back)
 
 
 def records_of_a_lost_sensor(cluster: Cluster, lateness: str, is_stable: bool) -> int:

@@ -206,6 +206,21 @@ TEST(Replacement, PrefersARackOfItsOwnAndTakesOnlyRunningSpares) {
   EXPECT_EQ(choose({NodeId{4}}).error().code, ErrorCode::unsafe);
 }
 
+TEST(Replacement, PrefersAmpleRoomAndTakesNoSpareThatIsTooSmall) {
+  CatalogRig rig(2, 3);
+  constexpr std::uint64_t size = 1ULL << 30;
+  const auto choose = [&](std::uint64_t of_7, std::uint64_t of_8) {
+    return choose_replacement(rig.catalog, rig.catalog.groups.at(GroupId{0}), NodeId{1},
+                              {NodeId{7}, NodeId{8}},
+                              {size, {{NodeId{7}, of_7}, {NodeId{8}, of_8}}});
+  };
+  EXPECT_EQ(*choose(2 * size, 2 * size), NodeId{7});
+  EXPECT_EQ(*choose(size, 2 * size), NodeId{8});
+  EXPECT_EQ(*choose(size, size), NodeId{7});
+  EXPECT_EQ(*choose(size - 1, size), NodeId{8});
+  EXPECT_THAT(choose(size - 1, size - 1).error().message, HasSubstr("no spare node has room"));
+}
+
 TEST(Replacement, AllOfANodesReplicasGoToOneSpareHoweverLate) {
   CatalogRig rig(1, 1);
   ASSERT_TRUE(rig.change(CreateDataset{"west", false, {}, {{NodeId{0}, NodeId{1}, NodeId{2}}}}));
