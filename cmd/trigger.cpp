@@ -1,6 +1,9 @@
+#include <fmt/ranges.h>
+
 #include "admin/releases.h"
 #include "client/event_walk.h"
 #include "directory/triggers.h"
+#include "frontend/report_stream.h"
 #include "frontend/triggers/watcher.h"
 #include "operator.h"
 #include "text/table.h"
@@ -93,16 +96,41 @@ std::string table_of(const Json& triggers) {
                   {"name", "where", "before", "after", "firings", "holds", "full"});
 }
 
+struct WatchedClasses {
+  std::vector<std::string> up;    // As in a Trigger, so it may be empty for all.
+  std::vector<std::string> down;  // Empty unless another is up.
+};
+
+WatchedClasses classes_watched(const Trigger& trigger, const Dataset& dataset,
+                               ClusterStatus status) {
+  const auto works = [&](GroupId group) {
+    return std::ranges::count_if(status[group],
+                                 [](const auto& each) { return is_verified(each.second); }) > 1;
+  };
+  WatchedClasses watched;
+  for (const LatenessClass& each : dataset.all_classes()) {
+    if (!trigger.classes.empty() && std::ranges::count(trigger.classes, each.name) == 0) continue;
+    (std::ranges::all_of(dataset.groups_in(each.name), works) ? watched.up : watched.down)
+        .push_back(each.name);
+  }
+  return watched.up.empty() || watched.down.empty() ? WatchedClasses{trigger.classes} : watched;
+}
+
 // The stable instant, unless a restore left that out, or a quicker class is about to delete what
 // the trigger would hold before it.
 Instant start_of(const Trigger& trigger, const Dataset& dataset, Instant stable,
-                 ClusterStatus status) {
+                 ClusterStatus status, const std::vector<std::string>& down) {
   for (const LostSpan& lost : dataset.lost) stable = std::max(stable, lost.through);
   if (!dataset.retention) return stable;
   const Duration spare =
       std::max(*dataset.retention - trigger.before - directory::time_to_hold, Duration());
+  Instant present = beginning_of_time;
+  for (const GroupId group : dataset.groups)
+    present = std::max(present, frontier_of(status[group]) + dataset.lateness_of(group));
   for (const GroupId group : dataset.groups) {
-    const Instant frontier = frontier_of(status[group]);
+    const Instant frontier = !down.empty() && dataset.is_in(down, group)
+                                 ? present - dataset.lateness_of(group)
+                                 : frontier_of(status[group]);
     if (frontier > stable + spare) stable = frontier - spare;
   }
   return stable;
@@ -131,18 +159,28 @@ Result<> add(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   const std::unique_ptr<Reader> reader =
       TRY(Reader::connect(options.common.cluster, options.dataset));
-  Instant stable;
-  if (!reader->dataset()->archive) {
-    stable = TRY(reader->stable({.wait = read.wait, .classes = read.classes}));
-    TRY(try_out(trigger, *reader, stable, read.wait));
-  }
-  // As the directory's writer, a node of an earlier release would drop the trigger.
   const CatalogPtr catalog = TRY(fetch_catalog(*admin));
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
+  for (const std::string& name : trigger.classes) TRY(dataset.lateness_of_class(name));
+  const auto [up, down] = classes_watched(trigger, dataset, admin->status());
+  Instant stable;
+  if (!dataset.archive) {
+    stable = TRY(reader->stable({.wait = read.wait, .classes = up}));
+    Trigger of_those_up = trigger;
+    of_those_up.classes = up;
+    const Result<> tried = try_out(of_those_up, *reader, stable, read.wait);
+    // The condition may name a sensor of a class that is down.
+    if (!tried && (down.empty() || !is_stall(tried.error()))) return fail(tried.error());
+  }
+  // As the directory's writer, a node of an earlier release would drop the trigger.
   const ClusterStatus status = admin->status();
   TRY(check_upgraded_to({0, 7}, status));
-  trigger.noted_through = start_of(trigger, dataset, stable, status);
-  TRY(admin->add_trigger({options.dataset, trigger}));
+  trigger.noted_through = start_of(trigger, dataset, stable, status, down);
+  TRY(admin->add_trigger({options.dataset, trigger}, up));
+  if (!down.empty()) {
+    fmt::print(stderr, "The class '{}' is down. The trigger checks it once it is back.\n",
+               printable(fmt::format("{}", fmt::join(down, "' and '"))));
+  }
   const Json added = json_of(trigger, Dataset());
   options.common.print(added, table_of(Json::array({added})));
   return {};

@@ -122,8 +122,8 @@ class Admin {
   // Fails with `expired`, and leaves no hold, if a replica has let its start go.
   Result<std::uint32_t> add_hold(const AddHold& hold);
 
-  // Returns once the groups that it watches keep what it has yet to check.
-  Result<> add_trigger(const AddTrigger& adding);
+  // Returns once the groups of those classes, or else all, keep what it has yet to check.
+  Result<> add_trigger(const AddTrigger& adding, std::span<const std::string> classes);
 
   // After a change to the labels of these sensors, which are sorted: returns once it has its
   // instant.

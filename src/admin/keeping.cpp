@@ -185,13 +185,13 @@ Result<> Admin::set_options(const std::string& name, const DatasetOptions& optio
               told.error().message);
 }
 
-Result<> Admin::add_trigger(const AddTrigger& adding) {
+Result<> Admin::add_trigger(const AddTrigger& adding, std::span<const std::string> classes) {
   TRY(change(adding));
   const CatalogPtr catalog = cached();
   const Dataset& dataset = *TRY(catalog->dataset(adding.dataset));
   std::set<GroupId> watched;
   for (const GroupId group : dataset.groups) {
-    if (dataset.retention && dataset.is_in(adding.trigger.classes, group)) watched.insert(group);
+    if (dataset.retention && dataset.is_in(classes, group)) watched.insert(group);
   }
   const Result<> told = await_settings(dataset.name, watched);
   if (told) return {};

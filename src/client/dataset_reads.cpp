@@ -62,9 +62,11 @@ Result<ChoicePtr> DatasetReads::choose(Instant at, const ReadOptions& options) {
 }
 
 Result<ChoicePtr> DatasetReads::choose_for_conditions(Instant at, const ReadOptions& options,
-                                                      std::span<const std::string> conditions) {
+                                                      std::span<const std::string> conditions,
+                                                      bool with_kin) {
   Wanted wanted = wanted_by(options);
   add_expressions(conditions, wanted);
+  wanted.with_kin = with_kin;
   return launch<ChoicePtr>([&](Done<ChoicePtr> done) {
            done = admit(at, std::move(done));
            if (done)

@@ -135,6 +135,12 @@ void add_to_summary(SensorSummary& summary, const Schema& schema, std::span<cons
   }
 }
 
+Records in_order_of_stamps(const Picture& picture) {
+  Records sorted;
+  sorted.append(*picture.records, storage::range_order(*picture.records));
+  return sorted;
+}
+
 // The groups of other classes are not asked, so a sensor there would seem to have no records.
 Result<DerivationPtr> if_within_classes(DerivationPtr derivation, const Dataset& dataset,
                                         const ReadOptions& options) {
@@ -227,9 +233,9 @@ void DerivedReads::learn_states(const DerivationPtr& derivation, Instant from,
       pictured_start(start, *reads_.dataset(), options),
       whole_records_of(derivation->states(), options),
       [deriver, done = std::move(done)](const Result<Picture>& states) {
+        if (!states) return done(fail(states.error()));
         Records none;
-        const Result<> added =
-            states ? deriver->add(*states->records, true, none) : fail(states.error());
+        const Result<> added = deriver->add(in_order_of_stamps(*states), true, none);
         added ? done(deriver) : done(fail(added.error()));
       },
       true);
@@ -298,10 +304,9 @@ void DerivedReads::collect_pictured(const DerivationPtr& derivation,
       at, whole_records_of(derivation->with_references(sensors), options),
       [derivation, done = std::move(done)](const Result<Picture>& picture) {
         if (!picture) return done(fail(picture.error()));
-        Records by_stamp;
-        by_stamp.append(*picture->records, storage::range_order(*picture->records));
         Records out;
-        const Result<> added = derive::Deriver(derivation, Instant::min()).add(by_stamp, true, out);
+        const Result<> added = derive::Deriver(derivation, Instant::min())
+                                   .add(in_order_of_stamps(*picture), true, out);
         added ? done(std::move(out)) : done(fail(added.error()));
       },
       true);

@@ -2,6 +2,7 @@
 
 #include "client/conditions.h"
 #include "client/moved_sensors.h"
+#include "directory/origins.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -36,14 +37,16 @@ EventWalk::EventWalk(Reader& reader, Instant from, std::vector<std::string> cond
 
 Result<> EventWalk::read_to(Instant to, const Each& each) {
   TRY(check_span(position_, to));
+  const auto choose = [&](Instant at) {
+    return reads_.choose_for_conditions(at, options_, conditions_, manner_ == Manner::watching);
+  };
   // The groups have then vouched for the catalogue, even if nothing matches.
-  const Result<ChoicePtr> last = reads_.choose_for_conditions(to, options_, conditions_);
+  const Result<ChoicePtr> last = choose(to);
   if (!last && !is_not_found(last)) return fail(last.error());
   const bool is_whole = manner_ == Manner::one_span || options_.current_names || options_.names_at;
   for (;;) {
     const Instant end = is_whole ? to : end_of_labels(*reads_.dataset(), position_, to);
-    TRY(take_choice(end == to ? last : reads_.choose_for_conditions(end, options_, conditions_),
-                    end));
+    TRY(take_choice(end == to ? last : choose(end), end));
     TRY(read_part(end, each));
     position_ = end;
     if (end == to) return {};
@@ -64,6 +67,9 @@ Result<Instant> EventWalk::stable() const {
     const Sensor* referred = dataset->find(name);
     if (needed.sensors && referred != nullptr) needed.sensors->push_back(referred->id);
   }
+  if (manner_ == Manner::watching && dataset->has_names(needed.filter) &&
+      devices::may_get_kin(*dataset, dataset->select(needed.filter)))
+    needed.filter = {};
   return reader_.stable(needed);
 }
 

@@ -5,13 +5,9 @@
 #include "devices/measurement.h"
 #include "devices/missing_frames.h"
 #include "devices/route.h"
+#include "directory/origins.h"
 
 namespace freezeframe::devices {
-
-// The tags that say which device a sensor was last heard from. The second serves where the settings
-// give the first a value of their own.
-constexpr std::string_view origin_tag = "device";
-constexpr std::string_view spare_origin_tag = "heard_from";
 
 // Adds the settings' tags, and that one.
 void add_tags(SensorSpec& spec, const std::vector<Tag>& tags, std::string origin);

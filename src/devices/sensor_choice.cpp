@@ -11,11 +11,6 @@
 namespace freezeframe::devices {
 namespace {
 
-constexpr std::string_view gateway_tag = "gateway";
-
-// The id of the sensor that its PMU had, before it changed its address and its channels at once.
-constexpr std::string_view follows_tag = "follows_sensor";
-
 // The other gateways whose frames were seen to be a sensor's, latest first.
 constexpr std::string_view sharers_tag = "also_heard_by";
 constexpr std::string_view sharers_separator = ", ";
@@ -65,28 +60,12 @@ bool is_named_after(std::string_view sensor, const std::string& name) {
 
 }  // namespace
 
-std::string_view origin_of(const std::vector<Tag>& tags) {
-  const std::string_view spare = tag_in(tags, spare_origin_tag);
-  const std::string_view origin = spare.empty() ? tag_in(tags, origin_tag) : spare;
-  return origin.starts_with("tcp://") || origin.starts_with("udp://") || is_of_bus(origin) ? origin
-                                                                                           : "";
-}
-
 std::string numeric_host_of(const std::vector<Tag>& tags) {
   const auto [label, sender] = split_label(origin_of(tags));
   const Result<DeviceSettings> device = parse_device(label);
   const std::string host(sender.empty() && device ? device->address->host : sender);
   const auto address = resolve_numeric({host});
   return address && !host.empty() ? host_of(*address) : "";
-}
-
-bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other) {
-  return origin_of(one) == origin_of(other) &&
-         tag_in(one, gateway_tag) == tag_in(other, gateway_tag);
-}
-
-bool follows(const Sensor& sensor, const Sensor& earlier) {
-  return tag_in(sensor.tags, follows_tag) == std::to_string(raw(earlier.id));
 }
 
 SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& settings,

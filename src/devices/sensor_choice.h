@@ -13,17 +13,8 @@
 
 namespace freezeframe::devices {
 
-// The value of the sensor's tag that names its device. Empty if it has none.
-std::string_view origin_of(const std::vector<Tag>& tags);
-
-// The IP address of that device. Empty if there is none, or it goes by a name.
+// The IP address of the sensor's device. Empty if there is none, or it goes by a name.
 std::string numeric_host_of(const std::vector<Tag>& tags);
-
-// Whether both sets of tags name the same device and the same gateway.
-bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other);
-
-// Whether its gateway took it for the same PMU, at a new address.
-bool follows(const Sensor& sensor, const Sensor& earlier);
 
 class SensorChooser {
  public:

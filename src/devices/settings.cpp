@@ -247,10 +247,6 @@ std::string TapSettings::label() const {
   return fmt::format("{}://{}", name_of(protocol), interface);
 }
 
-bool is_of_bus(std::string_view label) {
-  return label.starts_with("sv://") || label.starts_with("goose://");
-}
-
 std::string DeviceSettings::label() const {
   const std::string place = address ? address->text() : listen.value_or(Address()).text();
   return fmt::format("{}://{}{}{}{}", udp || !address ? "udp" : "tcp", place,

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "directory/origins.h"
 #include "formats/iec61850/stream.h"
 #include "freezeframe/catalog.h"
 #include "runtime/network/address.h"
@@ -55,9 +56,6 @@ struct TapSettings {
 
   std::string label() const;  // Such as "sv://eth1".
 };
-
-// Whether that is the label of such an entry, or the origin of one of its streams.
-bool is_of_bus(std::string_view label);
 
 // An entry that could not be read. The other devices go on without it.
 struct BadDevice {

@@ -30,6 +30,7 @@ struct Wanted {
   // those that are `unrecorded`.
   bool binds_channels = false;
   Unrecorded unrecorded;
+  bool with_kin = false;  // The other sensors of each device count as selected or named too.
   bool operator==(const Wanted&) const = default;
 };
 

@@ -10,8 +10,10 @@ from harness import ROOT
 sys.path.insert(0, str(ROOT / "tests" / "audit"))
 from audit.bays import Faults  # noqa: E402
 from audit.checker import check  # noqa: E402
+from audit.history import History  # noqa: E402
 from audit.record import (EXPIRED, ROLLUP_STEP, Firing, Hold, Listing, Move, Read,  # noqa: E402
                           Record, Row, Trigger, Window, Write)
+from audit.trigger_checker import check_triggers  # noqa: E402
 
 S = 10**9
 SENSOR = "w0/level"
@@ -158,6 +160,19 @@ def test_the_checker_grants(plant: Plant) -> None:
 def test_the_checker_notices(words: str, plant: Plant) -> None:
     plant(record := Example())
     assert any(words in breach.what for breach in check(record)), check(record)
+
+
+@pytest.mark.parametrize("classes, sensors, holds, is_right", [
+    (True, "aba", [(5, 15), (15, 35)], True), (False, "aba", [(5, 15), (15, 35)], False),
+    (True, "aaa", [(5, 15), (15, 35)], False), (True, "aba", [(5, 15), (15, 25), (25, 35)], False),
+    (True, "aba", [(5, 35), (5, 35)], False), (True, "aba", [(5, 17), (15, 35)], False)])
+def test_holds_overlap_only_where_another_class_has_bridged_them(
+        classes: bool, sensors: str, holds: list[tuple[int, int]], is_right: bool) -> None:
+    firings = [Firing(10 * place, sensor, 400) for place, sensor in enumerate(sensors, 1)]
+    record = Record(classes={1: "other"} if classes else {},
+                    triggers=[Trigger("high", "", (300, 500), 5, 5, [Listing(firings, holds)])])
+    promises = [breach.promise for breach in check_triggers(record, History(record))]
+    assert ("D82" not in promises) == is_right
 
 
 @pytest.mark.parametrize("fired, held, words", [

@@ -42,6 +42,14 @@ def test_each_fault_is_logged_once_and_held(classes: Cluster, where: str) -> Non
     assert all(is_held(classes, stamp) for stamp in stamps)
 
 
+def test_one_can_be_added_while_a_class_is_down(classes: Cluster) -> None:
+    with dead(classes, *APART):
+        assert "'far'" in add(classes)
+        stamps = [pulse(classes, "near")]
+        await_firings(classes, stamps)
+    await_firings(classes, [*stamps, pulse(classes, "far")])
+
+
 def test_a_fault_that_began_in_another_class_does_not_fire_again(classes: Cluster) -> None:
     add(classes)
     first = save(classes, "far", 9)

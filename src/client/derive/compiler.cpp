@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <numbers>
 
+#include "directory/origins.h"
 #include "text/cells.h"
 #include "text/channel_columns.h"
 
@@ -98,8 +99,12 @@ Duration Compiler::reach_of(const Step& step) const {
     return reaches[mean->of] + mean->cycle->period * (std::ssize(mean->cycle->weights) + 1) * 5 / 4;
   const auto* other = std::get_if<step::Other>(&step);
   if (other == nullptr) return {};
-  const Reference& reference = references_.all[other->reference];
-  return reference.program.looks_back + reference.stale_after.value_or(Duration()) + Duration(1);
+  Duration reach{};
+  for (const Reference& each : references_.all) {
+    if (each.place == other->reference)
+      reach = std::max(reach, each.program.looks_back + each.stale_after.value_or(Duration()));
+  }
+  return reach + Duration(1);
 }
 
 Compiler::Operand Compiler::emit(Step step, Type type, std::string unit,
@@ -295,29 +300,43 @@ Result<Compiler::Operand> Compiler::compile_phasor_call(const Term& call) {
                  sum.secondary};
 }
 
+Result<Compiler::Operand> Compiler::add_reference(const Sensor& other, const Term& term,
+                                                  std::size_t place) {
+  Compiler its(dataset_, other, references_);
+  its.definition_ = definition_;
+  its.is_reference_ = true;
+  const Operand result = TRY(its.compile(term));
+  its.program_.outputs = {result.slot};
+  Reference& made = references_.all.emplace_back(Reference{other.id, its.take(), {}, place});
+  // A little under its period, so that a report that is lost is never made up by the one before.
+  if (const double rate = other.timing.rate; rate > 0)
+    made.stale_after = Duration(std::llround(std::min(0.99e9 / rate, 1e15)));
+  return result;
+}
+
 Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
   TRY(check_count(call, {2}));
   if (is_reference_) return definition_->fail_at(call.place, "one `of` cannot be inside another");
   if (!references_.by_term.contains(&call)) {
     const Term& name = call.arguments[0];
     const Sensor* other = name.kind == Term::Kind::name ? dataset_.find(name.name) : nullptr;
-    if (other == nullptr && name.kind == Term::Kind::name && references_.by_former_names)
+    if (other == nullptr && name.kind == Term::Kind::name && references_.follows)
       other = last_named(name.name, dataset_);
     const auto& allowed = references_.allowed;
     if (other == nullptr || (allowed && !std::ranges::binary_search(*allowed, other->id)))
       return definition_->fail_at(name.place, "there is no such sensor; give its name in quotes",
                                   ErrorCode::not_found);
-    Compiler its(dataset_, *other, references_);
-    its.definition_ = definition_;
-    its.is_reference_ = true;
-    const Operand result = TRY(its.compile(call.arguments[1]));
-    its.program_.outputs = {result.slot};
-    references_.by_term[&call] = {references_.all.size(), result.type, result.unit,
-                                  result.secondary, result.is_float32};
-    Reference& made = references_.all.emplace_back(Reference{other->id, its.take()});
-    // A little under its period, so that a report that is lost is never made up by the one before.
-    if (const double rate = other->timing.rate; rate > 0)
-      made.stale_after = Duration(std::llround(std::min(0.99e9 / rate, 1e15)));
+    const std::size_t first = references_.all.size();
+    const Operand result = TRY(add_reference(*other, call.arguments[1], first));
+    references_.by_term[&call] = {first, result.type, result.unit, result.secondary,
+                                  result.is_float32};
+    std::vector<SensorId> kin;
+    if (references_.follows) kin = devices::with_kin(dataset_, {other->id});
+    for (const SensorId id : kin) {
+      if (id == other->id) continue;
+      const Result<Operand> its = add_reference(*dataset_.find(id), call.arguments[1], first);
+      if (its && its->type != result.type) references_.all.pop_back();
+    }
   }
   const auto& [place, type, unit, secondary, is_float32] = references_.by_term.at(&call);
   Operand value = emit(step::Other{place}, type, unit, secondary);

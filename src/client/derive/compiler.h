@@ -18,7 +18,9 @@ struct References {
   };
   std::map<const Term*, Known> by_term;
   std::optional<std::vector<SensorId>> allowed;  // As `ReadOptions::referable`.
-  bool by_former_names = false;  // A name that no sensor has stands for the last that had it.
+  // A name that no sensor has stands for the last that had it. And a sensor stands for its device,
+  // whichever of that one's sensors has reported last.
+  bool follows = false;
 };
 
 class Compiler {
@@ -62,6 +64,7 @@ class Compiler {
   Result<Operand> compile_cycle_call(const Term& call);
   Result<Operand> compile_phasor_call(const Term& call);
   Result<Operand> compile_reference(const Term& call);
+  Result<Operand> add_reference(const Sensor& other, const Term& term, std::size_t place);
   Result<Operand> compile_as(Type type, const Term& term);
   Result<Operand> mean(const Term& call, const Operand& of, double hertz, bool is_phasor);
   Result<> check_count(const Term& call, std::initializer_list<std::size_t> counts) const;

@@ -122,7 +122,7 @@ Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const Senso
   auto dataset = std::make_shared<Dataset>(given);
   Planner planner(given, definitions, globs);
   planner.references.allowed = referable;
-  planner.references.by_former_names = latitude.follows;
+  planner.references.follows = latitude.follows;
   std::size_t values_kept = 0;
   std::size_t left_out = 0;
   std::optional<Error> first_refusal;
@@ -255,7 +255,7 @@ Result<> Deriver::follow_references(const Record& record) {
     if (*record.layout != derivation_->referred_layouts.at(reference.sensor))
       return reads::not_as_stored(reference.sensor);
     reference_machines_[i].run(record);
-    referred_[i] = {
+    referred_[reference.place] = {
         reference_machines_[i].output(0),
         reference.stale_after ? record.stamp.instant + *reference.stale_after : end_of_time};
   }

@@ -59,6 +59,8 @@ struct Reference {
   SensorId sensor{};
   Program program;
   std::optional<Duration> stale_after;  // If the sensor has a rate.
+  // The reference whose result it gives: itself, or one to another sensor of the same device.
+  std::size_t place = 0;
 };
 
 // The latest result of a reference.

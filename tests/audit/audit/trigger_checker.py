@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 
 from .frames import NEVER
 from .history import History
@@ -10,6 +11,8 @@ from .record import Breach, Firing, Record, Trigger
 from .values import is_level, level_of
 
 HOLDS_MAX = 100
+
+Span = tuple[int, int]
 
 
 def _beginnings(trigger: Trigger, history: History) -> Iterator[Firing]:
@@ -39,8 +42,8 @@ def missed_firings(trigger: Trigger, record: Record, history: History) -> list[F
             if firing.stamp <= full_from and not _is_in_doubt(firing, history)]
 
 
-def _joined(spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
-    joined: list[tuple[int, int]] = []
+def _joined(spans: list[Span]) -> list[Span]:
+    joined: list[Span] = []
     for start, end in sorted(spans):
         if joined and joined[-1][1] >= start:
             joined[-1] = joined[-1][0], max(joined[-1][1], end)
@@ -49,9 +52,21 @@ def _joined(spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
     return joined
 
 
-def _spans_around(firings: list[Firing], trigger: Trigger) -> list[tuple[int, int]]:
+def _spans_around(firings: list[Firing], trigger: Trigger) -> list[Span]:
     return _joined([(stamp - max(trigger.before, 1), stamp + trigger.after)
                     for stamp, _, _ in firings])
+
+
+def _is_bridged(one: Span, other: Span, firings: list[Firing], trigger: Trigger) -> bool:
+    """Two holds were apart, until a firing between them was logged after another sensor's."""
+    spans = {each: _spans_around([each], trigger)[0] for each in firings}
+    first, second = ([each for each, (start, end) in spans.items() if low <= start and end <= high]
+                     for low, high in (one, other))
+    return (_spans_around(first, trigger) == [one] and _spans_around(second, trigger) == [other]
+            and any(spans[ahead][0] > spans[min(first)][1] and ahead.sensor != each.sensor
+                    and each.stamp < ahead.stamp
+                    for each in {*first, *second} if spans[each][0] <= one[1]
+                    and other[0] <= spans[each][1] for ahead in {*second} - {*first}))
 
 
 def check_triggers(record: Record, history: History) -> Iterator[Breach]:
@@ -66,8 +81,10 @@ def check_triggers(record: Record, history: History) -> Iterator[Breach]:
             yield Breach("D81", f"{name} no longer lists {sorted(gone)[:3]}")
         if trigger.skipped:
             yield Breach("D81", f"{name} skipped {trigger.skipped[:3]}")
-        if record.classes:  # A firing of a class that was down may bridge two holds.
-            holds = _joined(holds)
-        if holds != (least := _spans_around(firings, trigger)):
+        for one, other in pairwise(sorted(holds)):
+            if one[1] >= other[0] and not (record.classes and
+                                           _is_bridged(one, other, firings, trigger)):
+                yield Breach("D82", f"{name} has not joined the holds {one} and {other}")
+        if (holds := _joined(holds)) != (least := _spans_around(firings, trigger)):
             yield Breach("D82", f"{name} does not hold just the spans of its firings: "
                                 f"{sorted({*holds} ^ {*least})[:4]}")

@@ -1,0 +1,40 @@
+// What a sensor's tags say of the device that it was heard from, and which sensors are of one
+// device. A sensor's channels never change, so a device that changes its own goes on in another.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "freezeframe/catalog.h"
+
+namespace freezeframe::devices {
+
+// The tags that say which device a sensor was last heard from. The second serves where the settings
+// give the first a value of their own.
+constexpr std::string_view origin_tag = "device";
+constexpr std::string_view spare_origin_tag = "heard_from";
+
+constexpr std::string_view gateway_tag = "gateway";
+
+// The id of the sensor that its PMU had, before it changed its address and its channels at once.
+constexpr std::string_view follows_tag = "follows_sensor";
+
+// Whether that label is of a tap, or of a stream that one hears.
+bool is_of_bus(std::string_view label);
+
+// The value of the sensor's tag that names its device. Empty if it has none.
+std::string_view origin_of(const std::vector<Tag>& tags);
+
+// Whether both sets of tags name the same device and the same gateway.
+bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other);
+
+// Whether its gateway took it for the same PMU, at a new address.
+bool follows(const Sensor& sensor, const Sensor& earlier);
+
+// Whether a sensor that is not registered yet could be kin to one of these.
+bool may_get_kin(const Dataset& dataset, const std::vector<SensorId>& sensors);
+
+// These sensors, and the others of their PMUs or streams that are not retired. Both are sorted.
+std::vector<SensorId> with_kin(const Dataset& dataset, std::vector<SensorId> sensors);
+
+}  // namespace freezeframe::devices
