@@ -16,6 +16,8 @@
 
 **Cost.** A batch may be spooled up to 100 ms sooner, if a later one has a record that waited.
 
-**What remains.** Entries that are written again after a failure of the disk are still dated by their oldest records. No test shows that.
+**A third cause.** Entries that were written again after a failure of the disk were still dated by their oldest records. A reading of the code found that, and two new tests then showed it.
 
-**Tests.** `LinesInTheSpool` and `BatchesInTheSpool`. The first case's script was no longer at hand.
+**Its fix.** A rewriting takes all batches that are in memory, and dates none before the one that it follows. The lines come after the last. So a batch may be spooled 100 ms sooner there too.
+
+**Tests.** `LinesInTheSpool`, `BatchesInTheSpool` and `FailedSpool`. The first case's script was no longer at hand.

@@ -260,7 +260,7 @@ std::size_t GroupWriter::drain_late() {
 }
 
 void GroupWriter::spool(Uptime arrived_by) {
-  group_.drafts.spool(arrived_by);
+  const Uptime batches_date = group_.drafts.spool(arrived_by);
   std::vector<const Held*> old;
   for (Waiting::Line& line : group_.waiting.lines()) {
     for (const Held& held :
@@ -269,7 +269,8 @@ void GroupWriter::spool(Uptime arrived_by) {
     }
   }
   const auto write = [&](const Parcel& parcel) {
-    return context_.spool->write(group_.id, parcel, *parcel.records).has_value();
+    const Uptime date = std::max(parcel.arrival.earliest, batches_date);
+    return context_.spool->write(group_.id, parcel, *parcel.records, {}, date).has_value();
   };
   if (!old.empty() && std::ranges::all_of(pack(context_, group_.sensors, old), write)) {
     for (Waiting::Line& line : group_.waiting.lines()) {

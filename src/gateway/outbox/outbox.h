@@ -55,7 +55,8 @@ class Outbox {
                                         Origin origin = Origin::unacked);
 
   // Copies to the spool each that has a record which had arrived by then, and is not there yet.
-  void spool(Uptime arrived_by);
+  // In a rewriting it copies all, and gives a date that no later record may go before.
+  Uptime spool(Uptime arrived_by);
 
   // Call it in each turn. It shelves what it can, and reads back what will soon be needed. False if
   // some of that is unreadable, and then the stream cannot go on.
@@ -96,7 +97,8 @@ class Outbox {
     Uptime at;
     std::size_t bytes = 0;  // In memory, while it is unacked.
     std::vector<Spooled> spooled;
-    bool is_back = false;  // It is shelved, and has been read.
+    bool is_back = false;          // It is shelved, and has been read.
+    Uptime spooled_as = long_ago;  // The date by which a later run orders it.
 
     std::size_t spooled_bytes() const;
   };
@@ -109,7 +111,7 @@ class Outbox {
 
   // shelf.cpp
   void put_dates_in_order(Uptime arrived_by);
-  void spool(Cut& cut);
+  void spool(Cut& cut, Uptime rewritten_as);
   void shelve(StreamWriter& writer);
   std::optional<std::size_t> read_back(std::size_t first, std::size_t bytes, StreamWriter& writer);
   void unshelve(Cut& cut, std::uint64_t number);

@@ -51,24 +51,35 @@ void Outbox::put_dates_in_order(Uptime arrived_by) {
   spooled_through_ = std::max(spooled_through_, arrived_by);
 }
 
-void Outbox::spool(Uptime arrived_by) {
+// A rewriting dates each batch by its oldest record, but not before the batch that it follows, nor
+// after what the next review will write. Entries of one date stay in the order of their file.
+Uptime Outbox::spool(Uptime arrived_by) {
   put_dates_in_order(arrived_by);
   Spool& disk = *context_.spool;
+  Uptime date = long_ago;
+  for (std::size_t nth = acked_; disk.rewriting() && nth < acked_ + shelved_; ++nth)
+    date = std::clamp(cut_[nth].spooled_as + 1ns, date, arrived_by);
+  const auto is_due = [&](const Draft& draft) {
+    if (!disk.rewriting() || draft.offers() == 0) return disk.lacks(draft.arrival(), arrived_by);
+    date = std::clamp(draft.arrival().earliest, date, arrived_by);
+    return true;
+  };
   for (std::size_t nth = acked_ + shelved_; nth < cut_.size(); ++nth) {
-    if (disk.lacks(cut_[nth].draft->arrival(), arrived_by) && !disk.puts_off()) spool(cut_[nth]);
+    if (is_due(*cut_[nth].draft) && !disk.puts_off()) spool(cut_[nth], date);
   }
-  if (!disk.lacks(open_->arrival(), arrived_by)) return;
+  if (!is_due(*open_)) return date;
   if (disk.rewriting()) open_spooled_ = 0;
   const auto write = [&](RunTable* table) {
-    return table->size() == 0 || disk.write(group_, open_->label_of(*table), *table);
+    return table->size() == 0 || disk.write(group_, open_->label_of(*table), *table, {}, date);
   };
-  if (open_->offers() > open_spooled_ && !std::ranges::all_of(open_->tables(), write)) return;
+  if (open_->offers() > open_spooled_ && !std::ranges::all_of(open_->tables(), write)) return date;
   open_spooled_ = open_->offers();
   open_->on_spooled();
+  return date;
 }
 
 // The body goes with the saved records. The few others are kept beside it, with their own flags.
-void Outbox::spool(Cut& cut) {
+void Outbox::spool(Cut& cut, Uptime rewritten_as) {
   Draft& draft = *cut.draft;
   if (context_.spool->rewriting()) cut.spooled.clear();
   const std::size_t first = cut.spooled.empty() ? 0 : cut.spooled.back().part + 1;
@@ -78,8 +89,10 @@ void Outbox::spool(Cut& cut) {
     if (table.size() == 0 && body.empty()) continue;
     Parcel parcel = draft.label_of(table);
     parcel.drained = cut.seal_before;
-    parcel.extent = context_.spool->write(group_, parcel, table, {body, draft.body_order()});
+    parcel.extent =
+        context_.spool->write(group_, parcel, table, {body, draft.body_order()}, rewritten_as);
     if (!parcel.extent) return;
+    cut.spooled_as = context_.spool->rewriting() ? rewritten_as : parcel.arrival.unspooled;
     parcel.arrival.unspooled = never;
     cut.spooled.push_back({part, std::move(parcel)});
   }

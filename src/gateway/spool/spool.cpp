@@ -99,7 +99,8 @@ bool Spool::puts_off() {
 }
 
 std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunTable& records,
-                                        const SavingBatch& batch) {
+                                        const SavingBatch& batch,
+                                        std::optional<Uptime> rewritten_as) {
   const std::uint64_t limit = context_.setup.options.spool_bytes;
   const bool refused_before = std::exchange(refused_, true);
   if (context_.now.steady < retry_at_) {
@@ -119,9 +120,10 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   refused_ = refused_before;
   const FilePtr& file = file_for(group);
   // A record that the spool has already has its place in the order, too.
-  const Uptime earliest = rewriting_ || label.arrival.unspooled == never
-                              ? label.arrival.earliest
-                              : std::max(label.arrival.unspooled, started_at_);
+  Uptime earliest = label.arrival.unspooled == never
+                        ? label.arrival.earliest
+                        : std::max(label.arrival.unspooled, started_at_);
+  if (rewriting_) earliest = rewritten_as.value_or(label.arrival.earliest);
   SpoolLabel stored{earliest < started_at_ ? beginning_of_time : context_.clock_at(earliest),
                     context_.clock, label.drained, context_.greatest_base_of(label),
                     label.has_untimed};

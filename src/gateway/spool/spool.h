@@ -113,9 +113,11 @@ class Spool {
   bool has_put_off() const { return put_off_; }
 
   // Nothing if the spool is full or failing. `label` is the parcel of these records. If they are
-  // what a batch saves, its body stands for them.
+  // what a batch saves, its body stands for them. In a rewriting, a later run orders it by
+  // `rewritten_as`, if that is given, and otherwise by its oldest record.
   std::optional<SpoolExtent> write(GroupId group, const Parcel& label, RunTable& records,
-                                   const SavingBatch& batch = {});
+                                   const SavingBatch& batch = {},
+                                   std::optional<Uptime> rewritten_as = {});
 
   // Starts to bring back a parcel's bytes. True once that has ended.
   bool fetch(Parcel& parcel);

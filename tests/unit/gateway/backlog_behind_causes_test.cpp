@@ -196,5 +196,60 @@ TEST(LinesInTheSpool, PassNoBatchInARestart) {
   EXPECT_EQ(values, (std::vector<double>{1, 2}));
 }
 
+// An effect waits from before a sensor's first record, and all are written again after a failure.
+class FailedSpool : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig.spool = &spool;
+    first = &rig.add_gateway(sensors);
+    rig.run_for(200ms);
+    first->seat.cut_off_from = GroupId{0};
+    spool.fail_after(0);
+    first->send({sensors[1], 1, rig.now(), 0, {cause}});
+    rig.run_for(10ms);
+  }
+
+  std::vector<double> values_after_a_restart() {
+    rig.run_for(250ms);
+    EXPECT_GT(first->core().status().spool_failures, 0U);
+    spool.heal();
+    first->stop();
+    rig.add_gateway(sensors).send({sensors[2], 1});
+    rig.run_for(2500ms);
+    const Records stored = rig.stored();
+    std::vector<double> values;
+    for (std::size_t row = 0; row < stored.size(); ++row) {
+      if (stored.sensor[row] == sensors[0])
+        values.push_back(load<double>(stored[row].values.data()));
+    }
+    return values;
+  }
+
+  MemoryDisk spool;
+  Rig rig{{.groups = 2, .lateness = 2s}};
+  std::vector<SensorId> sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(1)};
+  Token cause = rig.token({sensors[2], 1});
+  Station* first = nullptr;
+};
+
+TEST_F(FailedSpool, KeepsItsBatchesInOrder) {
+  const Instant time = rig.now();
+  first->send({sensors[0], 1, time, 1});
+  rig.run_for(20ms);
+  first->send({sensors[2], 1});
+  for (int tick = 0; tick < 60; ++tick) {
+    first->send({sensors[0], 1, time, 2});
+    rig.run_for(Rig::tick);
+  }
+  EXPECT_EQ(values_after_a_restart(), std::vector<double>{1});
+}
+
+TEST_F(FailedSpool, KeepsItsLinesBehindItsBatches) {
+  first->send({.sensor = sensors[0], .seq = 1, .value = 1, .session = 1});
+  rig.run_for(10ms);
+  first->send({.sensor = sensors[0], .seq = 1, .value = 2, .causes = {cause}, .session = 2});
+  EXPECT_EQ(values_after_a_restart(), (std::vector<double>{1, 2}));
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
