@@ -236,7 +236,7 @@ std::string fate_of_dead_replicas(const Survey& survey) {
   const auto can_take_it = [&](NodeId node) { return is_running(node) && room.fits(node); };
   for (const auto& [id, group] : survey.catalog->groups) {
     if (group.replacement || std::ranges::all_of(group.roster, is_running)) continue;
-    room.size = size_of_a_copy(survey.status.at(id));
+    room.fit_to(id, survey.status.at(id));
     if (std::ranges::none_of(spares, can_take_it))
       return fmt::format("no spare will take a dead replica's place in {}, because none has room",
                          describe_group(id));

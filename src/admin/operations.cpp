@@ -295,7 +295,7 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
   const auto choose = [&](const Catalog& latest, const Group& group,
                           RoomForACopy& left) -> Result<NodeId> {
     const GroupStatus& status = statuses[group.id];
-    left.size = size_of_a_copy(status);
+    left.fit_to(group.id, status);
     for (const auto& [node, replica] : status) {
       if (group.replacement && node == group.replacement->joining && left.free_bytes.contains(node))
         left.free_bytes[node] += replica.stored_bytes;  // It has begun this very copy.
@@ -303,8 +303,8 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     const NodeId chosen =
         joining ? *joining : TRY(choose_replacement(latest, group, leaving, candidates, left));
     if (!left.fits(chosen)) {
-      return fail(ErrorCode::unsafe, "node {} has no room for the {} MB of {}", raw(chosen),
-                  (left.size >> 20) + 1, describe_group(group.id));
+      return fail(ErrorCode::unsafe, "node {} has no room for a copy of {}", raw(chosen),
+                  describe_group(group.id));
     }
     left.deduct(chosen, left.size);
     return chosen;

@@ -6,6 +6,7 @@
 #include "directory/placement.h"
 #include "directory/spreading.h"
 #include "directory/topology.h"
+#include "history/shape.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -139,13 +140,19 @@ std::uint64_t size_of_a_copy(const GroupStatus& status) {
   return size;
 }
 
+// The directory works on a full disk.
+void RoomForACopy::fit_to(GroupId group, const GroupStatus& status) {
+  size = size_of_a_copy(status);
+  least = group == directory_group ? 0 : HistoryShape().reserve_bytes;
+}
+
 void RoomForACopy::deduct(NodeId node, std::uint64_t bytes) {
   if (const auto free = free_bytes.find(node); free != free_bytes.end())
     free->second -= std::min(free->second, bytes);
 }
 
 bool RoomForACopy::fits(NodeId node) const {
-  return !free_bytes.contains(node) || free_bytes.at(node) >= size;
+  return !free_bytes.contains(node) || free_bytes.at(node) >= std::max(size, least);
 }
 
 bool RoomForACopy::is_ample(NodeId node) const {
@@ -173,10 +180,11 @@ Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, No
   std::erase_if(spares,
                 [&](NodeId node) { return is_tight ? !room.fits(node) : !usable.contains(node); });
   if (any_runs && spares.empty()) {
-    return fail(ErrorCode::unsafe,
-                "no spare node has room for the {} MB of {}, which would be left with two copies; "
-                "make room, or add a node",
-                (room.size >> 20) + 1, describe_group(group.id));
+    return fail(
+        ErrorCode::unsafe,
+        "no spare node has room for {}, which needs {} MB and would be left with two copies; "
+        "make room, or add a node",
+        describe_group(group.id), (std::max(room.size, room.least) >> 20) + 1);
   }
   Nodes staying;
   std::ranges::remove_copy(group.roster, std::back_inserter(staying), leaving);

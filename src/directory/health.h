@@ -39,7 +39,9 @@ Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId
 struct RoomForACopy {
   std::uint64_t size = 0;
   std::map<NodeId, std::uint64_t> free_bytes;  // A node that does not say counts as having room.
+  std::uint64_t least = 0;  // With less free, the replica would be full from the start.
 
+  void fit_to(GroupId group, const GroupStatus& status);
   void deduct(NodeId node, std::uint64_t bytes);  // That it has yet to get of another copy.
   bool fits(NodeId node) const;
   bool is_ample(NodeId node) const;  // As a drain needs.

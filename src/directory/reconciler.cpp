@@ -449,7 +449,8 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
   std::set<NodeId> running = nodes_.running(now);
   if (needs_release_0_7(catalog, group))
     std::erase_if(running, [&](NodeId node) { return !nodes_.find(node, now)->facts; });
-  RoomForACopy room{size_of_a_copy(watch.status)};
+  RoomForACopy room;
+  room.fit_to(group.id, watch.status);
   for (const NodeId node : running) {
     if (const std::optional<NodeFacts>& facts = nodes_.find(node, now)->facts)
       room.free_bytes[node] = facts->free_bytes;

@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from usage import nanos, now, record, rows, save, write
 
 
@@ -43,6 +44,15 @@ def test_a_stream_has_the_events_of_one_read_though_sensors_change(trio: Cluster
     trio("sensors", "b", "--rename", "c")
     last = write(trio, record("a", 9), record("a", 0))[1]["stamp"]
     assert follow(trio, start, last, *where) == rows(trio, "events", start, last, *where)
+
+
+@known_bug("a stream and one read differ once a rename changes the selection", fails_at="== rows")
+def test_it_has_them_though_a_sensor_enters_the_selection(trio: Cluster) -> None:
+    start, selection = now(), ("--sensors", "north/*")
+    write(trio, record("north/a", True), record("yard/b", True))
+    trio("sensors", "yard/b", "--rename", "north/b")
+    last = save(trio, "north/b", False)
+    assert follow(trio, start, last, *selection) == rows(trio, "events", start, last, *selection)
 
 
 def test_a_slow_class_delays_them_only_by_its_lateness(trio: Cluster) -> None:

@@ -1,10 +1,11 @@
 """A command that moves sensors sees the move through or says that it could not."""
 
+import itertools
 import time
 
 from harness import PATIENCE_S, Cluster, eventually
 from nodes import paused
-from usage import Script, now, picture, record, save, verdict, write
+from usage import Script, loaded, now, picture, record, save, verdict, write
 
 
 def test_a_change_of_class_has_been_carried_out_when_its_command_succeeds(trio: Cluster) -> None:
@@ -85,14 +86,20 @@ def test_two_scripts_do_not_lead_each_other_into_a_group_that_is_too_new(cluster
 
 
 def test_a_change_of_class_gives_an_idle_script_time_to_hear_of_it(trio: Cluster) -> None:
-    def waits(name: str) -> bool:
-        script.write(record("relay", time=now()))
-        time.sleep(2)
-        began = time.monotonic()
-        trio("sensors", "relay", "--move-to-class", name)
-        return time.monotonic() - began > 1
+    def is_awaited_after_a_move(sensor: str) -> bool:
+        script = Script(trio, "--class", "slow")
+        script.write(record(sensor, time=now()))
+        eventually(lambda: verdict(trio, record(sensor)) == "saved")  # So the script has let go.
+        trio("sensors", sensor, "--move-to-class", "default")
+        taken = now()
+        time.sleep(0.1)
+        answer = script.write(record(sensor, time=taken))
+        script.close()
+        return bool(answer["status"] == "saved")
 
-    trio("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")
-    script = Script(trio)
-    # A starved script may not be idle yet.
-    eventually(lambda: all([waits("slow"), waits("default")]))
+    trio("dataset", "set", "live", "--lateness", "2s")
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "2s")
+    loaded(trio)  # Its sensors report in order, so the default class seals the present at once.
+    # A script that is starved past its grace is not awaited, and one may hear in time by luck.
+    sensors = (f"relay-{number}" for number in itertools.count())
+    eventually(lambda: all(is_awaited_after_a_move(next(sensors)) for _ in range(3)))

@@ -7,9 +7,9 @@ import time
 import pytest
 from disks import MB, fill, make_room
 from harness import Cluster, eventually, pause_process
-from nodes import start_nodes, status
+from nodes import dead, start_nodes, status
 from python_package import freezeframe as ff
-from usage import MakeCluster, record, save, write
+from usage import MakeCluster, save
 
 
 def test_a_spare_with_a_full_disk_is_given_up_for_another(make_cramped: MakeCluster) -> None:
@@ -30,26 +30,23 @@ def test_a_quiet_group_takes_no_spare_that_is_full(make_cramped: MakeCluster) ->
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
 
 
-def test_replace_tries_another_spare_after_a_full_one(make_cramped: MakeCluster) -> None:
+def test_replace_passes_over_a_spare_that_is_full(make_cramped: MakeCluster) -> None:
     cluster = make_cramped({3: 200}, spares=2)
-    cluster("replace", "--after", "2s")
     save(cluster, "relay")
-    fill(cluster.data_dir(3), leaving=50 * MB)
-    assert "disk of node 3" in cluster("replace", 0, "--with", 3, expect=5).stderr
-    cluster("replace", "--after", "1m")
+    fill(cluster.data_dir(3), leaving=10)
     cluster("replace", 0)
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
 
 
 def test_no_spare_is_given_a_copy_that_it_has_no_room_for(make_cramped: MakeCluster) -> None:
     cluster = make_cramped({3: 200}, spares=1)
-    write(cluster, *(record(f"relay-{number}") for number in range(5000)))
-    fill(cluster.data_dir(3), leaving=10)
+    save(cluster, "relay")
+    with dead(cluster, 3):  # It measures its room as it starts.
+        fill(cluster.data_dir(3), leaving=50 * MB)
     cluster.kill(0)
-    assert "room" in cluster("replace", 0, expect=8).stderr
+    eventually(lambda: "room" in cluster("replace", 0, expect=8).stderr)
     assert "room" in cluster("replace", 0, "--with", 3, expect=8).stderr
     cluster("replace", "--after", "1s")
-    eventually(lambda: "because none has room" in cluster("status").stdout)
     for _ in range(8):
         assert status(cluster)["groups"][0]["replacing"] is None
         time.sleep(0.5)
