@@ -26,4 +26,4 @@ It also accepted only the usual delay. An independent test brought a unit back b
 
 **Cost.** After a silence of half a second, samples wait 40 ms, or about 300 ms if they come unevenly. With a shorter lateness they go to the late log.
 
-**What is left.** A loss of whole seconds, to within 2 ms, is not seen beside another loss in the same stall. A redundant network that is over half a second behind its twin still gets the wrong second, since both feed one stream. So does a queue that rests for 200 ms while it is that far behind. A next run drops the samples that it inherits if their pace fits another usual rate.
+**What is left.** A loss of whole seconds, to within 2 ms, is not seen beside another loss in the same stall. Later entries have [a redundant network that falls behind](a-stalled-twin-network-gave-false-times.md), [a queue that rests](a-resting-queue-passed-for-a-slower-path.md) and [a restart](a-restart-dropped-samples-that-awaited-their-second.md).

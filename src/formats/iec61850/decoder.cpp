@@ -49,7 +49,7 @@ Parsed<> Decoder::read(const LinkFrame& frame, Arrival arrival, Port& port) {
         identity.revision = sample.revision;
         identity.shape = sample.data.size();
         if (Stream* stream = stream_for(identity, sample.id, frame.destination, arrival.at, port))
-          static_cast<SampledStream*>(stream)->take(sample, arrival);
+          static_cast<SampledStream*>(stream)->take(sample, arrival, port);
       }
     });
   }

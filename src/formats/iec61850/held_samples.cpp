@@ -31,9 +31,12 @@ Instant SampledStream::held_from() const {
 }
 
 Instant SampledStream::uncopied_from() const {
-  return std::min(
-      unplaced_copied_ < unplaced_.size() ? unplaced_[unplaced_copied_].arrival.at : end_of_time,
-      copied_ < held_.size() ? held_[copied_].arrival.at : end_of_time);
+  Instant from = copied_ < held_.size() ? held_[copied_].arrival.at : end_of_time;
+  for (const Network& each : networks_) {
+    if (each.copied < each.unplaced.size())
+      from = std::min(from, each.unplaced[each.copied].arrival.at);
+  }
+  return from;
 }
 
 std::optional<HeldSamples> SampledStream::copy_held(Instant arrived_by) {
@@ -44,13 +47,14 @@ std::optional<HeldSamples> SampledStream::copy_held(Instant arrived_by) {
     std::ranges::copy(data.subspan(copied * identity.shape), std::back_inserter(copy.data));
     copied = samples.size();
   };
-  add(unplaced_, unplaced_data_, unplaced_copied_);
+  for (Network& each : networks_) add(each.unplaced, each.data, each.copied);
   if (!held_in_vain_ && held_.size() >= copied_min) add(held_, held_data_, copied_);
   return copy.samples.empty() ? std::nullopt : std::optional(std::move(copy));
 }
 
 std::size_t SampledStream::copied() const {
-  std::size_t count = copied_ + unplaced_copied_;
+  std::size_t count = copied_;
+  for (const Network& each : networks_) count += each.copied;
   for (const HeldSamples& copy : inherited_) count += copy.samples.size();
   return count;
 }
@@ -58,9 +62,11 @@ std::size_t SampledStream::copied() const {
 void SampledStream::leave_copied() {
   inherited_.clear();
   if (copied_ == held_.size()) forget_held();
-  if (unplaced_copied_ < unplaced_.size()) return;
-  forget_unplaced(unplaced_.size());
-  stall_ = Stall();
+  for (Network& each : networks_) {
+    if (each.copied < each.unplaced.size()) continue;
+    forget_unplaced(each, each.unplaced.size());
+    each.stall = Stall();
+  }
 }
 
 void SampledStream::inherit(HeldSamples copy) {
@@ -74,7 +80,9 @@ void SampledStream::release_inherited() {
     const std::uint32_t shown = rate_of(copy);
     sink->on_break();
     for (std::size_t i = 0; i < copy.samples.size(); ++i) {
-      copy.samples[i].count < rate_ && (shown == 0 || shown == rate_)
+      // A queue gives any pace to those that waited for their second.
+      const std::uint32_t own = copy.samples[i].rate;
+      copy.samples[i].count < rate_ && (own == rate_ || shown == rate_ || (own == 0 && shown == 0))
           ? give(copy.samples[i], ByteSpan(copy.data).subspan(i * identity.shape, identity.shape))
           : void(++port->dropped);
     }
@@ -87,19 +95,22 @@ void SampledStream::drop_inherited() {
     port->dropped += copy.samples.size();
 }
 
-// A unit that is not heard again never shows its rate. Its pace will do if it had a clock, and the
-// times that follow are those at which its samples came.
+// A unit that is not heard again never shows its rate. If the last listener did not know it either,
+// its pace will do if it had a clock, and the times that follow are those at which its samples
+// came.
 void SampledStream::finish() {
   if (frames == 0 && !inherited_.empty()) {
     const HeldSamples& copy = inherited_.front();
+    const std::uint32_t known = copy.samples.front().rate;
     std::tie(rate_, own_rate_, own_rate_unit_) =
-        std::tuple(rate_of(copy), copy.own_rate, copy.own_rate_unit);
+        std::tuple(known != 0 ? known : rate_of(copy), copy.own_rate, copy.own_rate_unit);
     const auto fits = [this](const Held& each) { return each.count < rate_ && each.synch != 0; };
     const auto is_prompt = [this](const Held& each) {
       return std::chrono::abs(each.arrival.time() - time_of(each.count, each.arrival)) <
              prompt_within;
     };
-    if (std::ranges::all_of(copy.samples, fits) && std::ranges::any_of(copy.samples, is_prompt))
+    if (known != 0 ||
+        (std::ranges::all_of(copy.samples, fits) && std::ranges::any_of(copy.samples, is_prompt)))
       release_held();
   }
   drop_inherited();

@@ -17,7 +17,7 @@ using boost::endian::load_big_u32;
 using namespace std::chrono_literals;
 
 // Three seconds of 200 merging units.
-constexpr std::size_t held_bytes_max = 256 << 20;
+constexpr std::size_t held_bytes_max = 336 << 20;
 constexpr Duration held_for_max = 3s;
 
 // An unusual rate shows at the second wrap of the count.
@@ -54,15 +54,17 @@ std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edit
 
 }  // namespace
 
-void SampledStream::take(const Sample& sample, Arrival arrival) {
+void SampledStream::take(const Sample& sample, Arrival arrival, const Port& came_by) {
   if (sample.refreshed != refreshed_) follow_clock(sample, arrival);
   doubts_rate_ = doubts_rate_ || arrival.at > last_taken_ + restart_min;
   last_taken_ = arrival.at;
   own_rate_ = sample.rate;
   own_rate_unit_ = sample.rate_unit;
-  if (const std::uint32_t seen = finder_.take({sample.count, arrival.at}); seen != 0) [[unlikely]]
+  const Held taken{sample.count, sample.synch, arrival, lead_,
+                   came_by.options.is_capture ? 0 : static_cast<std::uint32_t>(came_by.number)};
+  const std::uint32_t seen = network_of(taken).finder.take({sample.count, arrival.at});
+  if (seen != 0) [[unlikely]]
     on_rate_seen(seen, arrival);
-  const Held taken{sample.count, sample.synch, arrival, lead_};
   const bool is_running = described && !doubts_rate_;
   if (is_running && sample.count < rate_) [[likely]]
     return give(taken, sample.data);
@@ -70,6 +72,11 @@ void SampledStream::take(const Sample& sample, Arrival arrival) {
   if (is_running) return;
   if (!rate_was_seen_ && !described) rate_ = stated_rate();
   if (rate_ != 0 && frames >= first_samples && may_go_by_rate()) release_held();
+}
+
+SampledStream::Network& SampledStream::network_of(const Held& sample) {
+  const auto known = std::ranges::find(networks_, sample.network, &Network::number);
+  return known != networks_.end() ? *known : networks_.emplace_back(Network{sample.network});
 }
 
 // A refrTm gives the second anyway, and a capture's arrivals are by no steady clock.
@@ -231,10 +238,13 @@ void SampledStream::forget_held() {
 }
 
 void SampledStream::tick(Arrival now) {
-  if (!unplaced_.empty() && (now.at > unplaced_.front().arrival.at + second_awaited_max ||
-                             now.at > unplaced_.back().arrival.at + held_for_max)) {
-    stall_.give_up();
-    give_placed();
+  for (Network& network : networks_) {
+    const std::vector<Held>& unplaced = network.unplaced;
+    if (!unplaced.empty() && (now.at > unplaced.front().arrival.at + second_awaited_max ||
+                              now.at > unplaced.back().arrival.at + held_for_max)) {
+      network.stall.give_up();
+      give_placed(network);
+    }
   }
   if (!held_.empty() && now.at - held_.front().arrival.at > held_for_max) drop_held();
 }
@@ -277,43 +287,71 @@ void SampledStream::give(const Held& sample, ByteSpan data) {
   Arrival by_its_clock = sample.arrival;
   if (sample.synch == 2) by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
   const SensorTime nearest = time_of(sample.count, by_its_clock);
+  Network& network = network_of(sample);
   if (!may_be_held_up()) {
-    if (!unplaced_.empty()) restart_seconds();
+    if (!network.unplaced.empty()) restart_seconds();
     return record(sample, data, {nearest});
   }
-  stall_.take({nearest, sample.arrival, sample.synch == 2}, Duration(1s) / rate_);
-  if (unplaced_.empty() && !stall_.placed.empty()) [[likely]] {
-    record(sample, data, stall_.placed.front());
-    return stall_.placed.clear();
+  Stall& stall = network.stall;
+  stall.take({nearest, sample.arrival, sample.synch == 2, sample.bounds}, Duration(1s) / rate_);
+  if (network.unplaced.empty() && !stall.placed.empty()) [[likely]] {
+    if (networks_.size() > 1) note_brought(network, sample, stall.placed.front());
+    record(sample, data, stall.placed.front());
+    return stall.placed.clear();
   }
   held_bytes_ += sizeof(Held) + data.size();
-  unplaced_.push_back(sample);
-  unplaced_data_.insert(unplaced_data_.end(), data.begin(), data.end());
-  if (held_bytes_ >= held_bytes_max / 2) stall_.give_up();
-  give_placed();
+  Held& waiting = network.unplaced.emplace_back(sample);
+  waiting.rate = rate_;
+  waiting.bounds = stall.bounds();
+  network.data.insert(network.data.end(), data.begin(), data.end());
+  if (held_bytes_ >= held_bytes_max / 2) stall.give_up();
+  give_placed(network);
 }
 
 void SampledStream::restart_seconds() {
-  stall_.restart();
-  give_placed();
+  for (Network& network : networks_) {
+    network.stall.restart();
+    give_placed(network);
+    network.whole_from = network.whole_through = {};
+  }
 }
 
-void SampledStream::give_placed() {
-  const std::vector<Stall::Placed> placed = std::exchange(stall_.placed, {});
-  for (std::size_t i = 0; i < placed.size(); ++i)
-    record(unplaced_[i], ByteSpan(unplaced_data_).subspan(i * identity.shape, identity.shape),
-           placed[i]);
-  forget_unplaced(placed.size());
+// While they waited, the other network may have brought the same.
+void SampledStream::give_placed(Network& network) {
+  const std::vector<Stall::Placed> placed = std::exchange(network.stall.placed, {});
+  for (std::size_t i = 0; i < placed.size(); ++i) {
+    const Held& sample = network.unplaced[i];
+    const auto has_brought_it = [&](const Network& other) {
+      return &other != &network && placed[i].time >= other.whole_from &&
+             placed[i].time <= other.whole_through &&
+             std::chrono::abs(sample.arrival.lead - other.lead) < restart_min;
+    };
+    note_brought(network, sample, placed[i]);
+    if (std::ranges::any_of(networks_, has_brought_it)) {
+      ++repeats;
+    } else {
+      record(sample, ByteSpan(network.data).subspan(i * identity.shape, identity.shape), placed[i]);
+    }
+  }
+  forget_unplaced(network, placed.size());
 }
 
-void SampledStream::forget_unplaced(std::size_t count) {
+void SampledStream::forget_unplaced(Network& network, std::size_t count) {
   if (count == 0) return;
-  const auto samples = std::span(unplaced_).subspan(count);
-  const auto data = std::span(unplaced_data_).subspan(count * identity.shape);
+  const auto samples = std::span(network.unplaced).subspan(count);
+  const auto data = std::span(network.data).subspan(count * identity.shape);
   held_bytes_ -= count * (sizeof(Held) + identity.shape);
-  unplaced_ = std::vector<Held>(samples.begin(), samples.end());
-  unplaced_data_ = Bytes(data.begin(), data.end());
-  unplaced_copied_ -= std::min(unplaced_copied_, count);
+  network.unplaced = std::vector<Held>(samples.begin(), samples.end());
+  network.data = Bytes(data.begin(), data.end());
+  network.copied -= std::min(network.copied, count);
+}
+
+void SampledStream::note_brought(Network& network, const Held& sample, Stall::Placed placed) const {
+  if (!placed.is_known) return;
+  const Duration step = placed.time - network.whole_through;
+  if (step <= 0s || step > Duration(1500ms) / rate_) network.whole_from = placed.time;
+  network.whole_through = placed.time;
+  network.lead = sample.arrival.lead;
 }
 
 void SampledStream::record(const Held& sample, ByteSpan data, Stall::Placed placed) {

@@ -16,6 +16,9 @@ struct HeldSample {
   std::uint32_t synch = 0;
   Arrival arrival;
   std::optional<Duration> lead;  // Of its own clock, if that was known by then.
+  std::uint32_t network = 0;
+  std::uint32_t rate = 0;  // Zero if that is what it waits for.
+  std::optional<Stall::Bounds> bounds;
 };
 
 // Of one stream, for a later listener that learns its rate.
@@ -38,7 +41,7 @@ class SampledStream final : public Stream {
   SampledStream(Identity given, std::string_view name, Port& first_port, std::size_t& held_bytes)
       : Stream(given, name, first_port), held_bytes_(held_bytes) {}
 
-  void take(const Sample& sample, Arrival arrival);
+  void take(const Sample& sample, Arrival arrival, const Port& came_by);
   void tick(Arrival now) override;
   void finish() override;
 
@@ -70,6 +73,24 @@ class SampledStream final : public Stream {
  private:
   using Held = HeldSample;
 
+  // Each of two redundant networks has a queue of its own, and so its own doubts.
+  struct Network {
+    std::uint32_t number = 0;
+    RateFinder finder;
+    Stall stall;
+
+    // Those that wait for their second. They came before any that waits for the rate.
+    std::vector<Held> unplaced;
+    Bytes data;
+    std::size_t copied = 0;
+
+    // It has brought every sample in this span, by a clock with this lead.
+    SensorTime whole_from;
+    SensorTime whole_through;
+    Duration lead{};
+  };
+
+  Network& network_of(const Held& sample);
   void release_inherited();
   void drop_inherited();
 
@@ -87,8 +108,9 @@ class SampledStream final : public Stream {
   SensorTime time_of(std::uint32_t count, Arrival arrival);
   void give(const Held& sample, ByteSpan data);
   void restart_seconds();
-  void give_placed();
-  void forget_unplaced(std::size_t count);
+  void give_placed(Network& network);
+  void forget_unplaced(Network& network, std::size_t count);
+  void note_brought(Network& network, const Held& sample, Stall::Placed placed) const;
   void record(const Held& sample, ByteSpan data, Stall::Placed placed);
 
   std::uint32_t rate_ = 0;
@@ -96,7 +118,6 @@ class SampledStream final : public Stream {
   bool is_guessed_ = false;
   std::uint32_t own_rate_ = 0;  // As in a `Sample`, and likewise its unit.
   std::uint32_t own_rate_unit_ = 0;
-  RateFinder finder_;
   Duration delay_{};  // Of the last sample.
   Instant last_taken_ = beginning_of_time;
   bool doubts_rate_ = true;  // As at its start, and after a silence in which it may have been set.
@@ -118,11 +139,7 @@ class SampledStream final : public Stream {
   bool held_in_vain_ = false;  // The last were dropped, so no more are copied.
   std::vector<HeldSamples> inherited_;
 
-  // Those that wait for their second. They came before any that waits for the rate.
-  Stall stall_;
-  std::vector<Held> unplaced_;
-  Bytes unplaced_data_;
-  std::size_t unplaced_copied_ = 0;
+  std::vector<Network> networks_;
   bool knew_second_ = true;  // Of the last record.
 
   // Hashes of the last samples, by their counts. A redundant network delivers each twice.

@@ -17,6 +17,10 @@ constexpr Duration first_delay_max = 5ms;
 constexpr Duration delay_change_max = 50ms;
 constexpr int drift_is_one_in = 1000;
 
+// A backup path may add this to that change. One that adds more could be a queue that rests.
+constexpr Duration detour_max = 50ms;
+constexpr Duration rest_max = 8s;
+
 // No second can have been lost in so short a silence.
 constexpr Duration short_silence_max = 500ms;
 
@@ -40,10 +44,16 @@ void Stall::take(const Heard& sample, Duration period) {
   const SensorTime came = sample.arrival.time();
   if (last_ && (sample.arrival.lead > last_->arrival.lead + clock_move_min ||
                 sample.arrival.lead < last_->arrival.lead - clock_move_min ||
-                came < last_->arrival.time() - short_silence_max)) [[unlikely]]
+                came < last_->arrival.time() -
+                           (sample.bounds ? reordering_max : short_silence_max))) [[unlikely]]
     restart();
   SensorTime continued = sample.nearest;
-  if (last_) continued -= whole_seconds(sample.nearest - continued_);
+  if (last_) {
+    continued -= whole_seconds(sample.nearest - continued_);
+  } else if (sample.bounds) {
+    continued -= whole_seconds(sample.nearest - sample.bounds->earliest);
+    note_delay(sample.bounds->usual_delay, sample);
+  }
   if (usual_delay_) continued = std::min(continued, sample.nearest);
   const Duration lag = came - continued;
   const bool follows_on = last_ && is_unbroken(continued - continued_, period);
@@ -67,6 +77,11 @@ void Stall::take(const Heard& sample, Duration period) {
   last_ = sample;
 }
 
+std::optional<Stall::Bounds> Stall::bounds() const {
+  if (!doubt_ || !usual_delay_) return std::nullopt;
+  return Bounds{continued_, *usual_delay_};
+}
+
 void Stall::wait(const Heard& sample, SensorTime continued, Duration period) {
   const SensorTime came = sample.arrival.time();
   const Duration lag = came - continued;
@@ -74,6 +89,7 @@ void Stall::wait(const Heard& sample, SensorTime continued, Duration period) {
   if (!doubt_ || was_silent)
     doubt_ = Doubt{.since = came,
                    .follows_silence = was_silent,
+                   .steady_since = came,
                    .breaks = doubt_ ? doubt_->breaks : std::nullopt,
                    .window = {came}};
   if (!last_ || !is_unbroken(continued - continued_, period) ||
@@ -94,23 +110,35 @@ void Stall::wait(const Heard& sample, SensorTime continued, Duration period) {
     const bool is_steady =
         std::chrono::abs(later.least_lag - earlier->least_lag) <= length / gain_is_one_in &&
         (doubt_->follows_silence || is_whole);
-    // After an outage it may come by a slower path.
-    const bool may_be_rerouted = doubt_->follows_silence && is_whole && !doubt_->is_first_try;
-    if (is_steady && (may_be_rerouted || is_prompt(later.least_lag, sample)))
+    if (is_steady &&
+        (is_prompt(later.least_lag, sample) || (is_whole && is_rerouted(later.least_lag, sample))))
       return place_as_live(sample);
+    if (std::chrono::abs(later.least_lag - doubt_->steady_lag) > delay_change_max) {
+      doubt_->steady_since = came;
+      doubt_->steady_lag = later.least_lag;
+    }
     doubt_->is_first_try = false;
   }
   doubt_->earlier = std::exchange(doubt_->window, Window{came});
 }
 
 // Whether it is the usual delay, but for whole seconds. A unit with no global clock has any.
-bool Stall::is_prompt(Duration lag, const Heard& sample) const {
+bool Stall::is_prompt(Duration lag, const Heard& sample, Duration slower_by) const {
   if (!usual_delay_ || !sample.is_locked || !was_locked_) return true;
   const Duration room = delay_change_max + (doubt_->since - usual_at_) / drift_is_one_in;
   const auto is_near = [&](Duration delay) {
-    return std::chrono::abs(lag - delay - whole_seconds(lag - delay)) <= room;
+    const Duration change = lag - delay - whole_seconds(lag - delay);
+    return change >= -room && change <= room + slower_by;
   };
   return is_near(*usual_delay_) || is_near(0s);
+}
+
+// After an outage it may come by a slower path. But a count with no break shows no outage: its
+// samples have more likely all been held up, for however long.
+bool Stall::is_rerouted(Duration lag, const Heard& sample) const {
+  if (!doubt_->follows_silence || doubt_->is_first_try) return false;
+  return is_prompt(lag, sample, detour_max) ||
+         (doubt_->breaks && sample.arrival.time() >= doubt_->steady_since + rest_max);
 }
 
 // The stream is steady and prompt. So it has been live at least since the promptest sample of its

@@ -14,10 +14,17 @@ namespace freezeframe::formats::iec61850 {
 
 class Stall {
  public:
+  // What was known as a sample began to wait. It is stored, so new fields go at the end.
+  struct Bounds {
+    SensorTime earliest;
+    Duration usual_delay{};
+  };
+
   struct Heard {
     SensorTime nearest;  // To its arrival.
     Arrival arrival;
-    bool is_locked = false;  // To a global clock.
+    bool is_locked = false;        // To a global clock.
+    std::optional<Bounds> bounds;  // If it waited at an earlier listener.
   };
 
   struct Placed {
@@ -27,6 +34,9 @@ class Stall {
 
   // Takes the stream's next sample.
   void take(const Heard& sample, Duration period);
+
+  // Of that sample, if it waits.
+  std::optional<Bounds> bounds() const;
 
   // Places those that wait.
   void give_up();
@@ -55,6 +65,8 @@ class Stall {
     SensorTime since;  // Or since the last silence.
     bool follows_silence = false;
     bool is_first_try = true;
+    SensorTime steady_since;  // Its lag has stayed near `steady_lag`.
+    Duration steady_lag{};
     std::optional<Breaks> breaks;
     std::optional<Window> earlier;
     Window window;
@@ -67,7 +79,8 @@ class Stall {
   };
 
   void wait(const Heard& sample, SensorTime continued, Duration period);
-  bool is_prompt(Duration lag, const Heard& sample) const;
+  bool is_prompt(Duration lag, const Heard& sample, Duration slower_by = {}) const;
+  bool is_rerouted(Duration lag, const Heard& sample) const;
   void place_as_live(const Heard& sample);
   void place_waiting(std::size_t known_until, std::size_t known_from, Duration lost);
   void place(SensorTime time, bool is_known);

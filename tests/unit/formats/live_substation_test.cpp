@@ -48,7 +48,7 @@ class LiveSubstation : public testing::Test {
         ++samples.frames;
         port.leap.follow(now.time(), now.lead);
         samples.take({.count = static_cast<std::uint32_t>(number % rate), .synch = 2, .data = data},
-                     now);
+                     now, port);
       }
     }
   }

@@ -8,8 +8,10 @@
 #include <functional>
 #include <memory>
 #include <random>
+#include <set>
 
 #include "base/bytes.h"
+#include "base/codec.h"
 #include "base/host.h"
 #include "formats/iec61850/sampled_stream.h"
 #include "support/expected_to_fail.h"
@@ -49,24 +51,29 @@ struct Path {
     stream->sink = std::make_unique<Recorder>(given);
   }
 
-  void hear(std::uint32_t sample, Instant at) {
+  void hear(std::uint32_t sample, Instant at, const Port& by) {
     std::array<std::uint8_t, 8> data{};
     boost::endian::store_big_u32(data.data(), sample);
     const Arrival arrival{at, start.time_since_epoch() + clock_error};
     ++heard;
     ++stream->frames;
     stream->tick(arrival);
-    stream->take({.count = sample % rate, .synch = synch, .data = data}, arrival);
+    stream->take({.count = sample % rate, .synch = synch, .data = data}, arrival, by);
   }
 
   void run(Duration length) {
     for (const auto end = number + length / period; number < end; ++number) {
       const Instant sent{number * period + delay};
+      if (beside) beside(number, sent);
       while (!queue.empty() && queue.front() <= sent) queue.pop_front();
       if (std::ssize(queue) >= room / period) continue;
       free_at = std::max(sent, free_at + std::chrono::round<Duration>(period / speed));
       queue.push_back(free_at);
-      hear(number, free_at);
+      if (carry) {
+        carry(number, free_at);
+      } else {
+        hear(number, free_at, port);
+      }
     }
   }
 
@@ -85,6 +92,10 @@ struct Path {
   Duration delay = 1ms;
   Duration clock_error{};
   std::uint8_t synch = 2;
+
+  // These are told of each sample as it is sent, and in the listener's place as it is queued.
+  std::function<void(std::uint32_t, Instant)> beside;
+  std::function<void(std::uint32_t, Instant)> carry;
 
   std::deque<Given> given;
   std::ptrdiff_t heard = 0;
@@ -208,26 +219,158 @@ TEST(QueuedSamples, ThoseThatWaitPassToTheNextListener) {
   EXPECT_EQ(path.held_bytes, 0U);
 }
 
-TEST(QueuedSamples, EvenIfTheirPaceIsThatOfAnotherRate) {
+void restart_listener(Path& path) {
+  const Bytes stored = serialize(path.stream->copy_held(end_of_time).value());
+  path.stream->leave_copied();
+  path.listen();
+  path.stream->inherit(deserialize<HeldSamples>(stored).value());
+}
+
+TEST(QueuedSamples, WhateverTheirPaceAndHoweverLateTheFirst) {
+  for (const double speed : {1.0, 1.2, 1.44, 3.2}) {
+    for (const Duration stall : {1000ms, 1700ms, 2003ms}) {
+      if (speed == 1 && stall != 1700ms) continue;  // That is how a loss of whole seconds looks.
+      Path path;
+      path.speed = speed;
+      path.run(1300ms);
+      path.stall(stall);
+      path.run(stall == 1s ? 100ms : 800ms);
+      restart_listener(path);
+      path.run(400ms);
+      path.speed = std::max(speed, 2.0);
+      path.run(6s);
+      SCOPED_TRACE(testing::Message() << speed << " " << stall / 1ms);
+      EXPECT_EQ(path.port.dropped, 0U);
+      EXPECT_EQ(path.wrong(), 0);
+      EXPECT_EQ(path.not_good(), 0);
+    }
+  }
+}
+
+TEST(QueuedSamples, TheyAreKeptIfTheNextListenerNeverHearsTheUnit) {
   Path path;
   path.speed = 1.2;
   path.run(1300ms);
   path.stall(1700ms);
   path.run(500ms);
-  HeldSamples copy = path.stream->copy_held(end_of_time).value();
-  path.stream->leave_copied();
-  path.listen();
-  path.stream->inherit(std::move(copy));
-  path.run(16s);
-  const ExpectedToFail known("path.port.dropped");
-  EXPECT_EQ(path.port.dropped, 0U);
+  restart_listener(path);
+  path.stream->finish();
+  EXPECT_EQ(std::ssize(path.given), path.heard);
+  EXPECT_EQ(path.wrong(), 0);
 }
 
 TEST(QueuedSamples, AQueueMayRestOnItsWayDown) {
+  for (const Duration stall : {930ms, 1200ms, 1500ms, 1800ms, 2300ms}) {
+    for (const Duration lost : {0ms, 130ms}) {
+      for (const Duration rest : {500ms, 6000ms}) {
+        Path path;
+        path.speed = 1;
+        path.run(1300ms);
+        path.lose(lost);
+        path.stall(stall);
+        path.run(rest);
+        path.speed = 10;
+        path.run(4s);
+        SCOPED_TRACE(testing::Message() << stall / 1ms << " " << lost / 1ms << " " << rest / 1ms);
+        EXPECT_EQ(path.wrong(), 0);
+        EXPECT_EQ(path.not_good(), 0);
+      }
+    }
+  }
+}
+
+TEST(QueuedSamples, NoneIsGoodOnAPathThatBecomesOverASecondSlowerAndLosesNothing) {
+  Path path;
+  path.run(1300ms);
+  path.delay += 1200ms;
+  path.run(25s);
+  path.stream->finish();
+  EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(std::ssize(path.given), path.heard);
+}
+
+TEST(QueuedSamples, AMuchSlowerPathAfterAnOutageIsBelievedOnceItHasLasted) {
+  Path path;
+  path.run(1300ms);
+  path.lose(2300ms);
+  path.delay += 250ms;
+  path.run(9s);
+  EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(path.not_good(), 0);
+}
+
+// The path with the queue is one of two. The other is prompt while it is up.
+struct Networks : Path {
+  Networks() {
+    carry = [this](std::uint32_t sample, Instant at) { on_the_way.emplace_back(sample, at); };
+    beside = [this](std::uint32_t sample, Instant at) {
+      for (; !on_the_way.empty() && on_the_way.front().second <= at; on_the_way.pop_front())
+        hear(on_the_way.front().first, on_the_way.front().second, port);
+      if (other_is_up) hear(sample, at, other);
+    };
+  }
+
+  std::size_t distinct_good() const {
+    std::set<SensorTime> times;
+    for (const Given& each : given) {
+      if (each.is_good()) times.insert(each.time);
+    }
+    return times.size();
+  }
+
+  Port other{.options = port.options, .number = 1};
+  bool other_is_up = true;
+  std::deque<std::pair<std::uint32_t, Instant>> on_the_way;
+};
+
+TEST(QueuedSamples, CopiesThatARedundantNetworkHeldUpKeepTheirSecond) {
+  for (const Duration stall : {180ms, 620ms, 975ms, 1230ms, 2710ms}) {
+    for (const double speed : {1.5, 10.0}) {
+      for (const Duration other_down : {0ms, 700ms}) {
+        Networks both;
+        both.speed = speed;
+        both.run(1300ms);
+        both.stall(stall);
+        both.run(200ms);
+        both.other_is_up = false;
+        both.run(other_down);
+        both.other_is_up = true;
+        both.run(9s);
+        SCOPED_TRACE(testing::Message() << stall / 1ms << " " << speed << " " << other_down / 1ms);
+        EXPECT_EQ(both.wrong(), 0);
+        EXPECT_EQ(both.distinct_good(), both.number);
+        EXPECT_TRUE(std::ranges::all_of(both.given, &Given::is_good));
+      }
+    }
+  }
+}
+
+TEST(QueuedSamples, ANetworkThatComesBackRepeatsNone) {
+  Networks both;
+  both.delay = 20ms;
+  both.run(1300ms);
+  both.other_is_up = false;
+  both.run(2300ms);
+  both.other_is_up = true;
+  both.run(1s);
+  EXPECT_EQ(both.given.size(), both.number);
+  EXPECT_EQ(both.distinct_good(), both.number);
+}
+
+TEST(QueuedSamples, AHeldUpCopyThatComesByTheSameInterfaceKeepsItsSecond) {
+  Path path;
+  path.run(2s);
+  path.hear(path.number - rate + 100, path.free_at, path.port);
+  path.run(1s);
+  const ExpectedToFail known("path.wrong()");
+  EXPECT_EQ(path.wrong(), 0);
+}
+
+TEST(QueuedSamples, AQueueMayRestWholeSecondsBehind) {
   Path path;
   path.speed = 1;
   path.run(1300ms);
-  path.stall(1200ms);
+  path.stall(1s);
   path.run(500ms);
   path.speed = 10;
   path.run(3s);
@@ -235,11 +378,10 @@ TEST(QueuedSamples, AQueueMayRestOnItsWayDown) {
   EXPECT_EQ(path.wrong(), 0);
 }
 
-TEST(QueuedSamples, ACopyThatARedundantNetworkHeldUpKeepsItsSecond) {
+TEST(QueuedSamples, APathMayBeSlowFromTheListenersStart) {
   Path path;
+  path.delay = 1200ms;
   path.run(2s);
-  path.hear(path.number - rate + 100, path.free_at);
-  path.run(1s);
   const ExpectedToFail known("path.wrong()");
   EXPECT_EQ(path.wrong(), 0);
 }

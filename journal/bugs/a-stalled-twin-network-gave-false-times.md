@@ -1,0 +1,20 @@
+# A stall on one of two redundant networks gave samples false times
+
+**Who found it.** An independent test of Sampled Values.
+
+**How it showed.** One network stalled for 1.2 s and then drained, while the other was prompt. Of the samples without `refrTm`, 604 were saved as good a second late, and the true ones of those times were conflicts.
+
+**Cause.** Both networks fed one sequence, so a held-up copy seemed to follow on from the other network's last sample.
+
+**Fix.** Each interface has its own `Stall` and its own `RateFinder`. A sample that waited is left out if the other network has brought an unbroken run that includes it.
+
+| Not taken | Why |
+|---|---|
+| Know a copy by its values | A steady signal has the same values each second, so true samples would be dropped. |
+| Believe one network at a time | A queue that drains passes through every delay, the prompt network's included. |
+
+**Tests.** `CopiesThatARedundantNetworkHeldUpKeepTheirSecond` and `ANetworkThatComesBackRepeatsNone`. On real processes with two interfaces, all 33,201 samples were then saved at their times, and none was logged.
+
+**Cost.** A search of one or two networks for each sample. A sample that waits takes 32 bytes more.
+
+**What is left.** Two networks that share one interface cannot be told apart. `AHeldUpCopyThatComesByTheSameInterfaceKeepsItsSecond` is expected to fail.
