@@ -1,6 +1,7 @@
 #include "freezeframe/reader.h"
 
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "client/conditions.h"
@@ -62,7 +63,7 @@ Result<> confirm_first_gaps(Reader& reader, Instant from, Instant to, ReadOption
 // The gaps of a class are those of the sensors that are in it at `to`. Those of one that has
 // changed class are sought in all its groups, except for a notice, which must not wait for another
 // class.
-Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to, bool is_notice,
+Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to, Uptime deadline,
                               ReadOptions& options) {
   if (options.classes.empty()) return {};
   const auto is_inside = [&](GroupId group) { return dataset.is_in(options.classes, group); };
@@ -74,9 +75,23 @@ Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to
   std::erase_if(*changed.sensors, has_stayed);
   if (changed.sensors->empty()) return {};
   const Picture present = TRY(reader.at(to, changed));
-  std::erase_if(*options.sensors, [&](SensorId id) {
-    return !has_stayed(id) && !std::ranges::binary_search(present.records->sensor, id);
+  const auto is_present = [&](SensorId id) {
+    return std::ranges::binary_search(present.records->sensor, id);
+  };
+  // One that had no record yet is in no picture, though it may have left only later.
+  std::erase_if(*changed.sensors, [&](SensorId id) {
+    return is_present(id) || !is_inside(dataset.find(id)->home());
   });
+  GapFinder moves(dataset, *changed.sensors, to - 1ns, to, options.classes);
+  if (!changed.sensors->empty())
+    TRY(ReaderInside::of(reader).find_stretches(moves, changed, deadline));
+  const std::set<SensorId> left = moves.left_classes();
+  std::erase_if(*options.sensors, [&](SensorId id) {
+    const bool leaves_later =
+        std::ranges::binary_search(*changed.sensors, id) && !left.contains(id);
+    return !has_stayed(id) && !is_present(id) && !leaves_later;
+  });
+  const bool is_notice = deadline != never;
   if (!is_notice && !present.records->empty()) options.classes.clear();
   return {};
 }
@@ -243,7 +258,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
                     .classes = options.classes};
   if (found.dataset->find(choice->sensors.back()) == nullptr)
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
-  TRY(follow_class_changes(*this, *choice->dataset, to, effort.budget.has_value(), plain));
+  TRY(follow_class_changes(*this, *choice->dataset, to, deadline, plain));
   if (plain.sensors->empty()) return found;
   GapFinder finder(*found.dataset, *plain.sensors, from, to, plain.classes);
   TRY(impl_->find_stretches(finder, plain, deadline));
@@ -257,6 +272,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
   std::vector<Silence> silences = finder.silences(from, to);
   if (!effort.as_of_0_4)
     TRY(start_after_records(*impl_, *found.dataset, from, to, plain, deadline, silences));
+  TRY(drop_last_of_retired(*impl_, *found.dataset, to, plain, silences));
   found.in_doubt =
       finder.may_lack_silences() || std::ranges::any_of(silences, [&](const Silence& each) {
         return each.in_doubt && each.from < to;

@@ -1,5 +1,6 @@
 #include "client/silences.h"
 
+#include <functional>
 #include <set>
 
 #include "runtime/clock.h"
@@ -118,6 +119,24 @@ Result<> start_after_records(DatasetReads& reads, const Dataset& dataset, Instan
   // The span itself is stable, so an answer that only wanted a notice must not be refused as not.
   if (!found && deadline != never) found.error().code = ErrorCode::overloaded;
   return found;
+}
+
+// Its stretches would not do: one from a block may reach past `to`.
+Result<> drop_last_of_retired(DatasetReads& reads, const Dataset& dataset, Instant to,
+                              ReadOptions options, std::vector<Silence>& silences) {
+  const auto is_retired = [&](SensorId sensor) { return dataset.find(sensor)->retired; };
+  options.sensors = sensors_of(silences);
+  std::erase_if(*options.sensors, std::not_fn(is_retired));
+  if (options.sensors->empty()) return {};
+  auto answer = launch<Picture>([&](auto done) { reads.read_at(to, options, true, done); });
+  const Picture picture = TRY(answer.get());
+  const Records& last = *picture.records;
+  std::erase_if(silences, [&](const Silence& silence) {
+    const auto row = std::ranges::lower_bound(last.sensor, silence.sensor);
+    return is_retired(silence.sensor) && (row == last.sensor.end() || *row != silence.sensor ||
+                                          last.stamp[row - last.sensor.begin()] <= silence.to);
+  });
+  return {};
 }
 
 }  // namespace freezeframe::reads

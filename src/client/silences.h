@@ -10,4 +10,8 @@ namespace freezeframe::reads {
 Result<> start_after_records(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
                              ReadOptions options, Uptime deadline, std::vector<Silence>& silences);
 
+// A sensor that is retired at `to` has no gap after its last record up to then.
+Result<> drop_last_of_retired(DatasetReads& reads, const Dataset& dataset, Instant to,
+                              ReadOptions options, std::vector<Silence>& silences);
+
 }  // namespace freezeframe::reads

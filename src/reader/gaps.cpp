@@ -109,6 +109,14 @@ Result<std::optional<RangePosition>> GapFinder::add_page(GroupId group, const An
               "there are more than {} gaps: give a shorter span, or fewer sensors", gaps_max);
 }
 
+std::set<SensorId> GapFinder::left_classes() const {
+  std::set<SensorId> left;
+  for (const MovedSensor& move : moves_) {
+    if (!dataset_.is_in(classes_, move.group)) left.insert(move.sensor);
+  }
+  return left;
+}
+
 // The first time that it did so after its record with this stamp.
 Instant GapFinder::left_classes_at(SensorId sensor, Instant stamp) const {
   for (const MovedSensor& move : those_of(sensor, moves_)) {
@@ -192,9 +200,6 @@ std::vector<Gap> GapFinder::finish(Instant end, std::span<const Silence> silence
     if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
   }
   for (const Silence& silence : silences) {
-    const std::span<const Stretch> own = those_of(silence.sensor, all);
-    if (dataset_.find(silence.sensor)->retired && (own.empty() || own.back().last <= silence.to))
-      continue;
     for (const Hold& part : in_service(silence.sensor, {silence.from, silence.to})) {
       const Gap gap{silence.sensor, std::max(part.from, query_.from), std::min(part.to, query_.to),
                     0, false};

@@ -1,6 +1,8 @@
 // Works out gaps from each group's stretches. docs/read-rules.md defines a gap.
 #pragma once
 
+#include <set>
+
 #include "freezeframe/catalog.h"
 #include "freezeframe/gaps.h"
 #include "reader/placement.h"
@@ -46,6 +48,10 @@ class GapFinder {
   // A page of the query. Gives where the next starts. A node that knows nothing of stretches sends
   // the records themselves, which serves as well.
   Result<std::optional<RangePosition>> add_page(GroupId group, const Answer& answer);
+
+  // The sensors that had moved out of the classes by the span's end, once every page has been
+  // added.
+  std::set<SensorId> left_classes() const;
 
   // Those that meet (from, to], once every page has been added.
   std::vector<Silence> silences(Instant from, Instant to);

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
+from tiers import fill, local_blocks
 from usage import (EXPIRED, MS, MakeCluster, Script, digests, nanos, now, place, record, rows,
                    save, shifted)
 
@@ -103,6 +104,46 @@ def test_a_retirement_is_no_gap_in_any_span(trio: Cluster) -> None:
     restored = eventually(lambda: gaps_at(at := stable_soon(), at) == 1 and at)
     end = save(trio, "pmu")
     assert (gaps_at(retired, end), gaps_at(restored, end)) == (0, 1)
+
+
+def test_a_retired_relay_gains_no_gap_from_the_records_after_its_return(trio: Cluster) -> None:
+    def leave_silent() -> bool:
+        (script := Script(trio)).save("relay")
+        script.process.kill()
+        return bool(rows(trio, "gaps", now(0.5), now(0.6)))
+
+    eventually(leave_silent)
+    start = now()
+    trio("sensors", "relay", "--retire")
+
+    def ends_retired() -> str:
+        end = now(0.1)
+        return "" if rows(trio, "gaps", start, end, "--sensors", "relay") else end
+
+    end = eventually(ends_retired)
+    trio("sensors", "relay", "--restore")
+    for _ in range(2):
+        save(trio, "relay")
+    fill(trio)
+    eventually(lambda: all(local_blocks(trio, node) for node in range(3)))
+    assert not rows(trio, "gaps", start, end, "--sensors", "relay")
+
+
+def test_a_sensor_with_no_record_keeps_its_gap_in_the_class_that_it_later_leaves(
+        trio: Cluster) -> None:
+    def listed(end: str, *classes: str) -> list[list[str]]:
+        return [[gap["sensor"] for gap in rows(trio, "gaps", start, end, "--class", each)]
+                for each in classes]
+
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "500ms")
+    trio("sensors", "pmu", "--add", "v", "--rate", 10)
+    start, missed, end = now(), now(0.2), now(0.4)
+    trio("at", end, "--wait", "60s")
+    assert Script(trio).write(record("pmu", time=missed))["status"] == "late"
+    eventually(lambda: listed(end, "default", "slow") == [["pmu"], []])
+    trio("sensors", "pmu", "--move-to-class", "slow")
+    assert listed(end, "default", "slow") == [["pmu"], []]
+    assert listed(now(1), "default") == [[]]
 
 
 def test_a_held_gap_stays_though_its_sensor_moves(cluster: Cluster) -> None:
