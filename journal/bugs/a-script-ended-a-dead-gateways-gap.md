@@ -18,4 +18,4 @@
 **Cost.** A config lists those sensors once more while the script has them.
 
 **What is left.** The time for which the script has the sensor, usually a second or less, is not listed. A script or node of 0.7.0 ends the silence as before.
-A second independent test found that a change of class still ends it if the old group is slow. We think that the script finishes its new stream while the note of the move is on its way. `test_open_slow_class_change.py` is expected to fail, and did in 2 runs of 8.
+A change of class [still ended it](a-slow-change-of-class-ended-a-gap.md) if the old group was slow.

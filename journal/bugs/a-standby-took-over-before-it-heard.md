@@ -17,4 +17,4 @@
 
 **Tests.** `StandbyThatLacksFrames.*`. Before the fix, 100 to 200 of about 1,200 frames were not saved in each of three.
 
-**Cost.** If the writer dies in that time, reads stall for its grace and not for 10 ms. A standby whose spool names a device that it no longer lists may stay that slow until its next start.
+**Cost.** If the writer dies in that time, reads stall for its grace and not for 10 ms. A standby whose spool named a device that it no longer listed [stayed that slow](a-removed-device-made-takeovers-slow.md).

@@ -17,7 +17,7 @@ There the rule makes every frame of every such gateway `future`, which no view s
 ## One of a pair hears a frame early, and the other when it is due
 
 The frame is listed as `future`, and is saved too. The second gateway has the same bytes, at the same moment, as if the device had sent a true frame with the same values, as a steady one does.
-A rule that refused it would drop those true frames. Nothing was built.
+A rule that refused it would drop those true frames. Nothing was built, and `FrameThatOneOfAPairHearsEarly` is expected to fail.
 
 ## A device with no CFG-3 is already sending
 

@@ -69,6 +69,7 @@ Setup CoreThread::observed(Setup setup) {
   if (hooks_ != nullptr) {
     setup.lost_from = hooks_->lost_from;
     setup.listens_since = hooks_->listens_since;
+    setup.on_leftovers = hooks_->on_leftovers;
   }
   setup.options.on_verdicts = [this, listener = setup.options.on_verdicts](const Verdicts& each) {
     rejections_.add(each, core_.clock());

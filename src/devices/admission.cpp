@@ -355,6 +355,14 @@ void Admission::release_unused(const Dataset& dataset) {
   std::erase_if(idle_, [&](SensorId sensor) { return adopted_.contains(sensor); });
   if (idle_.empty()) return void(holds_departed_ = false);
   const SensorChooser chooser(dataset, settings_, names_);
+  // A standby is slow to take over while it may yet hear one that only its spool has named.
+  std::vector<SensorId> unheard_for_good;
+  for (const SensorId id : idle_) {
+    const Sensor* sensor = dataset.find(id);
+    if (sensor != nullptr && (sensor->retired || chooser.has_left(*sensor)))
+      unheard_for_good.push_back(id);
+  }
+  if (!unheard_for_good.empty()) gateway_.release(unheard_for_good);
   holds_departed_ = std::ranges::any_of(idle_, [&](SensorId id) {
     const Sensor* sensor = dataset.find(id);
     if (sensor == nullptr || sensor->retired) return false;

@@ -166,8 +166,12 @@ Result<> DeviceGateway::connect() {
     const std::lock_guard lock(rejected_mutex_);
     if (settings_.standby) roles_.emplace_back(group, writes);
   };
+  hooks_.on_leftovers = [this](std::span<const SensorId> sensors) {
+    const std::lock_guard lock(inherited_mutex_);
+    inherited_.insert(inherited_.end(), sensors.begin(), sensors.end());
+  };
   former_->take_over_spools();
-  inherited_.emplace();
+  inherited_.clear();
   gateway_ = TRY(
       Gateway::open(cluster_file_,
                     {.dataset = settings_.dataset,
@@ -176,7 +180,6 @@ Result<> DeviceGateway::connect() {
                      .correction_max = correction_max_of(settings_, known->find(settings_.dataset)),
                      .on_verdicts =
                          [this](const Verdicts& verdicts) {
-                           note_inherited(verdicts);
                            note_rejected(verdicts);
                            log_rejections(verdicts);
                          },
@@ -338,21 +341,13 @@ void DeviceGateway::tell_bus_of_rejections() {
   }
 }
 
-void DeviceGateway::note_inherited(const Verdicts& verdicts) {
-  const std::lock_guard lock(inherited_mutex_);
-  if (inherited_)
-    inherited_->insert(verdicts.records.sensor.begin(), verdicts.records.sensor.end());
-}
-
 // A stream keeps its sensors until it closes, and meanwhile no other gateway can write them. So
 // this one starts afresh, once its spool has nothing more of theirs. Frames wait on their routes.
 Result<> DeviceGateway::let_go_of_departed(const GatewayStatus& status) {
-  if (status.spooled_bytes > 0) return {};
-  if (const std::lock_guard lock(inherited_mutex_); inherited_) {
-    admission_->note_inherited(std::vector(inherited_->begin(), inherited_->end()));
-    inherited_.reset();
-  }
-  if (!ready_ || !admission_->settled() || !admission_->holds_departed() || status.spool_trouble)
+  if (const std::lock_guard lock(inherited_mutex_); !inherited_.empty())
+    admission_->note_inherited(std::exchange(inherited_, {}));
+  if (status.spooled_bytes > 0 || !ready_ || !admission_->settled() ||
+      !admission_->holds_departed() || status.spool_trouble)
     return {};
   log_event(Level::info, "reopening", {{"why", "to let go of sensors that it no longer hears"}});
   return close_gateway();

@@ -2,7 +2,6 @@
 // until the cluster takes it.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -58,7 +57,6 @@ class DeviceGateway {
   Result<> on_stopped(const Error& why);
   Result<> close_gateway();
   Result<> let_go_of_departed(const GatewayStatus& status);
-  void note_inherited(const Verdicts& verdicts);
   void note_rejected(const Verdicts& verdicts);
   void tell_bus_of_rejections();
   bool all_devices(bool (*test)(const Device&));
@@ -91,8 +89,7 @@ class DeviceGateway {
   bool ready_ = false;
   std::map<std::pair<SensorId, Verdict>, Uptime> quiet_until_;  // The gateway's thread owns it.
   std::mutex inherited_mutex_;
-  // The sensors of its verdicts, for as long as it is sending what an earlier run left.
-  std::optional<boost::unordered_flat_set<SensorId>> inherited_;
+  std::vector<SensorId> inherited_;  // As `Hooks::on_leftovers` gives them.
   std::mutex rejected_mutex_;
   std::vector<std::pair<SensorId, SensorTime>> rejected_;  // That may be of GOOSE.
   std::vector<std::pair<GroupId, bool>> roles_;  // As `Hooks::on_role` gives them. The same lock.

@@ -49,6 +49,7 @@ struct Setup {
   Workers* workers = nullptr;        // For that disk.
   std::optional<Instant> lost_from;  // Its sources' earlier runs may have lost all from then on.
   Uptime listens_since = never;      // Its sources do, if they began before it.
+  std::function<void(std::span<const SensorId>)> on_leftovers;  // Of those that its spool names.
 };
 
 // Where a draft is spread out in columns, to be encoded or reported. All share it, so it stays in

@@ -122,6 +122,8 @@ void Core::take_remains() {
   if (!spool_) return;
   for (auto& [group, remains] : spool_->take_remains()) {
     for (const SensorId id : remains.sensors) place_for_leftovers(id);
+    if (context_.setup.on_leftovers)
+      context_.setup.on_leftovers(std::vector(remains.sensors.begin(), remains.sensors.end()));
     writer_of(group).take(std::move(remains.parcels));
   }
 }
@@ -209,7 +211,11 @@ const Core::Place* Core::place_for_leftovers(SensorId id) {
 
 void Core::release(std::span<const SensorId> sensors) {
   for (const SensorId id : sensors) {
-    if (const Place* known = place_of(id)) known->writer->sensors()[known->index].released = true;
+    const Place* known = place_of(id);
+    if (known == nullptr) continue;
+    SensorState& sensor = known->writer->sensors()[known->index];
+    sensor.released = true;
+    sensor.has_no_source = false;
   }
 }
 

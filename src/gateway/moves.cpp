@@ -223,6 +223,8 @@ bool Core::advance(SensorId sensor, Move& move) {
     return false;
   }
   move.after = after;
+  // The note may take effect though its ack never comes. The new stream then leaves the silence.
+  to.expect_absent(move.to.index, from.writer->is_still_absent(from.index));
   from.live().note_move(from.index, {listed.group, after});
   return false;
 }

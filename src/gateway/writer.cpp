@@ -124,12 +124,22 @@ void Writer::start_or_end_stream(bool wanted) {
 std::vector<SensorId> Writer::take_still_absent() {
   std::vector<SensorId> absent;
   for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
-    SensorState& sensor = group_.sensors[index];
-    const std::optional<Instant> after = std::exchange(sensor.absent_after, {});
-    if (after ? *after == group_.sensors.latest_stamp(index) : stream().found_absent(sensor.id))
-      absent.push_back(sensor.id);
+    if (is_still_absent(index)) absent.push_back(group_.sensors[index].id);
+    group_.sensors[index].absent_after.reset();
   }
   return absent;
+}
+
+// One that it has not loaded cannot have been saved.
+bool Writer::is_still_absent(std::uint32_t index) const {
+  const SensorState& sensor = group_.sensors[index];
+  if (sensor.absent_after) return *sensor.absent_after == group_.sensors.latest_stamp(index);
+  return sensor.claim != Claim::held && stream().found_absent(sensor.id);
+}
+
+void Writer::expect_absent(std::uint32_t index, bool absent) {
+  group_.sensors[index].absent_after =
+      absent ? std::optional(group_.sensors.latest_stamp(index)) : std::nullopt;
 }
 
 Uptime Writer::next_start() const {

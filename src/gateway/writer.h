@@ -52,6 +52,11 @@ class Writer {
   // The sensor is claimed again, if it was denied and that has run out.
   void review_denial(std::uint32_t index) { group_.claims.is_denied(index); }
 
+  // Whether this script found the sensor's gateway away, and has saved no record of it since; and
+  // what its stream is to say of one that is expected.
+  bool is_still_absent(std::uint32_t index) const;
+  void expect_absent(std::uint32_t index, bool absent);
+
   // Refuses all that has no verdict, and whatever comes later.
   virtual void stop(const std::string& why);
 

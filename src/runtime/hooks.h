@@ -39,6 +39,8 @@ struct Hooks {
   std::function<void(GroupId, bool writes)> on_role;
   // Gateways only. Called before each turn. Once it fails, nothing more is stamped.
   std::function<Result<>()> check_right;
+  // Gateways only. Called with sensors of which an earlier run's spool has records.
+  std::function<void(std::span<const SensorId>)> on_leftovers;
   std::optional<std::string> host;  // Nodes only: the machine that it stands for.
   bool rewrites_all = false;        // Likewise. As in `HistoryShape`.
   // Nodes only. Called twice a second with the directory's log, which is empty unless it is here.

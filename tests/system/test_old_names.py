@@ -79,10 +79,11 @@ def test_a_script_that_was_paused_meanwhile_goes_on_with_its_other_sensors(trio:
         assert values_of_the_former(trio) == [1] * 4
 
 
-def miss_changes_of_names(cluster: Cluster, names: list[str], reused: bool) -> Script:
+def miss_changes_of_names(cluster: Cluster, names: list[str], reused: bool,
+                          lateness: str = "5s") -> Script:
     """Gives a script that is still paused, and that also writes `feeder`."""
     cluster("dataset", "create", "first")
-    cluster("dataset", "create", "west", "--lateness", "5s")  # On nodes 3 to 5.
+    cluster("dataset", "create", "west", "--lateness", lateness)  # On nodes 3 to 5.
     cluster("sensors", "feeder", *names, "--add", "v", "--dataset", "west")
     script = Script(cluster, "--dataset", "west")
     script.keep_saving(0.2, "feeder", names[0])
@@ -122,16 +123,17 @@ def test_a_script_goes_on_by_a_name_that_has_come_back(cluster: Cluster) -> None
 @known_bug("a script that missed over 64 reuses of names waits for the directory",
            fails_at="timed ==")
 def test_a_script_that_missed_very_many_names_holds_no_frontier_for_long(cluster: Cluster) -> None:
-    script = miss_changes_of_names(cluster, [f"other{n}" for n in range(65)], reused=True)
+    script = miss_changes_of_names(cluster, [f"other{n}" for n in range(65)], reused=True,
+                                   lateness="500ms")
     store = ff.connect(cluster.file)
-    store.at(now(-5), dataset="west", wait="60s")
+    store.at(now(), dataset="west", wait="60s")
     with paused(cluster, 0, 1, 2):
         script.process.send_signal(signal.SIGCONT)
         time.sleep(1.5)
         script.send(record("feeder", time=now()))
         script.send(record("feeder"))
         script.send(record("other0"))
-        assert len(store.at(now(), dataset="west", sensors="feeder", wait="60s")) == 1
+        assert len(store.at(now(0.5), dataset="west", wait="30s")) == 2
     timed, *others = (script.answer()["status"] for _ in range(3))
     assert others == ["saved", "invalid"]
     assert timed == "saved"

@@ -2,16 +2,18 @@
 
 import shutil
 import time
-from collections.abc import Container
+from collections.abc import Callable, Container
 from pathlib import Path
+from typing import Any
 
 import pytest
-from harness import Cluster, eventually
+from harness import PATIENCE_S, Cluster, eventually
 from known_bugs import known_bug
+from nodes import paused
 from site_gateway import Gateway
 from substation import Publisher, breaker, goose, write_capture
 from test_substation import STATES, bus
-from usage import SECOND, archived, nanos, now, picture, rows
+from usage import SECOND, Script, archived, nanos, now, picture, place, rows
 
 __all__ = ["bus"]
 
@@ -44,27 +46,45 @@ def test_a_relay_has_a_gap_while_its_gateway_is_away(isolated: Cluster, bus: Pub
                for gap in rows(isolated, "gaps", "@1", f"@{back}"))
 
 
+def gaps_with_no_lapse(trial: Callable[[], tuple[Gateway, list[Any]]]) -> list[Any]:
+    """A gateway that a busy machine starves for its grace leaves a true gap. Such a trial shows
+    nothing, so another is made."""
+    for _ in range(5):
+        gateway, gaps = trial()
+        gateway.stop()
+        if "stream_closed" not in gateway.log():
+            return gaps
+    pytest.fail("the gateway lost its stream in every trial")
+
+
 def test_a_gateway_that_comes_back_with_no_spool_leaves_no_gap_while_it_listens(
         isolated: Cluster, bus: Publisher) -> None:
     """It has no copy of the catalogue either, so it can only listen until the nodes are back."""
     frame = goose(time.time_ns(), 1, breaker(True), 60_000)
     bus.report = lambda count: [frame] * (count % 400 == 0)
-    gateway = Gateway(isolated, settings := 'slot = "site"\n' + STATES)
-    eventually(lambda: picture(isolated, "now"))
-    for node in range(3):
-        isolated.kill(node)
-    gateway.kill()
-    away = time.time_ns()
-    shutil.rmtree(gateway.folder)
-    time.sleep(3)
-    gateway = Gateway(isolated, settings, wait=False)
-    eventually(lambda: "spool_begun" in gateway.log())
-    listening = time.time_ns()
-    time.sleep(4)
-    isolated.up()
-    gateway.wait_until_ready()
-    eventually(lambda: not rows(isolated, "gaps", "now-1ms", "now"))
-    gaps = rows(isolated, "gaps", f"@{away}", "now")
+    settings = 'slot = "site"\n' + STATES
+    away = listening = 0
+
+    def come_back() -> tuple[Gateway, list[Any]]:
+        nonlocal away, listening
+        gateway = Gateway(isolated, settings)
+        eventually(lambda: picture(isolated, "now"))
+        for node in range(3):
+            isolated.kill(node)
+        gateway.kill()
+        away = time.time_ns()
+        shutil.rmtree(gateway.folder)
+        time.sleep(3)
+        gateway = Gateway(isolated, settings, wait=False)
+        eventually(lambda: "spool_begun" in gateway.log())
+        listening = time.time_ns()
+        time.sleep(4)
+        isolated.up()
+        gateway.wait_until_ready()
+        eventually(lambda: not rows(isolated, "gaps", "now-1ms", "now"))
+        return gateway, rows(isolated, "gaps", f"@{away}", "now")
+
+    gaps = gaps_with_no_lapse(come_back)
     assert gaps and nanos(gaps[0]["from"]) == away
     assert nanos(gaps[-1]["to"]) < listening
 
@@ -81,18 +101,45 @@ def test_a_change_of_class_does_not_end_the_gap(isolated: Cluster, bus: Publishe
     eventually(lambda: "is away" in isolated("status").stdout)
 
 
+def test_a_gap_outlasts_a_change_of_class_out_of_a_slow_group(cluster: Cluster) -> None:
+    names = ["door", "relay"]
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "500ms")
+    for name in names:
+        place(cluster, name, 1)
+
+    def leave_silent(name: str) -> bool:
+        (script := Script(cluster)).save(name)
+        script.process.kill()
+        return bool(rows(cluster, "gaps", now(0.5), now(0.6), "--sensors", name))
+
+    for name in names:
+        eventually(lambda: leave_silent(name))
+        command = cluster.spawn("sensors", name, "--move-to-class", "slow")
+        for _ in range(6):
+            if command.poll() is not None:
+                break
+            with paused(cluster, 3, 4, 5):
+                time.sleep(0.7)
+            time.sleep(0.03)
+        command.wait(PATIENCE_S)
+    eventually(lambda: {gap["sensor"] for gap in rows(cluster, "gaps", now(1), now(1.1))}
+               == set(names))
+
+
 def test_a_move_to_a_quicker_class_leaves_no_gap(isolated: Cluster, bus: Publisher) -> None:
     isolated("dataset", "set", "live", "--class", "slow", "--lateness", "5s")
     frame = goose(time.time_ns(), 1, breaker(True), 60_000)
     bus.report = lambda count: [frame] * (count % 400 == 0)
-    gateway = Gateway(isolated, STATES)
-    eventually(lambda: picture(isolated, "now"))
-    isolated("sensors", "*", "--move-to-class", "slow")
-    isolated("at", start := now(), "--wait", "60s")
-    isolated("sensors", "*", "--move-to-class", "default")
-    gaps = rows(isolated, "gaps", start, "now")
-    # On a busy machine it may be silent for its grace.
-    assert not gaps or "stream_closed" in gateway.log()
+
+    def move_there_and_back() -> tuple[Gateway, list[Any]]:
+        gateway = Gateway(isolated, STATES)
+        eventually(lambda: picture(isolated, "now"))
+        isolated("sensors", "*", "--move-to-class", "slow")
+        isolated("at", start := now(), "--wait", "60s")
+        isolated("sensors", "*", "--move-to-class", "default")
+        return gateway, rows(isolated, "gaps", start, "now")
+
+    assert not gaps_with_no_lapse(move_there_and_back)
 
 
 def capture(cluster: Cluster, seconds: range, heard: Container[int], other: int = 2) -> Path:

@@ -163,6 +163,7 @@ TEST_P(BatchesInTheSpool, KeepTheirOrderThroughARestart) {
   rig.add_gateway(sensors);
   rig.run_for(1500ms);
   const Records stored = rig.stored();
+  ASSERT_EQ(stored.size(), 2U);
   const auto row = std::ranges::find(stored.sensor, sensors[0]);
   ASSERT_NE(row, stored.sensor.end());
   EXPECT_EQ(load<double>(stored[row - stored.sensor.begin()].values.data()), 1);

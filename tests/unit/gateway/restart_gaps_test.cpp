@@ -104,6 +104,43 @@ TEST_P(ScriptWhileTheGatewayIsAway, TakesTheSilenceAlongInAMove) {
   EXPECT_EQ(absent_in(1), std::vector{relay});
 }
 
+TEST_P(ScriptWhileTheGatewayIsAway, DoesSoEvenIfItHearsNoAckOfTheMove) {
+  Station& script = start_script();
+  rig.move_sensor(relay, 1);
+  bool is_noted = false;
+  rig.node(0).hears = [&](Message& message) {
+    const auto* append = std::get_if<Append>(std::get_if<GroupMessage>(&message.body));
+    is_noted = is_noted || (append != nullptr && append->batch.body.size() > 0);
+  };
+  ASSERT_TRUE(rig.run_until([&] { return is_noted; }));
+  rig.node(0).hears = nullptr;
+  script.seat.cut_off_from = GroupId{0};
+  let_go(script);
+  script.seat.cut_off_from.reset();
+  rig.run_for(3s);
+  EXPECT_EQ(absent_in(1), std::vector{relay});
+}
+
+TEST_P(ScriptWhileTheGatewayIsAway, LeavesNoSilenceOfASavedSensorInTheGroupThatItReturnsTo) {
+  Station& gateway = rig.add_gateway({relay, other});
+  rig.move_sensor(relay, 1);
+  rig.run_for(200ms);
+  gateway.kill();
+  rig.run_for(1s);
+  ASSERT_EQ(absent_in(0), (std::vector{relay, other}));
+  Station& first = rig.add_gateway({relay}, {});
+  ASSERT_EQ(first.write({relay, 1}).verdict, Verdict::saved);
+  let_go(first);
+
+  Station& script = rig.add_gateway({relay}, {});
+  ASSERT_EQ(script.write({relay, 2}).verdict, Verdict::saved);
+  rig.move_sensor(relay, 0);
+  rig.run_for(200ms);
+  ASSERT_EQ(script.write({relay, 3}).verdict, Verdict::saved);
+  let_go(script);
+  EXPECT_EQ(absent_in(0), std::vector{other});
+}
+
 INSTANTIATE_TEST_SUITE_P(Endings, ScriptWhileTheGatewayIsAway, testing::Bool());
 
 }  // namespace

@@ -93,6 +93,24 @@ TEST(PairThatIsRestartedInAnOutage, SavesWhatEachHeardWhileTheOtherWasDown) {
   EXPECT_EQ(rig.stored().size(), 200U);
 }
 
+TEST(FrameThatOneOfAPairHearsEarly, HasOneVerdict) {
+  const GatewayOptions paired{
+      .slot = "north", .standby = true, .session_of = [](auto&&...) { return 1U; }};
+  Rig rig({.lateness = 50ms});
+  const SensorId pmu = rig.add_sensor(0, {.rate = 10});
+  Station& first = rig.add_gateway({pmu}, paired);
+  Station& second = rig.add_gateway({pmu}, paired);
+  const Instant time = rig.now() + 500ms;
+  const Reading frame{pmu, static_cast<std::uint64_t>(time.time_since_epoch().count()), time};
+  ASSERT_EQ(first.write(frame).verdict, Verdict::future);
+  first.kill();
+  rig.run_for(time - rig.now());
+  second.send(frame);
+  rig.run_for(1s);
+  const ExpectedToFail known("rig.stored()");
+  EXPECT_EQ(rig.stored().size(), 0U);
+}
+
 TEST(FastGatewayWithOneFastDevice, SavesNoFrameAtItsFalseTime) {
   Rig rig({.lateness = 250ms});
   const SensorId pmu = rig.add_sensor(0);

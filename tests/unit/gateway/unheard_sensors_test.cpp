@@ -77,5 +77,14 @@ TEST_F(StandbyThatLacksFrames, IsQuickAgainOnceThoseAreSealed) {
   EXPECT_EQ(standby.core().status().groups_writing, 1U);
 }
 
+TEST_F(StandbyThatLacksFrames, IsQuickOnceItIsToldThatNoSourceHasTheSensor) {
+  Station& standby = restart_with_leftovers();
+  standby.core().release({&pmu, 1});
+  rig.run_for(1s);
+  writer.kill();
+  rig.run_for(100ms);
+  EXPECT_EQ(standby.core().status().groups_writing, 1U);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway::unheard_sensors_test
