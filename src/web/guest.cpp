@@ -8,12 +8,11 @@
 namespace freezeframe::web {
 namespace {
 
-// In an archive, "device" is a recorder's name.
-void drop_private_tags(Sensor& sensor, const Dataset& dataset) {
-  constexpr std::array keys{"gateway", "also_heard_by", "heard_from", "host", "port", "sender"};
-  std::erase_if(sensor.tags, [&](const Tag& tag) {
-    return std::ranges::count(keys, tag.key) > 0 || (tag.key == "device" && !dataset.archive);
-  });
+// In an archive too, since an import keeps the tags of the live sensors that its file came from.
+void drop_private_tags(Sensor& sensor) {
+  constexpr std::array keys{"device", "gateway", "also_heard_by", "heard_from",
+                            "host",   "port",    "sender"};
+  std::erase_if(sensor.tags, [&](const Tag& tag) { return std::ranges::count(keys, tag.key) > 0; });
 }
 
 }  // namespace
@@ -47,7 +46,7 @@ Result<std::vector<SensorId>> Guest::select(const Dataset& dataset,
   Dataset own{static_cast<const DatasetHead&>(dataset)};
   for (const SensorId id : all) {
     Sensor sensor = *dataset.find(id);
-    drop_private_tags(sensor, dataset);
+    drop_private_tags(sensor);
     const SensorId place = sensor.id = SensorId(own.sensors.size());
     own.sensors.push_back(std::move(sensor));
     own.names.add(own.sensors, place);
@@ -68,8 +67,7 @@ Result<ReadOptions> Guest::narrow(const Dataset& dataset, ReadOptions options) c
 
 std::shared_ptr<const Dataset> Guest::without_private_tags(const Dataset& dataset) const {
   auto shown = std::make_shared<Dataset>(dataset);
-  for (const SensorId id : sensors_in(dataset))
-    drop_private_tags(shown->sensors.edit(raw(id)), dataset);
+  for (const SensorId id : sensors_in(dataset)) drop_private_tags(shown->sensors.edit(raw(id)));
   return shown;
 }
 

@@ -192,6 +192,18 @@ def test_a_guest_sees_no_tag_of_a_gateway(site: TlsSite) -> None:
     assert site.ask("nora", "at", t="stable", tag="device=192.0.2.7:4712")[0] == 404
 
 
+def test_nor_in_an_archive_of_a_live_sensor(site: TlsSite, tmp_path: Path) -> None:
+    cluster = site.cluster
+    cluster("sensors", "tie/b", "--add", "v", "--tag", "device=192.0.2.7:4712")
+    save(cluster, "tie/b", 1)
+    (file := tmp_path / "event.csv").write_text(cluster(
+        "range", "@1", "now", "--sensors", "tie/b", "--format", "csv", "--wait", "60s").stdout)
+    cluster("import", file, "--dataset", "event")
+    assert b"192.0.2.7" in site.ask("reader", "sensors", dataset="event")[1]
+    status, text = site.ask("nora", "sensors", dataset="event")
+    assert status == 200 and b"tie/b" in text and b"192.0.2.7" not in text
+
+
 def test_a_guest_reads_a_dataset_that_was_made_again(site: TlsSite) -> None:
     cluster = site.cluster
     cluster("dataset", "create", "west")
