@@ -183,10 +183,12 @@ bool Questions::is_overdue(const Question& question) const {
 }
 
 // A cycle is found only as its chain goes round. An old effect's reminders are far apart, and if
-// each link waited for one, a backlog would drain the more slowly the longer it was.
+// each link waited for one, a backlog would drain the more slowly the longer it was. Most chains
+// lead to an older effect, which can be left to insist for itself.
 bool Questions::has_a_new_chain(const Key& key, const Question& question,
                                 const Waiting::Line* line) const {
   if (!question.urgent || question.behind_others || line == nullptr || line->wait != Wait::cause ||
+      line->front().base < question.urgent_for ||
       context_.now.steady < question.due_by - group_.stream.lateness() + Causes::ask_every_max) {
     return false;
   }
