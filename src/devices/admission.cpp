@@ -15,6 +15,17 @@ bool is_registered_as(const SensorSpec& spec, const Sensor& sensor) {
          spec.installation == sensor.installation;
 }
 
+// Another gateway may just have registered that name. Even the other of a pair may have given it to
+// another PMU, since each numbers namesakes in the order in which it has heard them.
+bool is_the_one_chosen(const Sensor& sensor, const SensorSpec& spec, const Sensor* known) {
+  if (!same_source(sensor.tags, spec.tags) || sensor.schema->layout != layout_of(spec.channels))
+    return false;
+  return known != nullptr ? known->id == sensor.id
+                          : is_registered_as(spec, sensor) &&
+                                std::ranges::equal(spec.channels, sensor.schema->channels,
+                                                   &Channel::agrees_with);
+}
+
 bool has_slot(const Stream& stream, const std::string& slot) {
   return stream.owner.starts_with(slot + " (");
 }
@@ -283,9 +294,7 @@ void Admission::register_new(const Dataset& dataset, std::span<const Request> re
     for (const Request& request : requests) {
       const std::size_t place = places[request.choice.spec.name];
       const Sensor& sensor = *catalog->find(dataset.name)->find((*ids)[place]);
-      // Another gateway may just have registered that name.
-      if (!same_source(sensor.tags, specs[place].tags) ||
-          sensor.schema->layout != layout_of(specs[place].channels)) {
+      if (!is_the_one_chosen(sensor, specs[place], request.choice.known)) {
         retry_at_ = steady_now();
         continue;
       }
