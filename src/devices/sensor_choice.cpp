@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/finder.hpp>
 #include <boost/algorithm/string/iter_find.hpp>
+#include <charconv>
 
 #include "devices/device.h"
 #include "formats/c37/capture.h"
@@ -16,7 +17,20 @@ constexpr std::string_view sharers_tag = "also_heard_by";
 constexpr std::string_view sharers_separator = ", ";
 constexpr std::size_t sharers_size_max = 512;
 
+// How often its PMU had gone back to an earlier sensor, when it last began to write this one.
+constexpr std::string_view returns_tag = "returns";
+
 using formats::tag_in;
+
+// Of one PMU's sensors, the one that it wrote last has the greatest.
+using Turn = std::pair<std::uint32_t, SensorId>;
+
+Turn turn_of(const Sensor& sensor) {
+  const std::string_view text = tag_in(sensor.tags, returns_tag);
+  std::uint32_t returns = 0;
+  std::from_chars(text.begin(), text.end(), returns);
+  return {returns, sensor.id};
+}
 
 std::vector<std::string> sharers_of(const Sensor& sensor) {
   std::vector<std::string> sharers;
@@ -135,6 +149,28 @@ void SensorChooser::note_sharers(Choice& choice) const {
   if (!list.empty()) choice.spec.tags.push_back({std::string(sharers_tag), list});
 }
 
+// Ids show the order of a PMU's sensors only until it goes back to one.
+void SensorChooser::note_turn(const PmuFacts& pmu, bool current, Choice& choice) const {
+  if (!tag_in(choice.spec.tags, returns_tag).empty()) return;
+  std::optional<Turn> latest;
+  const Installation& site = pmu.spec.installation;
+  for (const auto* sensors : {&by_station_, &retired_by_station_}) {
+    for (auto [each, end] = sensors->equal_range({site.station, site.device}); each != end;
+         ++each) {
+      const Sensor& other = *each->second;
+      if (&other != choice.known && has_same_id(pmu.spec, other.tags) &&
+          match(pmu, other) >= Match::shared && !is_heard_at(pmu.device, other))
+        latest = std::max(latest, std::optional(turn_of(other)));
+    }
+  }
+  std::uint32_t returns = latest ? latest->first : 0;
+  if (choice.known != nullptr) {
+    const Turn own = turn_of(*choice.known);
+    returns = current && latest > own ? returns + 1 : own.first;
+  }
+  if (returns > 0) choice.spec.tags.push_back({std::string(returns_tag), std::to_string(returns)});
+}
+
 // Empty unless it was last heard from one of this gateway's devices.
 std::string SensorChooser::device_of(const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
@@ -176,6 +212,22 @@ bool SensorChooser::was_left_by_its_device(const Sensor& sensor) const {
          !is_named_after(sensor.name, device->second->name);
 }
 
+// That device sends other PMUs, and no longer this one. A PMU like it may have moved from there, or
+// be its twin, so it is kept apart unless the operator says which.
+bool SensorChooser::was_dropped_by_its_device(const Sensor& sensor) const {
+  const std::string device = device_of(sensor);
+  bool sends_any = false;
+  for (const PmuFacts* pmu : heard_) {
+    if (pmu->device != device) continue;
+    if (continues(pmu->spec, sensor) ||
+        (has_same_id(pmu->spec, sensor.tags) &&
+         pmu->spec.installation.station == sensor.installation.station))
+      return false;
+    sends_any = true;
+  }
+  return sends_any;
+}
+
 bool SensorChooser::has_just_ended(const Sensor& sensor) const {
   const auto holder = holders_.find(sensor.name);
   return recorded_.contains(sensor.id) && (holder == holders_.end() || !holder->second.current);
@@ -208,7 +260,10 @@ SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sen
     const bool named = !device->second->name.empty() && sensor.name == pmu.spec.name;
     if (named || !has_word_on_another(pmu, sensor)) return Match::operators_word;
   }
-  if (own) return was_left_by_its_device(sensor) ? Match::nothing : Match::gateway;
+  if (own) {
+    const bool is_apart = was_left_by_its_device(sensor) || was_dropped_by_its_device(sensor);
+    return is_apart ? Match::nothing : Match::gateway;
+  }
   if (same_address(origin, origin_of(pmu.spec.tags)))
     return is_shared(sensor) ? Match::shared : Match::address;
   return gateway.empty() ? Match::unknown_gateway : Match::nothing;
@@ -239,6 +294,7 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
   if (tag_in(choice.spec.tags, gateway_tag).empty())
     choice.spec.tags.push_back({std::string(gateway_tag), gateway_});
   note_sharers(choice);
+  note_turn(pmu, current, choice);
   if (choice.known != nullptr) {
     for (const DoubtedSpan& span : doubted_spans(choice.known->tags))
       add_doubt(choice.spec.tags, span);
@@ -298,7 +354,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     best = found;
     choice.known = &sensor;
   };
-  std::optional<SensorId> same_retired;  // The latest that it would have continued.
+  std::optional<Turn> same_retired;  // The latest that it would have continued.
   bool all_retired = false;  // Only then is a PMU that has changed not meant to be recorded.
   const auto was_its_sensor = [&](const Sensor& sensor) {
     return has_same_id(pmu.spec, sensor.tags) && match_of(sensor) >= Match::shared;
@@ -320,7 +376,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     if (!sensor->retired) consider(*sensor, Match::unknown_gateway);
     // Another substation may have the same private addresses.
     if (match_of(*sensor) != Match::address && continues(pmu.spec, *sensor))
-      same_retired = std::max(same_retired, std::optional(sensor->id));
+      same_retired = std::max(same_retired, std::optional(turn_of(*sensor)));
     all_retired = all_retired || (sensor->retired && was_its_sensor(*sensor));
   }
   // A sensor keeps its PMU under whatever name it has been given since, unless the settings give a
@@ -337,7 +393,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
        ++each) {
     const Sensor& sensor = *each->second;
     if (was_its_sensor(sensor) && continues(pmu.spec, sensor) && keeps_it(sensor))
-      same_retired = std::max(same_retired, std::optional(sensor.id));
+      same_retired = std::max(same_retired, std::optional(turn_of(sensor)));
   }
   std::vector<const Sensor*> moved;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
@@ -347,13 +403,15 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
       all_retired = false;
       // It has gone back to its former settings, unless that sensor is of another PMU beside it.
       if (same_retired && (has_just_ended(sensor) ||
-                           (sensor.id > *same_retired && !is_heard_at(pmu.device, sensor))))
+                           (turn_of(sensor) > *same_retired && !is_heard_at(pmu.device, sensor))))
         same_retired.reset();
     }
     if (keeps_it(sensor) || match_of(sensor) == Match::operators_word)
       consider(sensor, Match::address);
     // Its device is no longer at that address, so it may have moved to this one.
-    if (!device_of(sensor).empty() || !was_named_after(sensor, pmu.spec.name) ||
+    const auto is_its_name = [&](const std::string& name) { return was_named_after(sensor, name); };
+    if (!device_of(sensor).empty() ||
+        !(is_its_name(pmu.spec.name) || std::ranges::any_of(names, is_its_name)) ||
         match_of(sensor) != Match::gateway)
       continue;
     if (has_same_id(pmu.spec, sensor.tags)) moved.push_back(&sensor);
@@ -381,12 +439,17 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
 std::string SensorChooser::rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const {
   if (const auto holder = holders_.find(choice.spec.name); holder != holders_.end()) {
     const auto& [device, is_current] = holder->second;
-    const bool has_moved = (current || is_of_bus(device)) && !devices_.contains(device);
+    const bool was_dropped =
+        !is_current && choice.known != nullptr && was_dropped_by_its_device(*choice.known);
+    const bool has_moved =
+        (current || is_of_bus(device)) && (!devices_.contains(device) || was_dropped);
     const bool shares = (device == pmu.device || has_moved) && !(current && is_current);
     return shares ? "" : device;
   }
   const auto rival = devices_.find(choice.known != nullptr ? device_of(*choice.known) : "");
-  if (rival == devices_.end() || rival->first == pmu.device) return "";
+  if (rival == devices_.end() || rival->first == pmu.device ||
+      was_dropped_by_its_device(*choice.known))
+    return "";
   // Unless that device has been given another name since.
   return choice.spec.name.starts_with(rival->second->name) ? rival->first : "";
 }

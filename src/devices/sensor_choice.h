@@ -90,10 +90,12 @@ class SensorChooser {
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
   bool was_left_by_its_device(const Sensor& sensor) const;
+  bool was_dropped_by_its_device(const Sensor& sensor) const;
   bool has_just_ended(const Sensor& sensor) const;
   bool is_heard_at(const std::string& device, const Sensor& sensor) const;
   bool is_shared(const Sensor& sensor) const;
   void note_sharers(Choice& choice) const;
+  void note_turn(const PmuFacts& pmu, bool current, Choice& choice) const;
   bool has_former_name(const Sensor& sensor) const;
   std::string device_of(const Sensor& sensor) const;
 

@@ -57,14 +57,15 @@ Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& datase
 }
 
 bool describe_a_device(const std::vector<Tag>& tags) {
-  const auto is_address = [](const Tag& tag) {
-    return tag.value.starts_with("tcp://") || tag.value.starts_with("udp://");
+  const auto has_address = [&](std::string_view scheme) {
+    return std::ranges::any_of(tags, [&](const Tag& tag) { return tag.value.starts_with(scheme); });
   };
-  return has_tag(tags, "idcode") && std::ranges::any_of(tags, is_address);
+  return (has_tag(tags, "idcode") && (has_address("tcp://") || has_address("udp://"))) ||
+         (has_tag(tags, "conf_rev") && (has_address("sv://") || has_address("goose://")));
 }
 
-// A gateway knows a PMU's sensor by its tags and rate, keys its frames by its timing, and declares
-// all of them afresh at each start.
+// A gateway knows a device's sensor by its tags and rate, keys its frames by its timing, and
+// declares all of them afresh at each start.
 bool is_a_gateways(const Sensor& sensor) {
   return describe_a_device(sensor.tags) && has_tag(sensor.tags, "gateway");
 }

@@ -1,10 +1,12 @@
 """What happens to one PMU of a concentrator does nothing to another's records."""
 
 import pytest
+from gateways import sensors
 from harness import Cluster, eventually
 from pmu import CHANGING, RATE
 from scripted_pmu import Pmu, Scripted, config, data, magnitude
 from site_gateway import Gateway
+from test_retired_devices import await_records
 from usage import archived, rows
 
 FIRST = 1_700_000_000 * RATE
@@ -40,3 +42,34 @@ def test_the_last_of_two_twins_does_not_go_on_in_the_others_sensor(trio: Cluster
         volts = [69]
         eventually(lambda: len(found()) > 1)
     assert found() == {("North", 230), ("North~2", 69)}
+
+
+def carrying(pmus: list[Pmu]) -> Scripted:
+    """Each PMU's magnitude is its id."""
+    return Scripted(lambda number, _: data(number, *((0, each.id) for each in pmus)),
+                    lambda: config(*pmus))
+
+
+@pytest.mark.parametrize("has_word", [False, True])
+def test_a_pmu_that_changes_its_concentrator_is_recorded(trio: Cluster, has_word: bool) -> None:
+    east, west = [Pmu("A", 1), Pmu("B", 2)], [Pmu("C", 3)]
+    with carrying(east) as one, carrying(west) as two:
+        word = f', formerly = "{one.address}"' * has_word
+        Gateway(trio, f'devices = ["{one.address}", {{ address = "{two.address}"{word} }}]')
+        await_records(trio, "B")
+        west.append(east.pop())
+        name = "B" if has_word else "B~2"
+        eventually(lambda: sensors(trio).get(name, {}).get("tags", {}).get("device", "")
+                   .endswith(two.address))
+        await_records(trio, name)
+    assert set(sensors(trio)) == {"A", "B", "C", name}
+
+
+def test_a_named_concentrator_that_has_grown_keeps_its_sensors_as_it_moves(trio: Cluster) -> None:
+    for pmus in [Pmu("A", 1)], [Pmu("A", 1), Pmu("B", 2)]:
+        with carrying(pmus) as device:
+            gateway = Gateway(trio, 'slot = "site"\n'
+                              f'devices = [{{ address = "{device.address}", name = "east" }}]')
+            await_records(trio, "east")
+            gateway.stop()
+    assert set(sensors(trio)) == {"east", "east/B"}

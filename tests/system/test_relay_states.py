@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 
 import pytest
+from gateways import sensors
 from harness import Cluster, eventually
 from site_gateway import Gateway, final_records, late_log
 from substation import Publisher, breaker, goose
@@ -88,3 +89,14 @@ def test_a_new_name_and_a_restored_sensor_get_the_present_state(isolated: Cluste
     send_for(bus, 0.5)
     isolated("sensors", name, "--restore")
     eventually(lambda: shown() == [2], 20)
+
+
+def test_only_its_gateway_changes_a_relays_tags(isolated: Cluster, bus: Publisher) -> None:
+    repeat(goose(0, 1, breaker(False)), bus)
+    Gateway(isolated, STATES)
+    [(name, relay)] = eventually(lambda: sensors(isolated)).items()
+    add = "sensors", name, "--add", ",".join(f"{each['name']}:{each['type']}"
+                                             for each in relay["channels"])
+    assert "gateway's file" in isolated(*add, "--tag", "bay=1", expect=1).stderr
+    isolated(*add)
+    assert sensors(isolated)[name]["tags"] == relay["tags"]

@@ -1,5 +1,8 @@
 """A retired sensor stops the recording of its own device, under any name, and of no other."""
 
+import re
+
+import pytest
 from gateways import MakeDevice, listing
 from harness import Cluster, eventually
 from pmu import Layout
@@ -27,8 +30,26 @@ def test_a_pmu_that_is_set_back_while_its_gateway_is_off_is_recorded(
     await_records(trio, "North~3")
 
 
-def test_so_is_a_retired_pmus_twin_at_another_gateway(trio: Cluster,
-                                                      make_device: MakeDevice) -> None:
+@pytest.mark.parametrize("analogs", [(0, 1, 0), (0, 1, 0, 1)], ids=str)
+def test_a_pmu_that_went_back_to_a_sensor_is_retired_with_it(
+        trio: Cluster, make_device: MakeDevice, analogs: tuple[int, ...]) -> None:
+    def start(count: int) -> Gateway:
+        device.state = (Layout(analogs=count), 0)
+        return Gateway(trio, listing(device), wait=False)
+
+    device, names = make_device(), ["North", "North~2"]
+    for count in analogs:
+        gateway = start(count)
+        await_records(trio, names[count])
+        gateway.stop()
+    trio("sensors", names[analogs[-1]], "--retire")
+    gateway = start(analogs[-1])
+    eventually(lambda: re.search('"sensor_(retired|admitted)"', gateway.log()))
+    assert '"sensor_admitted"' not in gateway.log()
+
+
+def test_a_retired_pmus_twin_at_another_gateway_is_recorded(
+        trio: Cluster, make_device: MakeDevice) -> None:
     text = listing(make_device())
     west = Gateway(trio, 'slot = "west"\n' + text, "west")
     await_records(trio, "North")

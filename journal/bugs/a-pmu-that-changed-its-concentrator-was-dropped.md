@@ -1,0 +1,16 @@
+# A PMU that changed its concentrator was dropped
+
+**Who found it.** An independent test of the clients.
+
+**How it showed.** A PMU left one concentrator for another of the same gateway, or two PMUs swapped their addresses. All its frames were refused as a twin's, for good, and `formerly` did not help.
+Apart from that, the first PMU of a named concentrator that had grown got a new sensor when the address changed.
+
+**Cause.** The gateway asked only whether the sensor's last device was still listed. And it sought a moved sensor by the PMU's present name, `east/A`, though the sensor was called `east`.
+
+**Fix.** A device that is heard to send only other PMUs has given the sensor up. The PMU is then recorded in a new sensor, or with `formerly` in its old one. A moved sensor is also sought by its device's name.
+
+**Not taken.** Continuing the sensor unasked. A twin that outlasts the first PMU looks just the same, and its values would be in the other's sensor for ever.
+
+**Tests.** `test_a_pmu_that_changes_its_concentrator_is_recorded`, `test_a_named_concentrator_that_has_grown_keeps_its_sensors_as_it_moves`.
+
+**Cost.** Such a PMU is `NAME~2` without `formerly`. While both devices send it, or the old one has not been heard without it, the second is still refused and counted.
