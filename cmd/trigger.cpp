@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/releases.h"
+#include "client/conditions.h"
 #include "client/event_walk.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
@@ -140,6 +141,11 @@ Result<> try_out(const Trigger& trigger, Reader& reader, Instant at, Duration wa
   const auto walk = triggers::walk_for(trigger, reader, at, wait);
   const Result<> read = walk->read_to(at, [](auto) { return Result<>(); });
   if (!reads::is_gone(read)) TRY(read);
+  ReadOptions its{.filter = trigger.filter, .wait = wait, .classes = trigger.classes};
+  its.derive = trigger.derive;
+  // Its sensors may still be to come.
+  if (const Result<CatalogView> view = reader.catalog_at(at, its))
+    TRY(reads::check_has_one_meaning(trigger.condition, *view));
   const std::optional<Error>& misfit = walk->misfit();
   if (!misfit) return {};
   if (!walk->watches_any() && misfit->code != ErrorCode::not_found) return fail(*misfit);

@@ -12,6 +12,9 @@ namespace freezeframe::reads {
 Result<Condition> condition_of(const std::string& text, const CatalogView& view,
                                std::vector<derive::Wanted>& definitions);
 
+// Refuses one such as "V*2 > 150", if the sensors have both a channel `V` and a channel `V2`.
+Result<> check_has_one_meaning(const std::string& text, const CatalogView& view);
+
 // As `Reader::with_revision`, but it also covers the sensors that the conditions name.
 Result<ReadOptions> with_revision_for(std::span<const std::string> conditions, Reader& reader,
                                       Instant to, const ReadOptions& options);

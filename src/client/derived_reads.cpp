@@ -1,8 +1,11 @@
 #include "client/derived_reads.h"
 
+#include <cmath>
+
 #include "client/referred_classes.h"
 #include "history/reading/page.h"
 #include "reader/summaries.h"
+#include "runtime/clock.h"
 #include "text/time_text.h"
 
 namespace freezeframe::reads {
@@ -25,11 +28,12 @@ Error explained(Error error, const derive::Derivation& derivation) {
 class PictureDeriver : public std::enable_shared_from_this<PictureDeriver> {
  public:
   PictureDeriver(DerivedReads& reads, DerivationPtr derivation, Picture whole, ReadOptions options,
-                 Reader::Done<Picture> done)
+                 std::optional<Duration> silence_min, Reader::Done<Picture> done)
       : reads_(reads),
         derivation_(std::move(derivation)),
         picture_(std::move(whole)),
         options_(std::move(options)),
+        silence_min_(silence_min),
         done_(std::move(done)) {}
 
   void start() {
@@ -64,16 +68,45 @@ class PictureDeriver : public std::enable_shared_from_this<PictureDeriver> {
       sensors.push_back(left_.back().second);
     }
     std::ranges::sort(sensors);
-    reads_.collect(derivation_, sensors, first - 1ns, to, options_,
-                   [self = shared_from_this(), sensors, to](const Result<Records>& read) {
-                     // A picture keeps the last record of a sensor that has long been silent, and
-                     // none before it.
-                     const bool is_old = self->picture_.at - to > self->derivation_->looks_back;
-                     if (!is_old || !is_gone(read)) return self->go_on(sensors, read);
-                     self->reads_.collect_pictured(
-                         self->derivation_, sensors, self->picture_.at, self->options_,
-                         std::bind_front(&PictureDeriver::go_on, self, sensors));
-                   });
+    reads_.collect(
+        derivation_, sensors, first - 1ns, to, options_,
+        [self = shared_from_this(), sensors, to](const Result<Records>& read) {
+          // A picture keeps the last record of a sensor that has long been silent, and
+          // none before it.
+          const bool is_old = self->picture_.at - to > self->derivation_->looks_back;
+          if (!is_old || !is_gone(read)) return self->go_on(sensors, read);
+          self->reads_.collect_pictured(
+              self->derivation_, sensors, self->picture_.at, self->options_,
+              std::bind_front(&PictureDeriver::go_on_if_whole, self, sensors, read.error()));
+        });
+  }
+
+  // From the picture's own records, since those around them are `gone`.
+  void go_on_if_whole(const std::vector<SensorId>& sensors, Error gone,
+                      const Result<Records>& read) {
+    if (!read) return done_(fail(read.error()));
+    take(*read, sensors);
+    for (const SensorId sensor : sensors) {
+      const std::size_t row = std::ranges::lower_bound(out_.sensor, sensor) - out_.sensor.begin();
+      if (!silence_min_ || gone.code != ErrorCode::expired || !lacks_a_value(row) ||
+          picture_.at - out_.stamp[row] + derivation_->looks_back >= *silence_min_)
+        continue;
+      gone.message +=
+          fmt::format("; the derived channels of '{}' need the records around its last, of {}",
+                      derivation_->dataset->find(sensor)->name, format_instant(out_.stamp[row]));
+      return done_(fail(gone));
+    }
+    read_next();
+  }
+
+  bool lacks_a_value(std::size_t row) const {
+    const derive::Derivation::Plan& plan = *derivation_->plans.at(out_.sensor[row]);
+    const std::uint8_t* value = out_.values_of(row).data();
+    for (const auto& [offset, size] : plan.kept) value += size;
+    for (std::size_t i = 0; i < plan.program.outputs.size(); ++i, value += sizeof(double)) {
+      if (std::isnan(load<double>(value))) return true;
+    }
+    return false;
   }
 
   void go_on(const std::vector<SensorId>& sensors, const Result<Records>& read) {
@@ -96,6 +129,7 @@ class PictureDeriver : public std::enable_shared_from_this<PictureDeriver> {
   DerivationPtr derivation_;
   Picture picture_;
   ReadOptions options_;
+  std::optional<Duration> silence_min_;  // Only after so long a one may a value have turned NaN.
   Reader::Done<Picture> done_;
   Records one_;
   Records out_;
@@ -313,9 +347,13 @@ void DerivedReads::collect_pictured(const DerivationPtr& derivation,
 }
 
 void DerivedReads::add_to_picture(const DerivationPtr& derivation, const Picture& whole,
-                                  const ReadOptions& options, Reader::Done<Picture> done) {
-  const auto deriver =
-      std::make_shared<PictureDeriver>(*this, derivation, whole, options, std::move(done));
+                                  const ReadOptions& options, Reader::Done<Picture> done,
+                                  bool is_shown) {
+  // A picture within the retention must not be refused for a sensor that has long been dead.
+  std::optional<Duration> silence_min = reads_.dataset()->retention;
+  if (!is_shown || wall_now() - whole.at < silence_min) silence_min.reset();
+  const auto deriver = std::make_shared<PictureDeriver>(*this, derivation, whole, options,
+                                                        silence_min, std::move(done));
   jobs.run(whole.records->size() * derivation->operations, [deriver] { deriver->start(); });
 }
 
@@ -325,7 +363,8 @@ void DerivedReads::read_at(Instant at, const ReadOptions& options, Reader::Done<
   prepare(at, options, [=, this, done = std::move(done)](const Result<DerivationPtr>& derivation) {
     if (!derivation) return done(fail(derivation.error()));
     reads_.show_at(at, whole, [=, this](const Result<Picture>& picture) {
-      picture ? add_to_picture(*derivation, *picture, options, done) : done(fail(picture.error()));
+      picture ? add_to_picture(*derivation, *picture, options, done, true)
+              : done(fail(picture.error()));
     });
   });
 }

@@ -49,8 +49,11 @@ class DerivedReads {
                         const ReadOptions& options, Reader::Done<Records> done);
   Result<> read_range(const DerivationPtr& derivation, const std::vector<SensorId>& sensors,
                       Instant from, Instant to, const ReadOptions& options, const EachPage& each);
+
+  // A held picture that `is_shown` as an answer is refused, if a value that it once had is gone.
   void add_to_picture(const DerivationPtr& derivation, const Picture& whole,
-                      const ReadOptions& options, Reader::Done<Picture> done);
+                      const ReadOptions& options, Reader::Done<Picture> done,
+                      bool is_shown = false);
   Result<> summarise(const DerivationPtr& derivation, const SummaryQuery& query,
                      const ReadOptions& options,
                      const std::function<Result<>(const Summary&)>& each);

@@ -162,8 +162,9 @@ Result<EventWalk::Search> EventWalk::make_search(const Choice& choice, bool is_l
   std::erase_if(view.sensors, [&](SensorId id) { return unnamed.has(id); });
   std::vector<Condition> conditions;
   for (const std::string& text : conditions_) {
+    if (!is_lenient) TRY(check_has_one_meaning(text, view));
     conditions.push_back(TRY(condition_of(text, view, definitions)));
-    if (manner_ != Manner::watching || conditions.back().is_expression) continue;
+    if (!is_lenient || conditions.back().is_expression) continue;
     // One sensor's channel `a_b` must not keep `a*b` from being a product for the others.
     std::vector<derive::Wanted> more = definitions;
     const Result<Condition> other = condition_of(text, {view.dataset}, more);

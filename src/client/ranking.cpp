@@ -47,8 +47,9 @@ Result<std::vector<Deviation>> rank_sensors(Reader& reader, Instant from, Instan
                                             const ReadOptions& options) {
   ReadOptions read = TRY(reads::with_revision_for({&condition, 1}, reader, to, options));
   std::vector<derive::Wanted> definitions;
-  const reads::Condition parsed =
-      TRY(reads::condition_of(condition, TRY(reader.catalog_at(to, read)), definitions));
+  const CatalogView view = TRY(reader.catalog_at(to, read));
+  TRY(reads::check_has_one_meaning(condition, view));
+  const reads::Condition parsed = TRY(reads::condition_of(condition, view, definitions));
   std::string glob = parsed.channel;
   if (parsed.is_expression) {
     if (parsed.channel == condition)

@@ -9,7 +9,7 @@ import pytest
 from harness import Cluster, eventually
 from python_package import freezeframe
 from test_channel_quality import rows
-from usage import EXPIRED, SECOND, digests, import_text, nanos, place, save, write
+from usage import EXPIRED, SECOND, Script, digests, import_text, nanos, place, save, write
 
 ALL = "@1", "now", "--wait", "60s"
 
@@ -143,6 +143,22 @@ def test_a_picture_with_both_inputs_keeps_its_value_past_their_retention(trio: C
     assert meter["values"]["x"] == 49
 
 
+def test_a_held_picture_keeps_its_value_or_is_refused(trio: Cluster) -> None:
+    script = Script(trio)
+    for sensor in "tap", "meter":
+        last = script.save(sensor, 7)
+    trio("at", last, "--wait", "60s")  # So that the next has a later stamp.
+    held = script.save("tap", 8)
+    trio("hold", "add", held, held, "--why", "a fault")
+    read = "at", held, "--sensors", "meter", "--json", "--wait", "60s", "--derive"
+    assert trio.json(*read, 'x = v * of("tap", v)')["records"][0]["values"]["x"] == 49
+    trio("dataset", "set", "live", "--retention", f"{(nanos(held) - nanos(last)) // SECOND + 2}s",
+         "--yes")
+    eventually(lambda: digests(trio, f"@{nanos(held) + SECOND}") == [EXPIRED] * 3)
+    assert "'meter'" in trio(*read, 'x = v * of("tap", v)', expect=4).stderr
+    assert trio.json(*read, 'x = v * of("meter", v)')["records"][0]["values"]["x"] == 49
+
+
 def test_the_late_view_has_the_late_records_of_a_named_sensor(cluster: Cluster) -> None:
     for group, name in enumerate("ab"):
         place(cluster, name, group)
@@ -156,3 +172,24 @@ def test_the_late_view_has_the_late_records_of_a_named_sensor(cluster: Cluster) 
     assert cluster.json("events", *read, "--where", 'of("b", v) > 0')["stamp"] == span[1]
     assert len(freezeframe.connect(cluster.file).events(
         *span, sensors="a", where='of("b", v) > 0', with_late=True, wait="60s")) == 1
+
+
+def test_of_a_slower_sensor_lasts_for_its_whole_period(trio: Cluster) -> None:
+    start = 1_700_000_000 * SECOND
+    fast = "".join(f"{start + n * SECOND // 1000},0\n" for n in range(5000))
+    slow = "".join(f"{start + n * SECOND},{n}\n" for n in (0, 1, 2, 4))
+    import_text(trio, "fast.csv", "time,v\n" + fast, "--dataset", "a", "--keep-open")
+    import_text(trio, "slow.csv", "time,v\n" + slow, "--dataset", "a", "--rate", 1)
+    found = rows(trio, "range", *ALL, "--dataset", "a", "--sensors", "fast", "--derive",
+                 'x = of("slow", v)')
+    assert [each["values"]["x"] for each in found] == [
+        value for value in (0, 1, 2, "NaN", 4) for _ in range(1000)]
+
+
+def test_a_function_of_an_angle_goes_by_its_unit(trio: Cluster) -> None:
+    import_text(trio, "a.csv", "time,a,b\ns,deg,rad\n1700000000,30,0.5\n", "--dataset", "a")
+    for expression, value in [("deg(angle(polar(2, a)))", 30), ("sin(a)", 0.5), ("deg(a)", 30),
+                              ("cos(a + a)", 0.5), ("sin(a * pi / 180)", 0.5),
+                              ("angle(polar(2, b))", 0.5)]:
+        [row] = rows(trio, "range", *ALL, "--dataset", "a", "--derive", f"x = {expression}")
+        assert row["values"]["x"] == pytest.approx(value), expression

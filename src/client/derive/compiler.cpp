@@ -13,6 +13,11 @@
 namespace freezeframe::derive {
 namespace {
 
+std::optional<Duration> period_of(const Sensor& sensor) {
+  if (sensor.timing.rate <= 0) return std::nullopt;
+  return Duration(std::llround(std::min(1e9 / sensor.timing.rate, 1e15)));
+}
+
 using std::numbers::pi;
 
 // For one sensor's value at one instant: a second or two, and 40 times what 300 means of 256
@@ -169,9 +174,7 @@ Result<Compiler::Operand> Compiler::compile_name(const Term& term) {
       return definition_->fail_at(term.place,
                                   "its angle has no unit; write polar(MAGNITUDE, RADIANS)",
                                   ErrorCode::not_found);
-    if (Channel{.unit = angle->unit}.angle_unit() == AngleUnit::degrees)
-      angle = apply("*", *angle, emit(Value(pi / 180)));
-    return phasor(apply("polar", *size, *angle), *size);
+    return phasor(apply("polar", *size, in_radians(*angle)), *size);
   }
   if (const auto real = load(name + ".re"), imaginary = load(name + ".im"); real && imaginary)
     return phasor(apply("+", *real, apply("*", *imaginary, emit(Value(0, 1)))), *real);
@@ -202,9 +205,11 @@ Result<Compiler::Operand> Compiler::compile_plain_call(const Term& call) {
   if (!takes_more) TRY(check_count(call, {function->arguments}));
   Operand result = TRY(compile_as(function->takes, call.arguments[0]));
   bool is_float32 = result.is_float32 && is_among(call.name, {"abs", "neg", "min", "max"});
+  if (is_among(call.name, {"sin", "cos", "deg"})) result = in_radians(result);
   if (function->arguments == 1) result = apply(call.name, result);
   for (const Term& term : std::span(call.arguments).subspan(1)) {
     Operand next = TRY(compile_as(function->takes, term));
+    if (call.name == "polar") next = in_radians(next);
     is_float32 = is_float32 && next.is_float32;
     if (is_among(call.name, {"<", "<=", ">", ">=", "==", "!="})) {
       result = as_limit_for(next, call.arguments[0], result);
@@ -214,6 +219,12 @@ Result<Compiler::Operand> Compiler::compile_plain_call(const Term& call) {
   }
   result.is_float32 = is_float32;
   return result;
+}
+
+// A product has no unit, so an angle that the expression itself converts is left as it is.
+Compiler::Operand Compiler::in_radians(const Operand& angle) {
+  if (Channel{.unit = angle.unit}.angle_unit() != AngleUnit::degrees) return angle;
+  return apply("*", angle, emit(Value(pi / 180)));
 }
 
 // A number that is written out means what it does in a plain threshold.
@@ -308,9 +319,7 @@ Result<Compiler::Operand> Compiler::add_reference(const Sensor& other, const Ter
   const Operand result = TRY(its.compile(term));
   its.program_.outputs = {result.slot};
   Reference& made = references_.all.emplace_back(Reference{other.id, its.take(), {}, place});
-  // A little under its period, so that a report that is lost is never made up by the one before.
-  if (const double rate = other.timing.rate; rate > 0)
-    made.stale_after = Duration(std::llround(std::min(0.99e9 / rate, 1e15)));
+  made.stale_after = period_of(other);
   return result;
 }
 
@@ -339,7 +348,8 @@ Result<Compiler::Operand> Compiler::compile_reference(const Term& call) {
     }
   }
   const auto& [place, type, unit, secondary, is_float32] = references_.by_term.at(&call);
-  Operand value = emit(step::Other{place}, type, unit, secondary);
+  Operand value =
+      emit(step::Other{place, period_of(sensor_).value_or(Duration::max())}, type, unit, secondary);
   value.is_float32 = is_float32;
   return value;
 }

@@ -65,6 +65,7 @@ class Compiler {
   Result<Operand> compile_phasor_call(const Term& call);
   Result<Operand> compile_reference(const Term& call);
   Result<Operand> add_reference(const Sensor& other, const Term& term, std::size_t place);
+  Operand in_radians(const Operand& angle);
   Result<Operand> compile_as(Type type, const Term& term);
   Result<Operand> mean(const Term& call, const Operand& of, double hertz, bool is_phasor);
   Result<> check_count(const Term& call, std::initializer_list<std::size_t> counts) const;

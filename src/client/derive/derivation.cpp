@@ -257,7 +257,8 @@ Result<> Deriver::follow_references(const Record& record) {
     reference_machines_[i].run(record);
     referred_[reference.place] = {
         reference_machines_[i].output(0),
-        reference.stale_after ? record.stamp.instant + *reference.stale_after : end_of_time};
+        reference.stale_after ? record.stamp.instant + *reference.stale_after : end_of_time,
+        reference.stale_after.value_or(Duration())};
   }
   return {};
 }

@@ -44,7 +44,9 @@ void Machine::run(const Record& record, std::span<const Referred> others) {
       },
       [&](const step::Other& other) {
         const Referred& latest = others[other.reference];
-        return record.stamp.instant < latest.stale_at ? latest.value : missing;
+        // Times are uneven, and a report that is lost must not be made up by the one before.
+        const Duration margin = std::min(latest.period, other.own_period) / 100;
+        return record.stamp.instant < latest.stale_at - margin ? latest.value : missing;
       });
   for (std::size_t slot = 0; slot < values_.size(); ++slot)
     values_[slot] = std::visit(result_of, program_->steps[slot]);

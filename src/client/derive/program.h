@@ -38,6 +38,7 @@ struct Mean {
 // The result of one of the read's references.
 struct Other {
   std::size_t reference = 0;
+  Duration own_period = Duration::max();
 };
 
 }  // namespace step
@@ -58,7 +59,7 @@ struct Program {
 struct Reference {
   SensorId sensor{};
   Program program;
-  std::optional<Duration> stale_after;  // If the sensor has a rate.
+  std::optional<Duration> stale_after;  // Its period, if the sensor has a rate.
   // The reference whose result it gives: itself, or one to another sensor of the same device.
   std::size_t place = 0;
 };
@@ -67,6 +68,7 @@ struct Reference {
 struct Referred {
   Value value = missing;
   Instant stale_at = end_of_time;
+  Duration period{};
 };
 
 // Runs a program on one sensor's records, in order. The program must outlive it.
