@@ -16,7 +16,7 @@ An unknown grid is refused. DFREQ is the slope of the sensor's frequencies, or i
 
 ## What failed, or was set aside
 
-Marking every such frame absent would make clients drop good phasors. That is also why a sensor with no frequency at all still has NaN there.
+Marking every such frame absent would make clients drop good phasors. That is also why a sensor with no frequency at all still has NaN there. The two demands cannot both be met: a meter with no frequency must not be called absent, and the only other way to avoid NaN is to send a frequency that nobody measured.
 
 ## Cost
 

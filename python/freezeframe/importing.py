@@ -235,7 +235,10 @@ def split_by_sensor(
             for heading in _known_headings(known, others, blank, names):
                 del absent[heading]
         present = [h for h in channels if h not in absent]
-        values = {names[h]: _channel_values(h, channels[h], rows) for h in present}
+        # One sensor has no two channels of a name, so those headings are their whole names.
+        uses = Counter(names[h] for h in present)
+        values = {names[h] if uses[names[h]] == 1 else h: _channel_values(h, channels[h], rows)
+                  for h in present}
         if len(values) < len(present):
             raise Invalid(f"sensor {name!r} has two columns for one channel, among {present}")
         typed = [channel_of(channel, column.dtype) for channel, column in values.items()]

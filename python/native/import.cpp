@@ -49,7 +49,7 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
                   "their source, or a name of your own if they have only one",
                   channel->name);
     }
-    TRY(formats::apply_headings(recordings, notes));
+    TRY(formats::apply_headings(recordings, namesakes, notes));
     return import_recordings(cluster, std::move(recordings),
                              {.dataset = dataset, .keep_open = keep_open, .rate = rate});
   });

@@ -9,7 +9,8 @@
 namespace freezeframe::formats {
 
 // If no line end follows the last cell of `rows`, compares it with the cells above it. Fails if it
-// is shorter than all of them, and adds a guess if it is shorter than some.
+// is shorter than all of them, and they are many or of one length. Otherwise it adds a guess if it
+// is shorter than some.
 Result<> check_last_line(std::string_view rows, char separator, std::vector<Guess>& guesses);
 
 }  // namespace freezeframe::formats

@@ -179,7 +179,8 @@ Recording Recording::select(std::span<const std::uint32_t> rows) const {
           pick(stamps, rows),
           station,
           as_counts,
-          capture};
+          capture,
+          listed_as};
 }
 
 ByteSpan Recording::values_of(std::size_t row) const {

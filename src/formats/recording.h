@@ -47,6 +47,8 @@ struct Recording {
   // Channels of counts that would give exactly the values of its float64 channels of those names.
   std::vector<Channel> as_counts;
   CaptureFacts capture;
+  // Its name in a table's column of sensors, if --sensor can only put a prefix before that.
+  std::string listed_as;
 
   std::size_t size() const { return times.size(); }
   std::size_t row_size() const { return size_of(layout_of(sensor.channels)); }

@@ -236,7 +236,10 @@ class Amendment {
 
   // A file may have its sensor's name of then, or of now. A capture's was found by its source.
   Result<> check_name_was_not_anothers(const Recording& recording) const {
-    if (options_.one_source || recording.capture.is_captured || options_.has_spools) return {};
+    const bool is_listed = !recording.listed_as.empty();
+    if ((options_.one_source && !is_listed) || recording.capture.is_captured ||
+        (options_.has_spools && !is_listed))
+      return {};
     const std::string& name = recording.sensor.name;
     for (const LabelChange& change : dataset().label_changes) {
       const std::string& present = dataset().find(change.sensor)->name;
@@ -245,14 +248,44 @@ class Amendment {
         continue;
       return fail(ErrorCode::invalid,
                   "{}: its rows are from before '{}' was renamed to '{}'. An amendment cannot be "
-                  "undone: give --sensor with the present name of the sensor that is meant",
-                  recording.origin, name, present);
+                  "undone: {}",
+                  recording.origin, name, present,
+                  is_listed
+                      ? "put that sensor's present name in the table. Or import its rows from "
+                        "a file of their own, which --sensor can name"
+                      : "give --sensor with the present name of the sensor that is meant");
+    }
+    return {};
+  }
+
+  bool has_had_sensor(const std::string& name) const {
+    return dataset().find(name) != nullptr ||
+           std::ranges::any_of(dataset().label_changes, [&](const LabelChange& change) {
+             return change.before.name == name;
+           });
+  }
+
+  // Whoever gives --sensor may mean a sensor, and not a prefix. The rows would then be stored
+  // twice.
+  Result<> check_prefix_is_meant(const Recording& recording) const {
+    const std::string& name = recording.sensor.name;
+    const std::string& listed = recording.listed_as;
+    if (listed.empty() || listed == name || dataset().find(name) != nullptr) return {};
+    for (const std::string& other : {name.substr(0, name.size() - listed.size() - 1), listed}) {
+      if (!has_had_sensor(other)) continue;
+      return fail(
+          ErrorCode::invalid,
+          "{}: this table names its sensors, so --sensor is a prefix, and its rows would go "
+          "to a new sensor '{}' and not to '{}'. An amendment cannot be undone: leave out "
+          "--sensor, or add the new sensor first if it is meant",
+          recording.origin, name, other);
     }
     return {};
   }
 
   Result<> survey(Recording& recording) {
     TRY(check_name_was_not_anothers(recording));
+    TRY(check_prefix_is_meant(recording));
     formats::sort_by_time(recording);
     const std::string name = recording.sensor.name;
     const auto mismatch = [&](const Error& error) {

@@ -8,6 +8,7 @@
 namespace freezeframe {
 
 // The catalogue is fetched at the first call. Sensors of `target` come first, and then live ones.
+// Of the others, it leaves out whatever they disagree on.
 formats::Namesakes namesakes_in(const std::string& cluster_file, const std::string& target);
 
 // Gives it the channels and facts of the first namesake that can hold its rows, if there is one.

@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from harness import Cluster, eventually
+from python_package import freezeframe
 from substation import GOOD, field, goose, sample, sampled, scl, write_capture
 from usage import EXPIRED, SECOND, digests, nanos
 
@@ -41,8 +42,13 @@ def test_a_table_without_a_channels_word_does_not_make_it_good(trio: Cluster,
     table.write_text(trio("range", *SPAN, "--channels", "Ia*", "--channels", "Ib", "--format",
                           "csv").stdout)
     trio("import", table, "--dataset", "cut")
-    [cell] = rows(trio, "summary", *SPAN[:2], "--dataset", "cut", "--channels", "Ib")
-    assert (cell["count"], cell["bad"]) == (100, 4000)
+    store = freezeframe.connect(trio.file)
+    read = store.range(*SPAN[:2], dataset="event", channels=["Ia*", "Ib"])
+    store.import_table(read.to_pandas(), dataset="frame")
+    store.import_table(read.to_pandas().assign(sensor="unknown"), dataset="elsewhere")
+    for name in "cut", "frame", "elsewhere":
+        [cell] = rows(trio, "summary", *SPAN[:2], "--dataset", name, "--channels", "Ib")
+        assert (cell["count"], cell["bad"]) == (100, 4000)
 
 
 def test_an_invalid_input_hides_no_other(trio: Cluster, tmp_path: Path) -> None:

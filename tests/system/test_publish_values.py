@@ -57,8 +57,9 @@ def test_dfreq_follows_from_the_frequencies(trio: Cluster) -> None:
     assert (part.stat, part.frequency) == (ABSENT, 50) and math.isnan(part.rocof)
 
 
-def test_a_tables_stat_is_passed_on(trio: Cluster) -> None:
-    load(trio, "frequency,rocof,STAT", ["50,0,0x0000", "50,0,0x2000", "50,0,0x0800"])
+@pytest.mark.parametrize("heading", ["STAT", "North:STAT"])
+def test_a_tables_stat_is_passed_on(trio: Cluster, heading: str) -> None:
+    load(trio, f"frequency,rocof,{heading}", ["50,0,0x0000", "50,0,0x2000", "50,0,0x0800"])
     assert [part.stat for part in replayed(trio)[1]] == [0, 0x2000, 0x0800]
 
 

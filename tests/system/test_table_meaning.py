@@ -1,12 +1,14 @@
 """What a table does not state: which columns are angles, and when a row is missing."""
 
+import io
+import warnings
 from typing import Any
 
 import pandas
 import pytest
 from harness import Cluster
 from python_package import freezeframe as ff
-from usage import MS, SECOND, nanos, rows
+from usage import MS, SECOND, archived, import_text, nanos, now, record, rows, write
 
 START = 1_700_000_000 * SECOND
 
@@ -93,3 +95,44 @@ def test_many_losses_do_not_hide_that_times_are_rounded(trio: Cluster) -> None:
         if not any(0 <= n - place < 3 for place in places)))
     trio("import", path, "--dataset", "a")
     assert len(rows(trio, "gaps", "@1", "now", "--dataset", "a")) == len(places)
+
+
+def test_an_answer_that_pandas_has_saved_keeps_its_bad_rows(trio: Cluster) -> None:
+    write(trio, record("bay", 230.5), record("bay", 0.5, flags=["bad_data"]))
+    span = "@1", now()
+    printed = trio("range", *span, "--format", "csv", "--wait", "60s").stdout
+    store = ff.connect(trio.file)
+    frame = store.range(*span).to_pandas()
+    import_text(trio, "a.csv", frame.to_csv(index=False), "--dataset", "a", "--time", "time")
+    for name, table in (("b", pandas.read_csv(io.StringIO(printed))),
+                        ("c", frame.drop(columns="stamp")),
+                        ("other", frame.drop(columns="stamp").assign(sensor="unknown"))):
+        with warnings.catch_warnings(action="ignore"):
+            store.import_table(table, dataset=name)
+    assert [rows(trio, "summary", *span, "--dataset", name, "--channels", "v")[0]["min"]
+            for name in ("a", "b", "c", "other")] == [230.5, 230.5, 230.5, 0.5]
+
+
+def test_an_answer_takes_no_facts_from_another_archives_sensor(trio: Cluster) -> None:
+    def facts_when_imported(source: str, copy: str) -> object:
+        printed = trio("range", "@1", "now", "--dataset", source, "--format", "csv").stdout
+        import_text(trio, "a.csv", printed, "--dataset", copy)
+        return trio("sensors", "--dataset", copy, "--json").stdout
+
+    start = "14/11/2023,22:13:20.000000\n"
+    (trio.dir / "event.dat").write_text("1,0,7\n2,1000,8\n")
+    for station, ratio in ("east", 123), ("west", 2000):
+        import_text(trio, "event.cfg",
+                    f"{station},D,1999\n1,1A,0D\n1,IA,A,,A,1,0,0,-9,9,{ratio},1,S\n"
+                    f"50\n1\n1000,2\n{start}{start}ASCII\n1\n", "--dataset", station, "--tz", "UTC")
+        if station == "east":
+            assert "123" in str(facts_when_imported("east", "first"))
+    facts = str(facts_when_imported("west", "second"))
+    assert "123" not in facts and "east" not in facts
+
+
+def test_channels_that_differ_only_in_their_units_come_back(trio: Cluster) -> None:
+    import_text(trio, "a.csv", f"time,V [kV],V [pu]\n{START},100,1\n", "--dataset", "a")
+    store = ff.connect(trio.file)
+    store.import_table(store.range("@1", now(), dataset="a").to_pandas(), dataset="b")
+    assert archived(trio, "b") == archived(trio, "a") != []

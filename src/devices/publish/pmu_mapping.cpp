@@ -106,6 +106,7 @@ class PmuMapping::Placer {
       const std::size_t index = sources_.size();
       sources_.push_back(
           {index, channel.field.type, std::exchange(offset, offset + channel.field.size)});
+      headings_.push_back({channel.name});
       placed_.push_back(is_bytes(channel.field.type));
       for (const auto& [glob, unit] : publication.units) {
         if (channel.unit.empty() && (glob == channel.name || glob_matches(glob, channel.name)))
@@ -195,7 +196,8 @@ class PmuMapping::Placer {
       mapping_.rocof_ = source;
     } else {
       mapping_.has_angles_ = mapping_.has_angles_ || channel.angle_unit() != AngleUnit::none;
-      if (formats::names_stat(channel.name)) mapping_.stat_ = source;
+      if (formats::holds_stat_words(headings_, source.channel, [] { return formats::Cells(); }))
+        mapping_.stats_.push_back(source);
       mapping_.analogs_.push_back(source);
       pmu_.analogs.push_back({channel.name});
     }
@@ -219,6 +221,7 @@ class PmuMapping::Placer {
   c37::Pmu& pmu_;
   std::vector<Source> sources_;  // By channel, as is `placed_`.
   std::vector<bool> placed_;
+  std::vector<formats::Heading> headings_;
   std::map<std::pair<std::string, Part>, std::size_t> parts_;
   std::vector<std::size_t> loose_bits_;  // Of no word.
 };
@@ -272,11 +275,14 @@ void PmuMapping::note_frequency(const Record& record) {
 std::uint16_t PmuMapping::put_record(std::uint8_t* to, const Record& record, Instant frame_time) {
   note_frequency(record);
   std::uint32_t flags = record.flags;
-  const double word = stat_ && !has_stat_ ? stat_->read(record.values) : NAN;
-  const bool is_in_a_column = word >= INT16_MIN && word <= UINT16_MAX;
-  if (is_in_a_column)
-    flags = c37::flags_of(static_cast<std::uint16_t>(static_cast<int>(word)), flags);
-  std::uint16_t stat = stat_of(flags, has_stat_ || is_in_a_column);
+  std::optional<std::uint16_t> words;
+  for (const Source& source : stats_) {
+    const double word = source.read(record.values);
+    if (!has_stat_ && word >= INT16_MIN && word <= UINT16_MAX)
+      words = words.value_or(0) | static_cast<std::uint16_t>(static_cast<int>(word));
+  }
+  if (words) flags = c37::flags_of(*words, flags);
+  std::uint16_t stat = stat_of(flags, has_stat_ || words.has_value());
   // The standard's one way to say that a value is missing is to say so of the whole PMU.
   if (!put_values(to, record.values) && (stat & c37::stat::data_error) == 0)
     stat |= c37::stat::absent;

@@ -78,7 +78,7 @@ class PmuMapping {
   Duration slope_span_max_{};
   std::optional<std::pair<Instant, double>> last_frequency_;
   double slope_ = NAN;
-  std::optional<Source> stat_;  // A table's column of STAT words.
+  std::vector<Source> stats_;  // A table's columns of STAT words.
   std::vector<Source> analogs_;
   std::vector<Word> words_;
   std::vector<std::string> shortfalls_;

@@ -238,7 +238,9 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
         columns.unused.push_back(column);
         continue;
       }
-      const bool is_stat = !has(text, column) && names_any_stat(header.headings[column].name);
+      const bool is_stat = !has(text, column) && holds_stat_words(header.headings, column, [&] {
+        return header.sample_of(column);
+      });
       const bool in_hex = is_stat && is_in_bare_hex(header.sample_of(column));
       const bool words = !in_hex && (has(text, column) || holds_words(header, column));
       columns.values.push_back({column, words});

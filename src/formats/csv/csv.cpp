@@ -314,9 +314,15 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   if (all.size() > UINT32_MAX) return fail(ErrorCode::invalid, "it has more than 4 billion rows");
   const auto sensors = rows_by_sensor(pieces, columns.sensor.size(), options.sensor);
   TRY(settle_times(text, pieces, sensors, times->wall_of_start(), all, contents.notes));
-  for (const auto& [sensor, rows] : sensors)
-    contents.recordings.emplace_back(all.select(rows)).sensor.name = sensor;
+  for (const auto& [sensor, rows] : sensors) {
+    Recording& recording = contents.recordings.emplace_back(all.select(rows));
+    recording.sensor.name = sensor;
+    recording.listed_as = sensor.substr(options.sensor.empty() ? 0 : options.sensor.size() + 1);
+  }
   if (sensors.empty()) contents.recordings.push_back(std::move(all));
+  std::vector<bool> are_stat;
+  for (const CsvColumns::Value& value : columns.values)
+    are_stat.push_back(columns.stats[value.column] != CsvColumns::Stat::none);
   StatCounts stat;
   for (Recording& recording : contents.recordings) {
     if (const Channel* channel =
@@ -326,7 +332,8 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
     }
     TRY(check_dates_suffice(header, columns, recording));
     TRY(apply_unit_column(recording));
-    apply_stat_column(recording, stat);
+    apply_stat_column(recording, stat, are_stat);
+    apply_flags_column(recording, options.namesakes, stat);
   }
   note_stat(stat, contents.notes);
   return contents;

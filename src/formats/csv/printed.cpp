@@ -97,6 +97,24 @@ RowReader::Spaces spaces_in(std::string_view text, const CsvHeader& header) {
   return padded ? RowReader::Spaces::trimmed : RowReader::Spaces::kept;
 }
 
+// Whether the table has some of that sensor's words, and a channel whose own word it lacks.
+bool lacks_a_word(const SensorSpec& table, const Schema& whole, bool is_known_to_be_whole) {
+  const std::vector<Quality> qualities = qualities_of(whole);
+  const auto has = [&](std::size_t place) {
+    return std::ranges::count(table.channels, whole.channels[place].name, &Channel::name) > 0;
+  };
+  bool has_one = false;
+  bool lacks_one = false;
+  for (std::size_t place = 0; place < qualities.size(); ++place) {
+    const Quality& quality = qualities[place];
+    if (!quality || !has(place)) continue;
+    has_one = has_one || quality->is_word;
+    lacks_one = lacks_one || (quality->word ? !has(quality->word->channel)
+                                            : !quality->is_word && !is_known_to_be_whole);
+  }
+  return has_one && lacks_one;
+}
+
 class PrintedTable {
  public:
   PrintedTable(std::string_view text, const CsvHeader& header, const FileOptions& options)
@@ -113,6 +131,7 @@ class PrintedTable {
         TRY(read_values(sensor, infer(sensor)));
         ++inferred;
       }
+      if (sensors_.size() > 1) recording.listed_as = recording.sensor.name;
       if (!options_.sensor.empty()) {
         recording.sensor.name =
             options_.sensor + (sensors_.size() == 1 ? "" : "/" + recording.sensor.name);
@@ -121,7 +140,8 @@ class PrintedTable {
     }
     if (inferred > 0) {
       contents.notes.push_back(fmt::format(
-          "sensors that this cluster does not know, whose numbers become float64: {}", inferred));
+          "sensors that this cluster has none of, or several, whose numbers become float64: {}",
+          inferred));
     }
     return contents;
   }
@@ -137,7 +157,8 @@ class PrintedTable {
   struct Rows {
     Recording recording;
     std::vector<const char*> places;
-    std::vector<bool> filled;  // By column of values.
+    std::vector<bool> filled;  // By column of values, as are the units.
+    std::vector<std::string> units;
   };
 
   using Sources = std::vector<std::pair<Channel, std::size_t>>;  // With the index of each.
@@ -219,13 +240,21 @@ class PrintedTable {
       if (added) {
         sensors_.push_back({.recording = {{unguarded(text_of_cell(row_[sensor_]))}},
                             .filled = std::vector<bool>(columns_.size())});
+        for (const Column& column : columns_) sensors_.back().units.push_back(unit_in_row(column));
       }
       Rows& sensor = sensors_[found->second];
       if (const Result<> head = add_head(sensor.recording); !head)
         return refuse(place, head.error().message);
       sensor.places.push_back(place);
-      for (std::size_t i = 0; i < columns_.size(); ++i)
-        sensor.filled[i] = sensor.filled[i] || !trim(row_[columns_[i].index]).empty();
+      for (std::size_t i = 0; i < columns_.size(); ++i) {
+        if (trim(row_[columns_[i].index]).empty()) continue;
+        sensor.filled[i] = true;
+        if (!columns_[i].units || unit_in_row(columns_[i]) == sensor.units[i]) continue;
+        return refuse(place, fmt::format("channel {} is in {} here, and in {} above: import those "
+                                         "rows from another file, with --sensor",
+                                         quote(columns_[i].name), quote(unit_in_row(columns_[i])),
+                                         quote(sensor.units[i])));
+      }
     }
     return {};
   }
@@ -236,20 +265,12 @@ class PrintedTable {
     recording.stamps.push_back(stamp);
     recording.times.emplace_back(
         (time == row_[stamp_] ? stamp : TRY(parse_instant(time))).time_since_epoch());
-    std::uint32_t& flags = recording.flags.emplace_back();
-    for (std::string_view rest = trim(row_[flags_]); !rest.empty();) {
-      const std::string_view name = rest.substr(0, rest.find(' '));
-      const std::optional<std::uint32_t> bits = flag_named(name);
-      if (!bits) return fail(ErrorCode::invalid, "there is no flag {}", quote(name));
-      flags |= *bits;
-      rest = trim(rest.substr(name.size()));
-    }
+    recording.flags.push_back(TRY(parse_flags(row_[flags_])));
     return {};
   }
 
-  std::string unit_of(const Column& column, const Rows& sensor) {
-    if (!column.units) return column.unit;
-    return unguarded(text_of_cell(row_at(sensor.places[0])[*column.units]));
+  std::string unit_in_row(const Column& column) const {
+    return column.units ? unguarded(text_of_cell(row_[*column.units])) : column.unit;
   }
 
   // Its channels that the table has, if those are all that the sensor's rows fill.
@@ -262,7 +283,7 @@ class PrintedTable {
     for (std::size_t i = 0; i < columns_.size(); ++i) {
       const auto match = by_name.find(columns_[i].name);
       if (match == by_name.end()) continue;
-      const std::string unit = unit_of(columns_[i], sensor);
+      const std::string& unit = sensor.units[i];
       if (!unit.empty() && unit != unit_label(match->second->in_units())) continue;
       if (!sensor.filled[i] && match->second->field.type != ChannelType::text) continue;
       found.emplace_back(match->second, columns_[i].index);
@@ -274,36 +295,15 @@ class PrintedTable {
     return sources;
   }
 
-  // The words that a table has would vouch for a channel whose own word it lacks. Without the bits
-  // of a bad quality, `bad_data` covers the whole row.
-  static void widen_bad_data(Recording& recording, const Schema& whole) {
-    const std::vector<Quality> qualities = qualities_of(whole);
-    const auto has = [&](std::size_t place) {
-      return std::ranges::count(recording.sensor.channels, whole.channels[place].name,
-                                &Channel::name) > 0;
-    };
-    bool has_a_word = false;
-    bool lacks_a_word = false;
-    for (std::size_t place = 0; place < qualities.size(); ++place) {
-      const Quality& quality = qualities[place];
-      if (!quality || !has(place)) continue;
-      has_a_word = has_a_word || quality->is_word;
-      lacks_a_word = lacks_a_word || (quality->word && !has(quality->word->channel));
-    }
-    if (!has_a_word || !lacks_a_word) return;
-    for (std::uint32_t& flags : recording.flags) {
-      if (is_partly_bad(flags)) flags &= ~iec61850::status::qualities;
-    }
-  }
-
   bool read_as_namesake(Rows& sensor) {
     SensorSpec& spec = sensor.recording.sensor;
-    for (const Sensor& known :
-         options_.namesakes ? options_.namesakes(spec.name) : std::vector<Sensor>()) {
+    const std::vector<Sensor> namesakes =
+        options_.namesakes ? options_.namesakes(spec.name) : std::vector<Sensor>();
+    for (const Sensor& known : namesakes) {
       const std::optional<Sources> sources = sources_in(sensor, *known.schema);
       if (!sources || !read_values(sensor, *sources)) continue;
       take_facts(spec, known);
-      widen_bad_data(sensor.recording, *known.schema);
+      widen_bad_data(sensor.recording, namesakes);
       return true;
     }
     return false;
@@ -345,8 +345,7 @@ class PrintedTable {
       } else if (whole[i] && (kinds[i] & CellValue::wide_integer) != 0) {
         field = field_of(ChannelType::int64);
       }
-      sources.emplace_back(Channel{columns_[i].name, field, unit_of(columns_[i], sensor)},
-                           columns_[i].index);
+      sources.emplace_back(Channel{columns_[i].name, field, sensor.units[i]}, columns_[i].index);
     }
     return sources;
   }
@@ -389,6 +388,29 @@ class PrintedTable {
 };
 
 }  // namespace
+
+void widen_bad_data(Recording& recording, std::span<const Sensor> namesakes) {
+  const SensorSpec& table = recording.sensor;
+  const auto shows_it = [&](const Sensor& each) { return lacks_a_word(table, *each.schema, true); };
+  if (namesakes.empty() ? !lacks_a_word(table, {table.channels, layout_of(table.channels)}, false)
+                        : std::ranges::none_of(namesakes, shows_it))
+    return;
+  for (std::uint32_t& flags : recording.flags) {
+    if (is_partly_bad(flags)) flags &= ~iec61850::status::qualities;
+  }
+}
+
+Result<std::uint32_t> parse_flags(std::string_view cell) {
+  std::uint32_t flags = 0;
+  for (std::string_view rest = trim(cell); !rest.empty();) {
+    const std::string_view name = rest.substr(0, rest.find(' '));
+    const std::optional<std::uint32_t> bits = flag_named(name);
+    if (!bits) return fail(ErrorCode::invalid, "there is no flag {}", quote(name));
+    flags |= *bits;
+    rest = trim(rest.substr(name.size()));
+  }
+  return flags;
+}
 
 bool is_printed(const CsvHeader& header) {
   const std::vector<std::size_t> heads = heads_in(header);

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <cctype>
 #include <charconv>
 #include <string>
 #include <vector>
 
 #include "formats/characters.h"
+#include "formats/csv/angles.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -31,6 +33,30 @@ bool is_no_decimal(std::string_view cell) {
 
 bool is_missing(std::string_view cell) { return parse_value(cell, {}).kind == CellValue::missing; }
 
+std::vector<std::string> words_in(std::string_view heading) {
+  std::vector<std::string> words;
+  // A byte past ASCII is part of a letter.
+  boost::split(words, boost::to_lower_copy(std::string(heading)),
+               [](unsigned char c) { return c < 0x80 && std::isalnum(c) == 0; });
+  std::erase(words, "");
+  return words;
+}
+
+bool names_a_measurement_of(const std::vector<std::string>& pmu, const Heading& heading) {
+  const std::vector<std::string> words = words_in(heading.name);
+  if (words.size() <= pmu.size() || !boost::starts_with(words, pmu)) return false;
+  const std::string& next = words[pmu.size()];
+  return next == "freq" || next == "frequency" || next == "dfreq" || next == "rocof" ||
+         unit_of_angle(heading).has_value();
+}
+
+// A leading zero alone may pad a reading, such as 0998.
+bool are_spelled_as_words(const Cells& cells) {
+  return is_in_bare_hex(cells) && std::ranges::any_of(cells, [](std::string_view cell) {
+           return cell == "0000" || (as_bare_hex(cell) && !std::ranges::all_of(cell, is_digit));
+         });
+}
+
 }  // namespace
 
 bool names_stat(std::string_view heading) {
@@ -38,13 +64,17 @@ bool names_stat(std::string_view heading) {
   return name == "stat" || name == "statword";
 }
 
-bool names_any_stat(std::string_view heading) {
-  std::vector<std::string> words;
-  boost::split(words, heading, !boost::is_alnum());
-  std::erase(words, "");
-  if (names_stat(heading) || words.empty()) return !words.empty();
+bool holds_stat_words(std::span<const Heading> headings, std::size_t column,
+                      const std::function<Cells()>& cells) {
+  const std::string& heading = headings[column].name;
+  if (names_stat(heading)) return true;
+  std::vector<std::string> words = words_in(heading);
   if (boost::icontains(heading, "pmu")) return std::ranges::any_of(words, names_stat);
-  return names_stat(words.back()) && heading.find(':') != heading.npos;
+  if (words.empty() || !names_stat(words.back())) return false;
+  words.pop_back();
+  const auto is_its_own = [&](const Heading& each) { return names_a_measurement_of(words, each); };
+  return heading.find(':') != heading.npos || std::ranges::any_of(headings, is_its_own) ||
+         are_spelled_as_words(cells());
 }
 
 bool is_in_bare_hex(const Cells& words) {

@@ -2,6 +2,9 @@
 // a decimal number: 8000, or 21E0.
 #pragma once
 
+#include <functional>
+#include <span>
+
 #include "formats/csv/header.h"
 #include "formats/csv/number.h"
 
@@ -9,8 +12,10 @@ namespace freezeframe::formats {
 
 bool names_stat(std::string_view heading);
 
-// The same, or with the name of its PMU, as in "PMU1:STAT". But "pump stat" may be any state.
-bool names_any_stat(std::string_view heading);
+// Whether the column's heading does, alone or with the name of its PMU, as in "PMU1:STAT". But
+// "North_STAT" may be any state, unless North has a PMU's other columns or the cells are words.
+bool holds_stat_words(std::span<const Heading> headings, std::size_t column,
+                      const std::function<Cells()>& cells);
 
 // Whether all the words have four digits, and some have a letter or a leading zero.
 bool is_in_bare_hex(const Cells& words);

@@ -301,6 +301,19 @@ TEST(Comtrade, ARecordThatIsCutAnywhereIsRefused) {
   EXPECT_THAT(error_of(read({}, "1,0,4,0,1\n2,0,4,0,2\n")), says("line 2", "not 0 or 1"));
 }
 
+TEST(Comtrade, AValueThatIsCutShortInTheLastLineIsRefused) {
+  const auto record = [](std::string_view last) {
+    return read_pair(
+        "S,D,1999\n1,1A,0D\n1,IA,,,A,1,0,0,-32767,32767,1,1,P\n50\n1\n1000,3\n"
+        "03/04/2021,08:30:15.000000\n03/04/2021,08:30:15.000000\nASCII\n1\n",
+        fmt::format("1,0,-4709\r\n2,1000,-4710\r\n3,2000,{}", last), "r.dat", "r", {});
+  };
+  for (const std::string_view cut : {"-471", "-47", "-4", ""})
+    EXPECT_THAT(error_of(record(cut)), says("r.dat", "cut short")) << cut;
+  for (const std::string_view whole : {"-4711", "-999", "-47\r\n", "-47\x1A"})
+    EXPECT_THAT(rows_in(record(whole)), testing::SizeIs(3)) << whole;
+}
+
 TEST(Comtrade, AnExportReadsBackTheSameWithItsUnevenTimes) {
   for (const auto& [table, type] :
        {std::pair("t,v "
