@@ -338,6 +338,7 @@ Result<> set(const Options& options) {
   }
   DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  TRY(admin->current_catalog());  // An older one might not show what this would delete.
   if (!options.yes && settings.retention && *settings.retention) {
     TRY(confirm_retention(options, *admin, **settings.retention));
   }

@@ -51,6 +51,10 @@ Result<Waits> find_waits(Admin& admin) {
   for (const auto& [id, group] : survey.catalog->groups) {
     const GroupStatus& status = survey.status.at(id);
     if (!lacks_majority(group, status) && !waits_on_a_split(group, status)) continue;
+    if (!unasked_replicas(survey, group).empty()) {
+      if (const std::optional<Holdup> holdup = holdup_of(survey, group))
+        return fail(ErrorCode::unsafe, "{}", holdup->why);
+    }
     waits.groups.push_back(id);
     if (std::optional<Holdup> holdup = holdup_of(survey, group)) waits.all.push_back(*holdup);
     if (!trusting_disks_would_help(group, status) && !waits.stand_ins.contains(id)) continue;

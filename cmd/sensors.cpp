@@ -74,7 +74,8 @@ Change change_of(const Options& options, std::span<const SensorId> ids) {
 
 Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& admin) {
   const SensorFilter filter{options.globs, TRY(parse_tags(options.tags))};
-  const CatalogPtr catalog = TRY(fetch_catalog(admin));
+  const CatalogPtr catalog =
+      TRY(options.changes_some() ? admin.current_catalog() : fetch_catalog(admin));
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
   std::vector<SensorId> ids = TRY(select_in_classes(dataset, filter, options.classes));
   if (!options.changes_some()) return ids;

@@ -115,6 +115,13 @@ Result<CatalogPtr> Admin::catalog(Duration wait) {
   return catalog;
 }
 
+Result<CatalogPtr> Admin::current_catalog() {
+  Result<CatalogPtr> fetched = catalog(patience_);
+  if (fetched ? !stale() : fetched.error().code != ErrorCode::unavailable) return fetched;
+  const Error why = explain_silence(fetched ? link_->silence(patience_) : fetched.error());
+  return fail(why.code, "nothing was changed: {}", why.message);
+}
+
 Result<> Admin::change(Change change) {
   if (may_delete_history(change)) return change_for_certain(std::move(change));
   Result<> outcome = ask_change(std::move(change));

@@ -45,7 +45,11 @@ class Admin {
 
   // Brings the catalogue up to date; one round trip if nothing changed. If the directory's writer
   // cannot be reached within `wait`, gives the newest that any one replica has, or had earlier.
+  // It takes longer for as long as entries keep coming.
   Result<CatalogPtr> catalog(Duration wait = 1s);
+
+  // For whoever decides a change by it. Fails unless the writer answers within the patience.
+  Result<CatalogPtr> current_catalog();
 
   // The latest fetched, which includes every change made through this object. Never null.
   CatalogPtr cached() const;

@@ -154,7 +154,7 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
   for (const auto& [id, group] : survey.catalog->groups) {
     const std::optional<Holdup> holdup = holdup_of(survey, group);
     if (holdup && !diagnosis.stopped && group.state != Group::State::forming &&
-        lacks_majority(group, survey.status.at(id)))
+        lacks_majority(group, survey.status.at(id)) && unasked_replicas(survey, group).empty())
       diagnosis.stopped = id;
     const bool shown = diagnosis.held_by && diagnosis.held_by->group == id;
     if (holdup && !shown && holdup->kind != Holdup::Kind::archive) {

@@ -125,6 +125,7 @@ CatalogPtr DirectoryLink::publish() {
   CatalogPtr latest = client_.snapshot();
   CatalogPtr replaced;  // Freed once `cached` is open to others again.
   const std::scoped_lock cached_lock(cached_mutex_);
+  if (cached_->version == 0 && client_.lacks_entries()) return cached_;
   if (const Dataset* own = cached_->find(followed_)) {
     dropped_ = latest->dropped_groups.contains(own->groups.front());
     if (dropped_) return cached_;
@@ -156,10 +157,14 @@ Result<> DirectoryLink::run_client(const std::function<void(Now)>& start, Durati
   const bool answered = run(client_, start, done, wait);
   if (client_.trouble()) return fail(*client_.trouble());
   if (answered) return {};
-  return fail(explain({ErrorCode::unavailable,
-                       fmt::format("the directory of {} did not answer within {}; are its nodes "
-                                   "running? See `freezeframe status`",
-                                   cluster_.path.string(), describe_duration(wait))}));
+  return fail(silence(wait));
+}
+
+Error DirectoryLink::silence(Duration wait) const {
+  return explain({ErrorCode::unavailable,
+                  fmt::format("the directory of {} did not answer within {}; are its nodes "
+                              "running? See `freezeframe status`",
+                              cluster_.path.string(), describe_duration(wait))});
 }
 
 // One that comes after its errand has ended counts too, or a far directory would never be timed.
@@ -187,7 +192,9 @@ void DirectoryLink::on_disconnect(Peer peer, Now now) {
 Uptime DirectoryLink::on_turn(Now now) {
   if (!errand_) return never;
   const bool done = errand_->done();
-  const Uptime deadline = errand_->deadline + allowance();
+  Uptime deadline = errand_->deadline + allowance();
+  if (errand_->machine == &client_ && errand_->waits)
+    deadline = std::max(deadline, client_.fetching_until());
   if (!done && now.steady < deadline) {
     if (errand_->machine == &client_) client_.set_nodes(ids_in(loop_->reread_cluster()), now);
     return std::min(errand_->machine->on_turn(now), deadline);

@@ -49,10 +49,13 @@ class DirectoryLink final : private Machine {
   std::vector<SharedBytes> entries();
   bool recall(std::span<const SharedBytes> log);
 
-  // Lets `cached` see what has been fetched.
+  // Lets `cached` see what has been fetched, unless a first fetch has stopped part-way.
   CatalogPtr publish();
   CatalogPtr cached() const;
   bool stale() const { return stale_; }
+
+  // What a call says that got no answer in that time.
+  Error silence(Duration wait) const;
 
   // The refusal behind a silence, if there was one, or else `error`.
   Error explain(Error error) const { return loop_->explain(std::move(error)); }

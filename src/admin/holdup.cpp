@@ -323,11 +323,32 @@ Duration lag_of(const GroupStatus& status) {
   return std::max(clocks.at(first_is_wrong ? 1 : (clocks.size() - 1) / 2) - frontier, 0ns);
 }
 
+Nodes unasked_replicas(const Survey& survey, const Group& group) {
+  const GroupStatus& status = survey.status.at(group.id);
+  const ReplicaStatus* best = best_informed(status);
+  Nodes nodes;
+  if (best == nullptr || survey.nodes.empty()) return nodes;
+  std::ranges::copy_if(group.roster, std::back_inserter(nodes), [&](NodeId node) {
+    return !survey.nodes.contains(node) && !status.contains(node) &&
+           contains(best->config->roster, node) && !contains(best->unheard, node);
+  });
+  return nodes;
+}
+
 std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   const ReplicaStatus* best = best_informed(status);
   if ((best != nullptr && best->config->finished()) || survey.catalog->is_restoring(group))
     return std::nullopt;
+  if (const Nodes unasked = unasked_replicas(survey, group);
+      !unasked.empty() && lacks_majority(group, status)) {
+    return Holdup{.group = group.id,
+                  .kind = Kind::replica,
+                  .nodes = unasked,
+                  .why = fmt::format("{} is on {}, which this cluster file lacks. Copy the newest "
+                                     "cluster file to this machine",
+                                     describe_group(group.id), describe_nodes(unasked))};
+  }
   if (std::optional<Holdup> holdup = held_by_disks(group, status)) return holdup;
   if (waits_on_a_split(group, status)) return held_by_split(group, status);
   if (is_cut_apart(group, status)) return held_by_cut(group, status);

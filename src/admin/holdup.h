@@ -36,6 +36,9 @@ Duration lag_of(const GroupStatus& status);
 // Empty if the group is as far on as its dataset's lateness lets it be.
 std::optional<Holdup> holdup_of(const Survey& survey, const Group& group);
 
+// Its replicas that the cluster file lacks, so that they were not asked, but that a peer hears.
+Nodes unasked_replicas(const Survey& survey, const Group& group);
+
 // Fails with `lost` if too few of some group's disks have its data.
 Result<> check_nothing_is_lost(const Survey& survey);
 

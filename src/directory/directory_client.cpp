@@ -11,6 +11,12 @@
 #include "directory/timing.h"
 
 namespace freezeframe::directory {
+namespace {
+
+// A shorter one says nothing of the link's speed.
+constexpr std::size_t long_page_min = 64 << 10;
+
+}  // namespace
 
 DirectoryClient::DirectoryClient(Network& network, std::vector<NodeId> nodes, std::uint64_t seed)
     : network_(network), nodes_(std::move(nodes)), random_(seed) {}
@@ -18,7 +24,10 @@ DirectoryClient::DirectoryClient(Network& network, std::vector<NodeId> nodes, st
 void DirectoryClient::begin(Now now) {
   cancel();
   id_ = RequestId{random_() | 1U};
-  pull_at_ = long_ago;
+  pull_at_ = page_came_at_ = long_ago;
+  page_asked_at_ = never;
+  page_took_ = {};
+  offered_.clear();
   survey_interval_ = timing::survey_interval_min;
   survey_at_ = now.steady + (writer_ ? timing::survey_interval_max : 0ms);
   sweep_at_ = now.steady + timing::sweep_after;
@@ -52,6 +61,14 @@ void DirectoryClient::set_nodes(std::vector<NodeId> nodes, Now now) {
   if (nodes == nodes_) return;
   nodes_ = std::move(nodes);
   survey_at_ = sweep_at_ = now.steady;
+}
+
+Uptime DirectoryClient::fetching_until() const {
+  const auto has_more = [this](const auto& each) { return each.second > catalog_->version; };
+  if (page_asked_at_ != never && std::ranges::any_of(offered_, has_more))
+    return page_asked_at_ + timing::page_wait;
+  // The writer's word that there are no more may be behind a second copy of the last page.
+  return page_came_at_ + 3 * page_took_;
 }
 
 CatalogPtr DirectoryClient::snapshot() {
@@ -120,6 +137,8 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
   }
   if (!entries.from_writer && entries.version == 0) give_up_on(from, now);
   if (!refreshing_) return;
+  if (offered_.try_emplace(from, entries.version).second)
+    offered_max_ = std::max(offered_max_, entries.version);
   if (entries.after == catalog_->version && !entries.entries.empty()) {
     for (const SharedBytes& entry : entries.entries) {
       if (const Result<> taken = take(entry); !taken) {
@@ -127,17 +146,31 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
         return cancel();
       }
     }
-    pull_at_ = long_ago;
+    note_page(entries, now);
   }
   if (entries.version <= catalog_->version) {
     // A writer that lacks what another replica gave us, or confirmed, has been replaced.
     if (entries.from_writer && entries.version == catalog_->version &&
-        entries.version >= confirmed_)
+        entries.version >= confirmed_) {
       refreshing_ = false;
+      offered_max_ = 0;
+    }
   } else if (now.steady >= pull_at_) {
     send(from, AskEntries{catalog_->version});
-    pull_at_ = now.steady + timing::resend_after;
+    page_asked_at_ = std::min(page_asked_at_, now.steady);
+    pull_at_ = now.steady + std::max(timing::resend_after, 2 * page_took_);
   }
+}
+
+void DirectoryClient::note_page(const Entries& entries, Now now) {
+  std::size_t size = 0;
+  for (const SharedBytes& entry : entries.entries) size += entry.size();
+  if (size >= long_page_min && page_asked_at_ != never) {
+    page_took_ = now.steady - page_asked_at_;
+    page_came_at_ = now.steady;
+  }
+  page_asked_at_ = never;
+  pull_at_ = long_ago;
 }
 
 bool DirectoryClient::is_of_another_life(const Entries& entries) const {
@@ -153,6 +186,7 @@ bool DirectoryClient::recall(std::span<const SharedBytes> log) {
   for (std::size_t nth = 0; nth < common; ++nth) {
     if (!std::ranges::equal(own[nth].span(), log[nth].span())) return false;
   }
+  offered_max_ = 0;
   return std::ranges::all_of(log.subspan(common),
                              [this](const SharedBytes& entry) { return take(entry).has_value(); });
 }
@@ -175,6 +209,7 @@ Result<> DirectoryClient::take(const SharedBytes& encoded) {
 
 void DirectoryClient::on_disconnect(Peer peer, Now now) {
   if (!is_node(peer)) return;
+  offered_.erase(node_of(peer));
   if (writer_ == node_of(peer)) {
     writer_.reset();
     survey_at_ = pull_at_ = now.steady;

@@ -1,6 +1,7 @@
 // The client's side of the directory: it finds the writer, repeats requests, and keeps a catalogue.
 #pragma once
 
+#include <map>
 #include <random>
 #include <set>
 
@@ -23,6 +24,12 @@ class DirectoryClient final : public Machine {
 
   void cancel();
   bool busy() const { return refreshing_ || request_.has_value(); }
+
+  // Until then entries are on their way, so the owner should not give up.
+  Uptime fetching_until() const;
+
+  // A replica has had more entries than this has fetched. So the catalogue may be of any age.
+  bool lacks_entries() const { return catalog_->version < offered_max_; }
 
   // That the answers to its latest question bear.
   RequestId id() const { return id_; }
@@ -62,6 +69,7 @@ class DirectoryClient final : public Machine {
  private:
   void begin(Now now);
   void on_entries(NodeId from, const Entries& entries, Now now);
+  void note_page(const Entries& entries, Now now);
   bool is_final(Changed& answer, Now now);
   bool is_of_another_life(const Entries& entries) const;
   Result<> take(const SharedBytes& encoded);
@@ -93,8 +101,14 @@ class DirectoryClient final : public Machine {
   std::optional<Changed> verdict_;  // It stands once the request has been withdrawn.
   Uptime send_at_ = never;          // The request, to the writer.
   Uptime pull_at_ = long_ago;       // Until then, a page is on its way.
-  Uptime survey_at_ = never;        // Asks the known replicas who writes, and how much each has.
-  Uptime sweep_at_ = never;         // Asks every node, in case those have all been replaced.
+  // The first version that each replica gave in this refresh, so that it ends though the log grows.
+  std::map<NodeId, std::uint64_t> offered_;
+  std::uint64_t offered_max_ = 0;
+  Uptime page_asked_at_ = never;    // For the first time.
+  Uptime page_came_at_ = long_ago;  // The last long one, in this refresh.
+  Duration page_took_{};
+  Uptime survey_at_ = never;  // Asks the known replicas who writes, and how much each has.
+  Uptime sweep_at_ = never;   // Asks every node, in case those have all been replaced.
   Duration survey_interval_{};
   std::set<NodeId> unreachable_;
   bool swept_ = false;

@@ -29,6 +29,9 @@ constexpr Duration survey_interval_min = 5ms;
 constexpr Duration survey_interval_max = repeat_every / 2;
 constexpr Duration resend_after = 5 * survey_interval_max;
 
+// A fetch outlasts its caller's wait for as long as each page comes within this: 0.5 Mbit/s.
+constexpr Duration page_wait = 10s;
+
 // A sweep dials every node. It waits until a new writer would have stepped in, and been found.
 constexpr Duration sweep_after = writer_lost_after + writer_stagger + 2 * survey_interval_max;
 constexpr Duration sweep_every = give_way_after;

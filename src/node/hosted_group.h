@@ -45,6 +45,8 @@ class HostedGroup final : private Store::Listener {
 
   ReplicaStatus status(Now now) const;
 
+  bool is_dropped() const { return dropped_; }
+
   // It has had a term here, or its files cannot be read to tell.
   bool was_used() const;
 

@@ -171,9 +171,10 @@ void Matcher::judge_newcomers(const MatchPtr& match) {
   std::erase_if(sensors, [&](SensorId id) { return raw(id) >= match->needs.sensors; });
   if (sensors.empty()) return conclude(match, SensorId{0});
   std::unique_lock lock(mutex_);
+  const std::map<SensorId, Instant>& in_classes = recorded_by_[match->terms.classes.names];
   const auto recorded = std::find_if(sensors.rbegin(), sensors.rend(), [&](SensorId id) {
-    const auto known = recorded_by_.find(id);
-    return known != recorded_by_.end() && known->second <= match->at;
+    const auto known = in_classes.find(id);
+    return known != in_classes.end() && known->second <= match->at;
   });
   lock.unlock();
   if (recorded == sensors.rbegin()) return conclude(match, SensorId{raw(sensors.back()) + 1});
@@ -198,9 +199,9 @@ void Matcher::seek_newest_recorded(const MatchPtr& match, std::vector<SensorId> 
         if (shown->sensors == 0 && !older.empty()) return seek_newest_recorded(match, older, {});
         if (shown->sensors > 0 && !match->revision) {
           const std::lock_guard lock(mutex_);
-          Instant& by =
-              recorded_by_.try_emplace(static_cast<SensorId>(shown->sensors - 1), match->at)
-                  .first->second;
+          Instant& by = recorded_by_[match->terms.classes.names]
+                            .try_emplace(static_cast<SensorId>(shown->sensors - 1), match->at)
+                            .first->second;
           by = std::min(by, match->at);
         }
         conclude(match, static_cast<SensorId>(shown->sensors));

@@ -48,7 +48,8 @@ class Matcher {
   std::function<DatasetPtr()> latest_;
   Chooser chooser_;
   std::mutex mutex_;
-  std::map<SensorId, Instant> recorded_by_;  // So that a watch need not ask each time.
+  // By the classes that were read, so that a watch need not ask each time.
+  std::map<std::vector<std::string>, std::map<SensorId, Instant>> recorded_by_;
   std::map<std::vector<std::string>, std::map<SensorId, Instant>> recorded_in_classes_by_;
 };
 

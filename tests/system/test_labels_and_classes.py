@@ -1,9 +1,14 @@
 """A change of names or tags holds up no class while another is down."""
 
+import time
+from typing import Any
+
+import pytest
 from harness import Cluster, eventually
 from known_bugs import known_bug
+from python_package import freezeframe as ff
 from triggering import add, await_firings, pulse
-from usage import group_of, now, picture, record, rows, write
+from usage import group_of, nanos, now, picture, record, rows, save, write
 
 
 def with_a_class_down(cluster: Cluster) -> None:
@@ -51,3 +56,26 @@ def test_a_silent_sensor_is_in_one_classs_picture_after_its_move(trio: Cluster) 
     trio("sensors", "breaker", "--move-to-class", "remote")
     at = now(1)
     assert sum(len(picture(trio, at, "--class", name)) for name in ("default", "remote")) == 1
+
+
+def test_a_read_of_all_classes_changes_no_later_answer_of_one(trio: Cluster) -> None:
+    def mean_in_the_class() -> list[float]:
+        return list(store.at(at, classes=["slow"], **asked)["m"])
+
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "1h")
+    for name, its_class in ("pmu-a", "slow"), ("pmu-b", "default"), ("pmu-c", "slow"):
+        trio("sensors", name, "--add", "v", "--rate", 1000, "--class", its_class)
+    trio("sensors", "wind", "--add", "v", "--class", "slow")
+    time.sleep(0.1)
+    start = nanos(now()) // 10**6 * 10**6
+    time.sleep(0.1)
+    write(trio, *(record("pmu-a", 5, time=f"@{start + step * 10**6}") for step in range(60)),
+          record("wind", time=f"@{start}"))
+    at = save(trio, "pmu-b")
+    trio("dataset", "set", "live", "--class", "slow", "--lateness", "2ms")
+    trio("sensors", "pmu-b", "--move-to-class", "slow")
+    store = ff.connect(trio.file)
+    asked: dict[str, Any] = {"sensors": "pmu-*", "derive": "m = rms(v, 50)", "wait": "60s"}
+    assert mean_in_the_class() == [pytest.approx(5)]
+    store.at(at, **asked)
+    assert mean_in_the_class() == [pytest.approx(5)]
