@@ -202,7 +202,7 @@ def _channel_names(channels: Mapping[str, _Column]) -> dict[str, str]:
 
 def split_by_sensor(
     table: Any, time: str, sensor: str | None, fallback: str, tz: str | None,
-    namesakes: Namesakes
+    stores_zone: str | None, namesakes: Namesakes
 ) -> list[SensorRecords]:
     columns = _columns_of(table, time)
     zone = tz or "UTC"
@@ -210,6 +210,9 @@ def split_by_sensor(
     if len(times) == 0:
         raise Invalid("the table has no rows")
     if not tz and _names_no_zone(columns[time]):
+        if stores_zone and stores_zone != zone:  # Files and SQL give UTC, and people their own.
+            raise Invalid(f"the times of column {time!r} name no zone: give tz='UTC' or "
+                          f"tz={stores_zone!r}")
         warnings.warn(f"the times of column {time!r} name no zone, and are read as UTC (tz= gives "
                       "another)", stacklevel=3)
     sensor = sensor or ("sensor" if "sensor" in columns else fallback)

@@ -344,14 +344,14 @@ class Store:
     ) -> int:
         """Loads a pandas or Arrow table, or a Parquet file, into an archive. Gives the row count.
 
-        `time` names the column of times. One that has no zone is in `tz`, or else the zone given
-        to `connect`, or else UTC, with a warning before anything is written. `sensor` names the
+        `time` names the column of times. One that has no zone is in `tz`. Without that it is in
+        UTC, with a warning, or is refused if `connect` was given another zone. `sensor` names the
         column of sensor names, or else the one sensor; by default that is the column "sensor", or
         else the dataset's name. The other columns are channels. `rate` is the sensors' rows a
         second, or 0 for none; by default the rows show it. The archive is created if need be, and
         finished unless `keep_open`.
         """
-        sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone,
+        sensors = split_by_sensor(table, time, sensor, dataset, tz, self._zone,
                                   _native.Namesakes(self._cluster, dataset).units)
         named = [records.name for records in sensors] == [sensor]
         for note in _native.import_records(self._cluster, dataset, sensors, keep_open, named,

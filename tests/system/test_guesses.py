@@ -124,3 +124,12 @@ def test_a_table_warns_of_its_zone_before_it_is_written(trio: Cluster, parsed: b
         assert store.import_table(frame, dataset="event", tz="+01:00", rate=5) == 1
     assert archived(trio, "event")[0]["time"].startswith("2020-01-01T11:00")
     assert trio.json("sensors", "--dataset", "event", "--json")["sensors"][0]["rate"] == 5
+
+
+def test_a_stores_zone_is_not_guessed_to_be_a_tables(trio: Cluster) -> None:
+    frame = pandas.DataFrame({"Time (UTC)": pandas.to_datetime(["2021-07-03 08:30"]), "v": [1.0]})
+    with ff.connect(trio.file, tz="Europe/Oslo") as store:
+        with pytest.raises(ff.Invalid, match="give tz='UTC' or tz='Europe/Oslo'"):
+            store.import_table(frame, dataset="event", time="Time (UTC)")
+        store.import_table(frame, dataset="event", time="Time (UTC)", tz="UTC")
+    assert [row["time"][:16] for row in archived(trio, "event")] == ["2021-07-03T08:30"]
