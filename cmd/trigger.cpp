@@ -7,6 +7,7 @@
 #include "frontend/report_stream.h"
 #include "frontend/triggers/watcher.h"
 #include "operator.h"
+#include "text/firing_printer.h"
 #include "text/table.h"
 #include "text/time_text.h"
 #include "web/read_arguments.h"
@@ -44,11 +45,11 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
         {{"id", hold.id}, {"from", format_instant(hold.from)}, {"to", format_instant(hold.to)}});
   }
   Json firings = Json::array();
+  const FiringNames names(dataset);
   for (const Firing* firing : by_stamp) {
-    const Sensor* sensor = dataset.find(firing->sensor);
-    if (sensor == nullptr) continue;
+    if (dataset.find(firing->sensor) == nullptr) continue;
     firings.push_back({{"stamp", format_instant(firing->stamp)},
-                       {"sensor", sensor->name},
+                       {"sensor", names.of(*firing)},
                        {"channel", firing->channel},
                        {"value", firing->value},
                        {"hold", firing->hold}});

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/fail.h"
 #include "base/overloaded.h"
@@ -13,6 +14,7 @@ namespace freezeframe {
 namespace {
 
 // Each costs some memory and a few files even when idle. Past this, a Create goes unanswered.
+// Those that were dropped are only a mark, and do not count.
 constexpr std::size_t groups_max = 16384;
 
 // For the directory to tell a node that started empty what it lacks. One that is down never does.
@@ -63,7 +65,11 @@ void Node::set_machine(std::string kernel, std::string network) {
 }
 
 void Node::host(GroupId group, bool dropped, Now now) {
-  if (find(group) != nullptr || groups_.size() >= groups_max) return;
+  if (find(group) != nullptr) return;
+  const auto is_kept = [](const auto& each) { return !each.second->is_dropped(); };
+  if (!dropped && groups_.size() >= groups_max &&
+      std::cmp_greater_equal(std::ranges::count_if(groups_, is_kept), groups_max))
+    return;
   const auto on_job_done = [this, group] { schedule_.notify(group); };
   groups_.emplace(group, std::make_unique<HostedGroup>(host_, group, dropped, on_job_done, now));
   schedule_.notify(group);

@@ -1,17 +1,13 @@
 """A command goes by the whole catalogue, and decides no change by an old one."""
 
+import signal
 import time
 
-from harness import Cluster, eventually
-from nodes import dead, kill_nodes, start_nodes
+from harness import Cluster, eventually, pause_process
+from nodes import dead, settle
 from python_package import freezeframe as ff
 from slow_links import from_afar
 from usage import MakeCluster, save
-
-
-def pass_the_name_on(cluster: Cluster) -> None:
-    cluster("sensors", "relay", "--rename", "former")
-    save(cluster, "relay")
 
 
 def is_retired(cluster: Cluster, name: str) -> bool:
@@ -34,16 +30,20 @@ def test_a_far_client_fetches_all_of_a_long_one(trio: Cluster) -> None:
     assert "a fault" in listings[-1]
 
 
-def test_a_replica_that_is_behind_gives_no_change_its_sensor(trio: Cluster) -> None:
+def test_a_change_is_not_decided_while_the_directory_has_no_writer(trio: Cluster) -> None:
     save(trio, "relay")
-    with dead(trio, 2):
-        pass_the_name_on(trio)
-        kill_nodes(trio, 0, 1)
-    retiring = trio.spawn("sensors", "relay", "--retire")
-    time.sleep(3)
-    start_nodes(trio, 0, 1)
+    with dead(trio, 0, 1):
+        eventually(lambda: "no writer" in trio("hold", "list").stderr)
+        retiring = trio.spawn("sensors", "relay", "--retire")
+        time.sleep(3)
+        pause_process(retiring.pid)
+    settle(trio)
+    trio("sensors", "relay", "--rename", "former")
+    save(trio, "relay")
+    retiring.send_signal(signal.SIGCONT)
     retiring.communicate()
-    assert not eventually(lambda: [is_retired(trio, "former")])[0]
+    assert not is_retired(trio, "former")
+    assert is_retired(trio, "relay") or retiring.returncode == 5
 
 
 def test_status_tells_an_old_cluster_file_from_an_outage(make_cluster: MakeCluster) -> None:

@@ -141,3 +141,11 @@ def test_a_firing_that_the_directory_has_lost_is_found_again(trio: Cluster) -> N
         shutil.move(copy, node / "directory")
     trio.up()
     await_firings(trio, [stamp])
+
+
+def test_a_firing_keeps_the_name_of_its_instant(trio: Cluster) -> None:
+    add(trio)
+    first = pulse(trio, "a")
+    trio("sensors", "a", "--rename", "b")
+    await_firings(trio, [first, pulse(trio, "b")])
+    assert [each["sensor"] for each in listed(trio)["firings"]] == ["a", "b"]
