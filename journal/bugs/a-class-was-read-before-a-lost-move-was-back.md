@@ -10,7 +10,7 @@
 
 **Other ways.** The reader could ask the class for every matching sensor that the catalogue puts elsewhere. That needs no trust, but costs up to 40,000 ids to each group for each picture.
 
-**What is left.** If the new class is down too, the directory cannot see that it has lost anything, and a change of labels meanwhile uses the lost version again. To refuse those whenever a new writer has not heard a class would hit an ordinary loss of a site. `test_a_rename_while_that_class_is_down_hides_no_lost_move` is expected to fail.
+**What was left.** If the new class was down too, a change of labels [used the lost version again](a-lost-move-stayed-hidden.md).
 
 **Test.** `test_a_class_is_refused_until_a_lost_move_to_it_is_back`.
 

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What is left.** The first case, with a lateness of 3 s, still fails. A group lists only the moves beneath its frontier, and each writer of the directory asks it once. So a move out of a slow class that is not stable yet is never seen. `test_so_does_one_that_is_not_stable_yet` is expected to fail. A fix would ask again until each group's frontier has passed the writer's start.
+**What was left.** A move that was not stable yet [was never seen](a-lost-move-stayed-hidden.md).

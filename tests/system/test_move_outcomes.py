@@ -1,11 +1,12 @@
 """A command that moves sensors sees the move through or says that it could not."""
 
-import itertools
+import contextlib
 import time
 
 from harness import PATIENCE_S, Cluster, eventually
 from nodes import paused
-from usage import Script, loaded, now, picture, record, save, verdict, write
+from usage import MakeCluster, Script, now, picture, record, save, verdict, write
+from wire import dial, open_stream
 
 
 def test_a_change_of_class_has_been_carried_out_when_its_command_succeeds(trio: Cluster) -> None:
@@ -85,21 +86,15 @@ def test_two_scripts_do_not_lead_each_other_into_a_group_that_is_too_new(cluster
         save(cluster, "two", time=taken)
 
 
-def test_a_change_of_class_gives_an_idle_script_time_to_hear_of_it(trio: Cluster) -> None:
-    def is_awaited_after_a_move(sensor: str) -> bool:
-        script = Script(trio, "--class", "slow")
-        script.write(record(sensor, time=now()))
-        eventually(lambda: verdict(trio, record(sensor)) == "saved")  # So the script has let go.
-        trio("sensors", sensor, "--move-to-class", "default")
-        taken = now()
-        time.sleep(0.1)
-        answer = script.write(record(sensor, time=taken))
-        script.close()
-        return bool(answer["status"] == "saved")
-
-    trio("dataset", "set", "live", "--lateness", "2s")
-    trio("dataset", "set", "live", "--class", "slow", "--lateness", "2s")
-    loaded(trio)  # Its sensors report in order, so the default class seals the present at once.
-    # A script that is starved past its grace is not awaited, and one may hear in time by luck.
-    sensors = (f"relay-{number}" for number in itertools.count())
-    eventually(lambda: all(is_awaited_after_a_move(next(sensors)) for _ in range(3)))
+def test_a_change_of_class_gives_an_idle_script_time_to_hear_of_it(
+        make_cluster: MakeCluster) -> None:
+    """The stream is like an idle script's, but no busy machine makes it lapse."""
+    cluster = make_cluster(groups=1, tls=True)
+    save(cluster, "relay")
+    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "50ms")
+    with contextlib.ExitStack() as stack:
+        open_stream([stack.enter_context(dial(cluster, node, "writer")) for node in range(3)],
+                    grace_s=60)
+        began = time.monotonic()
+        cluster("sensors", "relay", "--move-to-class", "slow")
+        assert time.monotonic() - began >= 1.5

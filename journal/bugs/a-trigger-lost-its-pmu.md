@@ -1,0 +1,17 @@
+# A trigger lost its PMU when that changed its channels
+
+**Who found it.** An independent test of devices.
+
+**How it showed.** A trigger had `--sensors North`. The PMU got another channel and went on as `North~2`. The trigger never fired again, and nothing warned. So it was with `of("North")`, and with a sensor that had been renamed, whose successor takes the station's name.
+
+**Cause.** A trigger selected sensors, while its user means devices.
+
+**Fix.** A trigger's selection takes in the *kin* of each selected sensor (`directory/origins.cpp`): those of the same PMU or stream that ever had the same address and gateway, or that follow one another. `of()` has a reference for each, and all feed one result. The next sensor may be registered in any group, so a device's whole name no longer spares the trigger the other groups.
+
+**Not taken.**
+- Adding the glob `North~*`. Factory twins at other addresses have those names, and would fill the trigger. It also misses a renamed sensor's successor.
+- Looking for new kin in the catalogue, and waiting for no other group. A sensor's first records can be older than the trigger's progress by the time that it is registered.
+
+**Tests.** `test_triggers_and_devices.py`, `Kin.*`.
+
+**Cost.** A trigger that names a device's sensor now waits for every group of its classes, as one with a glob does. Without `--class` that includes the slowest class.
