@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from harness import PATIENCE_S, Cluster, eventually
+from harness import PATIENCE_S, Cluster
 from nodes import paused
 from usage import MakeCluster, Script, now, picture, record, save, verdict, write
 from wire import dial, open_stream
