@@ -6,7 +6,9 @@
 
 **Cause.** Whatever followed "utc" or "gmt" without a sign was overlooked, and an offset was taken to hold all year. Even `outcome_time` counted as UTC.
 
-**Fix.** Such a heading settles nothing, and needs `--tz`, if it has an offset in another form, a region or a season, or words after its offset other than those of a time's format.
+**Fix.** Such a heading settles nothing, and needs `--tz`, if it has an offset in another form, a region or a season, or a place's name after its offset.
+
+**What the fix broke.** An independent test found that `PMU-1 Time (UTC)`, `Central PDC time (UTC)` and `Time (UTC-05:00) of sample` were in doubt too. The patterns are now narrower.
 
 **Not taken.** Reading `Etc/GMT+5` by its definition, as 5 h behind. People often mean the opposite.
 

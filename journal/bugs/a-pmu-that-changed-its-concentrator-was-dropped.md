@@ -13,4 +13,4 @@ Apart from that, the first PMU of a named concentrator that had grown got a new 
 
 **Tests.** `test_a_pmu_that_changes_its_concentrator_is_recorded`, `test_a_named_concentrator_that_has_grown_keeps_its_sensors_as_it_moves`.
 
-**Cost.** Such a PMU is `NAME~2` without `formerly`. While both devices send it, or the old one has not been heard without it, the second is still refused and counted.
+**Cost.** Such a PMU is `NAME~2` without `formerly`, so `test_it_keeps_its_sensor_without_the_operators_word` is expected to fail. While both devices send it, or the old one has not been heard without it, the second is still refused and counted.

@@ -8,6 +8,8 @@
 
 **Fix.** The rest of the table decides. The column is a PMU's if another with the same first words is a frequency, its rate of change or an angle. So it is if its cells have four hexadecimal digits, and one is `0000` or has a letter.
 
+**What the fix broke.** An independent test found that a no-break space or a dash past ASCII no longer parted `PMU1` from `STAT`. They do again.
+
 **Test.** `CsvDoubts.APmusOtherColumnsOrItsSpellingShowAStatusWord`.
 
 **Cost.** An inverter's `INV_STAT` beside `INV_FREQ` is taken for a PMU's. The report says how many rows it has marked.

@@ -47,6 +47,13 @@ std::optional<double> plain_integer(std::string_view cell) {
   return static_cast<double>(number);
 }
 
+// The digits after its sign. Zero if there is none.
+std::size_t exponent_size(std::string_view number) {
+  const std::size_t sign = number.find_last_of("+-");
+  const bool has_one = sign != number.npos && sign > 0 && (number[sign - 1] | 0x20) == 'e';
+  return has_one ? number.size() - sign - 1 : 0;
+}
+
 // Whether the cell could be the start of one that is spelled like the other.
 bool is_shorter(std::string_view cell, std::string_view other) {
   if (!is_number(other)) return other.starts_with(cell) && other != cell;
@@ -54,10 +61,8 @@ bool is_shorter(std::string_view cell, std::string_view other) {
   if (const auto own = plain_integer(cell), its = plain_integer(other);
       own && its && (*own == 0 || *its < 5.5 * *own))
     return false;
-  // Small numbers get an exponent in place of their zeros, and it has two digits.
-  if (const std::size_t e = cell.find_last_of("eE");
-      e != cell.npos && cell.size() >= e + 4 && (cell[e + 1] == '-' || cell[e + 1] == '+'))
-    return false;
+  // Small numbers get an exponent in place of their zeros. It has two digits, or always three.
+  if (exponent_size(cell) >= std::max<std::size_t>(exponent_size(other), 2)) return false;
   return (cell.empty() || std::ranges::any_of(cell, is_digit)) && reach(cell) < reach(other);
 }
 

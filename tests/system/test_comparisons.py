@@ -1,7 +1,7 @@
 """A comparison means the same in every form of a condition."""
 
 from harness import Cluster
-from usage import rows, write
+from usage import digests, now, rows, write
 
 HERTZ = [60.0, 59.9, 60.0, 60.2, 60.0]
 
@@ -25,6 +25,7 @@ def test_every_form_of_a_comparison_finds_the_same_records(trio: Cluster) -> Non
 def test_a_product_is_not_taken_for_a_glob(trio: Cluster) -> None:
     for v, v2 in (1, 1), (100, 1), (1, 200):
         write(trio, {"sensor": "bay", "values": {"V": v, "V2": v2, "I2": v2, "V*V": v2}})
+    digests(trio, now())  # A trigger is tried at the stable instant of any replica.
     events = "events", "@1", "now", "--where"
     for command in ["events @1 now --wait 60s", "events @1 now --wait 60s --rank",
                     "trigger add high --before 0s --after 0s"]:

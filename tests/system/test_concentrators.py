@@ -3,6 +3,7 @@
 import pytest
 from gateways import sensors
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from pmu import CHANGING, RATE
 from scripted_pmu import Pmu, Scripted, config, data, magnitude
 from site_gateway import Gateway
@@ -63,6 +64,18 @@ def test_a_pmu_that_changes_its_concentrator_is_recorded(trio: Cluster, has_word
                    .endswith(two.address))
         await_records(trio, name)
     assert set(sensors(trio)) == {"A", "B", "C", name}
+
+
+@known_bug("a PMU that changes its concentrator goes on as NAME~2", '== {"A", "B", "C"}')
+def test_it_keeps_its_sensor_without_the_operators_word(trio: Cluster) -> None:
+    east, west = [Pmu("A", 1), Pmu("B", 2)], [Pmu("C", 3)]
+    with carrying(east) as one, carrying(west) as two:
+        Gateway(trio, f'devices = ["{one.address}", "{two.address}"]')
+        await_records(trio, "B")
+        west.append(east.pop())
+        eventually(lambda: sum(each["tags"]["device"].endswith(two.address)
+                               for each in sensors(trio).values()) == 2)
+    assert set(sensors(trio)) == {"A", "B", "C"}
 
 
 def test_a_named_concentrator_that_has_grown_keeps_its_sensors_as_it_moves(trio: Cluster) -> None:

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from gateways import MakeDevice, listing
+from gateways import MakeDevice, listing, sensors
 from harness import Cluster, eventually
 from pmu import Layout
 from site_gateway import Gateway
@@ -38,9 +38,10 @@ def test_a_pmu_that_went_back_to_a_sensor_is_retired_with_it(
         return Gateway(trio, listing(device), wait=False)
 
     device, names = make_device(), ["North", "North~2"]
-    for count in analogs:
+    for turn, count in enumerate(analogs):
         gateway = start(count)
         await_records(trio, names[count])
+        eventually(lambda: turn < 2 or "returns" in sensors(trio)[names[count]]["tags"])
         gateway.stop()
     trio("sensors", names[analogs[-1]], "--retire")
     gateway = start(analogs[-1])

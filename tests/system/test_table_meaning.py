@@ -1,6 +1,7 @@
 """What a table does not state: which columns are angles, and when a row is missing."""
 
 import io
+import re
 import warnings
 from typing import Any
 
@@ -114,11 +115,12 @@ def test_an_answer_that_pandas_has_saved_keeps_its_bad_rows(trio: Cluster) -> No
 
 
 def test_an_answer_takes_no_facts_from_another_archives_sensor(trio: Cluster) -> None:
-    def facts_when_imported(source: str, copy: str) -> object:
+    def facts_when_imported(source: str, copy: str) -> str:
         printed = trio("range", "@1", "now", "--dataset", source, "--format", "csv").stdout
         import_text(trio, "a.csv", printed, "--dataset", copy)
-        return trio("sensors", "--dataset", copy, "--json").stdout
+        return str(trio("sensors", "--dataset", copy, "--json").stdout)
 
+    its_facts = r'"east"|"primary":123\b'
     start = "14/11/2023,22:13:20.000000\n"
     (trio.dir / "event.dat").write_text("1,0,7\n2,1000,8\n")
     for station, ratio in ("east", 123), ("west", 2000):
@@ -126,9 +128,8 @@ def test_an_answer_takes_no_facts_from_another_archives_sensor(trio: Cluster) ->
                     f"{station},D,1999\n1,1A,0D\n1,IA,A,,A,1,0,0,-9,9,{ratio},1,S\n"
                     f"50\n1\n1000,2\n{start}{start}ASCII\n1\n", "--dataset", station, "--tz", "UTC")
         if station == "east":
-            assert "123" in str(facts_when_imported("east", "first"))
-    facts = str(facts_when_imported("west", "second"))
-    assert "123" not in facts and "east" not in facts
+            assert re.search(its_facts, facts_when_imported("east", "first"))
+    assert not re.search(its_facts, facts_when_imported("west", "second"))
 
 
 def test_channels_that_differ_only_in_their_units_come_back(trio: Cluster) -> None:

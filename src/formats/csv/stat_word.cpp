@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
-#include <cctype>
 #include <charconv>
 #include <string>
 #include <vector>
@@ -35,9 +34,7 @@ bool is_missing(std::string_view cell) { return parse_value(cell, {}).kind == Ce
 
 std::vector<std::string> words_in(std::string_view heading) {
   std::vector<std::string> words;
-  // A byte past ASCII is part of a letter.
-  boost::split(words, boost::to_lower_copy(std::string(heading)),
-               [](unsigned char c) { return c < 0x80 && std::isalnum(c) == 0; });
+  boost::split(words, boost::to_lower_copy(std::string(heading)), !boost::is_alnum());
   std::erase(words, "");
   return words;
 }

@@ -295,35 +295,33 @@ bool is_zone_abbreviation(std::string_view text) {
          boost::all(text, boost::is_upper());
 }
 
-bool has_word_of(const std::string& text, const std::set<std::string>& some) {
-  std::vector<std::string> words;
-  boost::split(words, text, !boost::is_alpha());
-  return std::ranges::any_of(words, [&](const std::string& word) { return some.contains(word); });
-}
-
 // "Time (GMT/BST)", "Local time (not UTC)" or "time_utc_minus_5". Windows calls the time in London
 // "GMT Standard Time" all year.
 bool names_another_zone(const std::string& text) {
   static const std::set<std::string> others{
-      "local", "not", "bst", "ist", "wet", "cet", "cest", "eet", "eest", "mez",   "mesz",
-      "est",   "edt", "cst", "cdt", "mst", "mdt", "pst",  "pdt", "plus", "minus", "standard"};
-  static const std::regex offset(
-      R"((utc|gmt)[_ (\[:]{0,4}(plus|minus|[mp]?\d)|[+-][ _]?(\d\d?|[01]\d{3})(?!\d))");
-  return has_word_of(text, others) || std::regex_search(text, offset);
+      "local", "not", "bst",  "ist",      "wet",    "cet", "cest",   "eet",
+      "eest",  "mez", "mesz", "est",      "edt",    "cst", "cdt",    "mst",
+      "mdt",   "pst", "pdt",  "daylight", "summer", "dst", "london", "dublin"};
+  static const std::regex more(
+      R"((utc|gmt)[_ (\[:]{0,4}(plus|minus|standard|(?!(12|24) ?h)[mp]?\d))"
+      R"(|(^|[^a-z0-9])[+-]_?(\d\d?|[01]\d{3})(?!\d))");
+  std::vector<std::string> words;
+  boost::split(words, text, !boost::is_alpha());
+  return std::ranges::any_of(words,
+                             [](const std::string& word) { return others.contains(word); }) ||
+         std::regex_search(text, more);
 }
 
-// The offset in "Eastern Time (UTC-5)" holds only in winter, and "Etc/GMT+5" is behind UTC.
-bool names_a_region(const std::string& text) {
-  static const std::set<std::string> regions{
-      "eastern",   "central", "mountain", "pacific",  "atlantic", "western", "europe", "america",
-      "australia", "london",  "dublin",   "daylight", "summer",   "dst",     "etc"};
-  return has_word_of(text, regions);
-}
-
-// Windows names a zone by its offset in winter and its cities, as in "(UTC+01:00) Oslo".
-bool goes_on_to_a_name(std::string_view rest) {
-  static const std::regex no_name(R"(utc|gmt|time|stamp|date|sec(onds)?|hours?|iso|[ymdhsfnutz])");
-  return std::ranges::any_of(std::regex_replace(std::string(rest), no_name, ""), boost::is_alpha());
+// The offset in "Eastern Time (UTC-5)" or "(UTC+01:00) Oslo" holds only in winter, and "Etc/GMT+5"
+// is behind UTC.
+bool names_a_region(const std::string& heading) {
+  static const std::regex region(
+      R"((eastern|central|mountain|pacific|atlantic|western)[ _]?(time|europe|\())"
+      R"(|(europe|america|australia|etc)/|london|dublin|\bdst\b)",
+      std::regex::icase);
+  static const std::regex city(
+      R"((UTC|GMT) ?[^ A-Za-z)][^A-Za-z)]{1,8}\)?[ ,]{1,2}(?!Time|Date)[A-Z][a-z])");
+  return std::regex_search(heading, region) || std::regex_search(heading, city);
 }
 
 // What follows the first offset of "UTC+1/UTC+2" or "UTC+1/+2".
@@ -334,7 +332,6 @@ bool has_another_offset(std::string_view rest) {
 
 // "Time (UTC)", "timestamp_utc", "Date Time, GMT-07:00" or "Time [Europe/Oslo]".
 Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& options) {
-  if (heading.unit == "Etc/UTC" || heading.unit == "Etc/GMT") return absl::UTCTimeZone();
   std::string text = boost::to_lower_copy(heading.name + " " + heading.unit);
   for (const char* part : {"mgmt", "outc"}) boost::replace_all(text, part, "word");
   for (const char* dash : {"\u2212", "\u2013"}) boost::replace_all(text, dash, "-");
@@ -346,10 +343,9 @@ Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& o
     std::erase(offset, ' ');
     if (!offset.starts_with('+') && !offset.starts_with('-')) offset.clear();
     const std::size_t end = at < heading.name.size() ? text.find_first_of(")]", at) : text.size();
-    if (names_a_region(text) ||
-        (offset.empty() ? names_another_zone(text)
-                        : has_another_offset(text.substr(at + 3, end - at - 3)) ||
-                              goes_on_to_a_name(text.substr(at + 3)))) {
+    if (offset.empty() ? names_another_zone(text)
+                       : has_another_offset(text.substr(at + 3, end - at - 3)) ||
+                             names_a_region(heading.name + " " + heading.unit)) {
       if (options.zone) return std::nullopt;
       return fail(ErrorCode::invalid, "the heading {} may name more than one zone: give --tz",
                   quote(heading.name));

@@ -17,7 +17,7 @@ Result<Contents> parsed(std::string_view text, const FileOptions& options = {}) 
 }
 
 TEST(CsvDoubts, ALastValueThatIsCutShortIsRefused) {
-  for (const std::string_view value : {"230.125", "-4711", "1.25e+05", "0x21F0"}) {
+  for (const std::string_view value : {"230.125", "-4711", "1.25e+05", "1.320e+005", "0x21F0"}) {
     const std::string whole =
         fmt::format("time,a,v\n1700000000,1,{0}\n1700000001,2,{0}\n1700000002,3,{0}", value);
     ASSERT_EQ(rows_in(parsed(whole)).size(), 3U);
@@ -88,8 +88,10 @@ TEST(CsvDoubts, AHeadingThatOnlyMentionsUtcSettlesNoZone) {
   }
   for (const char* heading : {"outcome_time", "mgmt_time"})
     EXPECT_THAT(rows_in(under(heading, told)), ElementsAre(says("T12:30"))) << heading;
-  for (const char* heading : {"EventTimeUtc", "utc_timestamp_start", "Time [Etc/UTC]",
-                              "Time (UTC, ISO-8601)", "Date Time, GMT+00:00 (yyyy-mm-dd hh:mm:ss)"})
+  for (const char* heading :
+       {"EventTimeUtc", "PMU-1 Time (UTC)", "Central PDC time (UTC)", "Time UTC 24h",
+        "Time (UTC+00:00) of sample", "Date Time, GMT+00:00 (LGR S/N: 123)", "utc_timestamp_start",
+        "Time [Etc/UTC]", "Time (UTC, ISO-8601)", "Date Time, GMT+00:00 (yyyy-mm-dd hh:mm:ss)"})
     EXPECT_THAT(rows_in(under(heading, told)), ElementsAre(says("T08:30"))) << heading;
 }
 
@@ -104,7 +106,8 @@ TEST(CsvDoubts, JoinedAnswersMustAgreeInTheirUnits) {
 }
 
 TEST(CsvDoubts, AStatusWordMayHaveItsPmusName) {
-  for (const char* heading : {"PMU1:STAT", "north:stat", "stat_pmu1"}) {
+  for (const char* heading :
+       {"PMU1:STAT", "north:stat", "PMU1\u00A0STAT", "PMU1\uFF1ASTAT", "stat_pmu1"}) {
     const auto contents = parsed(fmt::format(
         "time,{},PMU2 STAT\n1700000000,0000,0000\n1700000001,8000,0000\n1700000002,0000,41E0\n",
         heading));
