@@ -151,7 +151,7 @@ void Stamper::inherit(const Key& key, Stamp stamp) {
   seen_.cover(key);
   // What precedes the first of another count is not known, so that leaves no gap.
   const std::uint64_t next = next_seq_in_count_of(key);
-  if (stamp > stamp_ && key.seq > next && !is_automatic(key) && (continues(key) || !any_saved_)) {
+  if (stamp > stamp_ && key.seq > next && !is_automatic(key) && (next > 0 || !any_saved_)) {
     open_gap({key.session, next, key.seq - 1, stamp_, stamp, base_});
   } else if (const auto gap = gap_of(key); gap != gaps_.end()) {
     // It was saved in a group that the sensor has left.

@@ -1,6 +1,7 @@
 // A gateway that starts, or comes back within its grace, has no on-time record rejected.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway::restart_test {
@@ -109,6 +110,32 @@ TEST_F(Leftovers, OfASensorThatNeverComesHoldNoSealForLong) {
   EXPECT_GE(rig.frontier(), rig.now() - 120ms);
   rig.run_for(5s);
   EXPECT_GE(rig.frontier(), rig.now() - 20ms);
+}
+
+// Session 1 lacks its second record when the gateway is killed, and session 2 has one in between.
+Answer overtaken_through_a_restart(Duration first_is_older_by) {
+  Rig rig({.lateness = 300ms});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  first.write({.sensor = sensor, .seq = 1, .time = rig.now(), .session = 1});
+  first.write({.sensor = sensor, .seq = 1, .time = rig.now(), .session = 2});
+  rig.run_for(first_is_older_by);
+  const Instant overtaken = rig.now();
+  rig.run_for(1ms);
+  first.write({.sensor = sensor, .seq = 3, .time = rig.now(), .session = 1});
+  EXPECT_EQ(first.count(Verdict::saved), 3U);
+  first.kill();
+  return rig.add_gateway({sensor}).write({.sensor = sensor, .seq = 2, .time = overtaken});
+}
+
+TEST(OvertakenAcrossSessions, IsSavedByTheNextRun) {
+  EXPECT_EQ(name_of(overtaken_through_a_restart(1ms).verdict), "saved");
+}
+
+TEST(OvertakenAcrossSessions, IsSavedThoughItsSessionWasLongSilent) {
+  const Answer answer = overtaken_through_a_restart(1s);
+  const ExpectedToFail known("answer.verdict");
+  EXPECT_EQ(name_of(answer.verdict), "saved");
 }
 
 }  // namespace
