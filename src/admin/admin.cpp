@@ -198,7 +198,7 @@ Result<> Admin::check_can_register(const Dataset& dataset, const std::vector<Sen
 Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset,
                                                       const std::vector<SensorSpec>& sensors,
                                                       double dataset_rate,
-                                                      std::optional<std::uint32_t> known) {
+                                                      const Dataset* chosen_by) {
   const std::scoped_lock lock(registering_);
   if (cached()->find(dataset) == nullptr) TRY(catalog());
   if (cached()->find(dataset) == nullptr && stale()) TRY(catalog(patience_));
@@ -212,7 +212,11 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   std::vector<GroupId>& used = groups_used_[dataset];
   for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
     const std::string last = specs.back().name;
-    RegisterSensors request{dataset, std::move(specs), dataset_rate, used, known};
+    RegisterSensors request{dataset, std::move(specs), dataset_rate, used};
+    if (chosen_by != nullptr) {
+      request.known = chosen_by->sensors.size();
+      request.names_version = chosen_by->settings_version;
+    }
     TRY(ask_change(std::move(request)));
     // Only the group that was filled last can have room left.
     if (const std::optional<GroupId> group = link_->group_of(dataset, last)) used = {*group};

@@ -67,11 +67,12 @@ class Admin {
   // ---- Changes. Each returns once the groups concerned show it ----
 
   // Gives the ids, in order; `cached` has the rest. A sensor that exists keeps its id.
-  // `dataset_rate` and `known` are as in RegisterSensors: give the first if you know it.
+  // `dataset_rate` is as in RegisterSensors: give it if you know it. If the names were `chosen_by`
+  // a copy of the dataset, no sensor is changed or made that the copy does not mean by them.
   Result<std::vector<SensorId>> register_sensors(const std::string& dataset,
                                                  const std::vector<SensorSpec>& sensors,
                                                  double dataset_rate = 0,
-                                                 std::optional<std::uint32_t> known = {});
+                                                 const Dataset* chosen_by = nullptr);
 
   // Fails with `invalid` if the name is taken.
   Result<> create_dataset(const std::string& name, bool archive, const DatasetOptions& options = {},

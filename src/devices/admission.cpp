@@ -104,7 +104,7 @@ CatalogPtr Admission::tell_of_doubts(CatalogPtr catalog) {
       doubts_.lacking_in(dataset, !admin_.stale(), SensorChooser(dataset, settings_, names_));
   // The first step takes on the sensors that it knows, and they do not wait for a silent directory.
   if (specs.empty() || (admin_.stale() && adopted_.empty())) return catalog;
-  const auto told = admin_.register_sensors(dataset.name, specs);
+  const auto told = admin_.register_sensors(dataset.name, specs, 0, &dataset);
   if (!told) log_event(Level::warning, "admission_delayed", {{"why", told.error().message}});
   return admin_.cached();
 }
@@ -286,7 +286,7 @@ void Admission::register_new(const Dataset& dataset, std::span<const Request> re
     specs[place->second] = request.choice.spec;
   }
   const Result<std::vector<SensorId>> ids =
-      admin_.register_sensors(settings_.dataset, specs, 0, dataset.sensors.size());
+      admin_.register_sensors(settings_.dataset, specs, 0, &dataset);
   if (ids) {
     const CatalogPtr catalog = admin_.cached();
     std::vector<Request> granted;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/fail.h"
 #include "wire/name_mark.h"
@@ -225,6 +226,20 @@ bool awaits_a_name(const Catalog& catalog, const Change& change) {
     if (dataset->find(spec.name) == nullptr) names.emplace(spec.name, beginning_of_time);
   }
   return !names.empty() && !find_last_held(*dataset, names, std::nullopt);
+}
+
+Result<> check_names_stand(const Dataset& dataset, const RegisterSensors& change) {
+  if (!change.names_version || *change.names_version >= dataset.settings_version) return {};
+  std::unordered_set<std::string_view> names;
+  for (const SensorSpec& spec : change.sensors) names.insert(spec.name);
+  for (const LabelChange& each : dataset.label_changes) {
+    if (each.version <= *change.names_version) continue;
+    const std::string& was = each.before.name;
+    const std::string& is = dataset.find(each.sensor)->name;
+    if (was != is && (names.contains(was) || names.contains(is)))
+      return fail(ErrorCode::unavailable, "sensor '{}' has just been renamed to '{}'", was, is);
+  }
+  return {};
 }
 
 Result<> date_reused_names(const Dataset& dataset, Edits& edits) {

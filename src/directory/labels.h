@@ -17,6 +17,9 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now);
 // Whether it registers a name which the last sensor to bear it has yet to give up.
 bool awaits_a_name(const Catalog& catalog, const Change& change);
 
+// Refuses a registration that goes by names which have changed since its `names_version`.
+Result<> check_names_stand(const Dataset& dataset, const RegisterSensors& change);
+
 // Gives each new sensor of `edits` the instant up to which its name was another's, if it was.
 Result<> date_reused_names(const Dataset& dataset, Edits& edits);
 

@@ -150,6 +150,7 @@ Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset
       !sane) {
     return fail(ErrorCode::invalid, "the dataset's rate cannot be {}", change.dataset_rate);
   }
+  TRY(check_names_stand(dataset, change));
   Edits edits;
   std::unordered_set<std::string_view> seen;
   std::vector<const SensorSpec*> fresh;

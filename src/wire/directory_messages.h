@@ -78,6 +78,9 @@ struct RegisterSensors {
   std::vector<GroupId> beside;  // Groups that this writer uses already.
   // How many sensors the asker knows of. Later ones are another's, and are left as they are.
   std::optional<std::uint32_t> known;
+  // The `settings_version` by which the asker chose these names. It is refused as unavailable if a
+  // sensor has since been renamed from or to one of them.
+  std::optional<std::uint64_t> names_version;
 };
 
 struct RenameSensor {

@@ -56,6 +56,27 @@ TEST_F(LabelChanges, ApplyOnlyPastWhatTheGroupMayHaveAnswered) {
   EXPECT_THAT(names_at(12s + 1ns), ElementsAre("new", "south"));
 }
 
+TEST_F(LabelChanges, RefuseARegistrationThatWentByTheOldNames) {
+  const std::uint64_t before = live().settings_version;
+  const auto tag = [&](const std::string& name, std::uint64_t names_version) {
+    return change(RegisterSensors{.dataset = "live",
+                                  .sensors = {{.name = name, .tags = {{"bay", "2"}}}},
+                                  .known = 2,
+                                  .names_version = names_version});
+  };
+  ASSERT_TRUE(rename(north, "east", 10s));
+  hear(north, 12s, 12s);
+  for (const char* name : {"north", "east"}) {
+    const auto refused = tag(name, before);
+    ASSERT_FALSE(refused) << name;
+    EXPECT_EQ(refused.error().code, ErrorCode::unavailable);
+  }
+  EXPECT_TRUE(tag("south", before));
+  EXPECT_TRUE(tag("south", before));
+  EXPECT_TRUE(tag("east", live().settings_version));
+  EXPECT_EQ(live().sensors.size(), 2U);
+}
+
 TEST_F(LabelChanges, ReachNeitherBackToAStalledBoundNorAheadToAWildClock) {
   ASSERT_TRUE(rename(north, "a", 10s));
   hear(north, 2s, 11s);
