@@ -321,6 +321,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   }
   if (sensors.empty()) contents.recordings.push_back(std::move(all));
   std::vector<bool> are_stat;
+  are_stat.reserve(columns.values.size());
   for (const CsvColumns::Value& value : columns.values)
     are_stat.push_back(columns.stats[value.column] != CsvColumns::Stat::none);
   StatCounts stat;

@@ -120,6 +120,7 @@ Result<> apply_unit_column(Recording& recording) {
 
 void apply_stat_column(Recording& recording, StatCounts& counts, const std::vector<bool>& known) {
   std::vector<Heading> headings;
+  headings.reserve(recording.sensor.channels.size());
   for (const Channel& channel : recording.sensor.channels) headings.push_back({channel.name});
   std::vector<std::size_t> bad;
   bool has_unread = false;
