@@ -380,11 +380,14 @@ void ReplicaStore::save_checkpoint() {
   checkpoint_size_ = checkpoints_.back().place.size;
 }
 
-void ReplicaStore::note_what_is_final() {
+void ReplicaStore::note_what_has_long_been_final() {
+  note_final_if_new(std::exchange(final_at_last_call_, below_frontier()));
+}
+
+void ReplicaStore::note_final_if_new(Instant through) {
   const Instant known =
       std::max(noted_final_, checkpoints_.empty() ? base->at() : checkpoints_.back().at);
-  const Instant then = std::exchange(final_at_last_call_, below_frontier());
-  if (then <= known || index.weight_between(known, then) == 0) return;
+  if (through <= known || index.weight_between(known, through) == 0) return;
   noted_final_ = below_frontier();
   log.append(EndEntry{.final_through = noted_final_});
 }

@@ -131,10 +131,11 @@ class ReplicaStore {
   // Appends the edge to the log, if the last checkpoint there is far enough back.
   void save_checkpoint();
 
-  // Notes the frontier in the log, if records have been final since the last call with no
-  // checkpoint to say so. After a restart nobody else may be able to, and a merge would have to
-  // drop them.
-  void note_what_is_final();
+  // Notes the frontier in the log, if records are final with no checkpoint to say so. After a
+  // restart nobody else may be able to, and a merge would have to drop them.
+  void note_what_is_final() { note_final_if_new(below_frontier()); }
+  // The same, but only if they were at the last call too, since this note needs a sync of its own.
+  void note_what_has_long_been_final();
 
   // Fills in which part of this replica's log a base with these streams would still need.
   void describe_log(Base& next) const;
@@ -161,6 +162,7 @@ class ReplicaStore {
   void note_moves(const BatchEntry& entry);
   void follow_moves();
   void follow_delivery();
+  void note_final_if_new(Instant through);
   std::size_t stride(bool awaited) const;
   bool advance_tails();
   bool advance_edge();

@@ -301,6 +301,10 @@ class StoredHistory final : public History {
                         queries_.any_parked();
     // A live checkpoint rides along with a batch, so that it never costs a sync of its own.
     if ((tidies && store_.log.waiting()) || lane_ == Lane::archive) store_.save_checkpoint();
+    if (now.steady >= note_at_ && store_.log.waiting() && lane_ == Lane::log && !is_full()) {
+      note_at_ = now.steady + timing::tick;
+      store_.note_what_is_final();
+    }
     store_.log.flush(lane_);
     const bool behind = tidies && store_.advance(awaited_);
     if (tidies && !behind && lane_ == Lane::log) tidy_at_ = now.steady + timing::tick / 2;
@@ -350,7 +354,7 @@ class StoredHistory final : public History {
       store_.log.keep_spares(!short_of_room && !is_finished());
       if (short_of_room) cleaner_.start(free_bytes_);
       if (lane_ == Lane::log && !is_full()) {
-        store_.note_what_is_final();
+        store_.note_what_has_long_been_final();
         store_.log.flush(lane_);
       }
       // The directory or an open archive may write nothing more for days. This entry ends no
@@ -450,6 +454,7 @@ class StoredHistory final : public History {
   bool upkeep_is_due_ = false;
   Instant others_stable_ = end_of_time;
   Uptime tidy_at_ = long_ago;
+  Uptime note_at_ = long_ago;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;
   Uptime next_full_tick_ = long_ago;

@@ -28,6 +28,7 @@ struct AskChunk {
       false;                // It will fetch nothing above the base, so that need not stay put.
   Bytes ref;                // The FileRef, by which the peer can find the file in its tier.
   std::uint8_t chunks = 1;  // It would take so many in one answer.
+  bool knows_held_rollups = false;  // For a backup.
 };
 
 // What a replica asks its peers while it is in doubt, and what they answer.

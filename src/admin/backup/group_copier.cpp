@@ -191,7 +191,8 @@ Result<Bytes> GroupCopier::download(NodeId node, const storage::FileRef& ref) {
     const AskChunk ask{.serial = calls_.next_serial(),
                        .file = file,
                        .offset = bytes.size(),
-                       .ref = serialize(ref)};
+                       .ref = serialize(ref),
+                       .knows_held_rollups = true};
     const FileChunk chunk = TRY(calls_.call<CopyMessage, FileChunk>(
         node, {copy_.id, ask}, timing::chunk_patience,
         [&](const FileChunk& each) { return each.serial == ask.serial; }));

@@ -56,6 +56,8 @@ Result<> check_room(const Folder& folder, std::uint64_t bytes) {
   return fail({ErrorCode::no_space, {}});
 }
 
+bool is_block(const FileRef& file) { return file.level == 0 && !file.is_late(); }
+
 Spans spans_of_blocks(std::vector<FileRef> files) {
   std::erase_if(files, [](const FileRef& file) { return file.is_late() || file.is_rollup(); });
   return spans_of(files);
@@ -255,10 +257,40 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   // O8. Otherwise replicas could pass such a span round for ever.
   if (const Spans gone = common(store_.ever_let_go, spans_of_blocks(copy_->in_tier)); !gone.empty())
     offer->kept = either(without(offer->kept, gone), {{offer->horizon, end_of_time}});
+  if (const Spans gone = common(copy_->unsound_there.value_or(Spans()), spans_of(overdue_blocks()));
+      !gone.empty()) {
+    offer->horizon = std::max(offer->horizon, gone.back().to);
+    offer->kept = without(offer->kept, gone);
+  }
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;
   copy_->plan.reset();
+}
+
+// The damaged ones that have outlived the retention, and stay only for their rollups. With a tier
+// there are none, since its object may be sound, or be put back.
+std::vector<FileRef> Copier::overdue_blocks() const {
+  std::vector<FileRef> blocks;
+  if (!retention_.rollup() || store_.remote) return blocks;
+  const Base& base = *store_.base;
+  const Instant expiry = retention_.expiry(std::max(store_.below_frontier(), base.at()));
+  std::ranges::copy_if(damaged_, std::back_inserter(blocks), [&](const FileRef& file) {
+    return is_block(file) && file.to > base.rollups.through && file.to <= expiry;
+  });
+  return blocks;
+}
+
+// The peer cannot give this file. If that holds up the retention, the merge goes on as though the
+// peer had deleted the span, and so keeps this replica's sound slices. Returns whether it does.
+bool Copier::do_without(const FileRef& file) {
+  if (!repairs() || overdue_blocks().empty()) return false;
+  const Spans more = is_block(file) ? Spans{span_of(file)} : Spans();
+  const Spans all = either(copy_->unsound_there.value_or(Spans()), more);
+  if (std::exchange(copy_->unsound_there, all) == all) return false;
+  RARE_PATH("a peer has no sound copy of what holds up the retention");
+  copy_->setbacks = 0;
+  return true;
 }
 
 // What this replica can answer for, of the retention and the holds.
@@ -288,7 +320,9 @@ void Copier::adopt(Base next) {
 
 // Horizons stay apart once a retention has been lengthened. A repair can wait for the best peer.
 bool Copier::may_find_a_better_peer(const MergePlan& plan) {
-  const Spans& missing = missing_with_[copy_->peer] = common(plan.better_elsewhere, own_spans());
+  const Spans unrolled = retention_.rollup() ? Spans{{plan.rollups.through, end_of_time}} : Spans();
+  const Spans& missing = missing_with_[copy_->peer] =
+      either(common(plan.better_elsewhere, own_spans()), common(plan.losses.records, unrolled));
   return !missing.empty() && std::ranges::any_of(peers_, [&](NodeId peer) {
     const auto known = missing_with_.find(peer);
     return known == missing_with_.end() ||
@@ -317,6 +351,7 @@ void Copier::plan_a_merge() {
   std::erase_if(copy_->goal.damaged, [this](const FileRef& file) {
     return !repairs() && damaged_in_tier_.contains(file.name);
   });
+  if (copy_->unsound_there) copy_->goal.damaged = overdue_blocks();
   job_ = true;
   const Tree own = store_.tree();
   run_on_files(
@@ -326,10 +361,14 @@ void Copier::plan_a_merge() {
         if (!plan || (tier && tier->failure())) return stop_copy();
         // If this copy fails, those that the plan has found are still to be repaired.
         for (const FileRef& file : plan->damaged) repair(file);
+        // It would take the peer's whole history, and lose the sound slices.
+        if (plan->rises && copy_->unsound_there) return stop_copy();
         if (!plan->rises && may_find_a_better_peer(*plan)) return stop_copy();
         // The log stays, so the offer does not age.
         if (!plan->rises) copy_->offered = never;
-        for (const FileRef& file : plan->damaged) copy_->unsound.insert(file.name);
+        for (const FileRef& file : plan->damaged) {
+          if (!copy_->mended.contains(file.name)) copy_->unsound.insert(file.name);
+        }
         // An index may have had all that the last plan needed of it, and lack what is needed now.
         const Spans& needed = plan->from_peer->kept;
         if (!copy_->unsound.empty() || !common(copy_->complete_without, needed).empty())
@@ -428,12 +467,14 @@ void Copier::on_file(const Result<>& saved) {
     repair_pause_ = timing::repair_pause;
   } else if (saved) {
     const bool was_here = copy_->unsound.erase(copy_->lacking.back().name) > 0;
+    if (was_here) copy_->mended.insert(copy_->lacking.back().name);
     if (repairs() && !was_here) copy_->added.push_back(copy_->lacking.back());
     copy_->lacking.pop_back();
     copy_->setbacks = 0;
   } else if (saved.error().code == ErrorCode::no_space) {
     out_of_room_ = true;
-  } else if (++copy_->setbacks < setbacks_max) {
+  } else if (++copy_->setbacks < setbacks_max ||
+             (!copy_->lacking.empty() && do_without(copy_->lacking.back()))) {
     copy_->offer.reset();
     copy_->lacking.clear();
   } else {

@@ -54,6 +54,7 @@ class Copier {
     MergeGoal goal;
     std::shared_ptr<const MergePlan> plan;
     std::set<FileName> unsound;  // Files that are here, but must be fetched all the same.
+    std::set<FileName> mended;   // Of those. A later plan must not have them fetched again.
     Uptime offered;
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
     std::vector<FileRef> lacking;
@@ -62,6 +63,9 @@ class Copier {
     Spans complete_without;  // Beneath those, the files of these spans were not looked for.
     unsigned round = 0;      // Each is less polite than the last.
     unsigned setbacks = 0;
+    // Set once a repair is only for the blocks that hold up the retention. The peer has no sound
+    // copy of these spans either.
+    std::optional<Spans> unsound_there;
     bool adopting = false;
   };
 
@@ -72,6 +76,8 @@ class Copier {
   void download(NodeId peer, const FileRef& file, Duration pause);
   void finish_download(Now now);
   void take_offer(const Bytes& bytes, Now now);
+  std::vector<FileRef> overdue_blocks() const;
+  bool do_without(const FileRef& file);
   Spans own_spans() const;
   bool would_lose(const Base& next) const;
   bool may_find_a_better_peer(const MergePlan& plan);

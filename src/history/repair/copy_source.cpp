@@ -27,9 +27,11 @@ std::size_t bytes_for(const AskChunk& ask, const HistoryShape& shape) {
 }
 
 // A `backup` up to 0.6.0, which gives no `ref`, would keep a base that lists rollups without their
-// files, in place of a backup that can be restored.
+// files, in place of a backup that can be restored. So would one of 0.7.0, with those that are
+// held.
 bool would_leave_files_out(Peer asker, const AskChunk& ask, const Base& base) {
-  return !is_node(asker) && ask.ref.empty() && !base.rollups.roots.empty();
+  if (is_node(asker) || ask.knows_held_rollups || base.rollups.roots.empty()) return false;
+  return ask.ref.empty() || !base.rollups.held.empty();
 }
 
 }  // namespace

@@ -39,8 +39,12 @@ class Planner {
     Base part = peers_;
     part.kept = TRY(fill_gaps());
     part.late.files = goal_.rises ? take_peers_late_log() : TRY(mend_late_log());
-    plan_.rollups = takes_peers_rollups() ? peers_.rollups : own_.rollups;
-    if (!takes_peers_rollups()) part.rollups = {};
+    const bool makes_up = !goal_.rises && peer_has_rolled_up_what_is_lost();
+    if (makes_up && peers_.rollups.through > goal_.logged_through)
+      return fail(ErrorCode::unavailable, "the peer's rollups are ahead of this replica");
+    const bool takes_rollups = makes_up || takes_peers_rollups();
+    plan_.rollups = takes_rollups ? peers_.rollups : own_.rollups;
+    if (!takes_rollups) part.rollups = {};
     plan_.from_peer = std::make_shared<const Base>(std::move(part));
     if (in_doubt_ && !plan_.better_elsewhere.empty())
       return fail(ErrorCode::unavailable, "the disk will not read a file that the peer lacks");
@@ -57,6 +61,16 @@ class Planner {
         has_all_rollups_of(peers_, own_);
     return (are_better || std::ranges::any_of(goal_.damaged, &FileRef::is_rollup)) &&
            through >= own_.horizon && through <= own_.at();
+  }
+
+  // And all else that this replica could.
+  bool peer_has_rolled_up_what_is_lost() const {
+    const Rollups& theirs = peers_.rollups;
+    if (theirs.through <= own_.rollups.through || theirs.through < own_.horizon) return false;
+    const Spans due = common(theirs.kept(), {{own_.rollups.through, theirs.through}});
+    const Spans lost = common(plan_.losses.records, due);
+    return without(lost, theirs.covered) != lost && has_all_rollups_of(peers_, own_) &&
+           without(common(plan_.kept, due), theirs.covered).empty();
   }
 
   Result<> check_that_entries_stay() const {

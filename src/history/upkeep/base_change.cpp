@@ -75,6 +75,7 @@ Result<BaseChange> change_rollups(Tree& tree, const RollupStep& step) {
   auto expired = roll_up(tree, step, change.checkpoint.latest.rows(), change.base.rollups);
   if (!expired && tree.damaged()) return BaseChange{.damaged = tree.damaged(), .postponed = true};
   change.dropped = TRY(std::move(expired));
+  change.damaged = tree.damaged();
   return change;
 }
 

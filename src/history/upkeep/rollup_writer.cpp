@@ -258,9 +258,15 @@ Result<> index_rollups(Tree& tree, Duration every, Rollups& rollups) {
       });
       if (end > rollups.through || last - first < 2) {
         rollups.roots.push_back(*first++);
-      } else {
-        TRY(write_parent(tree, {std::exchange(first, last), last}, level, rollups));
+        continue;
       }
+      const std::span<const FileRef> children(std::exchange(first, last), last);
+      Tree reader = tree;
+      const Result<> written = write_parent(reader, children, level, rollups);
+      if (written) continue;
+      if (!reader.damaged()) return fail(written.error());
+      tree = reader;
+      std::ranges::copy(children, std::back_inserter(rollups.roots));
     }
   }
   return {};

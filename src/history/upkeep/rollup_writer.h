@@ -28,7 +28,8 @@ inline Instant round_up(Instant at, Duration step) { return round_down(at - 1ns,
 Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const Records& picture,
                                      Rollups& rollups);
 
-// Puts a file over the roots of each span of the grid that `rollups.through` has passed.
+// Puts a file over the roots of each span of the grid that `rollups.through` has passed. If one
+// of those is damaged they stay roots, and `tree` names it.
 Result<> index_rollups(Tree& tree, Duration every, Rollups& rollups);
 
 }  // namespace freezeframe::storage

@@ -123,36 +123,41 @@ struct Merge : testing::Test {
   Instant end;
 };
 
-TEST_F(Merge, ARestartedReplicaKeepsItsLogPastTheLastCheckpoint) {
-  rig.shape.checkpoint_bytes = 1 << 20;
-  rig.restart();
-  rig.configure(keeping(std::nullopt, 1));
-  live(rig, 200ms);
-  rig.run(3s);
-  rig.restart();
-  first.configure(keeping(1s, 2));
-  live(first, 3s);
-  for (Rig* each : {&first, &rig}) each->configure(keeping(std::nullopt, 3));
-  rig->copy_base(first.node);  // No config has the cuts of its streams any more.
-  rig.run_with({&first}, 2s);
-  ASSERT_EQ(rig->base(), first->base());
+// The replica is killed this long after its last batch, and a peer deletes all that it has.
+struct MergeAfterAKill : Merge {
+  void come_back(Duration idle) {
+    rig.shape.checkpoint_bytes = 1 << 20;
+    rig.restart();
+    rig.configure(keeping(std::nullopt, 1));
+    live(rig, 200ms);
+    rig.run(idle);
+    rig.restart();
+    first.configure(keeping(1s, 2));
+    live(first, 3s);
+    for (Rig* each : {&first, &rig}) each->configure(keeping(std::nullopt, 3));
+    rig->copy_base(first.node);  // No config has the cuts of its streams any more.
+    rig.run_with({&first}, 2s);
+    ASSERT_EQ(rig->base(), first->base());
+  }
+
+  static constexpr Instant in_the_last_batch = start + 195ms;
+};
+
+TEST_F(MergeAfterAKill, KeepsItsLogPastTheLastCheckpoint) {
+  come_back(3s);
+  EXPECT_TRUE(rig.ask(DigestQuery{event}));
+  EXPECT_TRUE(rig.ask(DigestQuery{in_the_last_batch}));
+}
+
+TEST_F(MergeAfterAKill, KeepsWhatItSavedJustBefore) {
+  come_back(0s);
   EXPECT_TRUE(rig.ask(DigestQuery{event}));
 }
 
-TEST_F(Merge, AReplicaKeepsWhatItSavedJustBeforeItWasKilled) {
-  rig.shape.checkpoint_bytes = 1 << 20;
-  rig.restart();
-  rig.configure(keeping(std::nullopt, 1));
-  live(rig, 200ms);
-  rig.restart();
-  first.configure(keeping(1s, 2));
-  live(first, 3s);
-  for (Rig* each : {&first, &rig}) each->configure(keeping(std::nullopt, 3));
-  rig->copy_base(first.node);
-  rig.run_with({&first}, 2s);
-  ASSERT_EQ(rig->base(), first->base());
-  const ExpectedToFail known("DigestQuery{event}");
-  EXPECT_TRUE(rig.ask(DigestQuery{event}));
+TEST_F(MergeAfterAKill, KeepsItsVeryLastBatch) {
+  come_back(0s);
+  const ExpectedToFail known("in_the_last_batch");
+  EXPECT_TRUE(rig.ask(DigestQuery{in_the_last_batch}));
 }
 
 TEST_F(Merge, EveryIndexIsWrittenAgainFromTheBlocks) {

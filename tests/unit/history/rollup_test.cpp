@@ -1,4 +1,6 @@
 // Summaries that outlive their records.
+#include <gmock/gmock.h>
+
 #include "history/upkeep/rollup_file.h"
 #include "history/upkeep/rollup_writer.h"
 #include "log/twin_file.h"
@@ -31,9 +33,18 @@ std::vector<std::string> lines_of(const SummaryQuery& query, const QueryAnswer& 
 
 Folder folder_of(Rig& rig) { return {&rig.disk, "group"}; }
 
-Rollups rollups_of(Rig& rig) {
+Base base_of(Rig& rig) {
   const Bytes bytes = TwinFile(folder_of(rig), base_name).recover().value();
-  return codec::Reader(bytes).next<Base>().rollups;
+  return codec::Reader(bytes).next<Base>();
+}
+
+Rollups rollups_of(Rig& rig) { return base_of(rig).rollups; }
+
+void flip_first_byte(Rig& rig, const FileRef& file) {
+  const std::string path = folder_of(rig).path_of("history/" + file_name(file.name));
+  Bytes bytes = rig.disk.files().at(path);
+  bytes.front() ^= 0x10;
+  rig.disk.put(path, bytes);
 }
 
 class Rollup : public testing::TestWithParam<std::uint64_t> {
@@ -159,6 +170,22 @@ TEST_P(Rollup, KeepsItsOwnStepAndGoesByItsOwnRetention) {
   EXPECT_EQ(rollups_of(rig).bytes, 0);
 }
 
+TEST_P(Rollup, GetsAFinerStepForEveryRecordThatIsWithinTheRetention) {
+  settings.retention = 300ms;
+  settings.rollup = 2ms;  // A leaf has 120 ms.
+  reconfigure();
+  while (traffic.frontier() < start + 580ms) live(1);
+  const Instant due = round_up(traffic.frontier() - 300ms, every);
+  ASSERT_GT(rig->horizon(), start);
+  traffic.config.former_rollups = {{due, 2ms}};
+  settings.rollup = every;
+  reconfigure();
+  live(50);
+  ASSERT_GT(rig->horizon(), due + 100ms);
+  expect_same(rig, {due, due + 100ms, 1000});
+  expect_same(rig, {start, start + 400ms, 2});
+}
+
 TEST_P(Rollup, StaysWhileItIsHeldThoughLaterOnesExpire) {
   settings.rollup_retention = 100ms;
   settings.rollup_holds = {{start + 20ms, start + 150ms}};
@@ -175,6 +202,25 @@ TEST_P(Rollup, StaysWhileItIsHeldThoughLaterOnesExpire) {
   EXPECT_LT(rollups_of(rig).bytes, bytes);
 }
 
+TEST_P(Rollup, ThatIsHeldIsNotLeftOutByABackupOfAnEarlierRelease) {
+  const auto gets_the_base = [&](bool knows) {
+    rig.sent.clear();
+    const AskChunk ask{
+        .needs_no_batches = true, .ref = serialize(FileRef()), .knows_held_rollups = knows};
+    rig->on_message(client_peer(1), ask, rig.now);
+    rig.run();
+    return !std::get<FileChunk>(rig.sent.at(0).second).bytes.empty();
+  };
+  settings.rollup_retention = 100ms;
+  settings.rollup_holds = {{start + 20ms, start + 150ms}};
+  reconfigure();
+  live(5);
+  EXPECT_TRUE(gets_the_base(false));
+  live(35);
+  EXPECT_FALSE(gets_the_base(false));
+  EXPECT_TRUE(gets_the_base(true));
+}
+
 TEST_P(Rollup, OfAnEarlierReleaseGivesWayToAPeers) {
   Rig other(NodeId{1});
   other.configure(traffic.config);
@@ -184,8 +230,7 @@ TEST_P(Rollup, OfAnEarlierReleaseGivesWayToAPeers) {
   rig.stop();
   const Folder folder = folder_of(rig);
   const TwinFile file(folder, base_name);
-  const Bytes bytes = file.recover().value();
-  Base base = codec::Reader(bytes).next<Base>();
+  Base base = base_of(rig);
   base.rollups.whole_from = end_of_time;
   ASSERT_TRUE(file.save(serialize(base)));
   rig.restart();
@@ -198,7 +243,125 @@ TEST_P(Rollup, OfAnEarlierReleaseGivesWayToAPeers) {
   expect_same(rig, query);
 }
 
+TEST_P(Rollup, ThatIsDamagedEverywhereDoesNotStopTheRetention) {
+  live(5);
+  FileRef damaged;
+  while (damaged.size == 0) {
+    live(1);
+    const Rollups rollups = rollups_of(rig);
+    if (!rollups.roots.empty() && !rollups.roots.back().has_children())
+      damaged = rollups.roots.back();
+  }
+  flip_first_byte(rig, damaged);
+  live(40);
+  ASSERT_GT(rig->horizon(), damaged.to + 300ms);
+  expect_same(rig, {damaged.to, damaged.to + 300ms, 3});
+  EXPECT_THAT(rig->usage().trouble, testing::HasSubstr(file_name(damaged.name)));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Rollup, testing::Range<std::uint64_t>(1, 4));
+
+// Three replicas with the same blocks, which have yet to get a retention.
+class RollupOfDamage : public Rollup {
+ protected:
+  RollupOfDamage() {
+    traffic.config.revisions_from = beginning_of_time;
+    retain(std::nullopt);
+    live(30, {&second, &third});
+    for (Rig* each : all) each->run(1s);
+    Tree tree({&rig.disk, "group/history"}, std::make_shared<Base>(base_of(rig)));
+    blocks = tree.list([](const FileRef&) { return true; }).value();
+    std::erase_if(blocks, [&](const FileRef& file) {
+      const std::vector starts = TreeFile::open(tree.folder(), file)->contents().slice_starts;
+      return starts.size() < 2 || starts[1] == file.to;
+    });
+  }
+
+  void retain(std::optional<Duration> retention) {
+    settings.retention = retention;
+    ++settings.version;
+    for (Rig* each : all) each->configure(traffic.config);
+  }
+
+  // Only these hear each other.
+  void go_on(Duration time, const std::vector<Rig*>& peers) {
+    for (; time > 0s; time -= 1s) {
+      live(1, {&second, &third});
+      rig.run_with(peers, 1s);
+    }
+  }
+
+  void expect_all_but(const std::vector<FileRef>& damaged) {
+    for (Rig* each : all) {
+      ASSERT_GT((*each)->horizon(), blocks.back().to);
+      EXPECT_EQ((*each)->usage().trouble, "");
+      const Rollups rollups = rollups_of(*each);
+      const Spans holes = without({{start, rollups.through}}, rollups.covered);
+      EXPECT_EQ(holes.size(), damaged.size());
+      EXPECT_TRUE(without(holes, spans_of(damaged)).empty());
+      for (const Hold hole : holes) {
+        EXPECT_FALSE(std::ranges::count(spans_of(damaged), hole)) << "sound slices are lost";
+        EXPECT_EQ(each->ask(SummaryQuery{start, round_up(hole.to, every)}).error().code,
+                  ErrorCode::expired);
+      }
+      for (const Hold span : common(rollups.covered, {{start, end_of_time}}))
+        expect_same(*each, {round_up(span.from, every), round_down(span.to, every)});
+    }
+  }
+
+  Rig second{NodeId{1}};
+  Rig third{NodeId{2}};
+  const std::vector<Rig*> all{&rig, &second, &third};
+  std::vector<FileRef> blocks;  // Those of several slices.
+};
+
+TEST_P(RollupOfDamage, LeavesOutOnlyWhatNoReplicaCanRead) {
+  const std::vector<FileRef> damaged{blocks.at(1), blocks.at(5)};
+  for (Rig* each : all) {
+    for (const FileRef& block : damaged) flip_first_byte(*each, block);
+  }
+  retain(20ms);
+  go_on(30s, {&second, &third});
+  expect_all_but(damaged);
+}
+
+TEST_P(RollupOfDamage, IsNotHeldUpByABlockThatThePeerCanGive) {
+  for (Rig* each : all) flip_first_byte(*each, blocks.at(1));
+  for (const std::size_t place : {3, 4, 5}) flip_first_byte(rig, blocks.at(place));
+  for (const std::size_t place : {1, 3, 4, 5})
+    EXPECT_FALSE(rig.ask(RangeQuery{blocks[place].from, blocks[place].to}));
+  retain(20ms);
+  go_on(30s, {&second, &third});
+  expect_all_but({blocks[1]});
+}
+
+TEST_P(RollupOfDamage, WaitsForAPeerThatIsAway) {
+  for (Rig* each : {&rig, &second}) flip_first_byte(*each, blocks.at(1));
+  retain(20ms);
+  go_on(20s, {&second});
+  EXPECT_LE(rig->horizon(), blocks[1].to);
+  go_on(20s, {&second, &third});
+  expect_all_but({});
+}
+
+TEST_P(RollupOfDamage, ComesFromAPeerThatHasDeletedTheBlock) {
+  flip_first_byte(rig, blocks.at(1));
+  retain(20ms);
+  go_on(3s, {});
+  for (Rig* each : {&second, &third}) each->run(1s);
+  go_on(20s, {&second, &third});
+  expect_all_but({});
+}
+
+TEST_P(RollupOfDamage, WritesNothingOffWithinTheRetention) {
+  for (Rig* each : all) flip_first_byte(*each, blocks.at(1));
+  retain(1h);
+  go_on(20s, {&second, &third});
+  EXPECT_TRUE(base_of(rig).keeps(start, traffic.frontier()));
+  EXPECT_THAT(rig->usage().trouble, testing::HasSubstr(file_name(blocks[1].name)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RollupOfDamage, testing::Range<std::uint64_t>(1, 4));
 
 TEST(RolledAngles, HaveTheirMeansInEitherUnitWithinAFullTurn) {
   Rig rig;
