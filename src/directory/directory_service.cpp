@@ -78,6 +78,10 @@ class DirectoryService::Impl {
 
   const std::vector<SharedBytes>& entries() const { return log_.entries(); }
 
+  std::vector<std::string> troubles(Now now) const {
+    return is_writer(now) ? editor_->troubles(now) : std::vector<std::string>();
+  }
+
  private:
   static bool is_for_the_writer(const DirectoryMessage& message) {
     // A copy that has lain in a cut link must not find its way, unless it could be withdrawn.
@@ -226,6 +230,8 @@ void DirectoryService::on_disconnect(Peer peer, Now now) { impl_->on_disconnect(
 const std::vector<SharedBytes>& DirectoryService::entries() const { return impl_->entries(); }
 
 bool DirectoryService::is_writer(Now now) const { return impl_->is_writer(now); }
+
+std::vector<std::string> DirectoryService::troubles(Now now) const { return impl_->troubles(now); }
 
 Uptime DirectoryService::on_turn(Now now) { return impl_->on_turn(now); }
 

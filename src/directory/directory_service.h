@@ -31,6 +31,9 @@ class DirectoryService {
   const std::vector<SharedBytes>& entries() const;
   bool is_writer(Now now) const;
 
+  // What the writer keeps failing to do, for `status`.
+  std::vector<std::string> troubles(Now now) const;
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;

@@ -55,8 +55,9 @@ Result<Group::Replacement> plan_drain(const Catalog& catalog, const Group& group
               raw(leaving), describe_group(group.id));
 }
 
-std::optional<Group> next_drain_step(const Catalog& catalog, const FactsByNode& nodes,
-                                     const std::function<const GroupStatus&(GroupId)>& status_of) {
+Result<std::optional<Group>> next_drain_step(
+    const Catalog& catalog, const FactsByNode& nodes,
+    const std::function<const GroupStatus&(GroupId)>& status_of) {
   if (catalog.drained.empty() || catalog.restoring != 0) return std::nullopt;
   std::multiset<NodeId> copying;
   for (const auto& [id, group] : catalog.groups) {
@@ -68,13 +69,17 @@ std::optional<Group> next_drain_step(const Catalog& catalog, const FactsByNode& 
     return given_up;
   }
   if (copying.size() >= moves_at_once) return std::nullopt;
+  std::optional<Error> obstacle;
   for (const auto& [id, group] : catalog.groups) {
     if (group.replacement || group.state == Group::State::forming ||
         !is_on_a_drained_node(catalog, group)) {
       continue;
     }
     const Result<Group::Replacement> move = plan_drain(catalog, group, status_of(id), nodes);
-    if (!move) continue;
+    if (!move) {
+      obstacle = move.error();
+      continue;
+    }
     // Planning is costly, and a thousand archives may be waiting for the same few nodes.
     if (copying.contains(move->joining)) break;
     RARE_PATH("directory: a replica leaves a drained node");
@@ -82,6 +87,7 @@ std::optional<Group> next_drain_step(const Catalog& catalog, const FactsByNode& 
     moving.replacement = *move;
     return moving;
   }
+  if (obstacle && copying.empty()) return fail(*obstacle);
   return std::nullopt;
 }
 

@@ -28,6 +28,8 @@ class Editor {
   bool in_charge() const;
   bool deposed() const;
 
+  std::vector<std::string> troubles(Now now) const { return reconciler_.troubles(now); }
+
  private:
   struct Request {
     Peer from{};

@@ -220,6 +220,25 @@ bool Reconciler::has_peer_of_another_release() const {
          });
 }
 
+// A new writer has yet to hear every node, and a restart explains as much.
+bool Reconciler::LastError::has_lasted(Now now) const {
+  return since_ <= now.steady - timing::trails_after;
+}
+
+// One dead node troubles all its groups alike, so the first stands for them.
+std::vector<std::string> Reconciler::troubles(Now now) const {
+  std::vector<std::string> found;
+  const auto stuck = std::ranges::find_if(
+      watches_, [&](const auto& each) { return each.second.replacing.has_lasted(now); });
+  if (stuck != watches_.end()) {
+    found.push_back("the directory cannot replace a dead replica: " +
+                    stuck->second.replacing.message());
+  }
+  if (draining_.has_lasted(now))
+    found.push_back("the directory cannot go on with a drain: " + draining_.message());
+  return found;
+}
+
 Instant Reconciler::stable_beside(const Dataset& dataset, GroupId group) const {
   Instant stable = end_of_time;
   if (dataset.archive) return stable;
@@ -315,7 +334,10 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
     if (std::optional<Group> moved = with_roster_of(*elsewhere, group)) return {PutGroup{*moved}};
   }
   const Config* config = config_of(watch.status);
-  if (config == nullptr) return {};
+  if (config == nullptr) {
+    watch.replacing = {};  // That it has no majority says more.
+    return {};
+  }
   if (std::optional<Group> changed = with_roster_of(*config, group)) {
     if (watch.joining)
       nodes_.on_copied(*watch.joining, best_informed(watch.status)->stored_bytes, now);
@@ -350,7 +372,7 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
         return edits;
     }
   }
-  return replace_the_dead(catalog, group, watch, now);
+  return watch.replacing.note(replace_the_dead(catalog, group, watch, now), now);
 }
 
 Edits Reconciler::review_losses(const Catalog& catalog, const Group& group, const Watch& watch) {
@@ -413,8 +435,8 @@ Edits Reconciler::review_dataset(const Catalog& catalog, const Dataset& dataset)
   return edits;
 }
 
-Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch,
-                                   Now now) {
+Result<Edits> Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch,
+                                           Now now) {
   const auto last_call = std::exchange(watch.last_call, std::nullopt);
   const auto is_dead = [&](NodeId node) {
     const auto found = watch.dead_for.find(node);
@@ -426,7 +448,7 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
     // It ends only when the whole new roster is up, so any death there must be dealt with first.
     const bool stayer_died =
         !is_dead(group.replacement->leaving) && std::ranges::any_of(group.roster, is_dead);
-    if (!stayer_died && !is_dead(group.replacement->joining)) return {};
+    if (!stayer_died && !is_dead(group.replacement->joining)) return Edits();
     RARE_PATH("directory: a replacement is given up");
     if (is_dead(group.replacement->joining)) {
       failed_to_join_.insert(group.replacement->joining);
@@ -434,18 +456,18 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
     }
     Group without = group;
     without.replacement.reset();
-    return {PutGroup{std::move(without)}};
+    return Edits{PutGroup{std::move(without)}};
   }
-  if (!catalog.replace_after) return {};
+  if (!catalog.replace_after) return Edits();
   const auto dead = std::ranges::find_if(group.roster, is_dead);
-  if (dead == group.roster.end() || !check_can_replace(group, watch.status, *dead) ||
-      !check_stayers_reach_the_tier(watch.status, *dead, replicas_of(group)))
-    return {};
+  if (dead == group.roster.end()) return Edits();
+  TRY(check_can_replace(group, watch.status, *dead));
+  TRY(check_stayers_reach_the_tier(watch.status, *dead, replicas_of(group)));
   const ReplicaStatus& best = *best_informed(watch.status);
   // A group whose frontier moves evicts a dead member. If it has not, the fault is in the link from
   // here.
   const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
-  if (evicts && contains(best.view.members, *dead)) return {};
+  if (evicts && contains(best.view.members, *dead)) return Edits();
   std::set<NodeId> running = nodes_.running(now);
   if (needs_release_0_7(catalog, group))
     std::erase_if(running, [&](NodeId node) { return !nodes_.find(node, now)->facts; });
@@ -468,17 +490,17 @@ Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, W
   if (!joining && (joining = choose_replacement(catalog, group, *dead, running, room))) {
     failed_to_join_.clear();  // Any may have room by now, so each is tried again in turn.
   }
-  if (!joining) return {};
+  if (!joining) return fail(joining.error());
   // All of that may be a round old, so the node must also leave new questions unanswered.
   const bool was_called = last_call && last_call->first == *dead;
   watch.last_call = was_called ? *last_call : std::pair(*dead, Duration{});
   if (!was_called) hasten(group.id);
-  if (watch.last_call->second < last_call_length(catalog)) return {};
+  if (watch.last_call->second < last_call_length(catalog)) return Edits();
   RARE_PATH("directory: a dead replica is replaced");
   nodes_.unsettle(*joining, now);  // The dead node may be back before this one is moved on.
   Group with = group;
   with.replacement = {*dead, *joining};
-  return {PutGroup{std::move(with)}};
+  return Edits{PutGroup{std::move(with)}};
 }
 
 // A step must be judged by where the nodes are now.
@@ -486,9 +508,10 @@ Edits Reconciler::review_spread(const Catalog& catalog, Now now) {
   if (PutNodes news = nodes_.news_for(catalog, now); !news.nodes.empty()) return {std::move(news)};
   const auto size_of = [&](const Group& group) { return size_if_idle(catalog, group); };
   spread_at_ = now.steady + quiet_interval(catalog);
-  std::optional<Group> moving =
+  std::optional<Group> moving = draining_.note(
       next_drain_step(catalog, spreader_.ready_nodes(catalog, nodes_, now),
-                      [this](GroupId id) -> const GroupStatus& { return watches_[id].status; });
+                      [this](GroupId id) -> const GroupStatus& { return watches_[id].status; }),
+      now);
   if (!moving) moving = spreader_.next_step(catalog, nodes_, size_of, now);
   if (!moving) return {};
   spreading_.insert(moving->id);

@@ -40,11 +40,33 @@ class Reconciler {
 
   Uptime due() const { return due_; }
 
+  // Why a dead replica is not being replaced, and why a drain stands still.
+  std::vector<std::string> troubles(Now now) const;
+
   // Sends the requests that are due, and returns the edits that the answers so far call for.
   // All of `catalog` must be saved. `own` is the directory's config.
   Edits tend(const Catalog& catalog, const Config& own, Now now);
 
  private:
+  // The outcome of a step that the reconciler keeps trying. Whatever its code, an error holds up
+  // only that step: nothing is given up for it, and the next review tries again.
+  class LastError {
+   public:
+    // Gives the step's value, or an empty one.
+    template <class T>
+    T note(Result<T> outcome, Now now) {
+      since_ = outcome ? never : std::min(since_, now.steady);
+      if (!outcome) message_ = outcome.error().message;
+      return std::move(outcome).value_or(T());
+    }
+    bool has_lasted(Now now) const;
+    const std::string& message() const { return message_; }
+
+   private:
+    std::string message_;
+    Uptime since_ = never;
+  };
+
   struct Watch {
     GroupStatus status;                     // Of the replicas that have answered lately.
     std::map<NodeId, Duration> silent_for;  // Since each last answered.
@@ -59,6 +81,7 @@ class Reconciler {
     Duration seek_interval{};
     // Its frontier, and when that was first heard.
     std::pair<Instant, Uptime> passed{beginning_of_time, long_ago};
+    LastError replacing;
     Life life{};
     Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
@@ -73,7 +96,7 @@ class Reconciler {
   Edits review_labels(const Dataset& dataset, GroupId group);
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
-  Edits replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch, Now now);
+  Result<Edits> replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   Edits review_spread(const Catalog& catalog, Now now);
   std::optional<std::uint64_t> size_if_idle(const Catalog& catalog, const Group& group) const;
   static Uptime rests_until(const Catalog& catalog, const Group& group, const Watch& watch);
@@ -103,6 +126,7 @@ class Reconciler {
   std::set<NodeId> failed_to_join_;
   Uptime ask_nodes_at_ = long_ago;
   Uptime spread_at_ = long_ago;
+  LastError draining_;
   std::set<GroupId> spreading_;  // When the step of one ends, the next may begin at once.
   std::set<std::pair<GroupId, NodeId>> deleted_;  // Replicas of dropped groups that have said so.
   Uptime seek_at_ = long_ago;

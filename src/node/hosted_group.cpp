@@ -553,6 +553,7 @@ ReplicaStatus HostedGroup::status(Now now) const {
   status.full = usage.full || no_space;
   status.growth = usage.growth;
   status.frontier_speed = parts_->speed.at(status.frontier, now.steady);
+  if (parts_->directory) status.warnings = parts_->directory->troubles(now);
   status.tier = parts_->cuts ? parts_->cuts->trouble() : usage.tier;
   if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {
     status.waiting_for.clear();  // It has not been listening for its peers.

@@ -172,7 +172,7 @@ void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, N
     status.canvassed = {canvass, process_, unused->drained, unused};
   status.canvassed->place = host_.tier.run.place_checksum();
   if (group == directory_group) {
-    status.warnings = warnings_;
+    status.warnings.insert(status.warnings.end(), warnings_.begin(), warnings_.end());
     status.node = facts_;
     const auto past = groups_.lower_bound(directory_group);
     status.free_group_id = past == groups_.begin() ? 0 : raw(std::prev(past)->first) + 1;
