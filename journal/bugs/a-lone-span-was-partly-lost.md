@@ -8,8 +8,12 @@
 
 **Fix.** A replica notes its frontier in the log if no checkpoint follows a record within two ticks. A backup copies the dataset again from each replica that has a span which the folder lacks, as an earlier copy.
 
-**Other ways, wrong turns, and what is left.** Having every replica fetch every span would fill a disk that had deleted them for room. The last 2 s before a kill can still go: a replica cannot note that a record is final before it knows, and a note for each batch would double the syncs.
+**Other ways, wrong turns, and what is left.** Having every replica fetch every span would fill a disk that had deleted them for room. A note with a sync of its own for each batch would double the syncs.
 
-**Test.** `Merge.ARestartedReplicaKeepsItsLogPastTheLastCheckpoint` and `test_a_backup_copies_one_of_each_replica`.
+**Narrowed later.** That left the last 2 s before a kill. A note now also rides along with the next write, at most every 20 ms, and an idle group writes every 100 ms.
 
-**Cost.** At most one more small write and sync a second, in a group that takes under about 512 kB a second.
+**Why the rest cannot be mended.** A replica learns that a batch is final only after it has stored it. Killed in between, it has the same disk whether its peers then kept the batch or cut the stream before it. Once they have deleted the span and forgotten the stream, nothing tells the two apart, and to answer could contradict what readers were given. Keeping the end of every stream while a replica is away would let the config grow without bound.
+
+**Test.** `MergeAfterAKill.*` and `test_a_backup_copies_one_of_each_replica`.
+
+**Cost.** Up to 50 small entries a second in the log. At most one more small write and sync a second, in a group that takes under about 512 kB a second.

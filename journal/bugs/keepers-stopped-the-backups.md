@@ -14,6 +14,8 @@
 
 **What is left.** After all of a dataset's nodes have moved at once, uploads wait for an operator, with a warning. No rule can let that go on and also stop an image. For the same reason, an image of a stopped cluster of 0.7.0 passes for its upgrade.
 
+**New disks in the upgrade.** We looked again for a way to let those go on. Release 0.7.0 noted only each replica's host in the tier, and no address or path in a data folder. So folders that are all copied to new disks are, byte for byte, a copy that runs on the same hosts at other ports. Letting one in lets the other delete history, so it waits.
+
 **Test.** `model/keeper.pml`, `TenureTest.*`, `test_tier_copies.py` and `test_the_next_writer_of_the_directory_tells_of_a_drop`.
 
 **Cost.** After every node of a dataset has been upgraded in one stop, uploads wait about 20 s. A new group waits up to 4 s for the directory's word.

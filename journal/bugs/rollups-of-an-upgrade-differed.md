@@ -10,6 +10,8 @@
 
 **Other ways, wrong turns, and what is left.** Refusing every old rollup with a bad record would have made stored history unreadable. So where all three are of 0.7.0 they agree on that release's answer. An upgraded replica gives its old answer until a peer has replied.
 
+**Why those cannot be mended.** A rollup outlives its records, and the values that it left out went with them. Records stay only under a hold, and a summary within a hold already reads those. Making that part of the rollups again would change an answer that 0.7.0 has given. That answer is true as it stands, since its `bad` counts what it left out.
+
 **Test.** `Rollup.OfAnEarlierReleaseGivesWayToAPeers`.
 
 **Cost.** Two small messages a second for each peer, while a replica has rollups of 0.7.0.

@@ -1,5 +1,9 @@
 #include "tier/auditor.h"
 
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
 #include "history/tree.h"
 
 namespace freezeframe::tier {
@@ -24,22 +28,99 @@ Result<bool> mend_object(Round& round, Uploader& uploader, const FileRef& file) 
   return true;
 }
 
+// Adds the last leaf that begins before `from`, and any index that ends with it. What is beneath an
+// index that cannot be read is passed over.
+void add_leaf_before(storage::Tree& tree, std::vector<FileRef> files, Instant& from,
+                     std::vector<FileRef>& found) {
+  const Instant before = std::exchange(from, beginning_of_time);
+  for (;;) {
+    const auto last = std::find_if(files.rbegin(), files.rend(), [&](const FileRef& file) {
+      return file.from < before && tree.base().keeps(file);
+    });
+    if (last == files.rend()) return;
+    const FileRef file = *last;
+    from = file.from;
+    const bool descends = file.has_children() && tree.open(file, [&](storage::TreeFile& index) {
+      files = index.contents().children;
+      return Result<>();
+    });
+    if (!descends || file.to <= before) found.push_back(file);
+    if (!descends) return;
+  }
+}
+
+// Half a megabyte or four objects a round, and at least one object in `audit_every`. It is quicker
+// where a pass would otherwise take too long.
+Duration pause_after(std::uint64_t size, std::uint64_t all_bytes, const Timing& timing) {
+  using Seconds = std::chrono::duration<double>;
+  const double rounds = std::max(static_cast<double>(size) / (512 << 10), 0.25);
+  const double share = static_cast<double>(size) / static_cast<double>(all_bytes + 1);
+  return std::chrono::ceil<Duration>(std::min<Seconds>(
+      {rounds * timing.round_pause, timing.audit_every(), share * timing.audit_pass_max}));
+}
+
 }  // namespace
 
 Result<> Auditor::run(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files) {
-  const std::vector<FileRef>& suspects = round.in.suspects;
   std::erase_if(findings_, [&](const auto& each) {
-    return std::ranges::count(suspects, each.first, &FileRef::name) == 0;
+    return std::ranges::count(round.in.suspects, each.first, &FileRef::name) == 0;
   });
-  const bool is_due = round.in.now >= due_;
-  if (is_due) {
-    due_ = round.in.now + round.in.timing.audit_every();
-    ++turn_;
-    for (const FileRef& file : next_files(round, files)) {
-      TRY(check(round, file));
-      // Objects are seldom lost alone, so the next round looks at the next.
-      if (TRY(mend_object(round, uploader, file))) due_ = round.in.now;
+  TRY(go_on(round, uploader, files));
+  return check_suspects(round);
+}
+
+Result<> Auditor::go_on(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files) {
+  const storage::Base& base = *round.in.base;
+  const Timing& timing = round.in.timing;
+  const std::uint64_t all_bytes = base.tree_bytes + base.rollups.bytes + base.late.bytes();
+  // What a slow round has missed is not made up for, or uploads would wait ever longer.
+  due_ = std::max(due_, round.in.now - timing.round_pause);
+  for (Budget budget(round.out); due_ < round.in.now && budget.allows_more();) {
+    const std::vector<FileRef> next = next_files(round, files);
+    if (next.empty()) {
+      place_ = {};
+      break;
     }
+    for (const FileRef& file : next) {
+      budget.spend_a_request();
+      budget.spend(file.size);
+      TRY(check(round, file));
+      // Objects are seldom lost alone, so the next follows soon after one that is mended.
+      const bool mended = TRY(mend_object(round, uploader, file));
+      const Duration pause = pause_after(file.size, all_bytes, timing);
+      due_ += mended ? timing.round_pause / 4 : pause;
+    }
+  }
+  return {};
+}
+
+// The blocks come first, then the rollups, and then the late log. Empty at the end of a pass.
+std::vector<FileRef> Auditor::next_files(const Round& round,
+                                         const std::shared_ptr<TierFiles>& files) {
+  const storage::Base& base = *round.in.base;
+  storage::Folder folder = round.in.files;
+  folder.tier = std::make_shared<storage::TierAccess>(files, true);
+  storage::Tree tree(folder, round.in.base);
+  std::vector<FileRef> found;
+  while (found.empty() && place_.blocks_from > beginning_of_time)
+    add_leaf_before(tree, base.roots, place_.blocks_from, found);
+  while (found.empty() && place_.rollups_from > beginning_of_time)
+    add_leaf_before(tree, base.rollups.roots, place_.rollups_from, found);
+  if (!found.empty()) return found;
+  for (const storage::LateRef& late : base.late.files) {
+    if (late.file.name > place_.late_through && (found.empty() || late.file.name < found[0].name))
+      found = {late.file};
+  }
+  if (!found.empty()) place_.late_through = found[0].name;
+  return found;
+}
+
+Result<> Auditor::check_suspects(Round& round) {
+  const std::vector<FileRef>& suspects = round.in.suspects;
+  const bool is_due = round.in.now >= suspect_due_;
+  if (is_due) {
+    suspect_due_ = round.in.now + round.in.timing.audit_every();
+    ++turn_;
   }
   for (std::size_t nth = 0; nth < suspects.size(); ++nth) {
     const FileRef& file = suspects[nth];
@@ -51,33 +132,6 @@ Result<> Auditor::run(Round& round, Uploader& uploader, const std::shared_ptr<Ti
   }
   if (!findings_.empty()) round.note_trouble(findings_.begin()->second);
   return {};
-}
-
-// The next block and the next rollup, any index that begins with either, and a file of the late
-// log.
-std::vector<FileRef> Auditor::next_files(const Round& round,
-                                         const std::shared_ptr<TierFiles>& files) {
-  storage::Folder folder = round.in.files;
-  folder.tier = std::make_shared<storage::TierAccess>(files, true);
-  std::vector<FileRef> found;
-  storage::Tree tree(folder, round.in.base);
-  const auto add_next_leaf = [&](const std::vector<FileRef>& roots, Instant& through) {
-    const Instant after = std::exchange(through, beginning_of_time);
-    bool has_leaf = false;
-    std::ignore = tree.list(roots, [&](const FileRef& file) {
-      if (has_leaf || file.to <= after) return false;
-      has_leaf = !file.has_children();
-      through = file.to;
-      if (has_leaf || file.from >= after) found.push_back(file);
-      return true;
-    });
-  };
-  add_next_leaf(round.in.base->roots, checked_through_);
-  add_next_leaf(round.in.base->rollups.roots, rollups_checked_through_);
-  if (const std::optional<FileRef>& damaged = tree.damaged()) found.push_back(*damaged);
-  const std::vector<storage::LateRef>& late = round.in.base->late.files;
-  if (!late.empty()) found.push_back(late[turn_ % late.size()].file);
-  return found;
 }
 
 // The scrubber sees to a file that is on the disk.

@@ -1,4 +1,4 @@
-// Looks for damage among the objects of a replica's files.
+// Looks for damage among the objects of a replica's files. It reads them all back, in passes.
 #pragma once
 
 #include "tier/round.h"
@@ -7,18 +7,34 @@
 
 namespace freezeframe::tier {
 
+// How far a pass has got. It goes back in time, so that it ends however fast files are added.
+// Stored as it is.
+struct AuditPlace {
+  Instant blocks_from = end_of_time;
+  Instant rollups_from = end_of_time;
+  FileName late_through{};  // By name, since their list changes meanwhile.
+
+  bool operator==(const AuditPlace&) const = default;
+};
+
 class Auditor {
  public:
-  // Blocks. It checks a suspect, and now and then the next file.
+  explicit Auditor(AuditPlace place = {}) : place_(place) {}
+
+  // Blocks. It checks the files that are due, and the suspects.
   Result<> run(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files);
 
+  const AuditPlace& place() const { return place_; }
+
  private:
+  Result<> go_on(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files);
   std::vector<FileRef> next_files(const Round& round, const std::shared_ptr<TierFiles>& files);
+  Result<> check_suspects(Round& round);
   Result<> check(Round& round, const FileRef& file);
 
+  AuditPlace place_;
   Uptime due_ = long_ago;
-  Instant checked_through_ = beginning_of_time;
-  Instant rollups_checked_through_ = beginning_of_time;
+  Uptime suspect_due_ = long_ago;
   std::size_t turn_ = 0;
   std::map<FileName, std::string> findings_;  // Of the suspects.
 };

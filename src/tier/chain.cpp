@@ -61,6 +61,7 @@ Result<std::optional<Bytes>> Versions::read_news(bool rereads) {
     return fail(ErrorCode::unavailable, "{} is gone from it. Is it mounted, and the right one?",
                 folder_);
   }
+  went_back_ |= latest < number_;
   if (latest == 0 || (latest == number_ && !rereads)) return std::nullopt;
   for (std::uint64_t back = 0; back < std::min(latest, versions_kept); ++back) {
     std::optional<Bytes> payload = TRY(read(latest - back));

@@ -30,6 +30,8 @@ class Versions {
   bool has_vanished() const { return has_vanished_; }
   // Once: the key of a version for which an earlier one has stood in.
   std::string take_lost() { return std::exchange(lost_, {}); }
+  // Once: whether the latest has been an earlier one, as when the store is put back from a copy.
+  bool take_went_back() { return std::exchange(went_back_, false); }
 
  private:
   Result<std::uint64_t> newest();
@@ -40,6 +42,7 @@ class Versions {
   std::string folder_;
   std::uint64_t number_ = 0;
   bool has_vanished_ = false;
+  bool went_back_ = false;
   std::string lost_;
 };
 
@@ -55,6 +58,7 @@ class Chain {
 
   bool has_vanished() const { return versions_.has_vanished(); }
   std::string take_lost() { return versions_.take_lost(); }
+  bool take_went_back() { return versions_.take_went_back(); }
 
   Result<> refresh() { return take_news(false); }
 

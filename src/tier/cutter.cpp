@@ -68,10 +68,16 @@ std::optional<Cut> choose_cut(const Candidates& candidates, bool earliest) {
   return std::nullopt;
 }
 
-// A count that has been read was true by then. No wall clock and no object's date enters into it.
+// No wall clock and no object's date enters into it. Another writer may have counted less of an
+// outage, and have begun a grace by its own count. So after its change, this one goes on from
+// there.
 Duration Cutter::count_to(Uptime now) {
-  count_began_ = std::min(count_began_.value_or(never), now - cuts_.latest().count);
-  return now - *count_began_;
+  const Cuts& saved = cuts_.latest();
+  if (!counter_ || saved.numbered != counter_->numbered ||
+      (saved.count != counter_->read && saved.count != counter_->given))
+    counter_ = {.began = now - saved.count, .numbered = saved.numbered};
+  counter_->read = saved.count;
+  return counter_->given = now - counter_->began;
 }
 
 GroupObjects& Cutter::objects_of(const DatasetHead& head, GroupId group) {
@@ -80,9 +86,10 @@ GroupObjects& Cutter::objects_of(const DatasetHead& head, GroupId group) {
       .first->second;
 }
 
-void Cutter::keep_for_grace(Cuts& cuts, Cut cut, Now now) const {
+void Cutter::keep_for_grace(Cuts& cuts, Cut cut, Now now) {
   RARE_PATH("tier: a cut is kept for its grace");
   cuts.earlier.push_back({++cuts.numbered, std::move(cut), cuts.count + timing_.grace, now.wall});
+  if (counter_ && counter_->numbered + 1 == cuts.numbered) counter_->numbered = cuts.numbered;
 }
 
 Result<> Cutter::check_branch(const Cuts& cuts) const {
@@ -235,7 +242,7 @@ Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& datase
 Result<> Cutter::tend_dropped(const DatasetHead& head, const MayChange& may_change, Now now) {
   TRY(cuts_.refresh());
   TRY(check_branch(cuts_.latest()));
-  const Duration count = count_to(now.steady);
+  count_to(now.steady);
   // With no objects at all it was purged already, or is of a restore that never got to its end.
   const bool has_objects = cuts_.exists() || !TRY(store_->list(folder_of(life_), "", 1)).empty();
   if (!has_objects) {
@@ -255,7 +262,7 @@ Result<> Cutter::tend_dropped(const DatasetHead& head, const MayChange& may_chan
     TRY(cuts_.change([&](Cuts& next) -> Result<> {
       TRY(check_branch(next));
       next.branch = branch_;
-      next.count = std::max(next.count, count);
+      next.count = count_to(now.steady);
       if (next.latest) keep_for_grace(next, *std::exchange(next.latest, std::nullopt), now);
       if (!next.purge_at) next.purge_at = next.count + timing_.grace;
       return {};

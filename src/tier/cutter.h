@@ -31,6 +31,14 @@ class Cutter {
   bool is_purging() const { return purging_.has_value(); }
 
  private:
+  struct Counter {
+    Uptime began;  // By this process's clock.
+    // As the cuts have them, unless another writer has changed those.
+    std::uint32_t numbered = 0;
+    Duration read{};
+    Duration given{};
+  };
+
   Duration count_to(Uptime now);
   GroupObjects& objects_of(const DatasetHead& head, GroupId group);
   Result<> check_branch(const Cuts& cuts) const;
@@ -40,7 +48,7 @@ class Cutter {
   Result<> audit(const DatasetEntries& dataset);
   Result<std::optional<Cut>> next_cut(const DatasetEntries& dataset);
   Result<std::vector<Piece>> upload_catalogue(const DatasetEntries& dataset);
-  void keep_for_grace(Cuts& cuts, Cut cut, Now now) const;
+  void keep_for_grace(Cuts& cuts, Cut cut, Now now);
   Result<> tend_dropped(const DatasetHead& head, const MayChange& may_change, Now now);
   // Returns whether all that can go has gone.
   Result<bool> purge(GroupObjects& objects);
@@ -56,7 +64,7 @@ class Cutter {
   Term branch_;
   bool checked_ = false;
   Uptime audit_due_ = long_ago;
-  std::optional<Uptime> count_began_;                     // By this process's clock.
+  std::optional<Counter> counter_;
   std::pair<std::size_t, std::vector<Piece>> catalogue_;  // Of so many entries.
   Uptime rests_until_ = long_ago;
   Duration rest_while_empty_ = timing_.round_pause;

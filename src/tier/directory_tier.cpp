@@ -1,6 +1,7 @@
 #include "tier/directory_tier.h"
 
 #include "tier/cutter.h"
+#include "tier/setback.h"
 #include "wire/message.h"
 
 namespace freezeframe::tier {
@@ -33,12 +34,13 @@ class DirectoryTier::Cutters {
       const Result<> done = cutter.run(
           dataset, now, branch, [&] { return warrant.renew(heard, is_dropped, now.steady); });
       outcome.has_more |= done && cutter.is_purging();
-      // The tier of a dropped dataset may well be gone.
-      if (is_dropped && (!done || cutter.knows_of_the_drop())) continue;
-      std::string why = done ? warrant.doubt() : done.error().message;
+      if (is_dropped && (done ? cutter.knows_of_the_drop()
+                              : setback_of(done.error().code) == Setback::out_of_reach))
+        continue;
+      std::string why = done ? warrant.doubt() : describe_setback(done.error());
       if (why.empty() && !is_dropped) why = cutter.flaw();
       if (why.empty()) continue;
-      // Whatever its code, an error ends only this dataset's round, and hides no other's.
+      // An error ends only this dataset's round, and hides no other's.
       if (!outcome.trouble) outcome.trouble = {url};
       std::string& shown = outcome.trouble->trouble;
       shown += fmt::format("{}the tier {}, in the cuts of '{}': {}", shown.empty() ? "" : "; ", url,

@@ -1,6 +1,7 @@
 #include "tier/group_tier.h"
 
 #include "base/check.h"
+#include "tier/setback.h"
 
 namespace freezeframe::tier {
 namespace {
@@ -280,8 +281,7 @@ void GroupTier::take_status(RoundOutcome outcome, const RoundInputs& inputs) {
   if (outcome.failure) {
     next.failing = true;
     next.stored_through = status_.stored_through;
-    next.trouble = (outcome.failure->code == ErrorCode::no_space ? "it is full: " : "") +
-                   outcome.failure->message;
+    next.trouble = describe_setback(*outcome.failure);
   } else if (next.stored_through >= catch_up_to_) {
     caught_up_at_ = inputs.now;
     catch_up_to_ = inputs.base->at();

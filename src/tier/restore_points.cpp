@@ -1,5 +1,7 @@
 #include "tier/restore_points.h"
 
+#include <algorithm>
+
 #include "tier/chain.h"
 #include "tier/pieces.h"
 
@@ -29,6 +31,29 @@ Result<> read_cuts(const std::shared_ptr<ObjectStore>& store, Life life, Chain<C
   return fail(ErrorCode::damaged, "every object in {} is missing", cuts_of(life));
 }
 
+// Once a dropped dataset's grace is over, its folder keeps only what others have pinned.
+bool has_a_cut(const Cuts& cuts) {
+  return (cuts.latest || !cuts.earlier.empty()) &&
+         cuts.count < cuts.purge_at.value_or(Duration::max());
+}
+
+// One request for each. The store may hold others' files too, which need not be readable.
+std::vector<Life> lives_with_folders(ObjectStore& store) {
+  constexpr int requests_max = 4096;
+  std::vector<Life> lives;
+  std::string after;
+  for (int request = 0; request < requests_max && after < "g"; ++request) {
+    const Result<std::vector<std::string>> keys = store.list("", after, 1);
+    if (!keys || keys->empty()) break;
+    const std::size_t slash = keys->front().find('/');
+    after = keys->front().substr(0, slash);
+    if (slash == std::string::npos) continue;
+    if (const auto life = life_in_mark(std::string(lives_folder) + after)) lives.push_back(*life);
+    after += "/~";
+  }
+  return lives;
+}
+
 }  // namespace
 
 Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectStore>& store) {
@@ -41,7 +66,13 @@ Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectS
     const Result<> read = read_cuts(store, *life, cuts);
     if (!read && read.error().code != ErrorCode::damaged) return fail(read.error());
     if (!read) found[*life] = fail(read.error());
-    if (cuts.latest().latest || !cuts.latest().earlier.empty()) found[*life] = cuts.latest();
+    if (has_a_cut(cuts.latest())) found[*life] = cuts.latest();
+  }
+  // A mark may be lost.
+  for (const Life life : lives_with_folders(*store)) {
+    if (std::ranges::binary_search(marks, mark_of(life))) continue;
+    Chain<Cuts> cuts(store, cuts_of(life));
+    if (cuts.refresh() && has_a_cut(cuts.latest())) found[life] = cuts.latest();
   }
   return found;
 }

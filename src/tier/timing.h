@@ -14,6 +14,8 @@ struct Timing {
   Duration snapshot_every = 10s;
   // What an operator drops or shortens can be restored for this long.
   Duration grace = 7 * 24h;
+  // Each replica reads all its objects back within this, if the tier is quick enough.
+  Duration audit_pass_max = 30 * 24h;
 
   // Each replica leaves a task to the one before it in the roster for this long.
   Duration stagger() const { return 2 * round_pause; }
@@ -23,7 +25,7 @@ struct Timing {
   Duration doubt_after() const { return 3 * stagger(); }
   // Work that has waited this long is an alert.
   Duration overdue() const { return 6 * snapshot_every; }
-  // Each replica reads one of its evicted files back this often.
+  // Each replica reads one of its objects back at least this often.
   Duration audit_every() const { return snapshot_every; }
 };
 

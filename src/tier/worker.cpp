@@ -1,6 +1,7 @@
 #include "tier/worker.h"
 
 #include "tier/copy_pins.h"
+#include "tier/setback.h"
 
 namespace freezeframe::tier {
 namespace {
@@ -18,33 +19,6 @@ bool has_evicted(Round& round) {
     }
     files = round.children_of(*oldest).value_or(std::vector<FileRef>());
   }
-}
-
-// After any error, `status` shows it, and the next round tries the same task again.
-bool lets_the_round_go_on(ErrorCode code) {
-  switch (code) {
-    // A full tier still lets what it has be evicted, and deleted.
-    case ErrorCode::no_space:
-      return true;
-    // The later tasks would meet the same.
-    case ErrorCode::unavailable:
-    case ErrorCode::overloaded:
-    case ErrorCode::unstable:
-    case ErrorCode::denied:
-    case ErrorCode::usage:
-    case ErrorCode::failed:
-    // The tier is not as this replica took it to be, so nothing may be evicted or deleted.
-    case ErrorCode::damaged:
-    case ErrorCode::not_found:
-    case ErrorCode::lost:
-    case ErrorCode::expired:
-    case ErrorCode::invalid:
-    case ErrorCode::mismatch:
-    case ErrorCode::rejected:
-    case ErrorCode::unsafe:
-      break;
-  }
-  return false;
 }
 
 }  // namespace
@@ -84,7 +58,7 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
 Result<> Worker::work_in_doubt(Round& round) {
   round.note_trouble(tenure_.doubt());
   uploader_ = {};
-  TRY(auditor_.run(round, uploader_, files_));
+  TRY(audit(round));
   TRY(evictor_.run(round, uploader_));
   if (tenure_.doubt().empty() || round.in.replicas.empty()) return {};
   return pin_for_a_copy(round, place_);
@@ -96,7 +70,7 @@ void Worker::work_as_a_keeper(Round& round) {
       [&] { return returned_.run(round); },
       [&] { return uploader_.run(round); },
       [&] { return snapshots_.run(round, uploader_); },
-      [&] { return auditor_.run(round, uploader_, files_); },
+      [&] { return audit(round); },
       [&] { return evict(round); },
       [&] { return review_pins_of_copies(round, place_); },
       [&]() -> Result<> {
@@ -109,7 +83,7 @@ void Worker::work_as_a_keeper(Round& round) {
     const Result<> done = task();
     if (done) continue;
     if (!round.out.failure) round.out.failure = done.error();
-    if (&task == tasks.data() || !lets_the_round_go_on(done.error().code)) break;
+    if (&task == tasks.data() || setback_of(done.error().code) != Setback::no_room) break;
   }
 }
 
@@ -147,8 +121,9 @@ Result<> Worker::renew_tenure(Round& round) {
         ErrorCode::unsafe,
         "a forced recovery has given up this replica's history, so it stores nothing there");
   }
-  // The tier may have been emptied since the last round, or another mounted in its place.
-  if (objects_.manifest().claim_of(round.in.node) == nullptr) forget_what_is_stored();
+  // Since the last round the tier may have been emptied or put back, or another mounted there.
+  if (objects_.manifests.take_went_back() || objects_.manifest().claim_of(round.in.node) == nullptr)
+    forget_what_is_stored();
   if (!checked_) {
     TRY(check_conditional_writes(*objects_.store));
     TRY(folder_.save(note_name, note_));
@@ -181,6 +156,17 @@ Result<> Worker::tend_pin(Round& round) {
   if (tended || !knows) return tended;
   round.note_trouble(tended.error().message);
   return {};
+}
+
+// A pass may take longer than a node runs, so the note has its place.
+Result<> Worker::audit(Round& round) {
+  Result<> done = auditor_.run(round, uploader_, files_);
+  if (round.in.now >= note_due_ && note_.audited != auditor_.place()) {
+    note_due_ = round.in.now + round.in.timing.overdue();
+    note_.audited = auditor_.place();
+    std::ignore = folder_.save(note_name, note_);
+  }
+  return done;
 }
 
 // The note tells a replica that starts while the tier is down which files a newcomer can do

@@ -1,5 +1,5 @@
-// The rounds of one replica on one tier, and what they remember from one to the next. None of that
-// is stored: a replica that starts finds out again from the receipts.
+// The rounds of one replica on one tier, and what they remember from one to the next. Little of
+// that is stored: a replica that starts finds out again from the receipts.
 #pragma once
 
 #include "tier/auditor.h"
@@ -20,6 +20,7 @@ struct Note {
   std::vector<TierSettings::Source> sources;
   // Its files up to here had receipts, and were old enough to evict.
   Instant evictable_through = beginning_of_time;
+  AuditPlace audited;  // Release 0.7.0 leaves it out.
 
   bool operator==(const Note&) const = default;
 };
@@ -39,6 +40,7 @@ class Worker {
   Result<> work_in_doubt(Round& round);
   Result<> claim(Round& round);
   Result<> tend_pin(Round& round);
+  Result<> audit(Round& round);
   Result<> evict(Round& round);
   void forget_what_is_stored();
   void look_for_obstacles(Round& round);
@@ -51,12 +53,13 @@ class Worker {
   Tenure tenure_;
   bool checked_ = false;
   Uptime pin_due_ = long_ago;
+  Uptime note_due_ = long_ago;
   std::pair<std::string, Uptime> lost_manifest_{"", long_ago};  // It is reported until then.
   ReturnedSpans returned_;
   Uploader uploader_;
   SnapshotWriter snapshots_{objects_};
   Evictor evictor_;
-  Auditor auditor_;
+  Auditor auditor_{note_.audited};
   Deleter deleter_;
 };
 

@@ -82,6 +82,8 @@ def test_a_backup_that_would_hide_saved_records_is_refused_and_the_last_stands(
     place(cluster, "relay", 0)
     cluster("at", "now", "--wait", "60s")
     own_clock(cluster, 3).set(-3600)
+    eventually(lambda: any("clock" in each and "node 3" in each for each in
+                           cluster.json("status", "--json", expect=None)["warnings"]))
     cluster.kill(4)
     eventually(lambda: cluster("at", "now", "--wait", "1s", expect=None).returncode == 3)
     save(cluster, "relay")  # Past the frontier of group 1, which still has a majority.

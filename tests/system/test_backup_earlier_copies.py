@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from clocks import DAY, Clock
 from harness import Cluster, Program, eventually
 from usage import (EXPIRED, MakeCluster, archived, digests, import_text, load, now, record, rows,
                    save, shifted, write)
@@ -174,6 +175,16 @@ def test_a_prune_deletes_only_what_it_is_asked_to(freezeframe: Program, dropped:
     report = freezeframe.json(*prune, "--older-than", "1ms", "--yes", "--json")
     assert kept(freezeframe, dropped) == [] and counts(report) == {"live": 1}
     assert report["bytes"] == bytes_in(dropped)
+
+
+def test_a_slow_clock_does_not_make_a_new_copy_old(
+        trio: Cluster, vault: Path, tmp_path: Path) -> None:
+    make_archive(trio, "event", 1)
+    back_up(trio, vault)
+    trio("dataset", "drop", "event", "--yes")
+    trio("backup", "--to", vault, env=Clock(tmp_path, -365 * DAY).env)
+    trio("backup", "--prune", vault, "--older-than", "90d", "--yes")
+    assert kept(trio, vault) == ["event"]
 
 
 def test_the_next_run_finishes_a_prune_that_was_killed(

@@ -209,3 +209,23 @@ def test_a_dataset_that_was_dropped_comes_before_its_dead_ancestor(site: Site) -
     eventually(lambda: listing(new, store)["earlier"])
     new("restore", "--from", store.url, "--dataset", "live")
     assert [each["values"]["v"] for each in picture(new, stamp)] == [2]
+
+
+def test_a_trial_that_was_dropped_does_not_hide_what_its_original_held(site: Site) -> None:
+    old = site.tiered(store := site.folder())
+    stamp = save(old, "relay", 1)
+    old("hold", "add", "now-1m", "now", "--why", "a fault")
+    old("dataset", "set", "live", "--retention", "1h", "--yes")
+    await_cut(old, store, now())
+    [original] = old.json("dataset", "list", "--json")["datasets"][0]["tier_folders"]
+    old.close()
+    new = site.cluster(store)
+    new("restore", "--from", store.url)
+    for hold in new.json("hold", "list", "--json")["holds"]:
+        new("hold", "drop", hold["id"])
+    await_cut(new, store, now())
+    new("dataset", "drop", "live", "--yes")
+    eventually(lambda: len(listing(new, store)["datasets"]) == 1)
+    assert "live@" in new("restore", "--from", store.url, expect=2).stderr
+    new("restore", "--from", store.url, "--dataset", f"live@{original.strip('/')}")
+    assert "a fault" in new("hold", "list").stdout and picture(new, stamp)

@@ -13,7 +13,7 @@ from test_spreading import Machines
 from test_tier_cuts import remove
 from test_tier_restore import restore
 from tiers import Site, answers, await_cut, await_eviction, fill, listing, site, troubles
-from usage import EXPIRED, digests, nanos, now, picture, save
+from usage import EXPIRED, digests, now, picture, save
 
 __all__ = ["site"]
 
@@ -33,7 +33,7 @@ def at_the_same_addresses(cluster: Machines) -> str:
 
 
 @contextlib.contextmanager
-def copy_of(site: Site, cluster: Machines, where: Where = on_other_hosts,
+def copy_of(site: Site, cluster: Machines, where: Where,
             has_keepers: bool = True) -> Iterator[Cluster]:
     """The original is left stopped. Release 0.7.0 left no keepers."""
     kill_nodes(cluster, *cluster.nodes)
@@ -64,8 +64,14 @@ def await_keepers(store: Folder, place: str, count: int) -> None:
 def await_new_cut(cluster: Cluster, store: Folder) -> None:
     """A group that was down for long needs a client's word for the time."""
     eventually(lambda: cluster("at", "now"))
-    instant = now()
-    eventually(lambda: nanos(cut_of(cluster, store)) >= nanos(instant), PATIENCE_S)
+    await_cut(cluster, store, now())
+
+
+def await_takeover(cluster: Cluster, store: Folder) -> None:
+    """With nobody to vouch for it, it first waits for a lull."""
+    folder = f"{cluster.dir.name}/node-".encode()
+    eventually(lambda: any(folder in each for each in keepers_in(store)))
+    await_new_cut(cluster, store)
 
 
 @pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
@@ -94,7 +100,8 @@ def test_a_copy_neither_deletes_nor_stores_anything(site: Site, where: Where) ->
     assert relay["values"]["v"] == 1
 
 
-def test_the_original_deletes_nothing_that_a_copy_has_evicted(site: Site) -> None:
+@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
+def test_the_original_deletes_nothing_that_a_copy_has_evicted(site: Site, where: Where) -> None:
     cluster = site.tiered(store := site.folder())
     # With any less, the log is not rewritten.
     cluster("dataset", "create", "brief", "--retention", "61s", "--tier", store.url,
@@ -102,7 +109,7 @@ def test_the_original_deletes_nothing_that_a_copy_has_evicted(site: Site) -> Non
     written = fill(cluster, dataset="brief")
     before = answers(cluster, written, "--dataset", "brief")
     await_eviction(cluster)
-    with copy_of(site, cluster) as copy:
+    with copy_of(site, cluster, where) as copy:
         eventually(lambda: copy("dataset", "set", "brief", "--retention", "forever"))
         eventually(lambda: list(store.path.glob("*/kept-for-copies/*")))
         start_nodes(cluster, *cluster.nodes)
@@ -115,13 +122,15 @@ def test_the_original_deletes_nothing_that_a_copy_has_evicted(site: Site) -> Non
     eventually(lambda: not store.files() and not troubles(cluster))
 
 
-def test_a_copy_takes_the_originals_place_once_the_operator_says_so(site: Site) -> None:
+@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
+def test_a_copy_takes_the_originals_place_once_the_operator_says_so(
+        site: Site, where: Where) -> None:
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, now())
-    with copy_of(site, cluster) as moved:
+    with copy_of(site, cluster, where) as moved:
         eventually(lambda: "/keepers/ in the tier" in troubles(moved))
         remove(store, "*/keepers")
-        await_new_cut(moved, store)
+        await_takeover(moved, store)
         eventually(lambda: not troubles(moved))
 
 
@@ -135,7 +144,7 @@ def test_a_copy_is_known_though_the_tier_has_no_keepers_yet(site: Site, where: W
         eventually(lambda: "in the cuts of 'live': this node may be a copy" in troubles(copy))
         assert cut_of(cluster, store) == cut
         start_nodes(cluster, *cluster.nodes)
-        await_new_cut(cluster, store)
+        await_takeover(cluster, store)
 
 
 @pytest.mark.parametrize("where", [on_other_hosts, at_the_same_addresses])
@@ -228,3 +237,14 @@ def test_a_clone_with_the_same_addresses_and_paths_is_no_keeper(site: Site) -> N
     start_nodes(cluster, *cluster.nodes)
     eventually(lambda: keepers_in(store) != keepers or "may be a copy" in cluster.log(0))
     assert keepers_in(store) == keepers
+
+
+@known_bug("it is taken for a copy, and waits for the operator", fails_at="not in troubles")
+def test_nodes_that_all_get_new_disks_in_their_upgrade_need_no_operator(site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
+    await_cut(cluster, store, now())
+    with copy_of(site, cluster, at_the_same_addresses, has_keepers=False) as moved:
+        cut = cut_of(cluster, store)
+        eventually(lambda: save(moved, "relay"))
+        eventually(lambda: "may be a copy" in troubles(moved) or cut_of(cluster, store) != cut)
+        assert "may be a copy" not in troubles(moved)

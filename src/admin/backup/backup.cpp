@@ -9,6 +9,7 @@
 #include "admin/backup/inventory.h"
 #include "admin/backup/live_cut.h"
 #include "admin/backup/lone_spans.h"
+#include "admin/backup/lost_span.h"
 #include "admin/backup/mending.h"
 #include "admin/timing.h"
 #include "runtime/clock.h"
@@ -332,6 +333,16 @@ class Backup {
     return {};
   }
 
+  // A prune goes by these dates, so this machine's slow clock must not make a copy seem old.
+  void date_new_copies(Manifest& manifest) {
+    if (manifest.copies_numbered == last_.copies_numbered) return;
+    const Instant present =
+        latest_present(admin_.status(), started_, beginning_of_time).value_or(started_);
+    for (EarlierCopy& copy : manifest.earlier) {
+      if (copy.number > last_.copies_numbered) copy.kept_since = std::max(started_, present);
+    }
+  }
+
   Result<Outcome> commit(const Catalog& catalog) {
     Manifest manifest{.cluster = admin_.cluster().id,
                       .taken_at = started_,
@@ -361,6 +372,7 @@ class Backup {
     for (const GroupCopy& group : manifest.groups) TRY(folder_.keep_twice(group.id, group.base));
     TRY(keep_earlier_copies(folder_, last_, TRY(contents_of(last_)).catalog, manifest));
     TRY(keep_further_copies(catalog, manifest));
+    date_new_copies(manifest);
     const std::vector<std::string> flaws = TRY(mend_earlier_copies(folder_, manifest, copiers_));
     Outcome outcome = outcome_of(folder_, manifest, TRY(contents_of(manifest)).catalog);
     TRY(folder_.commit(manifest));

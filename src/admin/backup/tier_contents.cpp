@@ -25,6 +25,12 @@ const tier::Cut& newest_of(const tier::Cuts& cuts) {
   return cuts.latest ? *cuts.latest : cuts.earlier.back().cut;
 }
 
+// Whether its last cut may lack something that it was restored with. Its holds had to go first,
+// and each drop or shortening has made an earlier copy.
+bool was_dropped_with_less(const tier::Cuts& cuts) {
+  return !cuts.latest && (newest_of(cuts).retention || cuts.numbered > 1);
+}
+
 std::string with_life(const std::string& name, Life life) {
   return fmt::format("{}@{:016x}", name, raw(life));
 }
@@ -154,9 +160,9 @@ Result<TierContents> TierContents::open(const std::string& url) {
   return contents;
 }
 
-// One gives way to another that was restored from its last cut. One that
-// was dropped gives way to any that began after it, by their cluster's log or by their cuts, and to
-// an original that has outlived it. Any others have run side by side.
+// One gives way to another that was restored from its last cut, unless that may have been a trial.
+// One that was dropped gives way to any that began after it, by their cluster's log or by their
+// cuts, and to an original that has outlived it. Any others have run side by side.
 std::vector<Life> TierContents::meant_by(const std::string& name) const {
   std::vector<Life> lives;
   const auto reach_of = [this](Life life) { return newest_of(datasets_.at(life).cuts).at; };
@@ -167,7 +173,7 @@ std::vector<Life> TierContents::meant_by(const std::string& name) const {
   std::erase_if(lives, [&, all = lives](Life life) {
     return std::ranges::any_of(all, [&](Life other) {
       const Found& heir = datasets_.at(other);
-      return std::ranges::count(heir.sources, life) > 0 &&
+      return std::ranges::count(heir.sources, life) > 0 && !was_dropped_with_less(heir.cuts) &&
              std::ranges::count(heir.cuts_taken, reach_of(life)) > 0;
     });
   });

@@ -124,6 +124,19 @@ TEST_F(DeletionTest, WhatIsShortenedStaysForItsGraceWhateverTheWallClockSays) {
   EXPECT_EQ(blocks(), 1);
 }
 
+TEST_F(DeletionTest, AnOutageThatAFormerWriterCountedIsNotTakenOffALaterGrace) {
+  settle(-3, 0s);
+  auto former = std::exchange(cutter, std::make_unique<Cutter>(store, home.life, Timing()));
+  head.retention = 1s;
+  settle(4, grace / 2);
+  cutter = std::move(former);
+  settle(4, grace / 2 + 1s);
+  settle(4, grace / 2 + grace - 1h);
+  EXPECT_EQ(blocks(), 8);
+  settle(4, grace / 2 + grace + 1h);
+  EXPECT_EQ(blocks(), 1);
+}
+
 TEST_F(DeletionTest, ADroppedHoldStaysForItsGrace) {
   head.holds = {{1, second(-5), second(0)}};
   settle(-5, 0s);
@@ -147,6 +160,16 @@ TEST_F(DeletionTest, APinOutlastsRetentionAndAPurge) {
   EXPECT_EQ(blocks(), 2);
   ASSERT_TRUE(heir.tend_pin(need_from(6)) && run(*cutter, 4 * grace));
   EXPECT_THAT(store->list(folder_of(home.life), "", 1).value(), testing::IsEmpty());
+}
+
+TEST_F(DeletionTest, WhatIsPurgedButForAPinIsNotListed) {
+  ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
+  settle(4, 0s);
+  head.state = Dataset::State::dropped;
+  ASSERT_TRUE(run(*cutter, 0s));
+  EXPECT_EQ(list_datasets(store).value().size(), 1);
+  for (const int weeks : {1, 2}) ASSERT_TRUE(run(*cutter, weeks * grace));
+  EXPECT_EQ(list_datasets(store).value().size(), 0);
 }
 
 TEST_F(DeletionTest, APinIsNotGivenBackByACopyOfItsHolder) {
