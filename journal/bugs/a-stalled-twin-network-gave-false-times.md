@@ -13,6 +13,8 @@
 | Know a copy by its values | A steady signal has the same values each second, so true samples would be dropped. |
 | Believe one network at a time | A queue that drains passes through every delay, the prompt network's included. |
 
+**What the fix broke.** An independent test let one network flap while the other lost a sample. The flap's 80 samples never learnt their second, and were logged as conflicts, 2 s early. `missing_frames` rose by 20,090. Such samples are now left out if the other network had no silence meanwhile. `NorDoesOneThatFlapsWhileTheOtherLosesASample` has the case.
+
 **Tests.** `CopiesThatARedundantNetworkHeldUpKeepTheirSecond` and `ANetworkThatComesBackRepeatsNone`. On real processes with two interfaces, all 33,201 samples were then saved at their times, and none was logged.
 
 **Cost.** A search of one or two networks for each sample. A sample that waits takes 32 bytes more.

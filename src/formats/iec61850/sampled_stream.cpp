@@ -312,8 +312,16 @@ void SampledStream::restart_seconds() {
   for (Network& network : networks_) {
     network.stall.restart();
     give_placed(network);
-    network.whole_from = network.whole_through = {};
+    network.heard_from = network.whole_from = network.latest = {};
   }
+}
+
+// One whose second is not known could fill none of this network's losses.
+bool SampledStream::Network::has_brought(const Held& sample, Stall::Placed placed) const {
+  if (std::chrono::abs(sample.arrival.lead - lead) >= restart_min || placed.time > latest)
+    return false;
+  return placed.time >= whole_from || (!placed.is_known && placed.time >= heard_from &&
+                                       latest >= sample.arrival.time() - restart_min);
 }
 
 // While they waited, the other network may have brought the same.
@@ -322,9 +330,7 @@ void SampledStream::give_placed(Network& network) {
   for (std::size_t i = 0; i < placed.size(); ++i) {
     const Held& sample = network.unplaced[i];
     const auto has_brought_it = [&](const Network& other) {
-      return &other != &network && placed[i].time >= other.whole_from &&
-             placed[i].time <= other.whole_through &&
-             std::chrono::abs(sample.arrival.lead - other.lead) < restart_min;
+      return &other != &network && other.has_brought(sample, placed[i]);
     };
     note_brought(network, sample, placed[i]);
     if (std::ranges::any_of(networks_, has_brought_it)) {
@@ -348,9 +354,10 @@ void SampledStream::forget_unplaced(Network& network, std::size_t count) {
 
 void SampledStream::note_brought(Network& network, const Held& sample, Stall::Placed placed) const {
   if (!placed.is_known) return;
-  const Duration step = placed.time - network.whole_through;
+  const Duration step = placed.time - network.latest;
   if (step <= 0s || step > Duration(1500ms) / rate_) network.whole_from = placed.time;
-  network.whole_through = placed.time;
+  if (std::chrono::abs(step) > restart_min) network.heard_from = placed.time;
+  network.latest = placed.time;
   network.lead = sample.arrival.lead;
 }
 

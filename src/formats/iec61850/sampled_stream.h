@@ -84,10 +84,14 @@ class SampledStream final : public Stream {
     Bytes data;
     std::size_t copied = 0;
 
-    // It has brought every sample in this span, by a clock with this lead.
+    // Up to its latest sample, it has had no silence since the first of these, and no loss since
+    // the second. They are by a clock with this lead.
+    SensorTime heard_from;
     SensorTime whole_from;
-    SensorTime whole_through;
+    SensorTime latest;
     Duration lead{};
+
+    bool has_brought(const Held& sample, Stall::Placed placed) const;
   };
 
   Network& network_of(const Held& sample);

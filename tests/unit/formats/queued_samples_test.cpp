@@ -357,6 +357,24 @@ TEST(QueuedSamples, ANetworkThatComesBackRepeatsNone) {
   EXPECT_EQ(both.distinct_good(), both.number);
 }
 
+TEST(QueuedSamples, NorDoesOneThatFlapsWhileTheOtherLosesASample) {
+  Networks both;
+  both.run(1300ms);
+  for (const auto& [down, up] : {std::pair{2000ms, 20ms}, {1300ms, 5ms}}) {
+    both.other_is_up = false;
+    both.run(down);
+    both.other_is_up = true;
+    both.run(up);
+  }
+  both.other_is_up = false;
+  both.run(1s);
+  both.lose(period);
+  both.run(3s);
+  EXPECT_EQ(both.given.size(), both.distinct_good());
+  EXPECT_GE(both.given.size(), both.number - 2);
+  EXPECT_EQ(both.wrong(), 0);
+}
+
 TEST(QueuedSamples, AHeldUpCopyThatComesByTheSameInterfaceKeepsItsSecond) {
   Path path;
   path.run(2s);
