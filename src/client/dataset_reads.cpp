@@ -63,10 +63,10 @@ Result<ChoicePtr> DatasetReads::choose(Instant at, const ReadOptions& options) {
 
 Result<ChoicePtr> DatasetReads::choose_for_conditions(Instant at, const ReadOptions& options,
                                                       std::span<const std::string> conditions,
-                                                      bool with_kin) {
+                                                      Kin kin) {
   Wanted wanted = wanted_by(options);
   add_expressions(conditions, wanted);
-  wanted.with_kin = with_kin;
+  wanted.kin = kin;
   return launch<ChoicePtr>([&](Done<ChoicePtr> done) {
            done = admit(at, std::move(done));
            if (done)

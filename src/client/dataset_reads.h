@@ -60,7 +60,7 @@ class DatasetReads {
   void choose(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<ChoicePtr> done);
   Result<ChoicePtr> choose(Instant at, const ReadOptions& options);
   Result<ChoicePtr> choose_for_conditions(Instant at, const ReadOptions& options,
-                                          std::span<const std::string> conditions, bool with_kin);
+                                          std::span<const std::string> conditions, Kin kin);
 
   // By the catalogue as last fetched, for which the caller answers. At the last instant of all,
   // names are the present ones.

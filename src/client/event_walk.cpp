@@ -33,12 +33,13 @@ EventWalk::EventWalk(Reader& reader, Instant from, std::vector<std::string> cond
       conditions_(std::move(conditions)),
       options_(std::move(options)),
       manner_(manner),
+      kin_(manner == Manner::watching ? Kin::all : Kin::none),
       position_(from) {}
 
 Result<> EventWalk::read_to(Instant to, const Each& each) {
   TRY(check_span(position_, to));
   const auto choose = [&](Instant at) {
-    return reads_.choose_for_conditions(at, options_, conditions_, manner_ == Manner::watching);
+    return reads_.choose_for_conditions(at, options_, conditions_, kin_);
   };
   // The groups have then vouched for the catalogue, even if nothing matches.
   const Result<ChoicePtr> last = choose(to);
@@ -53,7 +54,7 @@ Result<> EventWalk::read_to(Instant to, const Each& each) {
   }
 }
 
-Result<Instant> EventWalk::stable() const {
+ReadOptions EventWalk::needed() const {
   ReadOptions needed{.sensors = options_.sensors,
                      .filter = {options_.filter.globs},
                      .wait = options_.wait,
@@ -67,10 +68,20 @@ Result<Instant> EventWalk::stable() const {
     const Sensor* referred = dataset->find(name);
     if (needed.sensors && referred != nullptr) needed.sensors->push_back(referred->id);
   }
-  if (manner_ == Manner::watching && dataset->has_names(needed.filter) &&
-      devices::may_get_kin(*dataset, dataset->select(needed.filter)))
-    needed.filter = {};
-  return reader_.stable(needed);
+  return needed;
+}
+
+bool EventWalk::awaits_new_kin() const {
+  const DatasetPtr dataset = reads_.dataset();
+  const SensorFilter filter = needed().filter;
+  return kin_ == Kin::all && dataset->has_names(filter) &&
+         devices::may_get_kin(*dataset, dataset->select(filter));
+}
+
+Result<Instant> EventWalk::stable() const {
+  ReadOptions options = needed();
+  if (awaits_new_kin()) options.filter = {};
+  return reader_.stable(options);
 }
 
 Result<bool> EventWalk::holds_in_all_classes(const Event& event) {

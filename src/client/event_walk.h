@@ -27,6 +27,11 @@ class EventWalk {
   EventWalk(Reader& reader, Instant from, std::vector<std::string> conditions, ReadOptions options,
             Manner manner);
 
+  // Whether a watcher of whole names waits for all groups, lest a device has got a new sensor.
+  bool awaits_new_kin() const;
+  // From now on it does not, and so may miss that sensor's first events.
+  void await_no_new_kin() { kin_ = Kin::registered; }
+
   // As those of an EventStream.
   Result<> read_to(Instant to, const Each& each);
   Result<Instant> stable() const;
@@ -49,6 +54,7 @@ class EventWalk {
     std::optional<Error> misfit;
   };
 
+  ReadOptions needed() const;  // What selects the sensors that it watches or names.
   Result<> take_choice(const Result<ChoicePtr>& choice, Instant to);
   bool has_same_sensors(const Choice& other) const;
   Result<Search> make_search(const Choice& choice, bool is_lenient, const Unrecorded& unnamed);
@@ -70,6 +76,7 @@ class EventWalk {
   const std::vector<std::string> conditions_;
   const ReadOptions options_;
   const Manner manner_;
+  Kin kin_;
   Instant position_;
   ChoicePtr choice_;  // That the next three were made for.
   DerivationPtr derivation_;

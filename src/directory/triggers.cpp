@@ -79,7 +79,7 @@ EventHold* hold_for(const Trigger& trigger, Instant first, Instant last, Dataset
 std::vector<Firing> unlogged(std::vector<Firing> firings, const Trigger& trigger,
                              const Dataset& dataset) {
   std::multiset<std::tuple<Instant, SensorId, std::string_view>> logged;
-  if (!dataset.classes.empty()) {
+  if (!dataset.classes.empty() || !trigger.filter.globs.empty()) {
     for (const Firing& each : dataset.firings) {
       if (each.trigger == trigger.id && each.stamp > trigger.noted_through)
         logged.emplace(each.stamp, each.sensor, each.channel);

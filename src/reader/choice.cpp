@@ -94,7 +94,7 @@ Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& 
   }
   TRY(check_filter(dataset, wanted.filter));
   std::vector<SensorId> ids = select(dataset, wanted);
-  if (wanted.with_kin) ids = devices::with_kin(dataset, std::move(ids));
+  if (wanted.kin != Kin::none) ids = devices::with_kin(dataset, std::move(ids));
   if (!ids.empty() || wanted.filter.takes_all()) return ids;
   // Later names may only reword a refusal.
   for (const std::string& glob : wanted.filter.globs) {

@@ -13,6 +13,10 @@ namespace freezeframe::reads {
 
 using DatasetPtr = std::shared_ptr<const Dataset>;
 
+// Whether the other sensors of each device count as selected or named too. One that is not
+// registered yet may be in any group, so `all` waits for every group.
+enum class Kin : std::uint8_t { none, registered, all };
+
 // What a caller asked for, in the terms of ReadOptions.
 struct Wanted {
   Selection ids;
@@ -30,7 +34,7 @@ struct Wanted {
   // those that are `unrecorded`.
   bool binds_channels = false;
   Unrecorded unrecorded;
-  bool with_kin = false;  // The other sensors of each device count as selected or named too.
+  Kin kin = Kin::none;
   bool operator==(const Wanted&) const = default;
 };
 

@@ -108,8 +108,8 @@ void Matcher::ask_groups(const MatchPtr& match) {
     if (sensor != nullptr && !std::ranges::binary_search(*match->asked, sensor->id))
       match->asked->insert(std::ranges::upper_bound(*match->asked, sensor->id), sensor->id);
   }
-  if (wanted.with_kin && match->asked && devices::may_get_kin(*view, *match->asked))
-    match->asked.reset();
+  if (wanted.kin != Kin::none && match->asked && devices::may_get_kin(*view, *match->asked))
+    match->asked = wanted.kin == Kin::all ? Selection() : devices::with_kin(*view, *match->asked);
   const PictureQuery query{
       .at = match->at, .sensors = match->asked, .last_only = true, .revision = match->revision};
   gatherer_.gather(query, match->terms, [this, match](const Result<Parts>& parts) {

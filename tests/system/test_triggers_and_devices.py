@@ -1,13 +1,16 @@
 """A trigger follows a PMU into the sensor that it gets when its channels change."""
 
+import contextlib
+
 import pytest
 from gateways import MakeDevice, listing
 from harness import Cluster, eventually
+from nodes import dead
 from pmu import Device, Layout
 from site_gateway import Gateway
 from test_retired_devices import await_records
-from triggering import add, listed
-from usage import record, write
+from triggering import add, await_firings, listed, pulse
+from usage import group_of, nanos, record, write
 
 
 def record_once(cluster: Cluster, device: Device) -> None:
@@ -49,3 +52,26 @@ def test_so_does_its_reference(patient: Cluster, make_device: MakeDevice) -> Non
     change_channels(patient, device)
     await_records(patient, "North~2")
     eventually(fires)
+
+
+@pytest.mark.parametrize("trouble", ["a group is down", "a class is slow"])
+def test_one_that_names_a_pmu_fires_whatever_other_groups_do(
+        cluster: Cluster, make_device: MakeDevice, trouble: str) -> None:
+    cluster("replace", "--after", "never")
+    cluster("dataset", "set", "live", "--lateness", "2s")
+    cluster("sensors", "meter", "--add", "v")
+    cluster("sensors", "busy", "--add", "v", "--rate", 1000)
+    Gateway(cluster, listing(make_device()))
+    await_records(cluster, "North")
+    assert [group_of(cluster, name) for name in ("meter", "busy", "North")] == [0, 1, 0]
+    if trouble == "a class is slow":
+        cluster("dataset", "set", "live", "--class", "slow", "--lateness", "1h")
+    add(cluster, "v > 5", "0s", "0s", "--sensors", "North", "--sensors", "meter")
+    with dead(cluster, 3, 4, 5) if trouble == "a group is down" else contextlib.nullcontext():
+        stamps = [pulse(cluster, "meter")]
+        await_firings(cluster, stamps)
+    if trouble == "a class is slow":
+        cluster("dataset", "set", "live", "--class", "slow", "--lateness", "2ms")
+    stamps.append(pulse(cluster, "meter"))
+    eventually(lambda: nanos(listed(cluster)["checked_through"]) >= nanos(stamps[-1]))
+    await_firings(cluster, stamps)

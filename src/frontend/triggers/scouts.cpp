@@ -38,6 +38,17 @@ void Scouts::take_turn(const Dataset& dataset, const Trigger& trigger, Instant p
   due_ = steady_now() + timing::tell_every;
 }
 
+void Scouts::check_named(const Trigger& trigger, Instant position, const std::stop_token& stop) {
+  if (steady_now() < named_due_) return;
+  if (!of_named_.walk || of_named_.walk->position() < position) {
+    of_named_ = {walk_for(trigger, *connection_.reader, position, timing::patience)};
+    of_named_.walk->await_no_new_kin();
+  }
+  if (of_named_.walk->stable().value_or(position) > position + timing::scout_lead_min)
+    std::ignore = go_on(of_named_, trigger, stop);
+  named_due_ = steady_now() + timing::tell_every;
+}
+
 Result<> Scouts::go_on(Scout& scout, const Trigger& trigger, const std::stop_token& stop) {
   TRY(tell(scout, trigger));
   const Instant stable = TRY(scout.walk->stable());
@@ -56,6 +67,7 @@ Result<> Scouts::go_on(Scout& scout, const Trigger& trigger, const std::stop_tok
     const Instant to = std::min(stable, from + timing::stretch_min);
     if (const Result<> read = scout.walk->read_to(to, take); reads::is_gone(read)) {
       scout = {walk_for(trigger, *connection_.reader, to, timing::patience)};
+      if (&scout == &of_named_) scout.walk->await_no_new_kin();
     } else {
       TRY(read);
     }

@@ -1,5 +1,5 @@
-// While one class holds a trigger's watcher up, these check each class by itself. They log firings
-// but no progress, so the watcher still finds whatever they leave.
+// While other groups hold a trigger's watcher up, these check each class, or the devices that it
+// names, by themselves. They log firings but no progress, so the watcher finds whatever they leave.
 #pragma once
 
 #include <map>
@@ -27,13 +27,17 @@ class Scouts {
   void take_turn(const Dataset& dataset, const Trigger& trigger, Instant position,
                  const std::stop_token& stop);
 
+  // For a watcher that has checked all that is stable, but waits for groups which only might have a
+  // new sensor of one of its devices.
+  void check_named(const Trigger& trigger, Instant position, const std::stop_token& stop);
+
  private:
   struct Scout {
     std::unique_ptr<reads::EventWalk> walk;
     Bursts bursts;
   };
 
-  // The trigger has only that scout's class.
+  // The trigger has only the classes that the scout checks.
   Result<> go_on(Scout& scout, const Trigger& trigger, const std::stop_token& stop);
   Result<> tell(Scout& scout, const Trigger& trigger);
 
@@ -41,6 +45,8 @@ class Scouts {
   std::map<std::string, Scout> scouts_;  // By class.
   Instant position_ = beginning_of_time;
   Uptime due_ = never;
+  Scout of_named_;
+  Uptime named_due_ = long_ago;
 };
 
 }  // namespace freezeframe::triggers

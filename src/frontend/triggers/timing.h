@@ -30,6 +30,9 @@ constexpr Duration stall_shown_after = 5s;
 constexpr Duration scout_after = 2s;
 constexpr Duration scout_turn_max = 10s;
 
+// One that names its devices checks those by themselves once other groups keep it so far behind.
+constexpr Duration scout_lead_min = 500ms;
+
 // A node's stop may wait this long.
 constexpr Duration patience = 1s;
 

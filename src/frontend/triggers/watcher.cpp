@@ -67,8 +67,11 @@ void Watcher::run(const std::stop_token& stop) {
     is_behind_ = false;
     const Result<> turn = take_turn();
     set_trouble(trouble_after(turn));
-    if (walk_ && logged_ != nullptr)
+    if (walk_ && logged_ != nullptr) {
+      if (!is_behind_ && walk_->awaits_new_kin())
+        scouts_.check_named(*logged_, walk_->position(), stop);
       scouts_.take_turn(*dataset_, *logged_, walk_->position(), stop);
+    }
     if (!turn || !is_behind_) std::this_thread::sleep_for(timing::check_every);
   }
 }
