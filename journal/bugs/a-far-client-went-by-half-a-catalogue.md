@@ -11,6 +11,8 @@
 - A client's first catalogue is not used unless it has all that any replica offered.
 - `dataset set`, and `sensors` with a change, decide only by a catalogue that the writer has confirmed.
 
+**What that broke.** A gateway goes by its own copy if the fetch fails, so a far one now fetched everything first, and 6 s of frames were late. An independent test showed it. A gateway that has a copy keeps to its short wait.
+
 **Tests.** `test_old_catalogues.py`.
 
 **Cost.** A command on a slow link can outlast its `--wait`. If a replica offers entries and hangs, and no other has them, one fetch takes 10 s.

@@ -12,6 +12,8 @@
 - Adding the glob `North~*`. Factory twins at other addresses have those names, and would fill the trigger. It also misses a renamed sensor's successor.
 - Looking for new kin in the catalogue, and waiting for no other group. A sensor's first records can be older than the trigger's progress by the time that it is registered.
 
+**What that broke.** An independent test showed that such a trigger no longer fired while an unrelated group was down, and fired as late as the slowest class. Now only its progress waits for those. A scout checks the sensors that are registered, and logs their firings ahead.
+
 **Tests.** `test_triggers_and_devices.py`, `Kin.*`.
 
-**Cost.** A trigger that names a device's sensor now waits for every group of its classes, as one with a glob does. Without `--class` that includes the slowest class.
+**Cost.** A trigger that names a device's sensor makes progress only with every group of its classes, as one with a glob does, and the retention waits for that. While those lag by over 0.5 s, its sensors are read twice, and a firing can be a second or two later.

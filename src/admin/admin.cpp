@@ -98,15 +98,15 @@ std::vector<SharedBytes> Admin::entries() { return link_->entries(); }
 bool Admin::stale() const { return link_->stale(); }
 
 bool Admin::recall(std::span<const SharedBytes> log, Duration wait) {
-  const Result<> refreshed = link_->refresh(wait);
+  const Result<> refreshed = link_->refresh(wait, true);
   const bool recalled =
       !refreshed && refreshed.error().code == ErrorCode::unavailable && link_->recall(log);
   link_->publish();
   return recalled;
 }
 
-Result<CatalogPtr> Admin::catalog(Duration wait) {
-  const Result<> refreshed = link_->refresh(wait);
+Result<CatalogPtr> Admin::catalog(Duration wait, bool is_hurried) {
+  const Result<> refreshed = link_->refresh(wait, is_hurried);
   CatalogPtr catalog = link_->publish();
   TRY(link_->check_not_dropped());
   if (refreshed) return catalog;

@@ -45,8 +45,8 @@ class Admin {
 
   // Brings the catalogue up to date; one round trip if nothing changed. If the directory's writer
   // cannot be reached within `wait`, gives the newest that any one replica has, or had earlier.
-  // It takes longer for as long as entries keep coming.
-  Result<CatalogPtr> catalog(Duration wait = 1s);
+  // It takes longer for as long as entries keep coming, unless it `is_hurried`.
+  Result<CatalogPtr> catalog(Duration wait = 1s, bool is_hurried = false);
 
   // For whoever decides a change by it. Fails unless the writer answers within the patience.
   Result<CatalogPtr> current_catalog();
@@ -61,7 +61,7 @@ class Admin {
   void keep_entries();
   std::vector<SharedBytes> entries();
 
-  // If the directory is silent for `wait`, this goes by such a log for whatever it has not fetched.
+  // If the directory has not given all within `wait`, this goes by such a log for the rest.
   bool recall(std::span<const SharedBytes> log, Duration wait);
 
   // ---- Changes. Each returns once the groups concerned show it ----

@@ -30,9 +30,11 @@ DirectoryLink::DirectoryLink(ClusterFile cluster, std::unique_ptr<EventLoop> loo
 
 DirectoryLink::~DirectoryLink() { loop_->stop(); }
 
-Result<> DirectoryLink::refresh(Duration wait) {
+Result<> DirectoryLink::refresh(Duration wait, bool is_hurried) {
   const std::scoped_lock lock(turn_);
+  is_hurried_ = is_hurried;
   Result<> outcome = run_client([this](Now now) { client_.refresh(now); }, wait);
+  is_hurried_ = false;
   stale_ = !outcome;
   return outcome;
 }
@@ -193,7 +195,7 @@ Uptime DirectoryLink::on_turn(Now now) {
   if (!errand_) return never;
   const bool done = errand_->done();
   Uptime deadline = errand_->deadline + allowance();
-  if (errand_->machine == &client_ && errand_->waits)
+  if (errand_->machine == &client_ && errand_->waits && !is_hurried_)
     deadline = std::max(deadline, client_.fetching_until());
   if (!done && now.steady < deadline) {
     if (errand_->machine == &client_) client_.set_nodes(ids_in(loop_->reread_cluster()), now);

@@ -20,7 +20,8 @@ class DirectoryLink final : private Machine {
   Now now() const { return loop_->now(); }
 
   // `unavailable` unless the writer was reached. The catalogue may have grown all the same.
-  Result<> refresh(Duration wait);
+  // Unless it `is_hurried`, it takes longer for as long as entries keep coming.
+  Result<> refresh(Duration wait, bool is_hurried = false);
   Result<DirectoryMessage::Body> ask(DirectoryMessage::Body request, Duration wait);
   bool request_was_sent() const { return request_was_sent_; }  // That of the last `ask`.
 
@@ -91,6 +92,7 @@ class DirectoryLink final : private Machine {
       client_;  // The loop's during an errand, and otherwise the holder's of `turn_`.
   std::optional<Errand> errand_;
   bool allows_for_distance_ = false;
+  std::atomic<bool> is_hurried_ = false;                    // Of the errand.
   std::optional<std::pair<RequestId, Uptime>> unanswered_;  // The loop's, as are the next two.
   std::optional<Duration> last_round_trip_;
   Duration round_trip_{};  // The shorter of the last two.

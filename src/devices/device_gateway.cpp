@@ -114,11 +114,14 @@ Result<CatalogPtr> DeviceGateway::find_catalog() {
   gateway::CatalogCopy copy(options, *admin_);
   hooks_.directory_is_silent = copy.recall();
   // It gives up sooner than the gateway would, and so does a stop.
-  Result<CatalogPtr> fetched = admin_->catalog(hooks_.directory_is_silent ? 0s : 1s);
+  const bool has_copy = gateway::has_catalog_copy(options, admin_->cluster().id);
+  Result<CatalogPtr> fetched = admin_->catalog(hooks_.directory_is_silent ? 0s : 1s, has_copy);
   const bool is_silent = fetched ? admin_->stale() : fetched.error().code == ErrorCode::unavailable;
   if (is_silent && !hooks_.directory_is_silent && copy.recall(true)) {
     hooks_.directory_is_silent = true;
     fetched = admin_->cached();
+  } else if (is_silent && !fetched && has_copy) {
+    fetched = admin_->catalog(1s);  // The copy is of no use.
   }
   if (hooks_.directory_is_silent) {
     log_event(

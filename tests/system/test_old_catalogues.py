@@ -3,9 +3,11 @@
 import signal
 import time
 
+from gateways import MakeDevice, listing
 from harness import Cluster, eventually, pause_process
 from nodes import dead, settle
 from python_package import freezeframe as ff
+from site_gateway import Gateway
 from slow_links import from_afar
 from usage import MakeCluster, save
 
@@ -14,20 +16,36 @@ def is_retired(cluster: Cluster, name: str) -> bool:
     return bool(cluster.json("sensors", name, "--json")["sensors"][0]["retired"])
 
 
+def lengthen_the_log(cluster: Cluster) -> None:
+    """To 16 pages, which take a round trip each."""
+    with ff.connect(cluster.file).writer() as writer:
+        writer.declare([f"meter-{number}" for number in range(2000)], {"v": "float32"},
+                       tags={f"note-{number}": "x" * 1000 for number in range(4)})
+
+
 def test_a_far_client_fetches_all_of_a_long_one(trio: Cluster) -> None:
     def lists_the_hold() -> bool:
         done = trio("hold", "list", "--cluster", far, expect=None)
         listings.append(done.stdout)
         return done.returncode == 0
 
-    with ff.connect(trio.file).writer() as writer:
-        writer.declare([f"meter-{number}" for number in range(2000)], {"v": "float32"},
-                       tags={f"note-{number}": "x" * 1000 for number in range(4)})
+    lengthen_the_log(trio)
     trio("hold", "add", "now", "now", "--why", "a fault")
     listings: list[str] = []
     with from_afar(trio, 0.25) as far:
         eventually(lists_the_hold)
     assert "a fault" in listings[-1]
+
+
+def test_a_far_gateway_starts_by_its_own_copy(trio: Cluster, make_device: MakeDevice) -> None:
+    lengthen_the_log(trio)
+    text = 'slot = "site"\n' + listing(make_device())
+    first = Gateway(trio, text)
+    eventually(lambda: list(trio.dir.rglob("*.catalogue")))
+    first.kill()
+    with from_afar(trio, 0.25) as far:
+        second = Gateway(trio, text, env={**trio.env, "FREEZEFRAME_CLUSTER": str(far)})
+        eventually(lambda: "its own copy" in second.log())
 
 
 def test_a_change_is_not_decided_while_the_directory_has_no_writer(trio: Cluster) -> None:

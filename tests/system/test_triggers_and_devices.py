@@ -61,6 +61,7 @@ def test_one_that_names_a_pmu_fires_whatever_other_groups_do(
     cluster("dataset", "set", "live", "--lateness", "2s")
     cluster("sensors", "meter", "--add", "v")
     cluster("sensors", "busy", "--add", "v", "--rate", 1000)
+    cluster("sensors", "busy", "--move-to", 1)
     Gateway(cluster, listing(make_device()))
     await_records(cluster, "North")
     assert [group_of(cluster, name) for name in ("meter", "busy", "North")] == [0, 1, 0]
