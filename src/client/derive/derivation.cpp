@@ -5,6 +5,7 @@
 
 #include "client/derive/compiler.h"
 #include "reader/choice.h"
+#include "wire/quality.h"
 
 namespace freezeframe::derive {
 namespace {
@@ -255,10 +256,15 @@ Result<> Deriver::follow_references(const Record& record) {
     if (*record.layout != derivation_->referred_layouts.at(reference.sensor))
       return reads::not_as_stored(reference.sensor);
     reference_machines_[i].run(record);
+    // A relay's former sensor is marked as silent only after the next has begun.
+    const std::optional<SensorId> source = referred_[reference.place].source;
+    if (source && source != reference.sensor && (record.flags & flag::bad_data) != 0 &&
+        !is_partly_bad(record.flags))
+      continue;
     referred_[reference.place] = {
         reference_machines_[i].output(0),
         reference.stale_after ? record.stamp.instant + *reference.stale_after : end_of_time,
-        reference.stale_after.value_or(Duration())};
+        reference.stale_after.value_or(Duration()), reference.sensor};
   }
   return {};
 }

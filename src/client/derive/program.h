@@ -69,6 +69,7 @@ struct Referred {
   Value value = missing;
   Instant stale_at = end_of_time;
   Duration period{};
+  std::optional<SensorId> source;
 };
 
 // Runs a program on one sensor's records, in order. The program must outlive it.
