@@ -15,15 +15,16 @@ enum class Likeness { none, misleading, same };
 
 Likeness likeness_of(const Sensor& one, const Sensor& other) {
   bool share_any = false;
-  Installation site = one.installation;
-  bool agree = formats::merge_installation(site, other.installation).has_value();
+  bool agree = true;
   std::map<std::string_view, const Channel*> others;
   for (const Channel& channel : other.schema->channels) others[channel.name] = &channel;
   for (const Channel& own : one.schema->channels) {
     const Channel* its = others[own.name];
     if (its == nullptr || unit_label(its->in_units()) != unit_label(own.in_units())) continue;
     share_any = true;
-    agree = agree && its->transformer == own.transformer;
+    // COMTRADE writes 1:1 for none.
+    agree = agree &&
+            its->transformer.value_or(Transformer()) == own.transformer.value_or(Transformer());
   }
   return !share_any ? Likeness::none : agree ? Likeness::same : Likeness::misleading;
 }
@@ -43,6 +44,13 @@ std::vector<Sensor> beyond_doubt(const std::vector<Sensor>& all) {
           misleads || &other == &one ? Likeness::none : likeness_of(one, other);
       if (likeness == Likeness::none) continue;
       misleads = misleads || likeness == Likeness::misleading;
+      if (Installation site = one.installation;
+          !formats::merge_installation(site, other.installation)) {
+        const double hertz = sure.installation.nominal_hertz;
+        sure.installation = {.nominal_hertz =
+                                 hertz == other.installation.nominal_hertz ? hertz : 0};
+        sure.tags.clear();
+      }
       if (other.recordings != one.recordings) sure.recordings.clear();
       if (other.timing.rate != one.timing.rate) sure.timing.rate = 0;
     }

@@ -137,3 +137,14 @@ def test_channels_that_differ_only_in_their_units_come_back(trio: Cluster) -> No
     store = ff.connect(trio.file)
     store.import_table(store.range("@1", now(), dataset="a").to_pandas(), dataset="b")
     assert archived(trio, "b") == archived(trio, "a") != []
+
+
+def test_a_sensors_comtrade_copy_does_not_hide_its_facts(trio: Cluster) -> None:
+    trio("sensors", "bay", "--add", "v:float32", "--tag", "site=north")
+    write(trio, record("bay", 230.5))
+    span = "@1", now(), "--wait", "60s"
+    trio("export", *span, "--out", trio.dir / "out")
+    trio("import", *(trio.dir / "out").glob("*.cfg"), "--dataset", "event")
+    import_text(trio, "a.csv", trio("range", *span, "--format", "csv").stdout, "--dataset", "copy")
+    [copy] = trio.json("sensors", "--dataset", "copy", "--json")["sensors"]
+    assert (copy["tags"], copy["channels"][0]["type"]) == ({"site": "north"}, "float32")
