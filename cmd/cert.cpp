@@ -86,6 +86,23 @@ Result<> check_stays_a_guest(const ClusterFile& cluster, const Identity& fresh) 
               fresh.name, fmt::join(last->identity.sensors, "' --sensors '"));
 }
 
+// The authority's key cannot be made again, and a node needs its own credential.
+Result<> check_may_replace(const ClusterFile& cluster, const std::filesystem::path& file,
+                           const Identity& fresh) {
+  std::error_code ignored;
+  const auto is_filed_as = [&](const std::string& name) {
+    return std::filesystem::equivalent(file, credential_file_of(cluster, name), ignored);
+  };
+  if (!std::filesystem::is_regular_file(file, ignored) ||
+      std::filesystem::is_empty(file, ignored) || is_filed_as(fresh.name)) {
+    return {};
+  }
+  const Result<Identity> holder = identity_in_file(file);
+  if (holder && !is_filed_as(holder->name)) return {};
+  return fail(ErrorCode::unsafe, "{} is {}, and would be lost; give another --out", file.native(),
+              holder ? fmt::format("the credential of \"{}\"", holder->name) : "not a credential");
+}
+
 void print(const ClusterFile& cluster, const std::vector<Issued>& credentials, bool json) {
   Table table({"SERIAL", "NAME", "ROLE", "EXPIRES", "REVOKED", "SENSORS"});
   nlohmann::ordered_json listed = nlohmann::ordered_json::array();
@@ -186,6 +203,7 @@ Result<> cert(CertOptions& options) {
     for (std::string& host : options.hosts) host = TRY(parse_address(Address{host, 1}.text())).host;
     written = {options.out.empty() ? credential_file_of(cluster, identity.name)
                                    : std::filesystem::path(options.out)};
+    TRY(check_may_replace(cluster, written.front(), identity));
     TRY(issue_credential(cluster, identity, options.hosts, std::chrono::days(options.days),
                          written.front()));
   }

@@ -134,10 +134,12 @@ std::string describe(const Diagnosis& diagnosis, bool all) {
   return text + "\n" + collectors.take();
 }
 
-Result<> run(const Options& options) {
+Result<> run(const Options& options, bool names_a_dataset) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
   const Survey survey = TRY(take_survey(*admin));
-  Diagnosis diagnosis = TRY(diagnose(survey, options.dataset));
+  // A cluster with no dataset at all may not be ready yet.
+  const bool may_be_missing = !names_a_dataset && !survey.catalog->datasets.empty();
+  Diagnosis diagnosis = TRY(diagnose(survey, options.dataset, may_be_missing));
   std::ranges::move(warnings_of_credentials(admin->cluster(), *survey.catalog),
                     std::back_inserter(diagnosis.warnings));
   options.common.print(to_json(diagnosis), describe(diagnosis, options.all));
@@ -149,7 +151,7 @@ Action define(CLI::App& app) {
   options->common.add_to(app);
   add_dataset_option(app, options->dataset);
   app.add_flag("--all", options->all, "List every group and node, however many there are");
-  return [options] { return run(*options); };
+  return [options, &app] { return run(*options, app.count("--dataset") > 0); };
 }
 
 const Command command(Section::operate, "status",

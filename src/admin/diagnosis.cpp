@@ -499,7 +499,7 @@ std::string describe(const Behind& behind) {
   return fmt::format("{}, and loses {:.2f} s a second.", start, 1 - *behind.speed);
 }
 
-Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
+Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset, bool may_be_missing) {
   Diagnosis diagnosis{.dataset = dataset,
                       .taken_at = survey.taken_at,
                       .directory = diagnose_group(survey, *survey.catalog->find(directory_group)),
@@ -509,7 +509,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   for (const auto& [name, each] : survey.catalog->datasets) diagnosis.datasets.push_back(name);
   if (found) {
     diagnose_dataset(survey, **found, diagnosis);
-  } else if (survey.catalog->restoring != 0) {
+  } else if (survey.catalog->restoring != 0 || (survey.has_writer && may_be_missing)) {
     diagnosis.warnings.push_back(found.error().message);
   } else if (survey.has_writer) {
     return fail(found.error());

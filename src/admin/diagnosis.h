@@ -86,8 +86,9 @@ struct Diagnosis {
   std::optional<GroupId> stopped;  // One, of any dataset, that has no majority.
 };
 
-// Fails if the directory is up and has no such dataset.
-Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset);
+// If the directory is up and has no such dataset, it fails, or only warns if that `may_be_missing`.
+Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset,
+                           bool may_be_missing = false);
 
 // A sentence.
 std::string describe(const Behind& behind);

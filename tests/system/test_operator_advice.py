@@ -1,6 +1,6 @@
 """What the operator's commands say, and do unasked, fits the cluster's real state."""
 
-from harness import Cluster
+from harness import Cluster, eventually
 from nodes import dead, settle
 from usage import digest, save
 
@@ -47,3 +47,10 @@ def test_no_class_is_made_beside_a_directory_replica_of_an_unknown_release(
         settle(cluster, node)
     refused = cluster("dataset", "set", "live", "--class", "slower", "--lateness", "2s", expect=8)
     assert "earlier release" in refused.stderr
+
+
+def test_status_works_in_a_cluster_that_has_no_live(trio: Cluster) -> None:
+    trio("dataset", "create", "west")
+    trio("dataset", "drop", "live", "--yes")
+    eventually(lambda: "west" in trio("status").stdout)
+    eventually(lambda: trio("status", "--dataset", "live", expect=1))

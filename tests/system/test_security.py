@@ -174,3 +174,14 @@ def test_a_cluster_forms_whichever_of_a_host_s_addresses_works(tmp_path: Path) -
     done = subprocess.run([*unshare, "sh", "-ec", script],
                           cwd=tmp_path, input=TRIP, text=True, capture_output=True, timeout=120)
     assert done.returncode == 0 and '"saved"' in done.stdout, done.stderr
+
+
+def test_a_new_credential_replaces_no_file_that_the_cluster_needs(cluster: Cluster) -> None:
+    needed = [cluster.dir / "certs" / name for name in ("ca.key", "ca.pem", "node-1.pem")]
+    for path in (*needed, Path(cluster.file)):
+        before = path.read_bytes()
+        cluster.run("cert", "alice", "--role", "reader", "--out", path, expect=8)
+        assert path.read_bytes() == before
+    for name in ("alice", "alice", "bob"):
+        cluster.run("cert", name, "--role", "reader", "--out", cluster.dir / "handed.pem")
+    cluster.run("cert", "node-1", "--out", needed[-1])
