@@ -586,9 +586,16 @@ Result<Outcome> restore_tier(const std::string& cluster_file, const std::string&
   Outcome outcome;
   Uptime writable_at = steady_now();
   for (const TierContents::Point& point : points) {
-    Contents contents = TRY(tier.take(point, choice.salvage));
-    const TierSource source = contents.source;
-    Restore restore(*links.admin, *links.calls, std::move(contents), name_for(point),
+    Result<Contents> contents = tier.take(point, choice.salvage);
+    if (!contents) {
+      if (points.size() == 1 || !tier::is_a_loss(contents.error())) return fail(contents.error());
+      outcome.warnings.push_back(
+          fmt::format("'{}' is not restored: {}.", point.name, contents.error().message));
+      outcome.failure = {ErrorCode::mismatch, "the tier has lost a part of a cut"};
+      continue;
+    }
+    const TierSource source = contents->source;
+    Restore restore(*links.admin, *links.calls, std::move(*contents), name_for(point),
                     !choice.salvage, tier.time(point, source));
     Result<Outcome> one = restore.run();
     if (!one && !restore.has_begun()) tier.give_back(source);
