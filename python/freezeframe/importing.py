@@ -210,7 +210,8 @@ def split_by_sensor(
     if len(times) == 0:
         raise Invalid("the table has no rows")
     if not tz and _names_no_zone(columns[time]):
-        if stores_zone and stores_zone != zone:  # Files and SQL give UTC, and people their own.
+        # Files and SQL give times in UTC, and people give them in their own zone.
+        if stores_zone and (times != _times_of(time, columns[time], stores_zone)).any():
             raise Invalid(f"the times of column {time!r} name no zone: give tz='UTC' or "
                           f"tz={stores_zone!r}")
         warnings.warn(f"the times of column {time!r} name no zone, and are read as UTC (tz= gives "

@@ -2,6 +2,8 @@
 // to what the library reports.
 #pragma once
 
+#include <optional>
+
 #include "base/bytes.h"
 #include "base/host.h"
 

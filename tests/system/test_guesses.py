@@ -133,3 +133,5 @@ def test_a_stores_zone_is_not_guessed_to_be_a_tables(trio: Cluster) -> None:
             store.import_table(frame, dataset="event", time="Time (UTC)")
         store.import_table(frame, dataset="event", time="Time (UTC)", tz="UTC")
     assert [row["time"][:16] for row in archived(trio, "event")] == ["2021-07-03T08:30"]
+    with ff.connect(trio.file, tz="Etc/UTC") as store, pytest.warns(match="name no zone"):
+        assert store.import_table(frame, dataset="same", time="Time (UTC)") == 1
