@@ -216,13 +216,14 @@ bool SensorChooser::was_left_by_its_device(const Sensor& sensor) const {
 // be its twin, so it is kept apart unless the operator says which.
 bool SensorChooser::was_dropped_by_its_device(const Sensor& sensor) const {
   const std::string device = device_of(sensor);
+  const auto is_it = [&](const SensorSpec& spec) {
+    return has_same_id(spec, sensor.tags) &&
+           spec.installation.station == sensor.installation.station;
+  };
   bool sends_any = false;
   for (const PmuFacts* pmu : heard_) {
     if (pmu->device != device) continue;
-    if (continues(pmu->spec, sensor) ||
-        (has_same_id(pmu->spec, sensor.tags) &&
-         pmu->spec.installation.station == sensor.installation.station))
-      return false;
+    if (is_it(pmu->spec) || (pmu->by_config2 && is_it(*pmu->by_config2))) return false;
     sends_any = true;
   }
   return sends_any;
@@ -416,10 +417,16 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
       continue;
     if (has_same_id(pmu.spec, sensor.tags)) moved.push_back(&sensor);
   }
-  // Nothing shows which of two twins has moved here.
-  const auto is_continued = [&](const Sensor* each) { return continues(pmu.spec, *each); };
-  if (std::ranges::count_if(moved, is_continued) == 1)
-    consider(**std::ranges::find_if(moved, is_continued), Match::gateway);
+  // Nothing shows which of two twins has moved here, unless only one was still being recorded.
+  std::vector<const Sensor*> alike = moved;
+  std::erase_if(alike, [&](const Sensor* each) { return !continues(pmu.spec, *each); });
+  if (!alike.empty() && best <= Match::gateway) {
+    if (alike.size() > 1)
+      std::erase_if(alike, [&](const Sensor* each) { return !recorded_.contains(each->id); });
+    choice.known = alike.size() == 1 ? alike.front() : nullptr;
+    best = choice.known != nullptr ? Match::gateway : Match::nothing;
+    same_retired.reset();
+  }
   const auto is_of_the_first = [&](const Sensor* each) {
     return same_source(each->tags, moved.front()->tags);
   };

@@ -51,9 +51,10 @@ def carrying(pmus: list[Pmu]) -> Scripted:
                     lambda: config(*pmus))
 
 
-@pytest.mark.parametrize("has_word", [False, True])
-def test_a_pmu_that_changes_its_concentrator_is_recorded(trio: Cluster, has_word: bool) -> None:
-    east, west = [Pmu("A", 1), Pmu("B", 2)], [Pmu("C", 3)]
+@pytest.mark.parametrize("has_word, idcode", [(False, 2), (True, 2), (False, 1)])
+def test_a_pmu_that_changes_its_concentrator_is_recorded(trio: Cluster, has_word: bool,
+                                                         idcode: int) -> None:
+    east, west = [Pmu("A", 1), Pmu("B", idcode)], [Pmu("C", 3)]
     with carrying(east) as one, carrying(west) as two:
         word = f', formerly = "{one.address}"' * has_word
         Gateway(trio, f'devices = ["{one.address}", {{ address = "{two.address}"{word} }}]')
@@ -76,6 +77,22 @@ def test_it_keeps_its_sensor_without_the_operators_word(trio: Cluster) -> None:
         eventually(lambda: sum(each["tags"]["device"].endswith(two.address)
                                for each in sensors(trio).values()) == 2)
     assert set(sensors(trio)) == {"A", "B", "C"}
+
+
+def test_a_pmu_that_was_kept_apart_stays_apart_at_a_new_address(trio: Cluster) -> None:
+    east, west = [Pmu("A", 1), Pmu("B", 2)], [Pmu("C", 3)]
+    with carrying(east) as one, carrying(west) as two:
+        gateway = Gateway(trio, f'slot = "site"\ndevices = ["{one.address}", "{two.address}"]')
+        await_records(trio, "B")
+        west.append(east.pop())
+        await_records(trio, "B~2")
+        gateway.stop()
+    with carrying(west) as moved:
+        Gateway(trio, f'slot = "site"\ndevices = ["{moved.address}"]')
+        [name] = eventually(lambda: [
+            name for name, each in sensors(trio).items()
+            if name.startswith("B") and each["tags"]["device"].endswith(moved.address)])
+    assert name != "B"
 
 
 def test_a_named_concentrator_that_has_grown_keeps_its_sensors_as_it_moves(trio: Cluster) -> None:
