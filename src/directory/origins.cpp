@@ -27,10 +27,14 @@ void add_marks(std::string_view name, const std::vector<Tag>& tags, const Instal
   const std::string_view origin = origin_of(tags);
   if (origin.empty()) return;
   const std::string_view gateway = value_of(tags, gateway_tag);
-  // The origin names a stream of a bus, whose `device` is the revision of its configuration.
-  const std::string_view code = is_of_bus(origin) ? std::string_view() : site.device;
-  marks.emplace_back(origin, gateway, code, site.station);
-  marks.emplace_back(origin, gateway, code, stem_of(name));
+  // A stream's `station` is its own name, which tells it from its simulation. Its `device` is only
+  // the revision of its configuration.
+  if (is_of_bus(origin)) {
+    marks.emplace_back(origin, gateway, "", site.station);
+  } else {
+    marks.emplace_back(origin, gateway, site.device, site.station);
+    marks.emplace_back(origin, gateway, site.device, stem_of(name));
+  }
 }
 
 // Only those with the station or the name of one of `sensors` are looked at more closely.

@@ -16,10 +16,10 @@ def is_retired(cluster: Cluster, name: str) -> bool:
     return bool(cluster.json("sensors", name, "--json")["sensors"][0]["retired"])
 
 
-def lengthen_the_log(cluster: Cluster) -> None:
-    """To 16 pages, which take a round trip each."""
+def lengthen_the_log(cluster: Cluster, pages: int) -> None:
+    """Pages take a round trip each."""
     with ff.connect(cluster.file).writer() as writer:
-        writer.declare([f"meter-{number}" for number in range(2000)], {"v": "float32"},
+        writer.declare([f"meter-{number}" for number in range(125 * pages)], {"v": "float32"},
                        tags={f"note-{number}": "x" * 1000 for number in range(4)})
 
 
@@ -29,7 +29,7 @@ def test_a_far_client_fetches_all_of_a_long_one(trio: Cluster) -> None:
         listings.append(done.stdout)
         return done.returncode == 0
 
-    lengthen_the_log(trio)
+    lengthen_the_log(trio, 16)
     trio("hold", "add", "now", "now", "--why", "a fault")
     listings: list[str] = []
     with from_afar(trio, 0.25) as far:
@@ -38,12 +38,12 @@ def test_a_far_client_fetches_all_of_a_long_one(trio: Cluster) -> None:
 
 
 def test_a_far_gateway_starts_by_its_own_copy(trio: Cluster, make_device: MakeDevice) -> None:
-    lengthen_the_log(trio)
+    lengthen_the_log(trio, 32)
     text = 'slot = "site"\n' + listing(make_device())
     first = Gateway(trio, text)
     eventually(lambda: list(trio.dir.rglob("*.catalogue")))
     first.kill()
-    with from_afar(trio, 0.25) as far:
+    with from_afar(trio, 0.07) as far:
         second = Gateway(trio, text, env={**trio.env, "FREEZEFRAME_CLUSTER": str(far)})
         eventually(lambda: "its own copy" in second.log())
 

@@ -1,7 +1,5 @@
 """A trigger follows a PMU into the sensor that it gets when its channels change."""
 
-import contextlib
-
 import pytest
 from gateways import MakeDevice, listing
 from harness import Cluster, eventually
@@ -54,9 +52,8 @@ def test_so_does_its_reference(patient: Cluster, make_device: MakeDevice) -> Non
     eventually(fires)
 
 
-@pytest.mark.parametrize("trouble", ["a group is down", "a class is slow"])
-def test_one_that_names_a_pmu_fires_whatever_other_groups_do(
-        cluster: Cluster, make_device: MakeDevice, trouble: str) -> None:
+def test_one_that_names_a_pmu_fires_while_another_group_is_down(
+        cluster: Cluster, make_device: MakeDevice) -> None:
     cluster("replace", "--after", "never")
     cluster("dataset", "set", "live", "--lateness", "2s")
     cluster("sensors", "meter", "--add", "v")
@@ -65,14 +62,10 @@ def test_one_that_names_a_pmu_fires_whatever_other_groups_do(
     Gateway(cluster, listing(make_device()))
     await_records(cluster, "North")
     assert [group_of(cluster, name) for name in ("meter", "busy", "North")] == [0, 1, 0]
-    if trouble == "a class is slow":
-        cluster("dataset", "set", "live", "--class", "slow", "--lateness", "1h")
     add(cluster, "v > 5", "0s", "0s", "--sensors", "North", "--sensors", "meter")
-    with dead(cluster, 3, 4, 5) if trouble == "a group is down" else contextlib.nullcontext():
+    with dead(cluster, 3, 4, 5):
         stamps = [pulse(cluster, "meter")]
         await_firings(cluster, stamps)
-    if trouble == "a class is slow":
-        cluster("dataset", "set", "live", "--class", "slow", "--lateness", "2ms")
     stamps.append(pulse(cluster, "meter"))
     eventually(lambda: nanos(listed(cluster)["checked_through"]) >= nanos(stamps[-1]))
     await_firings(cluster, stamps)

@@ -50,12 +50,14 @@ TEST_F(Kin, GoOnAtANewAddressAndPastOneThatIsRetired) {
   EXPECT_THAT(kin_of("North"), testing::ElementsAre("North", "North~3"));
 }
 
-TEST_F(Kin, OfAStreamMayHaveAnyRevision) {
+TEST_F(Kin, OfAStreamMayHaveAnyRevisionButAreNotSimulated) {
   add("MU01", "sv://eth0/MU01", "MU01", "confRev 1");
   add("MU01~2", "sv://eth0/MU01", "MU01", "confRev 2");
+  add("MU01~sim", "sv://eth0/MU01", "MU01~sim", "confRev 1");
   add("meter", "a meter", "MU01");
   add("meter~2", "a meter", "MU01");
   EXPECT_THAT(kin_of("MU01"), testing::ElementsAre("MU01", "MU01~2"));
+  EXPECT_THAT(kin_of("MU01~sim"), testing::ElementsAre("MU01~sim"));
   EXPECT_THAT(kin_of("meter"), testing::ElementsAre("meter"));
 }
 
