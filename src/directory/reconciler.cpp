@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/fail.h"
 #include "base/overloaded.h"
 #include "base/version.h"
 #include "directory/decide.h"
