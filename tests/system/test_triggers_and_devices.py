@@ -1,10 +1,13 @@
 """A trigger follows a PMU into the sensor that it gets when its channels change."""
 
+import struct
+
 import pytest
 from gateways import MakeDevice, listing
 from harness import Cluster, eventually
 from nodes import dead
-from pmu import Device, Layout
+from pmu import Device, Layout, frame
+from scripted_pmu import Pmu, Scripted, config
 from site_gateway import Gateway
 from test_retired_devices import await_records
 from triggering import add, await_firings, listed, pulse
@@ -69,3 +72,27 @@ def test_one_that_names_a_pmu_fires_while_another_group_is_down(
     stamps.append(pulse(cluster, "meter"))
     eventually(lambda: nanos(listed(cluster)["checked_through"]) >= nanos(stamps[-1]))
     await_firings(cluster, stamps)
+
+
+@pytest.mark.parametrize("where, sensor", [("frequency > 50.5", "North"),
+                                           ('v > 0 and of("North", frequency) > 50.5', "meter")])
+def test_a_pmu_of_the_same_name_beside_it_is_another(trio: Cluster, where: str,
+                                                     sensor: str) -> None:
+    def fires() -> bool:
+        write(trio, record("meter", 0), record("meter", 1))
+        return bool(fired(trio))
+
+    def report(number: int, _: int) -> bytes:
+        blocks = [struct.pack(">HHhhh", 0, 1, 0, each, 0) for each in tuple(millihertz)]
+        return frame(0, b"".join(blocks), number)
+
+    first, _, rest = config(Pmu(), Pmu())[14:-2].rpartition(b"VA")
+    millihertz = [0, 0]
+    trio("dataset", "set", "live", "--lateness", "2s")
+    with Scripted(report, lambda: frame(3, first + b"VB" + rest)) as device:
+        Gateway(trio, listing(device))
+        await_records(trio, "North~2")
+        add(trio, where, "0s", "0s", "--sensors", sensor)
+        millihertz[:] = [1000, 1000 if sensor == "North" else 0]
+        eventually(fires)
+    assert fired(trio) == {sensor}

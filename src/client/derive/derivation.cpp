@@ -261,6 +261,11 @@ Result<> Deriver::follow_references(const Record& record) {
     if (source && source != reference.sensor && (record.flags & flag::bad_data) != 0 &&
         !is_partly_bad(record.flags))
       continue;
+    // While the named sensor reports, any other is a PMU of the same name beside it.
+    const Reference& named = derivation_->references[reference.place];
+    if (i != reference.place && source == named.sensor && named.stale_after &&
+        record.stamp.instant < referred_[reference.place].stale_at + *named.stale_after)
+      continue;
     referred_[reference.place] = {
         reference_machines_[i].output(0),
         reference.stale_after ? record.stamp.instant + *reference.stale_after : end_of_time,
