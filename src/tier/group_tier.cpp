@@ -149,6 +149,8 @@ Uptime GroupTier::tend(Now now, bool copying) {
   for (Uptime* since : {&unobstructed_at_, &caught_up_at_, &cut_moved_at_})
     *since = std::min(*since, now.steady);
   capture_if_due(now);
+  // They keep log that the compactor takes to be freed, so its blocks would use up the last room.
+  if (status_.failing && retention_.is_pressed()) captures_.clear();
   if (!round_began_ && now.steady >= next_round_) start_round(now);
   if (!round_began_) return next_round_;
   if (now.steady < *round_began_ + timing.overdue()) return *round_began_ + timing.overdue();
