@@ -15,9 +15,11 @@
 
 **Found by the new test.** One run in twelve never ended. A repair that could fetch one block and not another planned again, took the first for damaged again, and so never used up its tries. It now remembers what it has mended.
 
+**Broken by this fix, and mended.** An independent test damaged another sensor's part of one held slice on each replica. Reads had been whole, and the repair gave the slice up. A block that meets a hold is now never given up.
+
 **Not taken.** Keeping the block, and going on around it, would write nothing off. But no new replica could ever finish its copy.
 
-**What is left.** With a tier the retention still waits, since the bucket's versions may have the object, and the nodes' disks do not fill meanwhile. It also waits while a peer is down, and for a block from before groups had revisions.
+**What is left.** With a tier the retention still waits, since the bucket's versions may have the object, and the nodes' disks do not fill meanwhile. It also waits while a peer is down, for a held block, and for a block from before groups had revisions.
 
 **Test.** `RollupOfDamage.*`, `Rollup.ThatIsDamagedEverywhereDoesNotStopTheRetention` and `test_damage_with_no_copy.py`.
 

@@ -37,19 +37,23 @@ bool has_a_cut(const Cuts& cuts) {
          cuts.count < cuts.purge_at.value_or(Duration::max());
 }
 
-// One request for each. The store may hold others' files too, which need not be readable.
+// One request for each. The store may hold others' files too, which may be many or unreadable.
 std::vector<Life> lives_with_folders(ObjectStore& store) {
-  constexpr int requests_max = 4096;
+  constexpr int strangers_max = 16;
   std::vector<Life> lives;
   std::string after;
-  for (int request = 0; request < requests_max && after < "g"; ++request) {
+  for (int strangers = 0; strangers < strangers_max && after < "g";) {
     const Result<std::vector<std::string>> keys = store.list("", after, 1);
-    if (!keys || keys->empty()) break;
+    if (!keys || keys->empty() || keys->front() <= after) break;
     const std::size_t slash = keys->front().find('/');
     after = keys->front().substr(0, slash);
-    if (slash == std::string::npos) continue;
-    if (const auto life = life_in_mark(std::string(lives_folder) + after)) lives.push_back(*life);
-    after += "/~";
+    const std::optional<Life> life = life_in_mark(std::string(lives_folder) + after);
+    if (life && slash != std::string::npos) {
+      lives.push_back(*life);
+    } else {
+      ++strangers;
+    }
+    if (slash != std::string::npos) after += "/~";
   }
   return lives;
 }

@@ -275,8 +275,10 @@ std::vector<FileRef> Copier::overdue_blocks() const {
   if (!retention_.rollup() || store_.remote) return blocks;
   const Base& base = *store_.base;
   const Instant expiry = retention_.expiry(std::max(store_.below_frontier(), base.at()));
+  const Spans held = retention_.spans_for_holds();
   std::ranges::copy_if(damaged_, std::back_inserter(blocks), [&](const FileRef& file) {
-    return is_block(file) && file.to > base.rollups.through && file.to <= expiry;
+    return is_block(file) && file.to > base.rollups.through && file.to <= expiry &&
+           common(held, {span_of(file)}).empty();
   });
   return blocks;
 }
@@ -302,6 +304,7 @@ Spans Copier::own_spans() const {
 
 bool Copier::would_lose(const Base& next) const {
   const Losses& unavoidable = copy_->plan->losses;
+  if (copy_->unsound_there && !common(unavoidable.records, own_spans()).empty()) return true;
   const Spans records = without(own_spans(), unavoidable.records);
   const Spans late_view =
       without(records, either(store_.base->late.incomplete, unavoidable.late_view));

@@ -361,6 +361,14 @@ TEST_P(RollupOfDamage, WritesNothingOffWithinTheRetention) {
   EXPECT_THAT(rig->usage().trouble, testing::HasSubstr(file_name(blocks[1].name)));
 }
 
+TEST_P(RollupOfDamage, WritesNothingOffWithinAHold) {
+  for (Rig* each : all) flip_first_byte(*each, blocks.at(1));
+  settings.holds = {span_of(blocks[1])};
+  retain(20ms);
+  go_on(20s, {&second, &third});
+  for (Rig* each : all) EXPECT_TRUE(base_of(*each).keeps(blocks[1].from, blocks[1].to));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RollupOfDamage, testing::Range<std::uint64_t>(1, 4));
 
 TEST(RolledAngles, HaveTheirMeansInEitherUnitWithinAFullTurn) {

@@ -172,6 +172,14 @@ TEST_F(DeletionTest, WhatIsPurgedButForAPinIsNotListed) {
   EXPECT_EQ(list_datasets(store).value().size(), 0);
 }
 
+TEST_F(DeletionTest, OthersFilesInTheStoreDoNotHoldUpAListing) {
+  settle(4, 0s);
+  for (int file = 0; file < 1000; ++file) ASSERT_TRUE(store->create(fmt::format("a{}", file), {}));
+  int calls = 0;
+  EXPECT_EQ(list_datasets(bucket.connect("host", [&] { return ++calls > 0; })).value().size(), 1);
+  EXPECT_LT(calls, 100);
+}
+
 TEST_F(DeletionTest, APinIsNotGivenBackByACopyOfItsHolder) {
   ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
   GroupObjects drill(store, {Life{9}, GroupId{4}},
