@@ -5,6 +5,7 @@ import struct
 import pytest
 from gateways import MakeDevice, listing
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import dead
 from pmu import Device, Layout, frame
 from scripted_pmu import Pmu, Scripted, config
@@ -74,6 +75,19 @@ def test_one_that_names_a_pmu_fires_while_another_group_is_down(
     await_firings(cluster, stamps)
 
 
+def namesakes(millihertz: list[int]) -> Scripted:
+    """A PMU for each deviation, all of one name and IDCODE. The last has a channel of its own."""
+    def report(number: int, _: int) -> bytes:
+        blocks = [struct.pack(">HHhhh", 0, 1, 0, each, 0) for each in tuple(millihertz)]
+        return frame(0, b"".join(blocks), number)
+
+    def describe() -> bytes:
+        first, _, rest = config(*(Pmu() for _ in millihertz))[14:-2].rpartition(b"VA")
+        return frame(3, first + b"VB" + rest)
+
+    return Scripted(report, describe)
+
+
 @pytest.mark.parametrize("where, sensor", [("frequency > 50.5", "North"),
                                            ('v > 0 and of("North", frequency) > 50.5', "meter")])
 def test_a_pmu_of_the_same_name_beside_it_is_another(trio: Cluster, where: str,
@@ -82,17 +96,30 @@ def test_a_pmu_of_the_same_name_beside_it_is_another(trio: Cluster, where: str,
         write(trio, record("meter", 0), record("meter", 1))
         return bool(fired(trio))
 
-    def report(number: int, _: int) -> bytes:
-        blocks = [struct.pack(">HHhhh", 0, 1, 0, each, 0) for each in tuple(millihertz)]
-        return frame(0, b"".join(blocks), number)
-
-    first, _, rest = config(Pmu(), Pmu())[14:-2].rpartition(b"VA")
     millihertz = [0, 0]
     trio("dataset", "set", "live", "--lateness", "2s")
-    with Scripted(report, lambda: frame(3, first + b"VB" + rest)) as device:
+    with namesakes(millihertz) as device:
         Gateway(trio, listing(device))
         await_records(trio, "North~2")
         add(trio, where, "0s", "0s", "--sensors", sensor)
         millihertz[:] = [1000, 1000 if sensor == "North" else 0]
         eventually(fires)
     assert fired(trio) == {sensor}
+
+
+@known_bug("of() takes a namesake's value once its own PMU has ended", fails_at="== [last]")
+def test_so_it_stays_once_the_first_has_gone(trio: Cluster) -> None:
+    millihertz = [0, 1000]
+    trio("dataset", "set", "live", "--lateness", "2s")
+    with namesakes(millihertz) as device:
+        gateway = Gateway(trio, listing(device))
+        await_records(trio, "North~2")
+        gateway.stop()
+        del millihertz[0]
+        Gateway(trio, listing(device))
+        await_records(trio, "North~2")
+        add(trio, 'v > 5 or v > 0 and of("North", frequency) > 50.5', "0s", "0s",
+            "--sensors", "meter")
+        last = write(trio, *(record("meter", value) for value in (0, 1, 0, 9)))[-1]["stamp"]
+        eventually(lambda: fired(trio))
+    assert [each["stamp"] for each in listed(trio)["firings"]] == [last]
