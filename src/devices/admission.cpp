@@ -2,6 +2,7 @@
 
 #include "devices/timing.h"
 #include "directory/registration.h"
+#include "frontend/doubt_tag.h"
 #include "runtime/monitoring/log.h"
 #include "stream/opening.h"
 
@@ -62,7 +63,32 @@ void Admission::step() {
   unseen_ = feed_.visit([](Feed::State& state) { return state.router.unseen(); });
   reconcile();
   let_seals_pass();
-  tell_at_ = doubts_.any() ? steady_now() + timing::tell_of_doubts_every : never;
+  tell_of_updates();
+  tell_at_ =
+      doubts_.any() || !updates_.empty() ? steady_now() + timing::tell_of_doubts_every : never;
+}
+
+// One that has since been renamed, retired or heard elsewhere is left as it is.
+void Admission::tell_of_updates() {
+  if (updates_.empty() || steady_now() < update_at_) return;
+  const Result<CatalogPtr> catalog = admin_.catalog(directory::timing::brief_wait);
+  update_at_ = steady_now() + timing::tell_of_doubts_every;
+  const Dataset* dataset = catalog ? (*catalog)->find(settings_.dataset) : nullptr;
+  if (dataset == nullptr || admin_.stale()) return;
+  std::vector<SensorSpec> specs;
+  for (const auto& [id, update] : updates_) {
+    const Sensor* sensor = dataset->find(id);
+    if (sensor == nullptr || sensor->retired || sensor->name != update.spec.name ||
+        !adopted_.contains(id) || !same_source(sensor->tags, update.former_tags))
+      continue;
+    SensorSpec& spec = specs.emplace_back(update.spec);
+    spec.timing.rising = sensor->timing.rising;
+    for (const DoubtedSpan& span : doubted_spans(sensor->tags)) add_doubt(spec.tags, span);
+  }
+  const auto told = specs.empty() ? std::vector<SensorId>()
+                                  : admin_.register_sensors(dataset->name, specs, 0, dataset);
+  if (!told) log_event(Level::warning, "sensor_not_updated", {{"why", told.error().message}});
+  if (told || told.error().code == ErrorCode::invalid) updates_.clear();
 }
 
 void Admission::reconcile() {
@@ -269,6 +295,7 @@ void Admission::adopt_known(const Dataset& dataset, std::vector<Request>& reques
       return false;
     known.push_back(request);
     sensors.push_back(sensor->id);
+    updates_.erase(sensor->id);
     return is_registered_as(request.choice.spec, *sensor) &&
            !directory::changes_class(dataset, *sensor, request.choice.spec);
   });
@@ -304,6 +331,12 @@ void Admission::register_new(const Dataset& dataset, std::span<const Request> re
     admit(granted, sensors);
   } else if (ids.error().code != ErrorCode::invalid) {
     try_again(ids.error());
+    update_at_ = steady_now() + timing::tell_of_doubts_every;
+    for (const auto& [route, choice] : requests) {
+      const Sensor* known = choice.known;
+      if (known != nullptr && known->timing.rising == choice.spec.timing.rising)
+        updates_[known->id] = {choice.spec, known->tags};
+    }
   } else if (requests.size() > 1) {
     register_new(dataset, requests.first(requests.size() / 2));
     register_new(dataset, requests.subspan(requests.size() / 2));

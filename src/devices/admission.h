@@ -52,7 +52,14 @@ class Admission {
     SensorChooser::Choice choice;
   };
 
+  // Of a sensor that was admitted while the directory could not be told.
+  struct Update {
+    SensorSpec spec;
+    std::vector<Tag> former_tags;
+  };
+
   void reconcile();
+  void tell_of_updates();
   void let_seals_pass();
   CatalogPtr tell_of_doubts(CatalogPtr catalog);
   std::vector<Seen> survey(const Dataset& dataset);
@@ -83,6 +90,9 @@ class Admission {
       others_;                   // Sensors that a comparison showed not to be its.
   std::set<SensorId> partners_;  // That the other of this pair was seen to write.
 
+  std::map<SensorId, Update> updates_;
+  Uptime update_at_ = long_ago;
+
   std::set<SensorId> adopted_;
   std::set<SensorId> idle_;      // The gateway has them, but no route does.
   std::set<SensorId> released_;  // Those that a route of this run had.
@@ -91,7 +101,7 @@ class Admission {
   std::size_t unseen_ = 0;  // Routes that hold the seals until this step has dealt with them.
   std::uint64_t catalog_version_ = 0;
   Uptime retry_at_ = never;
-  Uptime tell_at_ = never;    // Of the doubts that are left.
+  Uptime tell_at_ = never;    // Of the doubts and updates that are left.
   Uptime review_at_ = never;  // Of the lateness.
 };
 

@@ -51,3 +51,16 @@ def test_a_named_device_keeps_its_renamed_sensor(trio: Cluster, make_device: Mak
     later = Gateway(trio, text)
     eventually(lambda: "sensor_admitted" in later.log())
     assert list(sensors(trio)) == ["feeder"]
+
+
+def test_a_new_tag_is_registered_once_the_directory_is_back(trio: Cluster,
+                                                            make_device: MakeDevice) -> None:
+    device = make_device()
+    gateway = Gateway(trio, entry(device, 'name = "bay"'))
+    eventually(lambda: "sensor_admitted" in gateway.log())
+    for node in range(3):
+        trio.kill(node)
+    assert gateway.reload(entry(device, 'name = "bay"\ntags = { bay = "2" }')) == "reloaded"
+    eventually(lambda: "admission_delayed" in gateway.log())
+    trio.up()
+    eventually(lambda: sensors(trio)["bay"]["tags"].get("bay") == "2")
