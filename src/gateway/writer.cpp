@@ -108,6 +108,7 @@ void Writer::start_or_end_stream(bool wanted) {
   if (stream.writer() == nullptr || stream.closing()) return;
   // An Open is best closed once it has taken effect. A standby's may never.
   if (stream.opened()) {
+    if (stream.may_be_ending_an_absence()) return;
     if (!group_.drafts.open().empty()) cut();
     stream.finish(take_still_absent());
     group_.sensors.set_writable(false);

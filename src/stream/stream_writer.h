@@ -138,6 +138,7 @@ class StreamWriter {
   // term is at least `config()->term` (G1).
   void claim(std::span<const SensorId> sensors);
   bool holds(SensorId sensor) const;
+  std::span<const SensorId> asked_for() const { return wanted_; }
 
   // How many batches of any open stream are delivered, as far as this writer has heard.
   std::uint64_t delivered(StreamId stream) const { return rows_.delivered(stream); }

@@ -1,8 +1,10 @@
 #include "gateway/live/main_stream.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "gateway/outbox/outbox.h"
+#include "stream/opening.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -192,6 +194,14 @@ bool MainStream::has_claims() const {
 bool MainStream::found_absent(SensorId sensor) const {
   const Stream* own = opened_ ? writer_->config()->find(writer_->stream()) : nullptr;
   return own != nullptr && std::ranges::binary_search(own->found_absent, sensor);
+}
+
+bool MainStream::may_be_ending_an_absence() const {
+  const auto is_free = [this](SensorId sensor) {
+    return claimant_of(*writer_->config(), sensor) == nullptr;
+  };
+  return context_.policy.is_short_lived && !context_.dataset->archive && is_open() &&
+         std::ranges::any_of(writer_->asked_for(), is_free);
 }
 
 bool MainStream::has_company() const {

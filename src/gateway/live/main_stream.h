@@ -53,6 +53,9 @@ class MainStream {
   // Whether the open stream's claim of the sensor ended an absence. Only a script is told.
   bool found_absent(SensorId sensor) const;
 
+  // A script's claim is on its way, so it cannot yet say which sensors it leaves absent.
+  bool may_be_ending_an_absence() const;
+
   // Each of these leaves no writer.
   void on_closed();
   void on_refused(bool try_again_at_once);

@@ -141,6 +141,25 @@ TEST_P(ScriptWhileTheGatewayIsAway, LeavesNoSilenceOfASavedSensorInTheGroupThatI
   EXPECT_EQ(absent_in(0), std::vector{other});
 }
 
+TEST(ScriptThatEndsAtOnce, LeavesTheSilenceOfAMovedSensorWheneverItEnds) {
+  Rig rig({.groups = 2});
+  const SensorId relay = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({relay});
+  rig.move_sensor(relay, 1);
+  rig.run_for(200ms);
+  gateway.kill();
+  rig.run_for(1s);
+  for (int ticks = 0; ticks < 40; ++ticks) {
+    Station& script = rig.add_gateway({relay}, {}, false);
+    rig.run_for(ticks * Rig::tick);
+    script.core().finish();
+    ASSERT_TRUE(rig.run_until([&] { return script.core().finished(); })) << ticks;
+    script.kill();
+    rig.run_for(20ms);
+    ASSERT_EQ(std::ranges::count(absences_in(rig, 1), end_of_time, &Absence::to), 1) << ticks;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Endings, ScriptWhileTheGatewayIsAway, testing::Bool());
 
 }  // namespace
