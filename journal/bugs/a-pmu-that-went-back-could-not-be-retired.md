@@ -12,4 +12,4 @@
 
 **Test.** `test_a_pmu_that_went_back_to_a_sensor_is_retired_with_it`.
 
-**Cost.** One change of a tag at each return. If the directory is down just then, the tag waits for the gateway's next start. A sensor that is retired without it still has its PMU recorded under a new name, which loses nothing.
+**Cost.** One change of a tag at each return. If the directory is down just then, the tag waits until it is back. A sensor that is retired without it still has its PMU recorded under a new name, which loses nothing.
