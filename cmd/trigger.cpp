@@ -1,6 +1,9 @@
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "admin/releases.h"
+#include "admin/timing.h"
 #include "client/conditions.h"
 #include "client/event_walk.h"
 #include "directory/triggers.h"
@@ -103,12 +106,18 @@ struct WatchedClasses {
   std::vector<std::string> down;  // Empty unless another is up.
 };
 
-WatchedClasses classes_watched(const Trigger& trigger, const Dataset& dataset,
-                               ClusterStatus status) {
-  const auto works = [&](GroupId group) {
-    return std::ranges::count_if(status[group],
-                                 [](const auto& each) { return is_verified(each.second); }) > 1;
-  };
+WatchedClasses classes_watched(const Trigger& trigger, const Dataset& dataset, Admin& admin) {
+  if (dataset.classes.empty()) return {trigger.classes};
+  std::set<GroupId> working;
+  const auto works = [&](GroupId group) { return working.contains(group); };
+  // One that is only slow must not be passed over.
+  for (const Duration wait : {timing::answer_wait, timing::status_patience}) {
+    if (std::ranges::all_of(dataset.groups, works)) break;
+    for (const auto& [group, status] : admin.status(wait)) {
+      if (std::ranges::count_if(status, is_verified, &GroupStatus::value_type::second) > 1)
+        working.insert(group);
+    }
+  }
   WatchedClasses watched;
   for (const LatenessClass& each : dataset.all_classes()) {
     if (!trigger.classes.empty() && std::ranges::count(trigger.classes, each.name) == 0) continue;
@@ -169,7 +178,7 @@ Result<> add(const Options& options) {
   const CatalogPtr catalog = TRY(fetch_catalog(*admin));
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
   for (const std::string& name : trigger.classes) TRY(dataset.lateness_of_class(name));
-  const auto [up, down] = classes_watched(trigger, dataset, admin->status());
+  const auto [up, down] = classes_watched(trigger, dataset, *admin);
   Instant stable;
   if (!dataset.archive) {
     stable = TRY(reader->stable({.wait = read.wait, .classes = up}));

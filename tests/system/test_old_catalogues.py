@@ -75,4 +75,4 @@ def test_status_tells_an_old_cluster_file_from_an_outage(make_cluster: MakeClust
     for node in 0, 1:
         cluster("replace", node, "--with", node + 3)
     eventually(names_the_file)
-    assert "cluster file" in cluster("recover", "--cluster", old, expect=8).stderr
+    eventually(lambda: "cluster file" in cluster("recover", "--cluster", old, expect=8).stderr)

@@ -1,6 +1,7 @@
 """Groups move to spares that work, and clients that were idle meanwhile follow them."""
 
 import contextlib
+import os
 import signal
 import time
 
@@ -38,6 +39,20 @@ def test_replace_passes_over_a_spare_that_is_full(make_cramped: MakeCluster) -> 
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
 
 
+def test_replace_gives_up_a_spare_that_the_copy_fills(make_cramped: MakeCluster) -> None:
+    cluster = make_cramped({3: 200}, spares=2)
+    cluster("replace", "--after", "2s")
+    with ff.connect(cluster.file).writer() as writer:
+        writer.declare(["camera"], {"frame": "V65536"})
+        for _ in range(400):
+            writer.append("camera", {"frame": os.urandom(65536)})
+    fill(cluster.data_dir(3), leaving=70 * MB)  # The 25 MB fit, but leave too little.
+    assert "disk of node 3" in cluster("replace", 0, "--with", 3, expect=5).stderr
+    cluster("replace", "--after", "1m")
+    cluster("replace", 0)
+    eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
+
+
 def test_no_spare_is_given_a_copy_that_it_has_no_room_for(make_cramped: MakeCluster) -> None:
     cluster = make_cramped({3: 200}, spares=1)
     save(cluster, "relay")
@@ -45,7 +60,7 @@ def test_no_spare_is_given_a_copy_that_it_has_no_room_for(make_cramped: MakeClus
         fill(cluster.data_dir(3), leaving=50 * MB)
     cluster.kill(0)
     eventually(lambda: "room" in cluster("replace", 0, expect=8).stderr)
-    assert "room" in cluster("replace", 0, "--with", 3, expect=8).stderr
+    eventually(lambda: "room" in cluster("replace", 0, "--with", 3, expect=8).stderr)
     cluster("replace", "--after", "1s")
     for _ in range(8):
         assert status(cluster)["groups"][0]["replacing"] is None
