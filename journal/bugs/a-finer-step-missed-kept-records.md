@@ -6,8 +6,10 @@
 
 **Cause.** A whole leaf was made as soon as its first record was due, and a change of step never took that back.
 
-**Fix.** A leaf is made only once its last record is due. A change of step ends the leaf at the instant that was due then, on the grid of the finer step. A disk that is short of room does not wait for the leaf's end.
+**Fix.** A leaf is made only once its last record is due. A change of step ends the leaf at the instant that was due then, on the grid of the finer step.
 
-**Test.** `Rollup.GetsAFinerStepForEveryRecordThatIsWithinTheRetention`.
+**Broken by this fix, and undone in part.** At first every leaf waited. An independent test then filled, with a step of two minutes, disks that had fitted: a step of a day would keep a day more. So a leaf of over a minute, or any on a disk that is short of room, is made ahead as before, and there the bug stays. A partial leaf for each minute would make a day's rollup 1,440 times as large. The old rollup cannot be split, since its first records are gone.
+
+**Test.** `Rollup.GetsAFinerStepForEveryRecordThatIsWithinTheRetention`, and `LongStep.*`.
 
 **Cost.** Records outlive their retention by up to a leaf, as the manual always said. That used to happen only under a shorter retention than the leaf.

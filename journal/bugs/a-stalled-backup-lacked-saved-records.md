@@ -18,3 +18,5 @@ A tie of clocks goes to the later one, which the group's ceiling bounds.
 **Tests.** `test_backup_stalls.py`.
 
 **Cost.** Such a manifest has version 2, which earlier releases refuse. A backup beside a group with no majority takes 5 s longer.
+
+**The refusal test's set-up.** It waits until `status` sees the wrong clock that stalls the group. Before, a read that timed out on a busy machine could pass for that stall.

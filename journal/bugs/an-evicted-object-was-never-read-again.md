@@ -10,6 +10,6 @@
 
 **Not taken.** The local scrubber's 32 MB/s would fetch a small history again and again, and a store may charge for that. Sharing a pass among the replicas would leave a third unread while one is down.
 
-**Test.** `AuditTest.*`, and `test_an_evicted_object_that_is_damaged_is_reported_with_no_read`.
+**Test.** `AuditTest.*`. `test_an_evicted_object_that_is_damaged_is_reported_with_no_read` only checks the way to `status`: with so few blocks, the old sample would get there too.
 
 **Cost.** Each replica fetches its whole history once a month: 24 MB/s for 63 TB. With small files it makes up to four requests a second, where it made under one. The note has a trailing field, and is saved once a minute.

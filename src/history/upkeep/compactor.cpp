@@ -127,17 +127,20 @@ std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   if (from < base.horizon) return step(*every, base.horizon);
   const Instant expiry = retention_.expiry(stable);
   if (expiry <= from || expiry < base.horizon + retention_.stride()) return {};
-  // With no room for the blocks of a whole leaf, or no time to wait for its end, each block gets a
-  // leaf at once. The totals are the same.
-  const Duration span = is_cramped() || retention_.is_pressed() ||
-                                rollup_reach_.value_or(Duration::max()) < leaf_span(*every)
+  // With no room for the blocks of a whole leaf, each block gets a leaf at once. The totals are the
+  // same.
+  const Duration span = is_cramped() || rollup_reach_.value_or(Duration::max()) < leaf_span(*every)
                             ? 1ns
                             : leaf_span(*every);
+  // The step may still change for a record that has yet to expire, so a leaf waits for its last.
+  // But no disk has room to wait for the end of a long one, or for any if it is nearly full.
+  const bool waits = span <= timing::rollup_leaf_span && !retention_.is_pressed();
   const auto last_leaf_by = [&](Instant at) {
-    return at >= next.due_through ? next.due_through : round_down(at, span);
+    return waits && at >= next.due_through ? next.due_through : round_down(at, span);
   };
-  // None is made of a record that has yet to expire, since the step may still change.
-  const Instant goal = last_leaf_by(std::min(expiry, std::max(limit, base.at())));
+  const Instant goal =
+      std::min(waits ? last_leaf_by(expiry) : round_up(std::min(expiry, next.due_through), span),
+               last_leaf_by(std::max(limit, base.at())));
   if (goal <= from) return {};
   if (const Instant ready = last_leaf_by(base.at()); ready > from)
     return step(*every, std::min(goal, ready));

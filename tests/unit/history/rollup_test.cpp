@@ -4,6 +4,7 @@
 #include "history/upkeep/rollup_file.h"
 #include "history/upkeep/rollup_writer.h"
 #include "log/twin_file.h"
+#include "support/expected_to_fail.h"
 #include "unit/history/traffic.h"
 
 namespace freezeframe::storage::rollup_test {
@@ -370,6 +371,42 @@ TEST_P(RollupOfDamage, WritesNothingOffWithinAHold) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RollupOfDamage, testing::Range<std::uint64_t>(1, 4));
+
+// One record at 100 s, a step of two minutes, and a retention of 125 s.
+class LongStep : public testing::Test {
+ protected:
+  LongStep() {
+    rig.configure({.settings{.version = 1, .retention = 125s, .rollup = 2min}});
+    const Layout layout(1, field_of(ChannelType::float64));
+    const Bytes values = serialize(1.0);
+    BatchContent content;
+    content.saved.push_back({{SensorId{1}, 0, 1}, {start + 100s}, {}, 0, &layout, values});
+    EXPECT_TRUE(rig->append(encode_batch(StreamId{1}, 1, start + 101s, content)));
+  }
+
+  void live_until(Duration time) {
+    for (; passed < time; passed += 500ms, rig.run(500ms)) rig->settle(start + passed);
+  }
+
+  Rig rig;
+  Duration passed{};
+};
+
+TEST_F(LongStep, DoesNotKeepRecordsUntilItsEndHasExpired) {
+  live_until(200s);
+  EXPECT_GT(rig->horizon(), start + 30s);
+}
+
+TEST_F(LongStep, GivesWayToAFinerOneForRecordsWithinTheRetention) {
+  live_until(160s);
+  Config config{.settings{.version = 2, .retention = 125s, .rollup = 1s}};
+  config.former_rollups = {{start + 35s, 2min}};
+  rig.configure(config);
+  live_until(400s);
+  ASSERT_GT(rig->horizon(), start + 120s);
+  const ExpectedToFail known("SummaryQuery");
+  EXPECT_TRUE(rig.ask(SummaryQuery{start + 99s, start + 100s}));
+}
 
 TEST(RolledAngles, HaveTheirMeansInEitherUnitWithinAFullTurn) {
   Rig rig;
