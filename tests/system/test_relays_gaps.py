@@ -46,15 +46,22 @@ def test_a_relay_has_a_gap_while_its_gateway_is_away(isolated: Cluster, bus: Pub
                for gap in rows(isolated, "gaps", "@1", f"@{back}"))
 
 
-def gaps_with_no_lapse(trial: Callable[[], tuple[Gateway, list[Any]]]) -> list[Any]:
+def assert_none_while_it_listens(trial: Callable[[], tuple[Gateway, list[Any]]]) -> None:
     """A gateway that a busy machine starves for its grace leaves a true gap. Such a trial shows
     nothing, so another is made."""
     for _ in range(5):
         gateway, gaps = trial()
+        if not gaps:
+            return
         gateway.stop()
-        if "stream_closed" not in gateway.log():
-            return gaps
+        assert "stream_closed" in gateway.log(), gaps
     pytest.fail("the gateway lost its stream in every trial")
+
+
+def start_listening(cluster: Cluster, settings: str) -> Gateway:
+    gateway = Gateway(cluster, settings)
+    eventually(lambda: picture(cluster, "now") and not rows(cluster, "gaps", "now-1ms", "now"))
+    return gateway
 
 
 def test_a_gateway_that_comes_back_with_no_spool_leaves_no_gap_while_it_listens(
@@ -63,12 +70,9 @@ def test_a_gateway_that_comes_back_with_no_spool_leaves_no_gap_while_it_listens(
     frame = goose(time.time_ns(), 1, breaker(True), 60_000)
     bus.report = lambda count: [frame] * (count % 400 == 0)
     settings = 'slot = "site"\n' + STATES
-    away = listening = 0
 
     def come_back() -> tuple[Gateway, list[Any]]:
-        nonlocal away, listening
-        gateway = Gateway(isolated, settings)
-        eventually(lambda: picture(isolated, "now"))
+        gateway = start_listening(isolated, settings)
         for node in range(3):
             isolated.kill(node)
         gateway.kill()
@@ -82,11 +86,11 @@ def test_a_gateway_that_comes_back_with_no_spool_leaves_no_gap_while_it_listens(
         isolated.up()
         gateway.wait_until_ready()
         eventually(lambda: not rows(isolated, "gaps", "now-1ms", "now"))
-        return gateway, rows(isolated, "gaps", f"@{away}", "now")
+        gaps = rows(isolated, "gaps", f"@{away}", "now")
+        assert gaps and nanos(gaps[0]["from"]) == away
+        return gateway, [gap for gap in gaps if nanos(gap["to"]) >= listening]
 
-    gaps = gaps_with_no_lapse(come_back)
-    assert gaps and nanos(gaps[0]["from"]) == away
-    assert nanos(gaps[-1]["to"]) < listening
+    assert_none_while_it_listens(come_back)
 
 
 def test_a_change_of_class_does_not_end_the_gap(isolated: Cluster, bus: Publisher) -> None:
@@ -122,8 +126,9 @@ def test_a_gap_outlasts_a_change_of_class_out_of_a_slow_group(cluster: Cluster) 
                 time.sleep(0.7)
             time.sleep(0.03)
         command.wait(PATIENCE_S)
-    eventually(lambda: {gap["sensor"] for gap in rows(cluster, "gaps", now(1), now(1.1))}
-               == set(names))
+    cluster("sensors", *names, "--move-to-class", "slow")  # It returns once the moves are made.
+    gaps = rows(cluster, "gaps", now(2), now(2.1))
+    assert sorted({gap["sensor"] for gap in gaps}) == names
 
 
 def test_a_move_to_a_quicker_class_leaves_no_gap(isolated: Cluster, bus: Publisher) -> None:
@@ -132,14 +137,13 @@ def test_a_move_to_a_quicker_class_leaves_no_gap(isolated: Cluster, bus: Publish
     bus.report = lambda count: [frame] * (count % 400 == 0)
 
     def move_there_and_back() -> tuple[Gateway, list[Any]]:
-        gateway = Gateway(isolated, STATES)
-        eventually(lambda: picture(isolated, "now"))
+        gateway = start_listening(isolated, STATES)
         isolated("sensors", "*", "--move-to-class", "slow")
         isolated("at", start := now(), "--wait", "60s")
         isolated("sensors", "*", "--move-to-class", "default")
         return gateway, rows(isolated, "gaps", start, "now")
 
-    assert not gaps_with_no_lapse(move_there_and_back)
+    assert_none_while_it_listens(move_there_and_back)
 
 
 def capture(cluster: Cluster, seconds: range, heard: Container[int], other: int = 2) -> Path:

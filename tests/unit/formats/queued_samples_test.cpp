@@ -226,6 +226,19 @@ void restart_listener(Path& path) {
   path.stream->inherit(deserialize<HeldSamples>(stored).value());
 }
 
+TEST(QueuedSamples, EvenIfTheirPaceIsThatOfAnotherRate) {
+  Path path;
+  path.speed = 1.2;
+  path.run(1300ms);
+  path.stall(1700ms);
+  path.run(500ms);
+  restart_listener(path);
+  path.run(16s);
+  EXPECT_EQ(path.port.dropped, 0U);
+  EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(path.not_good(), 0);
+}
+
 TEST(QueuedSamples, WhateverTheirPaceAndHoweverLateTheFirst) {
   for (const double speed : {1.0, 1.2, 1.44, 3.2}) {
     for (const Duration stall : {1000ms, 1700ms, 2003ms}) {
