@@ -95,6 +95,22 @@ def test_a_pmu_that_was_kept_apart_stays_apart_at_a_new_address(trio: Cluster) -
     assert name != "B"
 
 
+@known_bug("a moved PMU whose new sensor is retired can go on in its old one", "== before")
+def test_it_stays_retired_once_its_former_device_is_not_listed(trio: Cluster) -> None:
+    east, west = [Pmu("A", 1), Pmu("B", 2)], [Pmu("C", 3)]
+    with carrying(east) as one, carrying(west) as two:
+        gateway = Gateway(trio, f'slot = "site"\ndevices = ["{one.address}", "{two.address}"]')
+        await_records(trio, "B")
+        west.append(east.pop())
+        await_records(trio, "B~2")
+        gateway.stop()
+        trio("sensors", "B~2", "--retire")
+        before = sensors(trio)["B"]["tags"]
+        Gateway(trio, f'slot = "site"\ndevices = ["{two.address}"]')
+        await_records(trio, "C")
+        assert sensors(trio)["B"]["tags"] == before
+
+
 def test_a_named_concentrator_that_has_grown_keeps_its_sensors_as_it_moves(trio: Cluster) -> None:
     for pmus in [Pmu("A", 1)], [Pmu("A", 1), Pmu("B", 2)]:
         with carrying(pmus) as device:
