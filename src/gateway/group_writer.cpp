@@ -385,7 +385,8 @@ void GroupWriter::start_or_end_streams() {
   // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
   const bool rests = is_idle() && is_quiet() && group_.sensors.any_present();
   group_.claims.set_resting(rests);
-  if (rests && wanted && group_.stream.has_claims() && !sealer_.guard() &&
+  const bool gives_way = std::exchange(bars_a_move_, false) && is_quiet();
+  if ((rests || gives_way) && wanted && group_.stream.has_claims() && !sealer_.guard() &&
       !group_.stream.may_be_ending_an_absence()) {
     RARE_PATH("gateway: an idle script lets go");
     group_.stream.leave(take_still_absent());

@@ -90,6 +90,9 @@ class GroupWriter final : public Writer {
   void watch() { watching_ = true; }
   void set_awaits_a_sensor(bool awaits) { awaits_a_sensor_ = awaits; }
 
+  // Its stream has a claim that another writer needs, so it is to let go by way of a new one.
+  void give_way() { bars_a_move_ = true; }
+
   // It keeps its records, but has no stream, so that they hold no frontier.
   void stand_back(bool stands_back) { stands_back_ = stands_back; }
 
@@ -201,6 +204,7 @@ class GroupWriter final : public Writer {
   std::uint64_t left_in_backlog_ = 0;  // By the last replay.
   Uptime kept_open_until_ = long_ago;
   bool awaits_a_sensor_ = false;
+  bool bars_a_move_ = false;
   bool stands_back_ = false;
   bool keeps_room_ = false;
   bool visiting_ = false;

@@ -124,7 +124,13 @@ void Core::advance_moves() {
       GroupWriter& to = listed->second;
       to.sealer().pin(from.live().keep_for_move(from.index, to.drafts().seal()));
       // A script that fell idle now would keep its claim there, and neither move nor let go.
-      if (to.stream().is_open() && to.stream().writer()->holds(sensor)) from.writer->wake();
+      if (to.stream().is_open() && to.stream().writer()->holds(sensor)) {
+        from.writer->wake();
+        // Another writer has taken the sensor meanwhile, and needs that claim for the move.
+        if (context_.policy.is_short_lived &&
+            from.writer->sensors()[from.index].claim == SensorState::Claim::denied)
+          to.give_way();
+      }
     }
     // A standby's stream there would keep the other from making the move.
     if (listed != writers_.end() && !from.writer->stream().standing_by())

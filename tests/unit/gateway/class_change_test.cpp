@@ -105,5 +105,27 @@ INSTANTIATE_TEST_SUITE_P(EachWayAndWriter, ClassChange,
                          testing::Combine(testing::Values(0U, 1U),
                                           testing::Values("", "north", "paired")));
 
+// The script asks for the sensor in its new group, and has let go in the old one by the answer.
+// Another writer takes it there. Each then has the claim that the other needs.
+TEST(AScriptThatFallsIdleInAMove, LeavesItToTheNextWriter) {
+  for (Duration quiet = 950ms; quiet <= 1s; quiet += 10ms) {
+    Rig rig{{.groups = 2, .lateness = 10ms, .slow = 50ms}};
+    const SensorId sensor = rig.add_sensor(0);
+    Station& script = rig.add_gateway({sensor}, {});
+    ASSERT_EQ(script.write({sensor, 1}).verdict, Verdict::saved);
+    script.seat.hop = 10ms;
+    rig.run_for(quiet);
+    rig.move_sensor(sensor, 1);
+    for (int tries = 0; tries < 4; ++tries) {  // As `sensors` does.
+      Station& next = rig.add_gateway({sensor}, {}, false);
+      rig.run_for(50ms);
+      next.core().finish();
+      rig.run_for(510ms);
+    }
+    EXPECT_EQ(rig.add_gateway({sensor}, {}, false).write({sensor, 2}).verdict, Verdict::saved);
+    EXPECT_EQ(rig.stored(1).size(), 1U) << quiet / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
