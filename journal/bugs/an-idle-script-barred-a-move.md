@@ -10,6 +10,8 @@
 
 **Not taken.** Asking again. The other writer may be a gateway, which never lets go.
 
+**What is left.** A gateway with no spool is denied in the new group first, and does not ask again. It goes on saving in the old group. `LeavesItToAGatewayWithNoSpool` is expected to fail.
+
 **Test.** `AScriptThatFallsIdleInAMove.LeavesItToTheNextWriter`.
 
 **Cost.** One more term of the new group, in that case.

@@ -127,5 +127,20 @@ TEST(AScriptThatFallsIdleInAMove, LeavesItToTheNextWriter) {
   }
 }
 
+// It is denied the sensor in the new group before the script lets go, and does not ask again.
+TEST(AScriptThatFallsIdleInAMove, LeavesItToAGatewayWithNoSpool) {
+  Rig rig{{.groups = 2, .lateness = 10ms, .slow = 50ms}};
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {});
+  ASSERT_EQ(script.write({sensor, 1}).verdict, Verdict::saved);
+  script.seat.hop = 10ms;
+  rig.run_for(980ms);
+  rig.move_sensor(sensor, 1);
+  Station& next = rig.add_gateway({sensor}, {.slot = "north"}, false);
+  rig.run_rounds(3000, [&](std::uint64_t round) { next.send({sensor, round + 2}); });
+  const ExpectedToFail known("rig.stored(1)");
+  EXPECT_FALSE(rig.stored(1).empty());
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
