@@ -316,7 +316,7 @@ Result<Compiler::Operand> Compiler::add_reference(const Sensor& other, const Ter
   Compiler its(dataset_, other, references_);
   its.definition_ = definition_;
   its.is_reference_ = true;
-  const Operand result = TRY(its.compile(term));
+  Operand result = TRY(its.compile(term));
   its.program_.outputs = {result.slot};
   Reference& made = references_.all.emplace_back(Reference{other.id, its.take(), {}, place});
   made.stale_after = period_of(other);

@@ -110,7 +110,7 @@ TEST_P(ScriptWhileTheGatewayIsAway, DoesSoEvenIfItHearsNoAckOfTheMove) {
   bool is_noted = false;
   rig.node(0).hears = [&](Message& message) {
     const auto* append = std::get_if<Append>(std::get_if<GroupMessage>(&message.body));
-    is_noted = is_noted || (append != nullptr && append->batch.body.size() > 0);
+    is_noted = is_noted || (append != nullptr && !append->batch.body.empty());
   };
   ASSERT_TRUE(rig.run_until([&] { return is_noted; }));
   rig.node(0).hears = nullptr;
