@@ -12,7 +12,7 @@
 - Adding the glob `North~*`. Factory twins at other addresses have those names, and would fill the trigger. It also misses a renamed sensor's successor.
 - Looking for new kin in the catalogue, and waiting for no other group. A sensor's first records can be older than the trigger's progress by the time that it is registered.
 
-**What that broke.** An independent test showed that such a trigger no longer fired while an unrelated group was down, and fired as late as the slowest class. Now only its progress waits for those. A scout checks the sensors that are registered, and logs their firings ahead. Another showed that `NAME~sim` counted as kin of the real relay if it had that one's address, so a stream's kin now go by its own name in the frames. And two live PMUs of one name and IDCODE in one concentrator were taken for one. So a sensor's events count only if it was not in the selected sensor's last frame (`client/stand_ins.cpp`), and `of()` keeps to the named sensor while that reports. Once that has ended, `of()` can still take such a twin's value.
+**What that broke.** An independent test showed that such a trigger no longer fired while an unrelated group was down, and fired as late as the slowest class. Now only its progress waits for those. A scout checks the sensors that are registered, and logs their firings ahead. Another showed that `NAME~sim` counted as kin of the real relay if it had that one's address, so a stream's kin now go by its own name in the frames. And two live PMUs of one name and IDCODE in one concentrator were taken for one. So a sensor's events count only if it was not in the selected sensor's last frame (`client/stand_ins.cpp`), and `of()` keeps to the named sensor while that reports. Once that has ended, `of()` can still take such a twin's value. The look at that last frame at first stopped the whole trigger if the frame was only in a tier that was down. Now the event then counts.
 
 **Tests.** `test_triggers_and_devices.py`, `Kin.*`.
 

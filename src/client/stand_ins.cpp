@@ -32,8 +32,9 @@ Result<bool> StandIns::stands_in(SensorId sensor, Instant at) {
   bool is_beside = false;
   const Records last = TRY(last_records(std::move(kin), at));
   for (std::size_t row = 0; row < last.size() && !is_beside; ++row) {
-    const Records own = TRY(last_records({sensor}, std::min(at, last.stamp[row] + half_period)));
-    is_beside = !own.empty() && own.time[0] == last.time[row];  // They came in one frame.
+    // That may be long ago, and only in a tier that is down. A fault must fire all the same.
+    const Result<Records> own = last_records({sensor}, std::min(at, last.stamp[row] + half_period));
+    is_beside = own && !own->empty() && own->time[0] == last.time[row];  // They came in one frame.
   }
   return judged_[sensor] = !is_beside;
 }
