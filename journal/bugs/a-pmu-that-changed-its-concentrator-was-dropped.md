@@ -12,7 +12,7 @@ Apart from that, the first PMU of a named concentrator that had grown got a new 
 **Not taken.** Continuing the sensor unasked. A twin that outlasts the first PMU looks just the same, and its values would be in the other's sensor for ever.
 
 **What the fix missed.** An independent test of it found two holes. A PMU that stayed behind passed for the one that had left, if it had the same IDCODE and channels. The station now counts. And once both addresses had changed, the PMU fell back from `B~2` into `B`. Of several such sensors it now continues the one that was still being recorded, and otherwise gets a new one.
-A PMU whose `B~2` is retired does go on in `B` once the old address is no longer listed. We left that, since the alternative would drop the frames of any PMU that moves to the address of a retired twin. `test_it_stays_retired_once_its_former_device_is_not_listed` is expected to fail.
+A PMU whose `B~2` was retired also went on in `B`, once the old address was no longer listed. It now stays retired, as `test_it_stays_retired_once_its_former_device_is_not_listed` shows. So does a PMU that moves, while its gateway is off, to the address of a later twin that is retired. That one needs `formerly`.
 
 **Tests.** `test_a_pmu_that_was_kept_apart_stays_apart_at_a_new_address`, `test_a_pmu_that_changes_its_concentrator_is_recorded`, `test_a_named_concentrator_that_has_grown_keeps_its_sensors_as_it_moves`.
 

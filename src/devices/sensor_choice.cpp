@@ -390,11 +390,13 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     return names.empty() ||
            ((is_its_own || is_of_bus(pmu.device)) && std::ranges::any_of(names, is_its_name));
   };
+  std::optional<SensorId> retired_here;
   for (auto [each, end] = retired_by_station_.equal_range({site.station, site.device}); each != end;
        ++each) {
     const Sensor& sensor = *each->second;
-    if (was_its_sensor(sensor) && continues(pmu.spec, sensor) && keeps_it(sensor))
-      same_retired = std::max(same_retired, std::optional(turn_of(sensor)));
+    if (!was_its_sensor(sensor) || !continues(pmu.spec, sensor) || !keeps_it(sensor)) continue;
+    same_retired = std::max(same_retired, std::optional(turn_of(sensor)));
+    retired_here = std::max(retired_here, std::optional(sensor.id));
   }
   std::vector<const Sensor*> moved;
   for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
@@ -421,11 +423,19 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   std::vector<const Sensor*> alike = moved;
   std::erase_if(alike, [&](const Sensor* each) { return !continues(pmu.spec, *each); });
   if (!alike.empty() && best <= Match::gateway) {
+    // One that was kept apart from these in a later sensor stays retired with that.
+    const auto was_left = [&](const Sensor* each) {
+      return each->id < retired_here && !recorded_.contains(each->id);
+    };
+    if (std::ranges::all_of(alike, was_left)) {
+      alike.clear();
+    } else {
+      same_retired.reset();
+    }
     if (alike.size() > 1)
       std::erase_if(alike, [&](const Sensor* each) { return !recorded_.contains(each->id); });
     choice.known = alike.size() == 1 ? alike.front() : nullptr;
     best = choice.known != nullptr ? Match::gateway : Match::nothing;
-    same_retired.reset();
   }
   const auto is_of_the_first = [&](const Sensor* each) {
     return same_source(each->tags, moved.front()->tags);

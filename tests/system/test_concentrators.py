@@ -95,7 +95,6 @@ def test_a_pmu_that_was_kept_apart_stays_apart_at_a_new_address(trio: Cluster) -
     assert name != "B"
 
 
-@known_bug("a moved PMU whose new sensor is retired can go on in its old one", "== before")
 def test_it_stays_retired_once_its_former_device_is_not_listed(trio: Cluster) -> None:
     east, west = [Pmu("A", 1), Pmu("B", 2)], [Pmu("C", 3)]
     with carrying(east) as one, carrying(west) as two:
