@@ -1,15 +1,15 @@
-# A finer step missed records that had not expired
+# A finer step misses records that have not expired
 
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** After `--rollup` went from 1 m to 1 s, records that were 40 s inside the retention got only the old rollup.
 
-**Cause.** A whole leaf was made as soon as its first record was due, and a change of step never took that back.
+**Cause.** A whole leaf is made as soon as its first record is due, and a change of step never takes that back.
 
-**Fix.** A leaf is made only once its last record is due. A change of step ends the leaf at the instant that was due then, on the grid of the finer step.
+**Tried, and undone.** We made a leaf only once its last record was due. That mended it, but kept up to a leaf more on the disks, which is a day's records at a step of a day. We then let only leaves of up to a minute wait. That left the worst case open, and records expired a whole leaf at a time, so the reproduction of [an earlier loss](records-expired-without-their-rollups.md) could no longer be set up.
 
-**Broken by this fix, and undone in part.** At first every leaf waited. An independent test then filled, with a step of two minutes, disks that had fitted: a step of a day would keep a day more. So a leaf of over a minute, or any on a disk that is short of room, is made ahead as before, and there the bug stays. A partial leaf for each minute would make a day's rollup 1,440 times as large. The old rollup cannot be split, since its first records are gone. That test's disks also fill with the older code, for another reason that is still open: the log is not rewritten while one long leaf is made.
+**Not taken.** A partial leaf for each minute would make a day's rollup 1,440 times as large. The old rollup cannot be made again, since its first records are gone.
 
-**Test.** `Rollup.GetsAFinerStepForEveryRecordThatIsWithinTheRetention`, and `LongStep.*`.
+**Still open.** So is a fault that a test of the first try showed in the older code too: the log is not rewritten while one long leaf is made, which can fill a disk.
 
-**Cost.** Records outlive their retention by up to a leaf, as the manual always said. That used to happen only under a shorter retention than the leaf.
+**Test.** `Rollup.GetsAFinerStepForEveryRecordThatIsWithinTheRetention` and `LongStep.GivesWayToAFinerOneForRecordsWithinTheRetention`, which are expected to fail.

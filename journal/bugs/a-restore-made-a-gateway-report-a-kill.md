@@ -6,8 +6,6 @@
 
 **Cause.** It had no spool for that cluster, and the catalogue had its sensors. That is how a spool that was removed is known.
 
-**Fix.** Those sensors are explained if the same file has run for the same dataset in another cluster, and that spool is still there and tells of no loss.
+**Tried, and undone.** We took those sensors as explained if the same file had stopped cleanly in another cluster. An independent test then tried a replacement gateway on a test cluster first, and the real loss of its predecessor's spool went unreported. A gateway cannot tell which cluster a dataset was restored from. A false report is safer than a hidden loss, so the bug is still open.
 
-**Test.** `test_only_a_kill_is_called_one`.
-
-**Cost.** None.
+**Test.** `test_only_a_kill_is_called_one`, which is expected to fail for a clean stop.

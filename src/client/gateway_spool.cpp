@@ -289,16 +289,6 @@ Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& opt
   return {};
 }
 
-bool has_lost_nothing(const GatewayOptions& options, std::string_view cluster) {
-  Account account;
-  for (std::size_t number = 0;; ++number) {
-    const fs::path folder = fmt::format("{}-{}", spool_stem(options, cluster), number);
-    if (std::error_code error; !fs::exists(folder, error))
-      return number > 0 && account.lost_from == end_of_time;
-    if (!add_markers(account, folder)) return false;
-  }
-}
-
 std::vector<fs::path> unused_spools(const fs::path& spool) {
   std::vector<fs::path> folders;
   std::error_code error;

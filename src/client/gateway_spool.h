@@ -49,9 +49,6 @@ std::unique_ptr<SpoolFolder> open_spool(const GatewayOptions& options, std::stri
 Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& options,
                          std::string_view cluster);
 
-// Whether the slot has a spool there, and its markers tell of no kill and no loss.
-bool has_lost_nothing(const GatewayOptions& options, std::string_view cluster);
-
 void log_spool_failure(const Error& error);
 
 // The folders within `spool` that hold records, and that no gateway is using.

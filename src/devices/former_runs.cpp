@@ -8,11 +8,9 @@
 #include "base/codec.h"
 #include "client/catalog_copy.h"
 #include "client/gateway_spool.h"
-#include "devices/run_marker.h"
 #include "devices/timing.h"
 #include "devices/waiting_files.h"
 #include "formats/characters.h"
-#include "runtime/clock.h"
 #include "runtime/files/whole_file.h"
 
 namespace freezeframe::devices {
@@ -95,23 +93,6 @@ void FormerRuns::look_for_spools() {
     noted = true;
   }
   spool_was_removed_ = (noted && left_no_spool_) || (had_dataset_ && !has_records_folder);
-  if (!noted && stopped_in_other_clusters()) left_no_spool_ = false;
-}
-
-// A dataset that is restored into a new cluster has the sensors of the runs in the old one.
-bool FormerRuns::stopped_in_other_clusters() const {
-  bool ran_there = false;
-  for (const Run& run : former_) {
-    if (run.cluster == own_.cluster || run.dataset != own_.dataset) continue;
-    std::error_code error;
-    const Now now = real_now();
-    if (!fs::exists(run.waiting_folder(), error) ||
-        RunMarker({run.waiting_folder()}, now).lost_from(now) ||
-        !gateway::has_lost_nothing(run.options(), run.cluster))
-      return false;
-    ran_there = true;
-  }
-  return ran_there;
 }
 
 Result<> FormerRuns::leave_note(const fs::path& path) {

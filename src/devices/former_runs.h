@@ -48,7 +48,6 @@ class FormerRuns {
   };
 
   void look_for_spools();
-  bool stopped_in_other_clusters() const;
   Result<> leave_note(const std::filesystem::path& path);
   bool continues(const Run& former) const;
 

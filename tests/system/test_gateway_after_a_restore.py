@@ -6,11 +6,13 @@ from pathlib import Path
 import pytest
 from gateways import MakeDevice, listing, start, stop
 from harness import eventually
+from known_bugs import known_bug
 from test_device_changes import wait_until_stored
 from usage import MakeCluster
 
 
-@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("how", [signal.SIGKILL, pytest.param(signal.SIGTERM, marks=known_bug(
+    "a clean stop is reported as a kill", fails_at="span_may_be_lost"))])
 def test_only_a_kill_is_called_one(make_cluster: MakeCluster, make_device: MakeDevice,
                                    tmp_path: Path, how: signal.Signals) -> None:
     old, new, device = make_cluster(groups=1), make_cluster(groups=1), make_device()

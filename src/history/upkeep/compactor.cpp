@@ -27,25 +27,6 @@ Instant roundest_in(Instant least, Instant greatest) {
   return Instant(Duration(high & ~static_cast<std::int64_t>(step - 1)));
 }
 
-// The present one is the last. Each change falls on the grid of the finer step, and in its favour.
-std::vector<FormerRollup> rollup_steps_of(const Config& config) {
-  std::vector<FormerRollup> given = config.former_rollups;
-  if (config.settings.rollup) given.push_back({end_of_time, *config.settings.rollup});
-  std::vector<FormerRollup> steps;
-  for (const FormerRollup& next : given) {
-    if (next.step <= 0ns || next.step > 24h) continue;
-    if (!steps.empty() && steps.back().step == next.step) steps.pop_back();
-    if (!steps.empty()) {
-      auto& [due, step] = steps.back();
-      due = std::clamp(due, beginning_of_time, end_of_time);
-      due = step < next.step ? round_up(due, step) : round_down(due, next.step);
-      if (steps.size() > 1) due = std::max(due, steps[steps.size() - 2].due_through);
-    }
-    steps.push_back(next);
-  }
-  return steps;
-}
-
 }  // namespace
 
 Compactor::Compactor(ReplicaStore& store, Retention& retention, std::function<void()> on_installed,
@@ -62,7 +43,8 @@ void Compactor::configure(const Config& config) {
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
   retention_.note_absences(config);
-  rollup_steps_ = rollup_steps_of(config);
+  rollup_steps_ = config.former_rollups;
+  if (settings.rollup) rollup_steps_.push_back({end_of_time, *settings.rollup});
   closed_seals_.clear();
   for (const Stream& stream : config.streams) {
     if (stream.closed && settings.kind == DatasetKind::live)
@@ -132,17 +114,10 @@ std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   const Duration span = is_cramped() || rollup_reach_.value_or(Duration::max()) < leaf_span(*every)
                             ? 1ns
                             : leaf_span(*every);
-  // The step may still change for a record that has yet to expire, so a leaf waits for its last.
-  // But no disk has room to wait for the end of a long one, or for any if it is nearly full.
-  const bool waits = span <= timing::rollup_leaf_span && !retention_.is_pressed();
-  const auto last_leaf_by = [&](Instant at) {
-    return waits && at >= next.due_through ? next.due_through : round_down(at, span);
-  };
-  const Instant goal =
-      std::min(waits ? last_leaf_by(expiry) : round_up(std::min(expiry, next.due_through), span),
-               last_leaf_by(std::max(limit, base.at())));
+  const Instant goal = std::min(round_up(std::min(expiry, next.due_through), span),
+                                round_down(std::max(limit, base.at()), span));
   if (goal <= from) return {};
-  if (const Instant ready = last_leaf_by(base.at()); ready > from)
+  if (const Instant ready = round_down(base.at(), span); ready > from)
     return step(*every, std::min(goal, ready));
   // They are made only from blocks.
   return BaseStep{
