@@ -78,6 +78,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A false gap after a move](a-false-gap-after-a-move.md)
 - [A false rate stood in a long capture that lacked every wrap](a-false-rate-outlasted-the-wait-for-proof.md)
 - [A false time near the limit still took the true frame's key](a-near-false-time-took-a-true-key.md)
+- [A far client went by a part of the catalogue](a-far-client-went-by-half-a-catalogue.md)
 - [A far directory was never reached, and a silent one never asked again](a-far-directory-was-never-reached.md)
 - [A far writer never moved a sensor, and the command said nothing](a-far-writer-never-moved-a-sensor.md)
 - [A farewell went to a deaf replica](a-farewell-went-to-a-deaf-replica.md)
@@ -88,7 +89,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A file's row did not give way to a later backlog, and cut times doubled reports](a-row-did-not-give-way-to-a-later-backlog.md)
 - [A file's row stayed beside a moved or corrected sensor's record](a-row-stayed-beside-a-corrected-record.md)
 - [A final gap vanished after later outages](a-final-gap-vanished.md)
+- [A finer step misses records that have not expired](a-finer-step-missed-kept-records.md)
 - [A firing that the directory had lost was not found again](a-lost-firing-was-not-found-again.md)
+- [A firing was listed under its sensor's later name](a-firing-took-a-later-name.md)
 - [A first record was cut with no notice in HTTP and Python](a-cut-first-record-had-no-notice.md)
 - [A forked child hung on a notice](a-child-hung-on-a-notice.md)
 - [A former class stopped a sensor's present one](a-former-class-stopped-a-sensors-present-one.md)
@@ -117,6 +120,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A gateway waited for a starved thread's lock](a-gateway-waited-for-a-starved-threads-lock.md)
 - [A gateway's expiring credential showed only on the machine that issued it](an-expiry-showed-only-where-it-was-issued.md)
 - [A gateway's own pause was taken for a slow path](a-pause-was-taken-for-a-slow-path.md)
+- [A gateway's reload undid a rename](a-reload-undid-a-rename.md)
 - [A gateway's return was misdated if its group had been down too](a-restart-misdated-a-relays-gap.md)
 - [A glob in brackets was a list](a-glob-in-brackets-was-a-list.md)
 - [A GOOSE state was shown before it came](a-goose-state-was-shown-before-it-came.md)
@@ -125,9 +129,13 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A group whose first term was forced had no earlier revisions](a-forced-first-term-had-no-revisions.md)
 - [A group with no writer stopped all triggers and cuts after an outage](an-unused-group-awaited-a-witness.md)
 - [A guess about a file was for ever, or unseen](guesses-about-files.md)
+- [A guest saw a device's address in an archive](a-guest-saw-an-address-in-an-archive.md)
+- [A guest was told that it had no sensor while the directory was down](a-guest-had-no-sensors-while-the-directory-was-down.md)
 - [A guest was told too much, and too little](a-guest-was-told-too-much.md)
+- [A heading that mentioned UTC overruled the given zone](a-heading-that-mentioned-utc-overruled-the-zone.md)
 - [A heading with two zones was read as UTC](a-heading-with-two-zones-was-utc.md)
 - [A held picture's derived value turned NaN](a-held-pictures-value-turned-nan.md)
+- [A held picture's value turned NaN for a record just before the hold](a-held-pictures-value-turned-nan-again.md)
 - [A held span gained a false gap](a-held-span-gained-a-false-gap.md)
 - [A held span was expired, and a hold was refused that could be kept](a-held-span-was-expired.md)
 - [A hold kept a full disk full](a-hold-kept-a-full-disk-full.md)
@@ -139,6 +147,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
 - [A killed script's successor waited in a sensor's former group](a-successor-waited-in-a-sensors-former-group.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
+- [A later change of class erased a past gap](a-later-change-of-class-erased-a-gap.md)
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later retirement or change of class spoiled a past read](a-later-change-spoiled-a-past-read.md)
 - [A later sensor](a-later-sensor.md)
@@ -152,6 +161,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
 - [A look at an earlier copy hid the latest cut](a-look-at-an-earlier-copy-hid-the-latest-cut.md)
 - [A loss that no spool showed raised no alarm](a-loss-that-no-spool-showed.md)
+- [A lost change of class stayed lost, or a rename hid it](a-lost-move-stayed-hidden.md)
+- [A lost mark hid a dataset of a tier](a-lost-mark-hid-a-dataset.md)
 - [A lost move back to a former class stayed lost](a-lost-return-to-a-class-stayed-lost.md)
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
 - [A lost sensor came back with only one of its groups](a-lost-sensor-came-back-in-one-group.md)
@@ -185,28 +196,36 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
 - [A pair logged one frame as `future` and as `late`](a-pair-logged-a-frame-as-future-and-late.md)
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
+- [A pair saved one PMU's values in another's sensor](a-pair-mixed-two-namesakes.md)
 - [A pair that restarted in one outage sealed past its gaps](a-restarted-pair-sealed-past-its-gaps.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
 - [A past window gave no notice of a new late record](console-late-notice.md)
 - [A phasor followed the clock's correction](a-phasor-followed-the-correction.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
 - [A pin had two owners](a-pin-had-two-owners.md)
+- [A PMU that changed its concentrator was dropped](a-pmu-that-changed-its-concentrator-was-dropped.md)
+- [A PMU that had gone back to a sensor could not be retired](a-pmu-that-went-back-could-not-be-retired.md)
 - [A PMU that moved within its gateway lost its sensor or its IDCODE](a-pmu-that-moved-was-lost.md)
 - [A PMU was dropped for a former sensor's retirement, or took its twin's sensor](a-pmu-lost-its-sensor-or-took-anothers.md)
 - [A port without the guard](a-port-without-the-guard.md)
+- [A prefix stored a table's rows again](a-prefix-stored-a-tables-rows-again.md)
 - [A printed span lost its first record](a-printed-span-lost-its-first-record.md)
+- [A product was read as a glob](a-product-was-read-as-a-glob.md)
 - [A prune failed on a full disk beside a copy by hard links](a-prune-beside-hard-links.md)
 - [A prune needed room](a-prune-needed-room.md)
 - [A published bit was another word's](a-bit-in-another-word.md)
 - [A published frame meant something else to its client](what-a-published-frame-means.md)
+- [A purged copy was still listed](a-purged-copy-was-still-listed.md)
 - [A Python writer could not take a further sensor on](a-writer-never-became-ready.md)
 - [A quality that came before its value](a-quality-before-its-value.md)
+- [A queue that rested passed for a slower path](a-resting-queue-passed-for-a-slower-path.md)
 - [A quick restart left the spool unsent](a-quick-restart-left-the-spool-unsent.md)
 - [A quiet sensor is in neither class's picture, and first records can stay behind](a-quiet-sensor-is-between-classes.md)
 - [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
 - [A rank rounded its integers](a-rank-rounded-integers.md)
 - [A read bound its names more than once](names-were-bound-again.md)
 - [A read of the least instant overflowed](a-read-of-the-least-instant-overflowed.md)
+- [A reader's memory changed a class's answer](a-readers-memory-changed-a-classs-answer.md)
 - [A rebalance undid a change of class](a-rebalance-undid-a-change-of-class.md)
 - [A record in doubt was passed](a-record-in-doubt-was-passed.md)
 - [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
@@ -224,6 +243,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A reload dropped a device's unread frames](a-reload-dropped-unread-frames.md)
 - [A reload threw away unread samples](a-reload-threw-away-unread-samples.md)
 - [A reload with a mistake was accepted](a-reload-with-a-mistake-was-accepted.md)
+- [A removed device made every takeover slow](a-removed-device-made-takeovers-slow.md)
 - [A rename that was under way in a backup refused reads after the restore](a-restored-rename-refused-reads.md)
 - [A renewal made a guest a reader of everything](a-renewal-made-a-guest-a-reader.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
@@ -232,6 +252,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A repair took the shorter history](a-repair-took-the-shorter-history.md)
 - [A repair, or catching up, gave up what no peer had](a-repair-merges.md)
 - [A replacement never ended](a-slow-copy-never-ended.md)
+- [A replacement took a spare that had no room](a-replacement-took-a-spare-with-no-room.md)
 - [A replica crashed in a forced recovery](a-stand-in-crashed.md)
 - [A replica kept a late log with a hole](a-forgotten-side-stream.md)
 - [A replica never copied a hold from a peer whose base trailed its own](a-hold-was-never-copied.md)
@@ -239,6 +260,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A replica that was paused within a turn read its messages by a stale clock](a-paused-replica-read-by-a-stale-clock.md)
 - [A replica went on writing to deleted files](a-replica-wrote-to-deleted-files.md)
 - [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
+- [A restart dropped samples that waited for their second](a-restart-dropped-samples-that-awaited-their-second.md)
 - [A restart forgot what was evicted](a-restart-forgot-what-was-evicted.md)
 - [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
@@ -257,6 +279,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A restored rename had another instant](a-restored-rename-had-another-instant.md)
 - [A restored replica fetched its last block back from the tier](a-restored-replica-fetched-its-last-block.md)
 - [A retention that was put back between two cuts left no earlier copy](a-mistake-between-two-cuts.md)
+- [A retired relay gained a gap once its history was rewritten](a-retired-relay-gained-a-gap.md)
 - [A retirement became a gap once it had ended](a-retirement-became-a-gap.md)
 - [A retry overtook its first attempt](a-retry-overtook-its-first-attempt.md)
 - [A returning site revived the history that was given up](a-returning-site-revived-its-history.md)
@@ -264,11 +287,13 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A revision came from replicas that had forgotten its late records](a-revision-from-a-replica-that-had-forgotten.md)
 - [A revision differed once restored](revision-differs-once-restored.md)
 - [A revocation revoked nothing](a-revocation-that-revoked-nothing.md)
+- [A revoked HTTP write went on saving its lines](a-revoked-write-went-on-saving.md)
 - [A revoked node went on getting live data](a-revoked-peer-that-listens.md)
 - [A rolling restart across sites lowered the ceiling](a-rolling-restart-lowered-the-ceiling.md)
 - [A round trip lost spaces, and a channel of NaN](a-round-trip-lost-spaces-and-nan.md)
 - [A running script that was cut off kept its old names](a-running-script-kept-its-old-names.md)
 - [A running script wrote a name's former sensor](a-script-kept-a-name.md)
+- [A running `serve` lost its TLS with a line of the cluster file](serve-lost-its-tls-with-the-cluster-file.md)
 - [A salvage stopped at a new sensor](a-salvage-stopped-at-a-new-sensor.md)
 - [A saved cause was asked about again](a-saved-cause-was-asked-about-again.md)
 - [A scaled angle had a plain mean](a-scaled-angle-had-a-plain-mean.md)
@@ -276,6 +301,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
 - [A script saved a record in a sensor that had lost its name](a-script-wrote-by-an-old-name.md)
 - [A script sealed past the records that its caller had kept (open)](a-script-sealed-what-its-caller-kept.md)
+- [A script that fell idle in a move barred it for good](an-idle-script-barred-a-move.md)
+- [A script that finished before its claim was answered ended a relay's gap](a-script-finished-before-its-claim-was-answered.md)
 - [A script that is full of late records held every picture](a-full-script-held-every-picture.md)
 - [A script that let go of its sensors held an effect, and the frontier, for good](a-script-that-let-go-held-an-effect.md)
 - [A script that missed a rename held pictures for 10 s](a-missed-rename-held-pictures.md)
@@ -292,6 +319,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A second slot took a sensor's tag, and the first then split it](a-second-slot-took-a-sensors-tag.md)
 - [A sensor forgot its count after another kind of key](order-across-sessions.md)
 - [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
+- [A sensor's new tags were forgotten if the directory was down](an-update-in-an-outage-was-forgotten.md)
 - [A short absence copied all the history](a-short-absence-copied-all-history.md)
 - [A shorter retention deleted a former hold without asking](a-former-hold-was-deleted-unasked.md)
 - [A shorter retention deleted history without asking](a-shorter-retention-did-not-ask.md)
@@ -299,7 +327,9 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A silent tier held up the cuts of a healthy one](a-silent-tier-held-up-a-healthy-one.md)
 - [A site that was given up went on making the cuts](a-given-up-site-made-the-cuts.md)
 - [A slow cause just before a gateway is cut off](a-slow-cause-before-a-cut.md)
+- [A slow change of class ended the gap of a relay whose gateway was away](a-slow-change-of-class-ended-a-gap.md)
 - [A slow class stalled the cuts again and again](a-slow-class-stalled-the-cuts.md)
+- [A slow clock made a new copy old](a-slow-clock-made-a-new-copy-old.md)
 - [A slow clock won a takeover](a-slow-clock-won-a-takeover.md)
 - [A slow dataset that was made again needed `NAME@ID`](a-slower-namesake-needed-its-id.md)
 - [A slow machine cut a backup early](a-slow-machine-cut-a-backup-early.md)
@@ -316,6 +346,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A spool's file and its marker vanished together](a-marker-and-a-file-vanished-together.md)
 - [A spool's leftovers made new frames late](leftovers-made-new-frames-late.md)
 - [A stale catalogue denied a sensor](a-stale-catalogue-denied-a-sensor.md)
+- [A stall on one of two redundant networks gave samples false times](a-stalled-twin-network-gave-false-times.md)
 - [A stalled backup lacked saved records](a-stalled-backup-lacked-saved-records.md)
 - [A stalled disk and reads](a-stalled-disk-and-reads.md)
 - [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
@@ -334,20 +365,29 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
 - [A stopped gateway left no gap for its relays](a-stopped-gateway-left-no-gap.md)
 - [A stranded spool could not be read](a-stranded-spool-could-not-be-read.md)
+- [A stream of events and one read select differently after a rename](a-stream-and-one-read-select-differently.md)
 - [A stream's new name was ignored](a-streams-new-name-was-ignored.md)
 - [A substation's leap second was lost](a-substations-leap-second-was-lost.md)
+- [A successor forgot a gap across sessions (fixed in part)](a-successor-forgot-a-gap-across-sessions.md)
 - [A table without a channel's quality word made that channel good](a-table-without-a-quality-word-made-its-channel-good.md)
 - [A tag stopped a healthy class while another was down](a-tag-stopped-a-healthy-class.md)
+- [A tier that was down kept a full disk's log](a-down-tier-kept-a-full-disks-log.md)
 - [A tier that was only a backup was never checked](a-tier-that-was-only-a-backup-was-never-checked.md)
+- [A tier that was put back from a snapshot was trusted](a-tier-that-was-put-back-was-trusted.md)
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
 - [A tracked clock's false time took the key of the true frame](a-tracked-clocks-false-time-took-a-true-key.md)
 - [A tracked device's clock stepped back, and nothing noticed](a-devices-clock-stepped-back.md)
 - [A tracked device's step forward was only worked off](a-devices-clock-stepped-forward.md)
 - [A trailing peer never heard that a node had a new process](a-trailing-peer-never-heard-of-a-successor.md)
+- [A trial restore that was dropped hid the held faults](a-dropped-trial-hid-the-held-faults.md)
+- [A trigger could not be added while one class was down](a-trigger-could-not-be-added-in-an-outage.md)
+- [A trigger lost its PMU when that changed its channels](a-trigger-lost-its-pmu.md)
+- [A trigger lost its relay a second after following it](a-trigger-lost-its-relay.md)
 - [A true frame passed for a repeat of its `future` twin](a-true-frame-passed-for-its-future-twin.md)
 - [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
 - [A wait and a silent group](a-wait-and-a-silent-group.md)
 - [A wait for a cause had no last resort](a-wait-for-a-cause-had-no-last-resort.md)
+- [A whole last line was refused](a-whole-last-line-was-refused.md)
 - [A wiped node was well for its first moments](a-wiped-node-was-well-at-first.md)
 - [A write on full disks exited 1](a-write-on-full-disks-exited-1.md)
 - [A writer could make up its replicas' rows](rows-made-up-by-a-writer.md)
@@ -362,6 +402,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A writer's first record in its group's outage was late](a-first-record-in-an-outage-was-late.md)
 - [A writer's first records of a sensor were late after an outage](a-first-record-in-an-outage.md)
 - [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
+- [After a restore, a gateway reported a kill that had not happened](a-restore-made-a-gateway-report-a-kill.md)
 - [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
 - [After a site's loss, `verify` failed until the site was drained](a-lost-sites-other-replicas-stayed.md)
 - [Alerts and diagnoses named the wrong cause](alerts-named-the-wrong-cause.md)
@@ -372,6 +413,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An amendment replaced a saved value](an-amendment-replaced-a-saved-value.md)
 - [An amendment took what had expired for absent](an-amendment-took-expired-for-absent.md)
 - [An amendment went to a name's later holder](an-amendment-went-to-a-names-later-holder.md)
+- [An answer that pandas had saved lost the marks of its bad rows](a-saved-answer-lost-its-bad-rows.md)
+- [An answer took another archive's facts](an-answer-took-another-archives-facts.md)
 - [An automatic key was saved twice](an-automatic-key-saved-twice.md)
 - [An earlier copy was never mended](an-earlier-copy-was-never-mended.md)
 - [An early frame that came by TCP in a pause was saved](an-early-frame-in-a-pause-was-saved.md)
@@ -380,6 +423,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An effect waited for the tier, and every picture with it](an-effect-waited-for-the-tier.md)
 - [An effect was rejected while its cause's writer waited for its claim](a-claim-was-held-up.md)
 - [An empty mount point became the tier](an-empty-mount-point-became-the-tier.md)
+- [An evicted object might never be read again](an-evicted-object-was-never-read-again.md)
 - [An expired cause and a cut-off replica](an-expired-cause-and-a-cut-off-replica.md)
 - [An expired credential kept a gateway from listening](an-expired-credential-kept-a-gateway-from-listening.md)
 - [An expired key was logged as `late`, since its count seemed to have begun later](a-counts-first-record-was-skipped.md)
@@ -403,6 +447,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
+- [An outage of the tier shortened the seven days](an-outage-shortened-the-seven-days.md)
 - [An outage stopped a backfill's caller, and the seal went on](an-outage-stopped-a-backfills-caller.md)
 - [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
 - [An unfit file stopped a running process](an-unfit-file-stopped-a-process.md)
@@ -415,6 +460,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Between sites, a standby took over at each hiccup](a-far-standby-took-over-at-each-hiccup.md)
 - [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
 - [Captures swapped two merging units](captures-swapped-two-merging-units.md)
+- [`cert --out` overwrote the authority's key](cert-overwrote-the-authoritys-key.md)
 - [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
 - [Closed streams piled up in the config](closed-streams-pile-up.md)
 - [Commands that misread the cluster](commands-that-misread-the-cluster.md)
@@ -422,8 +468,10 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Copies shared a machine, or stayed in one rack](copies-shared-a-machine.md)
 - [Declaring a PMU's sensor again split it, or doubled its frames](declaring-a-pmu-again-split-its-sensor.md)
 - [Degrees in another spelling got a plain mean](degrees-in-another-spelling-got-a-plain-mean.md)
+- [Degrees were taken for radians, and a named STAT was not published](degrees-were-taken-for-radians.md)
 - [Devices mixed on a shared port](devices-mixed-on-a-shared-port.md)
 - [Doubt about a scale never reached a reader](doubt-never-reached-a-reader.md)
+- [Dropped datasets used up a node for ever](dropped-datasets-used-up-a-node.md)
 - [Each of a pair heard one frame of a repeated time](each-of-a-pair-heard-one-frame-of-a-time.md)
 - [Effects were rejected as a restarted group found the time](an-effect-was-rejected-as-its-group-found-the-time.md)
 - [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
@@ -448,6 +496,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Handed records overtook each other](handed-records-overtook-each-other.md)
 - [Held frames of a run that outlived the next start were not sent](held-frames-of-an-overlapping-run.md)
 - [`import_table` read headings by other rules than `import`](a-frame-had-other-rules-than-its-csv.md)
+- [`import_table` shifted UTC times by the store's zone](a-table-was-shifted-by-the-stores-zone.md)
 - [Integers past a double](integers-past-a-double.md)
 - [Large late records became unreadable](large-late-records.md)
 - [Large records fill a disk](large-records-fill-a-disk.md)
@@ -462,8 +511,10 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Neither of a pair gave a verdict on a record that was logged](a-pair-gave-no-verdict-on-a-logged-record.md)
 - [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
 - [No backup beside a stalled group (open if it has no majority)](no-backup-beside-a-stalled-group.md)
+- [`North_STAT` was no status word](a-status-word-lost-its-meaning.md)
 - [Notices left out the sensors that an expression names](a-notice-left-out-the-sensors-of-an-expression.md)
 - [Of two late records with one key, the store kept the second](a-late-retry-passed-a-backlog.md)
+- [`of()` a slower sensor had false NaNs](of-a-slower-sensor-had-false-nans.md)
 - [`of()` is NaN for a report that the other sensor timed 1 µs later](of-is-nan-for-a-report-a-microsecond-later.md)
 - [`of()` looked ahead in a leap second](of-looked-ahead-in-a-leap-second.md)
 - [`of()` missed the late records of a sensor that was not selected](of-missed-late-records.md)
@@ -482,6 +533,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [One GOOSE trip was stored as two](one-goose-trip-was-stored-as-two.md)
 - [One guessed rate invented and hid gaps](one-guessed-rate-invented-and-hid-gaps.md)
 - [One guest took every read of `serve`](one-guest-took-every-read.md)
+- [One lost piece stopped the restore of other datasets](one-lost-piece-stopped-every-restore.md)
 - [One machine counted as two hosts](one-machine-counted-as-two.md)
 - [One node on a folder of another life took over its group](folder-of-another-life.md)
 - [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
@@ -510,6 +562,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Python saved text with a NUL](python-saved-a-nul.md)
 - [Python waited before a sensor's first record](python-waited-before-a-first-record.md)
 - [Python was denied for another sensor](python-was-denied-for-another-sensor.md)
+- [Rare seeds with faults of gateways (open)](rare-seeds-with-faults-of-gateways.md)
 - [Reads behind a full link](reads-behind-a-full-link.md)
 - [Records expired before their trigger had checked them](unchecked-records-expired.md)
 - [Records expired without their rollups](records-expired-without-their-rollups.md)
@@ -532,16 +585,21 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Short scripts ignored a move](short-scripts-ignored-a-move.md)
 - [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
 - [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
+- [Some of the directory's errors were not shown](the-directorys-errors-were-not-shown.md)
 - [SQL called a new dataset lost](sql-called-a-new-dataset-lost.md)
 - [SQL's rows went by its columns](sqls-rows-went-by-its-columns.md)
 - [`stable` did not wait for a new group](stable-did-not-wait.md)
 - [`status` counted replicas that could not serve](a-cut-off-replica-was-counted.md)
+- [`status` failed in a cluster that had no `live`](status-failed-without-live.md)
 - [`status` missed a client's expiry](status-missed-an-expiry.md)
+- [`status` took an old cluster file for an outage](status-took-an-old-cluster-file-for-an-outage.md)
 - [`status` went by an old roster](status-went-by-an-old-roster.md)
 - [`summary --every` ignored the rollups](a-grid-ignored-the-rollups.md)
 - [Tables were misread without a word](tables-were-misread-without-a-word.md)
 - [Tables were misread, with exit 0](tables-were-misread.md)
+- [Tagging a relay froze it as good](tagging-a-relay-froze-it-as-good.md)
 - [Terms waited for a replica that could not answer](terms-waited-for-a-replica-that-could-not-answer.md)
+- [The backup of 0.7.0 left out held rollups](a-backup-of-0-7-left-out-held-rollups.md)
 - [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
 - [The commands of 0.6.0 left parts out](an-older-command-left-parts-out.md)
 - [The console drew stale phasors, and left five things unsaid](console-stale-phasors.md)
@@ -549,6 +607,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The console showed values under the wrong instant](console-instant-box.md)
 - [The console took an unchecked answer for a whole one](console-unchecked-for-late.md)
 - [The cuts never began again](the-cuts-never-began-again.md)
+- [The directory seemed silent on starved cores](a-silent-directory-on-starved-cores.md)
 - [The directory under a partial cut](the-directory-under-a-partial-cut.md)
 - [The lost span was wrong when all the new cluster's clocks were](the-lost-span-beside-wrong-clocks.md)
 - [The lost span went by a wrong clock](the-lost-span-by-a-wrong-clock.md)
@@ -567,15 +626,17 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The wait for a new writer ended in the middle of its term](the-wait-for-a-new-writer-ended-in-its-term.md)
 - [The wait for writers kept a group out for good](a-wait-for-writers-kept-a-group-out.md)
 - [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
+- [Three checks were too weak](the-audit-excused-holds-that-were-not-joined.md)
 - [Three commands tripped over a change beside them](commands-that-tripped.md)
 - [Three failures that were the benchmark's own](three-failures-of-the-benchmark.md)
+- [Three leads on values that changed nothing](the-other-leads-on-values.md)
 - [Three more checks had been loosened](three-more-checks-had-been-loosened.md)
 - [Three of the simulator's checks had been loosened](three-checks-had-been-loosened.md)
 - [Three small misreports](three-small-misreports.md)
 - [Three verdicts that a gateway's input cannot settle](three-verdicts-that-the-input-cannot-settle.md)
 - [Three ways to get a leap second wrong](three-ways-to-miss-a-leap-second.md)
 - [Times of day had the wrong day](times-of-day-had-the-wrong-day.md)
-- [Two backlogs wait for each other's reminders (not fixed)](two-backlogs-wait-for-reminders.md)
+- [Two backlogs waited for each other's reminders](two-backlogs-wait-for-reminders.md)
 - [Two columns had one heading](two-columns-had-one-heading.md)
 - [Two fast rates in milliseconds gave false gaps](two-rounded-rates-gave-false-gaps.md)
 - [Two files filled one gap twice](two-files-filled-one-gap-twice.md)
@@ -592,6 +653,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [What an overload still does](what-an-overload-still-does.md)
 - [What fuzzing spools, HTTP, backups and host lists found](what-the-last-fuzzers-found.md)
 - [What the console left unsaid](what-the-console-left-unsaid.md)
+- [With rollups, one damaged block stopped the retention](a-damaged-block-stopped-the-retention.md)
 - [`write` left its pipe unread](write-left-its-pipe-unread.md)
 - [`write` never gave up while lines kept coming](write-never-gave-up.md)
 - [Wrong clocks deleted history](wrong-clocks-deleted-history.md)

@@ -12,6 +12,6 @@
 
 **Tests.** `test_no_spare_is_given_a_copy_that_it_has_no_room_for`, `test_replace_passes_over_a_spare_that_is_full`, `Replacement.PrefersAmpleRoomAndTakesNoSpareThatIsTooSmall`.
 
-No system test now has `replace` give up a spare that fills during the copy. One was written, but in 1 run of 32 the spare joined before it noticed that it was full.
+`test_replace_gives_up_a_spare_that_the_copy_fills` failed in 1 run of 32: the spare joined before it noticed that it was full. That is not mended. The test was first removed for it, and is back, marked as a known bug.
 
 **Cost.** A replica's size includes log that its copy might not need, so a spare that is smaller than its peers can be refused though it would just have done.

@@ -18,3 +18,5 @@ Telling every question of its chain would cost messages in each dense backlog. A
 
 **Dense chains.** The script of [that backlog](a-backlog-behind-causes-never-drains.md) could not be judged, since the machine's load was 57 to 128. With this fix it failed four times, and proved nothing twice. Without it, it passed once, at a load of 60, and proved nothing twice.
 The one pair of runs with the same flags and load stalled for 14.1 s with the fix and 13.3 s without. In one run with counters, the fix added 14 questions to 109,191, and no answer to 14,000.
+
+**The dense chains, on a quiet machine.** With this change, a pause of 3 s stalled pictures for 5.4, 7.0 and 13.4 s, at 3,400, 4,400 and 5,600 sensors. Without it, the last was 19.0 s, past the script's bound of 17, and 14.9 s in an earlier run. So that script is at its edge with or without the change, and a gateway whose thread is nearly full remains a known issue.

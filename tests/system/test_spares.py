@@ -1,12 +1,14 @@
 """Groups move to spares that work, and clients that were idle meanwhile follow them."""
 
 import contextlib
+import os
 import signal
 import time
 
 import pytest
 from disks import MB, fill, make_room
 from harness import Cluster, eventually, pause_process
+from known_bugs import known_bug
 from nodes import dead, start_nodes, status
 from python_package import freezeframe as ff
 from usage import MakeCluster, save
@@ -34,6 +36,21 @@ def test_replace_passes_over_a_spare_that_is_full(make_cramped: MakeCluster) -> 
     cluster = make_cramped({3: 200}, spares=2)
     save(cluster, "relay")
     fill(cluster.data_dir(3), leaving=10)
+    cluster("replace", 0)
+    eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
+
+
+@known_bug("a spare can join before it notices that the copy has filled it", "disk of node 3")
+def test_replace_gives_up_a_spare_that_the_copy_fills(make_cramped: MakeCluster) -> None:
+    cluster = make_cramped({3: 200}, spares=2)
+    cluster("replace", "--after", "2s")
+    with ff.connect(cluster.file).writer() as writer:
+        writer.declare(["camera"], {"frame": "V65536"})
+        for _ in range(400):
+            writer.append("camera", {"frame": os.urandom(65536)})
+    fill(cluster.data_dir(3), leaving=70 * MB)  # The 25 MB fit, but leave too little.
+    assert "disk of node 3" in cluster("replace", 0, "--with", 3, expect=5).stderr
+    cluster("replace", "--after", "1m")
     cluster("replace", 0)
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
 
