@@ -154,6 +154,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Keeping a range's pages encoded](keeping-pages-encoded.md) | Where does a range's time go? | Into memory, so neither side has a decoded page any more. |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | What did earlier releases measure? | Their tables, with the scenarios that were not run again. |
 | [The last check of 0.7.0](the-last-check-of-0.7.0.md) | Did the release pass the audit? | In seven runs of eleven. |
+| [The last check of 0.8.0](the-last-check-of-0.8.0.md) | Did it pass, and what did its fixes cost? | The audit passed, and the fleet's load costs no more. |
 
 ## Bugs
 
