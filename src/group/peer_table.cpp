@@ -112,6 +112,7 @@ Hello PeerTable::own_hello() const {
   hello.knows_wide_rows = true;
   hello.knows_given_way = true;
   hello.knows_tolerances = true;
+  hello.level = own_level;
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
   hello.keeping = state_.store.keeping(state_.has_left ? &*state_.committed : nullptr);
@@ -198,7 +199,13 @@ Names PeerTable::names() const {
   return names;
 }
 
-Nodes PeerTable::know_side_streams() const { return those_that(&Hello::knows_side_streams); }
+Nodes PeerTable::upgraded() const {
+  Nodes nodes{state_.self};
+  for (const auto& [node, peer] : entries_) {
+    if (peer.hello.level >= own_level) nodes.push_back(node);
+  }
+  return nodes;
+}
 
 Nodes PeerTable::know_wide_rows() const { return those_that(&Hello::knows_wide_rows); }
 

@@ -52,7 +52,7 @@ class PeerTable {
 
   // T1: the latest incarnation known of each replica.
   Names names() const;
-  Nodes know_side_streams() const;  // Of those incarnations.
+  Nodes upgraded() const;  // Of those incarnations.
   Nodes know_wide_rows() const;
   Nodes know_given_way() const;
   Nodes know_tolerances() const;

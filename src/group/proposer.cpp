@@ -75,7 +75,7 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
 
   // Trust stands in for replicas that are gone, never for one that is only slower to report.
   Circumstances known = circumstances(now);
-  known.know_side_streams = know_side_streams_;
+  known.upgraded = upgraded_;
   const bool trust =
       forcing_ && requests_.trusts_disks(now) &&
       std::ranges::all_of(known.present, [&](const Voter& voter) {
@@ -115,8 +115,9 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
     const std::int64_t clock = std::max<std::int64_t>(now.wall.time_since_epoch() / 1ms, 0);
     counter_seen_ = std::max<std::uint64_t>(counter_seen_ + timing::forced_term_leap, clock);
   }
-  proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, peers_.names(), true};
-  know_side_streams_ = peers_.know_side_streams();
+  proposal_ =
+      Wedge{{counter_seen_, state_.self, state_.incarnation}, peers_.names(), true, own_level};
+  upgraded_ = peers_.upgraded();
   reports_.clear();
   for (const Name& name : proposal_->names) ++unanswered_[name.node];
   return proposal_;
@@ -210,7 +211,7 @@ bool Proposer::needs_a_term(Now now) const {
   Config changed = *state_.committed;
   for (Stream& stream : changed.streams) stream.split |= state_.split.contains(stream.id);
   Circumstances known = circumstances(now);
-  known.know_side_streams = peers_.know_side_streams();
+  known.upgraded = peers_.upgraded();
   known.silent_for = [&](StreamId stream) {
     const Stream* open = state_.committed->find(stream);  // Unless this very term would open it.
     const bool counts =

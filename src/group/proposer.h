@@ -67,7 +67,7 @@ class Proposer {
 
   std::optional<Wedge> proposal_;
   std::map<StreamId, Uptime> overruled_until_;  // A reporter had heard these more lately.
-  Nodes know_side_streams_;                     // Of those that it names.
+  Nodes upgraded_;                              // Of those that it names.
   bool forcing_ = false;                        // Its counter has leapt, so it may trust disks.
   Reports reports_;
   std::map<NodeId, unsigned> unanswered_;  // Its proposals since each last reported.

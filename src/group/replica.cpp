@@ -269,17 +269,18 @@ void Replica::on_congestion(const Congestion& congestion, Now now) {
     silence_.on_batch(open->id, Silence::Sign::alive);
 }
 
-// L1. A replica of an earlier release gets no name, no config and no promise.
-bool Replica::would_count_side_streams(const GroupMessage& message) const {
-  const auto* hello = std::get_if<Hello>(&message);
+// U1. Such a peer would drop what it does not know from any config, so it gets no name, no config
+// and no promise.
+bool Replica::is_from_outdated_peer(const GroupMessage& message) const {
+  const FeatureLevel needed = state_.latest() != nullptr ? state_.latest()->level : FeatureLevel{};
+  if (const auto* hello = std::get_if<Hello>(&message))
+    return !hello->knows_tolerances || hello->level < needed;
   const auto* wedge = std::get_if<Wedge>(&message);
-  const bool is_old = (hello != nullptr && !hello->knows_side_streams) ||
-                      (wedge != nullptr && !wedge->knows_side_streams);
-  return is_old && state_.latest() != nullptr && state_.latest()->has_side_streams();
+  return wedge != nullptr && (!wedge->knows_side_streams || wedge->level < needed);
 }
 
 void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
-  if (would_count_side_streams(message)) return;
+  if (is_from_outdated_peer(message)) return;
   if (const auto* hello = std::get_if<Hello>(&message); hello != nullptr && hello->has_left) {
     spans_.on_leavers_hello(from, *hello, now);
     return peers_.answer(from, *hello);

@@ -65,20 +65,24 @@ bool open_side_stream(Config& config, Nonce nonce, const Open& writer) {
   return true;
 }
 
-// L1. A replica of an earlier release has rewritten its log no further than the bound, and with no
-// logging stamps. So revisions begin there.
-bool allow_side_streams(Config& config, const Circumstances& circumstances) {
-  const auto knows = [&](NodeId node) {
-    // One that misses a forced first term has no log yet.
+// L1. A log from before side streams is rewritten no further than the bound, and with no logging
+// stamps. So revisions begin there.
+bool allow_side_streams(Config& config) {
+  if (config.has_side_streams() || config.settings.kind != DatasetKind::live) return false;
+  config.revisions_from = config.streams_opened == 0 ? beginning_of_time : config.bound;
+  return true;
+}
+
+// U1. A replica that misses a forced first term has no data yet, so the group need not wait for it.
+bool raise_level(Config& config, const Circumstances& circumstances) {
+  const auto is_upgraded = [&](NodeId node) {
     const Voters& present = circumstances.present;
-    return contains(circumstances.know_side_streams, node) ||
+    return contains(circumstances.upgraded, node) ||
            (config.term == Term{} && std::ranges::count(present, node, &Voter::node) == 0);
   };
-  if (config.has_side_streams() || config.settings.kind != DatasetKind::live ||
-      !std::ranges::all_of(config.replicas(), knows)) {
+  if (config.level >= own_level || !std::ranges::all_of(config.replicas(), is_upgraded))
     return false;
-  }
-  config.revisions_from = config.streams_opened == 0 ? beginning_of_time : config.bound;
+  config.level = own_level;
   return true;
 }
 
@@ -276,7 +280,8 @@ void Requests::expire(Now now) {
 }
 
 bool Requests::apply(Config& config, const Circumstances& circumstances) const {
-  bool changed = allow_side_streams(config, circumstances);
+  bool changed = allow_side_streams(config);
+  changed |= raise_level(config, circumstances);
   changed |= close_streams(config, circumstances);
   // Of a pair, the one that has been hearing its sensors for longer has the first turn. Otherwise
   // the one that asked last has, since the other may be its dead forerunner.

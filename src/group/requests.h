@@ -17,7 +17,7 @@ struct Circumstances {
   std::function<Duration(StreamId)> silent_for;
   // The term of a committed config, once all of its `next_roster` have accepted it.
   std::optional<Term> accepted_by_next_roster;
-  Nodes know_side_streams;  // By the Hellos of the incarnations that the term names.
+  Nodes upgraded;  // They have `own_level`, by the Hellos of the incarnations that the term names.
   std::uint64_t sensors_listed = 0;
 };
 

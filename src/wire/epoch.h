@@ -8,6 +8,7 @@
 
 #include "freezeframe/name_changes.h"
 #include "wire/batch.h"
+#include "wire/feature_level.h"
 #include "wire/running_sum.h"
 #include "wire/tier_facts.h"
 
@@ -190,6 +191,7 @@ struct Config {
   std::vector<FormerRollup> former_rollups;
   std::vector<FormerAbsences> former_absences;  // Those that `absences` had no room for.
   std::vector<Hold> absences_unknown;           // In order. They cover all that were forgotten.
+  FeatureLevel level{};                         // U1. Every replica has it. It never falls.
 
   bool shares_branch(const Config& other) const {
     return !recovery || !other.recovery || recovery->term == other.recovery->term;

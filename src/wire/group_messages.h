@@ -192,6 +192,7 @@ struct Hello {
   std::optional<Sounding> sounding;
   bool knows_tolerances = false;  // See `with_tolerance`.
   Nodes unheard;                  // Peers from which it has no recent Hello.
+  FeatureLevel level{};
 };
 
 // Also a replica's ack to a writer.
@@ -222,6 +223,7 @@ struct Wedge {
   Term term;
   Names names;
   bool knows_side_streams = false;
+  FeatureLevel level{};
 };
 
 struct Nack {

@@ -40,9 +40,21 @@ class Takeover : public testing::Test {
 
 TEST(AForcedFirstTerm, HasEveryRevision) {
   Config config = first_config({NodeId{0}, NodeId{1}, NodeId{2}}, {});
-  Requests().apply(
-      config, {.present = {{NodeId{0}}, {NodeId{1}}}, .know_side_streams = {NodeId{0}, NodeId{1}}});
+  Requests().apply(config,
+                   {.present = {{NodeId{0}}, {NodeId{1}}}, .upgraded = {NodeId{0}, NodeId{1}}});
   EXPECT_EQ(config.revisions_from, beginning_of_time);
+}
+
+TEST(TheFeatureLevel, RisesOnlyOnceEveryReplicaOfBothRostersHasIt) {
+  Config config = first_config({NodeId{0}, NodeId{1}, NodeId{2}}, {});
+  config.term = {.counter = 1};
+  config.next_roster = {NodeId{0}, NodeId{1}, NodeId{3}};
+  Requests().apply(config, {.upgraded = {NodeId{0}, NodeId{1}, NodeId{2}}});
+  EXPECT_EQ(config.level, FeatureLevel::release_0_8);
+  EXPECT_TRUE(Requests().apply(config, {.upgraded = config.replicas()}));
+  EXPECT_EQ(config.level, own_level);
+  Requests().apply(config, {});
+  EXPECT_EQ(config.level, own_level);
 }
 
 TEST_F(Takeover, TheOneThatHasHeardLongerGoesFirstThoughItIsMorePatient) {
