@@ -132,6 +132,13 @@ class File {
     return false;
   }
   virtual void prefetch(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
+
+  // Like `read`, but past any cache, in which a sound copy would hide damage to the disk.
+  virtual Result<std::size_t> read_from_disk(std::uint64_t offset, std::span<std::uint8_t> into) {
+    return read(offset, into);
+  }
+  // Makes later reads see what the disk holds.
+  virtual void drop_cached() {}
 };
 
 // A node's data directory. Paths are relative, with '/' after a folder's name. A file that is
