@@ -110,7 +110,7 @@ Json needs_of(const Dataset& dataset) {
 
 Json json_of(const Dataset& dataset) {
   Json lost = Json::array();
-  for (const auto& [after, through] : dataset.lost)
+  for (const auto& [after, through] : dataset.lost_spans())
     lost.push_back({{"after", format_instant(after)}, {"through", format_instant(through)}});
   return {{"name", dataset.name},
           {"kind", dataset.archive ? "archive" : "live"},

@@ -62,7 +62,9 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
     missed.push_back(
         {{"from", format_instant(after)},
          {"to", format_instant(through)},
-         {"why", cause == MissedSpan::Cause::expired ? "expired" : "lost in a restore"}});
+         {"why", cause == MissedSpan::Cause::expired    ? "expired"
+                 : cause == MissedSpan::Cause::restored ? "lost in a restore"
+                                                        : "lost in a forced recovery"}});
   }
   return {{"name", trigger.name},
           {"where", trigger.condition},
@@ -127,11 +129,11 @@ WatchedClasses classes_watched(const Trigger& trigger, const Dataset& dataset, A
   return watched.up.empty() || watched.down.empty() ? WatchedClasses{trigger.classes} : watched;
 }
 
-// The stable instant, unless a restore left that out, or a quicker class is about to delete what
+// The stable instant, unless that is in a lost span, or a quicker class is about to delete what
 // the trigger would hold before it.
 Instant start_of(const Trigger& trigger, const Dataset& dataset, Instant stable,
                  ClusterStatus status, const std::vector<std::string>& down) {
-  for (const LostSpan& lost : dataset.lost) stable = std::max(stable, lost.through);
+  for (const LostSpan& lost : dataset.lost_spans()) stable = std::max(stable, lost.through);
   if (!dataset.retention) return stable;
   const Duration spare =
       std::max(*dataset.retention - trigger.before - directory::time_to_hold, Duration());

@@ -177,6 +177,7 @@ struct LabelChange {
   Instant not_before;
   // It applies to instants past this. Empty until the sensor's home group has heard of it.
   std::optional<Instant> after;
+  std::string former_class;  // That the sensor leaves by this change. Empty if it stays.
 };
 
 // The sensors whose name matches any of the globs (or all, with no glob) and that have every tag.
@@ -204,7 +205,8 @@ struct EventHold {
 struct MissedSpan {
   enum class Cause : std::uint8_t {
     expired,   // A full disk could not wait for it.
-    restored,  // They are those of a LostSpan.
+    restored,  // They are those of a restore's LostSpan.
+    given_up,  // They are those of a forced recovery's.
   };
 
   Instant after;
@@ -243,7 +245,8 @@ struct TierSource {
   std::uint64_t pin = 0;
 };
 
-// The instants between a restore's cut and its first new one. Reads of them are `lost`.
+// Instants that a restore has left out, or a forced recovery has given up. Reads of them are
+// `lost`.
 struct LostSpan {
   Instant after;
   Instant through;
@@ -304,7 +307,7 @@ struct DatasetHead {
   std::optional<Duration>
       local_retention;                   // With a tier. The nodes keep everything if it is empty.
   std::vector<TierSource> tier_sources;  // Newest first.
-  std::vector<LostSpan> lost;
+  std::vector<LostSpan> lost;            // Left out by restores.
   std::uint64_t restoring = 0;  // Names a restore of this dataset alone that has not ended.
   std::vector<Trigger> triggers;
   std::uint32_t triggers_made = 0;
@@ -315,8 +318,13 @@ struct DatasetHead {
   // It was restored from a copy that lacked a part of the late log up to here.
   Instant late_log_lost_through = beginning_of_time;
   NameChanges name_changes;
+  // Given up by forced recoveries. Only a read that needs a group which was recovered is `lost`.
+  std::vector<LostSpan> given_up;
 
   std::uint64_t labels_version(GroupId group) const;
+
+  // Those of `lost` and `given_up`, in order.
+  std::vector<LostSpan> lost_spans() const;
 
   std::vector<LatenessClass> all_classes() const;  // The default one first.
 

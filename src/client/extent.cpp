@@ -24,10 +24,10 @@ Result<Found> first_in_whole(Reader& reader, const ReadOptions& options, Instant
   return first;
 }
 
-// A span that a restore has left out has no record, and cannot be read.
+// A span that a restore or a forced recovery has lost cannot be read.
 Result<Found> first_in(Reader& reader, const ReadOptions& options, Instant from, Instant to) {
   const auto dataset = reader.dataset();
-  for (const auto& [after, through] : dataset->lost) {
+  for (const auto& [after, through] : dataset->lost_spans()) {
     if (through < from || to <= after) continue;
     const Found first = TRY(first_in_whole(reader, options, std::min(from, after), after));
     if (first || to <= through) return first;
@@ -68,7 +68,7 @@ using Spans = reads::FirstRecordSearch::Spans;
 Spans without_lost(const Spans& spans, const Dataset& dataset) {
   Spans left;
   for (auto [from, to] : spans) {
-    for (const auto& [after, through] : dataset.lost) {
+    for (const auto& [after, through] : dataset.lost_spans()) {
       if (through <= from || to <= after) continue;
       if (from < after) left.emplace_back(from, after);
       from = through;

@@ -99,6 +99,13 @@ std::uint64_t DatasetHead::labels_version(GroupId group) const {
   return place < labels_versions.size() ? labels_versions[place] : 0;
 }
 
+std::vector<LostSpan> DatasetHead::lost_spans() const {
+  std::vector<LostSpan> spans = lost;
+  spans.insert(spans.end(), given_up.begin(), given_up.end());
+  std::ranges::stable_sort(spans, {}, &LostSpan::after);
+  return spans;
+}
+
 std::vector<LatenessClass> DatasetHead::all_classes() const {
   std::vector<LatenessClass> all{{std::string(default_class), lateness}};
   all.insert(all.end(), classes.begin(), classes.end());

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "directory/decide.h"
+#include "log/spans.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -162,6 +163,25 @@ std::optional<DatasetHead> Losses::take_back_settings(const DatasetHead& dataset
     return head;
   }
   return std::nullopt;
+}
+
+std::optional<DatasetHead> with_given_up(const DatasetHead& dataset, const GroupStatus& status) {
+  storage::Spans listed;
+  for (const auto& [after, through] : dataset.given_up) listed.push_back({after, through});
+  storage::Spans all = listed;
+  for (const auto& [node, replica] : status) {
+    if (!is_verified(replica)) continue;
+    // A listed span ends at the first instant that has a picture, which a later range starts from.
+    for (const GivenUp& span : replica.config->given_up) {
+      if (span.after < span.through) all.push_back({span.after, span.through + Duration(1)});
+    }
+  }
+  all = storage::merged(std::move(all));
+  if (all == listed) return std::nullopt;
+  DatasetHead head = dataset;
+  head.given_up.clear();
+  for (const auto& [from, to] : all) head.given_up.push_back({from, to});
+  return head;
 }
 
 }  // namespace freezeframe::directory

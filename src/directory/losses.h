@@ -56,4 +56,8 @@ class Losses {
   std::map<std::uint64_t, std::uint64_t> issued_;
 };
 
+// I8. The dataset with the spans that these replicas have given up, if it lacks any. Clients go by
+// that list to read around them.
+std::optional<DatasetHead> with_given_up(const DatasetHead& dataset, const GroupStatus& status);
+
 }  // namespace freezeframe::directory

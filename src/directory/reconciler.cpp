@@ -380,6 +380,7 @@ Edits Reconciler::review_losses(const Catalog& catalog, const Group& group, cons
   const Dataset* dataset = catalog.find(group.dataset);
   if (dataset == nullptr) return {};
   if (auto head = losses_.take_back_settings(*dataset, watch.status)) return {PutDataset{*head}};
+  if (auto head = with_given_up(*dataset, watch.status)) return {PutDataset{*head}};
   return losses_.take_back_group(catalog, *dataset);
 }
 

@@ -126,6 +126,10 @@ Result<Edits> progress_edits(DatasetHead head, std::span<const NoteFirings::Prog
       note_missed({std::max(span.after, trigger->noted_through), std::min(span.through, through),
                    MissedSpan::Cause::restored},
                   *trigger);
+    for (const LostSpan& span : head.given_up)
+      note_missed({std::max(span.after, trigger->noted_through), std::min(span.through, through),
+                   MissedSpan::Cause::given_up},
+                  *trigger);
     std::ranges::sort(trigger->missed, {}, &MissedSpan::after);
     trigger->noted_through = through;
     trigger->looks_back = std::clamp(looks_back, Duration(), looks_back_max);

@@ -41,6 +41,11 @@ std::string lost_entries_notice(const Reader& reader, Instant from) {
   const std::shared_ptr<const Dataset> dataset = reader.dataset();
   Instant through = dataset->late_log_lost_through;
   for (const LostSpan& span : dataset->lost) through = std::max(through, span.through);
+  if (!dataset->given_up.empty() && dataset->given_up.back().through > std::max(from, through)) {
+    return fmt::format(
+        "a forced recovery gave up a part of the late log, so entries up to {} may be missing",
+        format_instant(dataset->given_up.back().through));
+  }
   if (from >= through) return {};
   return fmt::format(
       "the dataset was restored without a part of its late log, so entries up to {} may be missing",

@@ -387,7 +387,11 @@ void ReplicaStore::note_what_has_long_been_final() {
 void ReplicaStore::note_final_if_new(Instant through) {
   const Instant known =
       std::max(noted_final_, checkpoints_.empty() ? base->at() : checkpoints_.back().at);
-  if (through <= known || index.weight_between(known, through) == 0) return;
+  // I8. A forced recovery gives up all the instants after the last note, even in an idle group.
+  constexpr Duration idle_note_every = std::chrono::seconds(10);
+  if (through <= known ||
+      (index.weight_between(known, through) == 0 && through < known + idle_note_every))
+    return;
   noted_final_ = below_frontier();
   log.append(EndEntry{.final_through = noted_final_});
 }

@@ -298,7 +298,7 @@ StoredRowFinder::StoredRowFinder(Reader& reader, DatasetHead dataset, Duration l
 
 std::vector<StoredRowFinder::Part> StoredRowFinder::parts_of(Span span) const {
   std::vector<Part> parts;
-  for (const auto& [after, through] : dataset_.lost) {
+  for (const auto& [after, through] : dataset_.lost_spans()) {
     if (after >= span.to || through < span.from) continue;
     if (after > span.from) parts.push_back({{std::exchange(span.from, after), after}});
     parts.push_back({{span.from, std::min(through, span.to)}, true});
@@ -310,8 +310,9 @@ std::vector<StoredRowFinder::Part> StoredRowFinder::parts_of(Span span) const {
 }
 
 Instant StoredRowFinder::last_shown_by(Instant at) const {
-  for (std::size_t place = dataset_.lost.size(); place-- > 0;) {
-    const LostSpan& lost = dataset_.lost[place];
+  const std::vector<LostSpan> spans = dataset_.lost_spans();
+  for (std::size_t place = spans.size(); place-- > 0;) {
+    const LostSpan& lost = spans[place];
     if (at > lost.after && at <= lost.through) at = lost.after;
   }
   return at;
@@ -324,7 +325,8 @@ Result<bool> StoredRowFinder::has_expired(Instant from, Instant to) {
     // Its late log is kept no longer than the instant after it.
     while (part.is_lost && last_shown_by(span.to) != span.to) {
       const auto is_over_it = [&](const LostSpan& lost) { return lost.through >= span.to; };
-      span.from = span.to = std::ranges::find_if(dataset_.lost, is_over_it)->through + 1ns;
+      const std::vector<LostSpan> spans = dataset_.lost_spans();
+      span.from = span.to = std::ranges::find_if(spans, is_over_it)->through + 1ns;
     }
     bool has_begun = false;
     const Result<> read =

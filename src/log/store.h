@@ -129,6 +129,9 @@ class Store {
   // The same for every stream, side streams too, which `settled` may pass (L2).
   virtual Instant late_settled() const = 0;
 
+  // Every record up to here is held and final. After a restart the log shows more than `settled`.
+  virtual Instant final_through() const = 0;
+
   // While it is given settings, it expires by those, even if the frontier is stalled (E2).
   virtual void press(const Settings* latest) = 0;
 

@@ -7,6 +7,7 @@
 #include "base/fail.h"
 #include "group/absences.h"
 #include "node/instant_sums.h"
+#include "node/lost_spans.h"
 #include "node/timing.h"
 #include "query/history.h"
 #include "query/query_kinds.h"
@@ -81,20 +82,6 @@ void query_with_latest(History& history, Query query, std::vector<SensorId> abse
       done(std::move(answer));
     });
   });
-}
-
-// Whether the answer is about an instant, or a revision, that a restore has left out.
-bool touches(const Query& query, const Hold& lost) {
-  const auto is_lost = [&](Instant at) { return lost.from < at && at <= lost.to; };
-  const auto* picture = std::get_if<PictureQuery>(&query);
-  if (std::holds_alternative<LateQuery>(query) || (picture != nullptr && picture->last_only))
-    return false;
-  const Instant last = instant_needed(query);
-  Instant after = last;
-  if (const auto* range = std::get_if<RangeQuery>(&query)) after = range->from;
-  if (const auto* summary = std::get_if<SummaryQuery>(&query)) after = summary->from;
-  return is_lost(last) || is_lost(revision_of(query).value_or(last)) ||
-         (after < lost.to && lost.from < last);
 }
 
 }  // namespace
@@ -285,11 +272,8 @@ ReadService::Queue& ReadService::queue_for(const Read& read) {
 bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
   const Standing& replica = context_.replica;
   if (!replica.verified()) return false;
-  for (const Hold& lost : replica.current()->settings.lost) {
-    if (!touches(read.query, lost)) continue;
-    refuse(ticket, ErrorCode::lost,
-           fmt::format("the dataset was restored without the instants after @{} and up to @{}",
-                       lost.from.time_since_epoch().count(), lost.to.time_since_epoch().count()));
+  if (std::optional<std::string> why = why_lost(read.query, *replica.current())) {
+    refuse(ticket, ErrorCode::lost, std::move(*why));
     return true;
   }
   const Revision revision = revision_of(read.query);
@@ -340,7 +324,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     running_bytes_ += bytes;
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
     const std::uint64_t omissions = context_.replica.current()->settings.omissions_version;
-    const Revision first = context_.replica.current()->revisions_from;
+    const Revision first = least_revision_for(read.query, *context_.replica.current());
     RangeAnswer beside;  // What is known without a search of the history.
     std::vector<SensorId> absent;
     if (scan != nullptr && !scan->steps.empty() && scan->sensors && !scan->after) {

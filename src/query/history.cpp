@@ -208,6 +208,7 @@ class StoredHistory final : public History {
   }
   Instant settled() const override { return store_.settled; }
   Instant late_settled() const override { return std::max(base(), store_.late_frontier); }
+  Instant final_through() const override { return store_.whole_through(nullptr); }
   void press(const Settings* latest) override { retention_.press(latest); }
 
   Instant base() const override { return store_.base->at(); }

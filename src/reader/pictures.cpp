@@ -185,7 +185,9 @@ class Pictures::Update final : public Receiver, public std::enable_shared_from_t
     if (!parts) {
       // The outage may end in a forced recovery, which can take records back.
       pictures_.last_->forget();
-      return done(fail(std::move(parts.error())));
+      if (parts.error().code != ErrorCode::lost) return done(fail(std::move(parts.error())));
+      // It may be only the earlier picture's instant that is lost.
+      return pictures_.read_whole(std::move(query), terms, std::move(done), std::move(gathered));
     }
     if (LastPicture::form_of(*parts) != base_->planned) {
       RARE_PATH("read: the last picture was of other groups");

@@ -71,7 +71,9 @@ tier::Host tier_host_of(const NodeEntry& self, const std::filesystem::path& fold
 
 Nodes nodes_in(const ClusterFile& cluster) {
   Nodes nodes;
-  std::ranges::transform(cluster.nodes, std::back_inserter(nodes), &NodeEntry::id);
+  for (const NodeEntry& node : cluster.nodes) {
+    if (!node.struck) nodes.push_back(node.id);
+  }
   return nodes;
 }
 
@@ -173,6 +175,13 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   const NodeEntry* self = is_collector(id) ? nullptr : cluster.find(id);
   if (self == nullptr) {
     return fail(ErrorCode::usage, "{} lists no node {}", cluster.path.native(), raw(id));
+  }
+  if (self->struck) {
+    return fail(
+        ErrorCode::unsafe,
+        "node {0} is struck from {1}. To use it again, run `freezeframe strike --undo {0}`, "
+        "and first copy the file to every machine",
+        raw(id), cluster.path.native());
   }
   const Descriptor stop_signals = TRY(catch_stop_signals());
   start_logging();

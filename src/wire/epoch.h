@@ -130,12 +130,14 @@ struct Absence {
   std::vector<SensorId> sensors;  // Sorted.
   Instant from;
   Instant to = end_of_time;
+  bool until_record = false;  // A script has the sensors, so it ends at each one's first record.
 };
 
 // Absences of the same sensors, all of which have ended.
 struct FormerAbsences {
   std::vector<SensorId> sensors;
   std::vector<Hold> spans;
+  bool until_record = false;  // A script has the sensors, so it ends at each one's first record.
 };
 
 // The step of the rollups that had fallen due, up to an instant, when the settings changed.
@@ -166,6 +168,14 @@ struct Recovery {
   Instant bound;
 };
 
+// I8. What a forced term gave up, since the missing replicas may have answered for it.
+struct GivenUp {
+  Instant after;            // Reads of the instants after this,
+  Instant revisions_after;  // and of the revisions after this,
+  Instant through;          // up to this, are `lost`.
+  bool operator==(const GivenUp&) const = default;
+};
+
 struct Config {
   Term term;
   Nodes roster;
@@ -192,6 +202,7 @@ struct Config {
   std::vector<FormerAbsences> former_absences;  // Those that `absences` had no room for.
   std::vector<Hold> absences_unknown;           // In order. They cover all that were forgotten.
   FeatureLevel level{};                         // U1. Every replica has it. It never falls.
+  std::vector<GivenUp> given_up;                // Oldest first. It only grows.
 
   bool shares_branch(const Config& other) const {
     return !recovery || !other.recovery || recovery->term == other.recovery->term;

@@ -90,9 +90,15 @@ struct Refused {
 
 // The batch after `taken` had not come when that Poll did, and the replica has room for it.
 struct Lacking {
+  struct Gap {
+    std::uint64_t first = 0;
+    std::uint64_t last = 0;
+  };
+
   StreamId stream{};
   std::uint64_t taken = 0;
   std::uint64_t serial = 0;
+  std::vector<Gap> gaps;  // In order: the first of those that had not come. 0.8.0 gives none.
 };
 
 // ---- Between replicas ----
@@ -251,6 +257,12 @@ struct Report {
   // latest branch that those have shown.
   bool canvassing = false;
   Term branch_elsewhere;
+  // I8. The sender holds all the records up to the first instant, and every revision before the
+  // second, and knows that they are final.
+  Instant final_through = beginning_of_time;
+  Instant revisions_final_before = beginning_of_time;
+  Instant clock = beginning_of_time;  // The latest that it takes the present to be.
+  Duration uptime{};                  // Of this incarnation.
 };
 
 // I3. The sender refuses this incarnation, whose data is of another life.
@@ -293,6 +305,10 @@ struct Amend {
   bool trust_disks = false;              // Counts undamaged disks as verified, for a few seconds.
   // I5. With `trust_disks`, for a replica that has no peer left: empty nodes to take their places.
   std::vector<Replace> stand_ins;
+  // I8. With `trust_disks`: the operator's clock, and whether the catalogue says that the group is
+  // still being formed, so that no client has used it.
+  Instant clock = beginning_of_time;
+  bool is_forming = false;
 };
 
 // How many of the cluster's groups have copies closer together than its nodes allow.
@@ -368,8 +384,8 @@ struct Drop {
 struct CanvassAnswer {
   Nonce canvass{};                     // As asked.
   Nonce process{};                     // Drawn at each start of the node.
-  std::optional<Nodes> drained;        // As the directory last told it. An empty disk cannot say.
-  std::optional<UnusedNodes> unused;   // Likewise.
+  std::optional<Nodes> drained;        // As in `unused`.
+  std::optional<UnusedNodes> unused;   // As the directory last told it. An empty disk cannot say.
   std::optional<std::uint64_t> place;  // O9. A checksum of its address and its data folder.
 };
 
@@ -446,6 +462,7 @@ struct ReplicaStatus {
     GroupId to{};
   };
   std::optional<std::vector<Move>> moves;  // If wanted: all out of this group that it has noted.
+  std::optional<Instant> final_through;    // As in a Report. Release 0.8.0 gives none.
 };
 
 using GroupMessage =

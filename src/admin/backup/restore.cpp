@@ -477,10 +477,12 @@ class Restore {
     config.streams_opened = group.config.streams_opened;
     config.forgotten = group.config.forgotten;
     config.revisions_from = group.config.revisions_from;
+    config.given_up = group.config.given_up;
     if (!dataset.archive) config.absences = absences_in(group.config, config.bound);
     config.absences_unknown = group.config.absences_unknown;
     protocol::pack_absences(config);
     if (loses_) config.bound = dataset.lost.back().through;
+    for (const GivenUp& span : config.given_up) config.bound = std::max(config.bound, span.through);
     for (Stream& stream : config.streams) stream.claims.clear();
     return config;
   }

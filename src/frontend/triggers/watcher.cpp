@@ -133,7 +133,7 @@ Result<> Watcher::check_more(Instant stable) {
   const Instant from = walk_->position();
   Instant to =
       from + std::clamp(stable - from, Duration(), std::max(stretch_, timing::stretch_min));
-  for (const auto& [after, through] : dataset_->lost) {
+  for (const auto& [after, through] : dataset_->lost_spans()) {
     if (from < after) to = std::min(to, after);
     if (from < after || from >= through) continue;
     start_at(through);

@@ -21,7 +21,8 @@ constexpr std::int64_t format_version = 1;
 constexpr std::size_t id_size_max = 100;  // It must fit in a greeting.
 
 Result<NodeEntry> parse_server(const toml::table& table, bool collector) {
-  TRY(check_keys(table, {"id", "address", "rack"}));
+  TRY(collector ? check_keys(table, {"id", "address", "rack"})
+                : check_keys(table, {"id", "address", "rack", "struck"}));
   const auto number = TRY(field<std::int64_t>(table, "id"));
   const std::int64_t end = collector ? collectors_max : first_collector;
   if (number < 0 || number >= end) {
@@ -32,7 +33,8 @@ Result<NodeEntry> parse_server(const toml::table& table, bool collector) {
   const NodeId id = collector ? collector_id(number) : static_cast<NodeId>(number);
   const Result<Address> address = parse_address(TRY(field<std::string>(table, "address")));
   if (!address) return fail_at(table.get("address")->source(), address.error().message);
-  return NodeEntry{id, *address, TRY(field<std::string>(table, "rack", ""))};
+  return NodeEntry{id, *address, TRY(field<std::string>(table, "rack", "")),
+                   TRY(field<bool>(table, "struck", false))};
 }
 
 Result<std::vector<NodeEntry>> parse_servers(const toml::table& top, bool collectors,
@@ -151,6 +153,7 @@ Result<> write_cluster_file(const ClusterFile& cluster) {
     text += fmt::format("\n[[{}]]\nid = {}\naddress = {}\nrack = {}\n",
                         is_collector(node.id) ? "collectors" : "nodes", number_of(node.id),
                         in_quotes(node.address.text()), in_quotes(node.rack));
+    if (node.struck) text += "struck = true\n";
   }
   return replace_whole_file(behind_links(cluster.path), text);
 }

@@ -14,6 +14,7 @@ struct NodeEntry {
   NodeId id{};
   Address address;
   std::string rack;
+  bool struck = false;  // An operator vouches that the node is gone, so no canvass waits for it.
   bool operator==(const NodeEntry&) const = default;
 };
 
