@@ -21,14 +21,14 @@ struct Arguments {
 
 using Json = nlohmann::ordered_json;
 
-Json json_of(const std::vector<ExportedSensor>& sensors, const std::filesystem::path& folder) {
+Json json_of(const std::vector<ExportedSensor>& sensors, const std::filesystem::path& folder,
+             bool with_late) {
   Json report = Json::array();
   for (const auto& [part, file, notes] : sensors) {
     Json gaps = Json::array();
     for (const Gap& gap : part->gaps) {
-      gaps.push_back({{"from", format_instant(gap.from)},
-                      {"to", format_instant(gap.to)},
-                      {"late_records", gap.late_records}});
+      gaps.push_back({{"from", format_instant(gap.from)}, {"to", format_instant(gap.to)}});
+      if (with_late) gaps.back()["late_records"] = gap.late_records;
     }
     report.push_back({{"sensor", part->sensor->name},
                       {"file", file.empty() ? Json() : Json((folder / file).string())},
@@ -68,7 +68,7 @@ void print_lacks(const Excerpt& excerpt) {
 Result<> write_files(Reading& reading, std::span<const Instant> span, const Arguments& arguments) {
   const Excerpt excerpt = TRY(read_excerpt(reading.reader(), span[0], span[1], reading.options()));
   const auto sensors = TRY(export_comtrade(excerpt, arguments.line_frequency, arguments.folder));
-  TRY(emit(arguments.json ? json_line(json_of(sensors, arguments.folder))
+  TRY(emit(arguments.json ? json_line(json_of(sensors, arguments.folder, excerpt.gaps_count_late))
                           : text_of(sensors, arguments.folder)));
   print_lacks(excerpt);
   return {};
@@ -84,7 +84,7 @@ std::string report_of(const bundle::Written& written, const std::string& sum,
                           {"gaps", excerpt.gaps.size()},
                           {"manifest_sha256", sum},
                           {"signer", key != nullptr ? Json(fingerprint_of(*key)) : Json()},
-                          {"sensors", json_of(sensors, folder)}});
+                          {"sensors", json_of(sensors, folder, excerpt.gaps_count_late)}});
   }
   return text_of(sensors, folder) +
          fmt::format("{}: a bundle of {} records, {}\nThe SHA-256 of its manifest is {}\n",

@@ -11,11 +11,12 @@ Result<> list_gaps(Reading& reading) {
   TRY(reading.output().gaps(found));
   fmt::print(stderr, "{} gap{} in ({}, {}]\n", found.gaps.size(), found.gaps.size() == 1 ? "" : "s",
              format_instant(span[0]), format_instant(span[1]));
+  reading.print_late_notice(span);
   return {};
 }
 
 Action define(CLI::App& app) {
-  const auto reading = Reading::define(app, Reading::Scope::final_records);
+  const auto reading = Reading::define(app, Reading::Scope::records);
   app.remove_option(app.get_option("--derive"));
   reading->add_span(app);
   return [reading] { return list_gaps(*reading); };

@@ -344,12 +344,15 @@ def read_summary(
     }, source, span, options)
 
 
-def read_gaps(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:
+def read_gaps(
+    source: Source, span: tuple[int, int], options: _native.ReadOptions, with_late: bool
+) -> Table:
+    columns = ("from", "to", "late_records") if with_late else ("from", "to")
     packed, dataset = source.reader.gaps(*span, options)
     rows = as_array(packed, _GAP_ROW)
     return Table({
         "sensor": Labels(rows["sensor"], source.adopt(dataset).names),
-        **{name: rows[name] for name in ("from", "to", "late_records")},
+        **{name: rows[name] for name in columns},
     })
 
 

@@ -257,12 +257,19 @@ class Store:
     def gaps(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
-        channels: Sensors = None, current_names: bool = False, classes: Classes = ()
+        channels: Sensors = None, current_names: bool = False, classes: Classes = (),
+        with_late: bool = False, revision: Instant | None = None
     ) -> Table:
-        """Where sensors missed reports, or their gateway was away."""
+        """Where sensors missed reports, or their gateway was away.
+
+        With late records it counts those in each gap, and lists the time before a sensor's first
+        saved record if that has any.
+        """
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names)
-        return read_gaps(source, self._span(start, end, source, options), options)
+        span = self._span(start, end, source, options)
+        return read_gaps(source, span, self._view(source, span[1], options, with_late, revision),
+                         with_late or revision is not None)
 
     @_following_the_name
     def rejected(

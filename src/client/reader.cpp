@@ -60,6 +60,36 @@ Result<> confirm_first_gaps(Reader& reader, Instant from, Instant to, ReadOption
   return {};
 }
 
+// The list of the late log has no revisions, so this reads the view with late records.
+Result<> count_late_shown(Reader& reader, ReadOptions options, Gaps& found) {
+  for (auto& [span, sensors] : spans_around(found.gaps)) {
+    options.sensors = std::move(sensors);
+    TRY(reader.range(span.from, span.to, options, [&](const Records& page) -> Result<> {
+      std::vector<std::uint32_t> rows;
+      for (std::uint32_t row = 0; row < page.size(); ++row) {
+        if ((page.flags[row] & flag::late) != 0) rows.push_back(row);
+      }
+      Records late;
+      late.append(page, rows);
+      count_late(*found.dataset, late, std::vector(rows.size(), Verdict::late), found.gaps);
+      return {};
+    }));
+  }
+  return {};
+}
+
+Result<> count_late_logged(Reader& reader, ReadOptions options, bool counts_future, Gaps& found) {
+  if (found.gaps.empty()) return {};
+  options.sensors->clear();
+  for (const Gap& gap : found.gaps) options.sensors->push_back(gap.sensor);
+  const Instant first = std::ranges::min(found.gaps, {}, &Gap::from).from;
+  const Instant last = std::ranges::max(found.gaps, {}, &Gap::to).to;
+  return reader.rejected(first, last, options, [&](const Records& late, auto reasons) -> Result<> {
+    count_late(*found.dataset, late, reasons, found.gaps, counts_future);
+    return {};
+  });
+}
+
 // The gaps of a class are those of the sensors that are in it at `to`. Those of one that has
 // changed class are sought in all its groups, except for a notice, which must not wait for another
 // class.
@@ -244,12 +274,16 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
       .read_to(to, each);
 }
 
-Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
+Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
                           const GapEffort& effort) {
+  using enum GapEffort::LateLog;
   TRY(check_span(from, to));
+  const ReadOptions options =
+      effort.late_log == by_options ? TRY(with_revision(to, given)) : of_final_view(given);
   const Uptime deadline = effort.budget ? steady_now() + *effort.budget : never;
-  const ChoicePtr choice = TRY(impl_->choose(to, of_final_view(options)));
-  Gaps found{.dataset = effort.rates_of ? effort.rates_of : choice->dataset};
+  const ChoicePtr choice = TRY(impl_->choose(to, options));
+  Gaps found{.dataset = effort.rates_of ? effort.rates_of : choice->dataset,
+             .counts_late = options.is_with_late() || effort.late_log == whole};
   if (choice->sensors.empty() || from == to) return found;
   ReadOptions plain{.sensors = choice->sensors,
                     .wait = options.wait,
@@ -284,17 +318,10 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
         "only sensors with a rate, or another span");
   }
   found.gaps = finder.finish(end, silences);
-  if (effort.counts_late && !found.gaps.empty()) {
-    plain.sensors->clear();
-    for (const Gap& gap : found.gaps) plain.sensors->push_back(gap.sensor);
-    const Instant first = std::ranges::min(found.gaps, {}, &Gap::from).from;
-    const Instant last = std::ranges::max(found.gaps, {}, &Gap::to).to;
-    TRY(rejected(first, last, plain, [&](const Records& late, auto reasons) -> Result<> {
-      count_late(*found.dataset, late, reasons, found.gaps, effort.as_of_0_4);
-      return {};
-    }));
-  }
-  if (!effort.counts_late) TRY(confirm_first_gaps(*this, from, to, plain, deadline, found));
+  plain.revision = options.revision;
+  if (plain.revision) TRY(count_late_shown(*this, plain, found));
+  if (effort.late_log == whole) TRY(count_late_logged(*this, plain, effort.as_of_0_4, found));
+  if (effort.late_log == glance) TRY(confirm_first_gaps(*this, from, to, plain, deadline, found));
   conclude_gaps(*found.dataset, found.gaps);
   return found;
 }

@@ -135,8 +135,7 @@ Result<std::uint64_t> compare(Reader& reader, Duration wait, const fs::path& fol
   if (!read && read.error().code == ErrorCode::not_found)
     return fail(ErrorCode::mismatch, "the store does not have it: {}", read.error().message);
   Written written{TRY(std::move(read))};
-  const std::uint64_t unconfirmed =
-      TRY(rewind(written.excerpt, head.options, folder, may_have_forgotten));
+  const std::uint64_t unconfirmed = TRY(rewind(written.excerpt, head, folder, may_have_forgotten));
   Owned<EVP_PKEY> key;
   if (!head.signer.empty()) key = TRY(read_public_key(folder / signer_file));
   TRY(write_rest(written, head, key.get(), output));
@@ -213,10 +212,10 @@ Result<std::uint64_t> verify_against(Reader& reader, Duration wait, const fs::pa
   const auto differs = [](const auto& result) {
     return !result && result.error().code == ErrorCode::mismatch;
   };
-  // A bundle does not say which release made it, and so how its gaps were found.
+  // A bundle of an earlier release does not say which made it, and so how its gaps were found.
   const auto compare_named_at = [&](std::optional<Instant> names_at) {
     auto result = compare(reader, wait, folder, bundle, may_have_forgotten, {names_at});
-    if (!differs(result) || bundle.head.gaps == 0) return result;
+    if (!differs(result) || bundle.head.gaps == 0 || !bundle.head.gaps_as_of_0_8) return result;
     for (const bool as_of_0_4 : {false, true}) {
       auto older = compare(
           reader, wait, folder, bundle, may_have_forgotten,

@@ -24,24 +24,25 @@ Result<> for_each_line(const std::filesystem::path& path,
 
 bool has_rate(const Sensor& sensor) { return sensor.timing.rate > 0; }
 
-// One before a sensor's first record comes and grows with the late log. A silence that the store
-// remembers it knew then too.
-bool was_known(const Gap& gap, const Sensor& sensor) { return gap.final || !has_rate(sensor); }
+// Up to 0.8.0, one before a sensor's first record came and grew with the late log. A silence that
+// the store remembers it knew then too.
+bool was_known(const Head& head, const Gap& gap, const Sensor& sensor) {
+  return !head.gaps_as_of_0_8 || gap.final || !has_rate(sensor);
+}
 
 // An earlier version also listed sensors that had not reported yet.
-Result<> rewind_parts(Excerpt& excerpt, const ReadOptions& options,
-                      const std::filesystem::path& path) {
+Result<> rewind_parts(Excerpt& excerpt, const Head& head, const std::filesystem::path& path) {
   std::set<SensorId> listed;
   TRY(for_each_line(path, [&](std::string_view line) -> Result<> {
     if (line != "]") listed.insert(TRY(parse_catalogue_line(line)));
     return {};
   }));
   std::erase_if(excerpt.parts, [&](const Part& part) {
-    const auto known = [&](const Gap& gap) { return was_known(gap, *part.sensor); };
+    const auto known = [&](const Gap& gap) { return was_known(head, gap, *part.sensor); };
     return listed.erase(part.sensor->id) == 0 && part.size() == 0 && !part.gaps.empty() &&
            std::ranges::none_of(part.gaps, known);
   });
-  for (const SensorId id : excerpt.dataset->select(options.filter)) {
+  for (const SensorId id : excerpt.dataset->select(head.options.filter)) {
     if (listed.contains(id)) excerpt.parts.push_back({excerpt.dataset->find(id)});
   }
   std::ranges::sort(excerpt.parts, {}, [](const Part& part) { return part.sensor->id; });
@@ -50,8 +51,8 @@ Result<> rewind_parts(Excerpt& excerpt, const ReadOptions& options,
 
 class GapClaims {
  public:
-  GapClaims(Excerpt& excerpt, const MayHaveForgotten& may_have_forgotten)
-      : excerpt_(excerpt), may_have_forgotten_(may_have_forgotten) {
+  GapClaims(Excerpt& excerpt, const Head& head, const MayHaveForgotten& may_have_forgotten)
+      : excerpt_(excerpt), head_(head), may_have_forgotten_(may_have_forgotten) {
     excerpt.gaps.clear();
     for (Part& part : excerpt.parts) {
       parts_.emplace(part.sensor->name, &part);
@@ -84,7 +85,7 @@ class GapClaims {
   Result<std::uint64_t> finish() const {
     for (const auto& [place, gap] : stored_) {
       const Sensor& sensor = *excerpt_.dataset->find(gap.sensor);
-      if (!was_known(gap, sensor) || (excerpt_.gaps_in_doubt && !has_rate(sensor))) continue;
+      if (!was_known(head_, gap, sensor) || (excerpt_.gaps_in_doubt && !has_rate(sensor))) continue;
       return fail(ErrorCode::mismatch, "its {} lacks what the store has: {}", gaps_file,
                   print_gaps(excerpt_, {&gap, 1}).substr(0, 200));
     }
@@ -96,6 +97,8 @@ class GapClaims {
     const auto [first, end] = stored_.equal_range({sensor.id, gap.to});
     const auto same = std::find_if(first, end, [&](const auto& each) {
       const Gap& stored = each.second;
+      if (!head_.gaps_as_of_0_8)
+        return stored.from == gap.from && stored.late_records == gap.late_records;
       const bool has_grown = !stored.final && has_rate(sensor) && stored.from < gap.from &&
                              gap.from < gap.to && gap.late_records > 0 &&
                              gap.late_records < stored.late_records;
@@ -125,6 +128,7 @@ class GapClaims {
   }
 
   Excerpt& excerpt_;
+  const Head& head_;
   const MayHaveForgotten& may_have_forgotten_;
   std::multimap<std::string, Part*> parts_;
   std::multimap<std::pair<SensorId, Instant>, Gap> stored_;  // By sensor and end.
@@ -133,11 +137,11 @@ class GapClaims {
 
 }  // namespace
 
-Result<std::uint64_t> rewind(Excerpt& excerpt, const ReadOptions& options,
+Result<std::uint64_t> rewind(Excerpt& excerpt, const Head& head,
                              const std::filesystem::path& folder,
                              const MayHaveForgotten& may_have_forgotten) {
-  TRY(rewind_parts(excerpt, options, folder / catalogue_file));
-  GapClaims gaps(excerpt, may_have_forgotten);
+  TRY(rewind_parts(excerpt, head, folder / catalogue_file));
+  GapClaims gaps(excerpt, head, may_have_forgotten);
   TRY(for_each_line(folder / gaps_file, std::bind_front(&GapClaims::add, &gaps)));
   return gaps.finish();
 }

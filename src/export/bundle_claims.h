@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "export/excerpt.h"
+#include "export/bundle_format.h"
 
 namespace freezeframe::bundle {
 
@@ -13,7 +13,7 @@ using MayHaveForgotten = std::function<Result<bool>(const Sensor& sensor, Instan
 
 // Makes the store's excerpt what it was when the bundle was written. Fails with `mismatch` if it
 // cannot have been that. Gives the number of gaps that the store can neither confirm nor deny.
-Result<std::uint64_t> rewind(Excerpt& excerpt, const ReadOptions& options,
+Result<std::uint64_t> rewind(Excerpt& excerpt, const Head& head,
                              const std::filesystem::path& folder,
                              const MayHaveForgotten& may_have_forgotten);
 

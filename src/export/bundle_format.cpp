@@ -117,12 +117,13 @@ std::string print_catalogue(const Excerpt& excerpt) {
 }
 
 std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps) {
-  return freezeframe::print_gaps(*excerpt.dataset, gaps, Notation::json);
+  return freezeframe::print_gaps(*excerpt.dataset, gaps, excerpt.gaps_count_late, Notation::json);
 }
 
 Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
                               AsBefore as_before) {
   as_before.as_of_0_7 = head.as_of_0_7;
+  as_before.gaps_as_of_0_8 = head.gaps_as_of_0_8;
   as_before.earlier_states = head.earlier_states;
   Excerpt excerpt;
   TRY(output.add(records_file, [&](const Output::Append& append) -> Result<> {

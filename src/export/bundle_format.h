@@ -32,6 +32,8 @@ struct Head {
   // bundle that has neither, which is then the same from any release.
   bool as_of_0_7 = false;
   EarlierStates earlier_states;
+  // Its gaps go by the whole late log of the time when it was made, whatever its revision.
+  bool gaps_as_of_0_8 = false;
 };
 
 std::string print_head(const Head& head);

@@ -64,6 +64,7 @@ std::string print_head(const Head& head) {
   for (const auto& [name, glob] : options.aliases)
     json["aliases"].push_back({{"name", name}, {"glob", glob}});
   if (!head.as_of_0_7) json["channel_rules"] = 2;
+  if (!head.gaps_as_of_0_8 && head.gaps > 0) json["gap_rules"] = 2;
   for (const auto& [sensor, states] : head.earlier_states)
     json["earlier_states"].push_back({{"id", raw(sensor)}, {"states", states}});
   if (!head.guards_apostrophes) json.erase("guards_apostrophes");
@@ -89,6 +90,7 @@ Result<Head> parse_head(std::string_view text) {
     for (const auto& alias : json.value("aliases", Json::array()))
       head.options.aliases.push_back({alias.at("name"), alias.at("glob")});
     head.as_of_0_7 = !json.contains("channel_rules");
+    head.gaps_as_of_0_8 = !json.contains("gap_rules");
     for (const auto& each : json.value("earlier_states", Json::array()))
       each.at("states").get_to(head.earlier_states[SensorId(count_in(each.at("id")))]);
     head.options.current_names = json.at("current_names");
@@ -118,7 +120,7 @@ Result<SensorId> parse_catalogue_line(std::string_view line) {
 Result<std::pair<std::string, Gap>> parse_gap_line(std::string_view line) {
   try {
     const Json json = parse_shallow(line);
-    Gap gap{.late_records = count_in(json.at("late_records"))};
+    Gap gap{.late_records = json.contains("late_records") ? count_in(json.at("late_records")) : 0};
     gap.from = TRY(instant_in(json.at("from"), gaps_file));
     gap.to = TRY(instant_in(json.at("to"), gaps_file));
     return std::pair(json.at("sensor").get<std::string>(), gap);

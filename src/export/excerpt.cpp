@@ -154,6 +154,7 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
       TRY(part_for(id, dataset, parts));
   }
   GapEffort effort{.as_of_0_4 = as_before.gaps_as_of_0_4, .accepts_doubt = true};
+  if (as_before.gaps_as_of_0_8) effort.late_log = GapEffort::LateLog::whole;
   if (as_before.retirements_are_gaps) {
     const auto with_no_past = std::make_shared<Dataset>(dataset);
     with_no_past->label_changes = {};
@@ -162,6 +163,7 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptio
   Gaps found = TRY(reader.gaps(from, to, options, effort));
   excerpt.gaps = std::move(found.gaps);
   excerpt.gaps_in_doubt = found.in_doubt;
+  excerpt.gaps_count_late = found.counts_late;
   for (const Gap& gap : excerpt.gaps)
     TRY(part_for(gap.sensor, dataset, parts))->second.gaps.push_back(gap);
   for (auto& [id, part] : parts) {

@@ -32,7 +32,8 @@ struct Excerpt {
   std::vector<Part> parts;                 // By id.
   std::vector<Gap> gaps;                   // Those of the final view, in order of time.
   std::uint64_t records = 0;
-  bool gaps_in_doubt = false;  // As in `Gaps`.
+  bool gaps_in_doubt = false;    // As in `Gaps`.
+  bool gaps_count_late = false;  // Likewise.
 };
 
 using EachPage = std::function<Result<>(const CatalogView& catalog, const Records& page)>;
@@ -44,7 +45,8 @@ struct AsBefore {
   std::optional<Instant> names_at;    // With `current_names`: when they were current.
   bool gaps_as_of_0_4 = false;        // As in a GapEffort.
   bool retirements_are_gaps = false;  // Once they have ended, as up to release 0.7.0.
-  bool as_of_0_7 = false;             // As in the head of a bundle.
+  bool gaps_as_of_0_8 = false;        // As in the head of a bundle.
+  bool as_of_0_7 = false;             // Likewise.
   EarlierStates earlier_states;       // That it found, from records that may have expired since.
 };
 

@@ -180,8 +180,8 @@ Result<> AnswerOutput::ranking(Instant from, Instant to, const std::string& cond
 }
 
 Result<> AnswerOutput::gaps(const Gaps& found) const {
-  if (is_arrow) return write_whole({tables::gap_columns(), write}, found);
-  return write(print_gaps(*found.dataset, found.gaps, notation));
+  if (is_arrow) return write_whole({tables::gap_columns(found.counts_late), write}, found);
+  return write(print_gaps(*found.dataset, found.gaps, found.counts_late, notation));
 }
 
 EachRejected only_late(EachRejected each) {

@@ -26,8 +26,9 @@ std::string GapNotice::text() const {
 
 GapNotice find_gap_notice(Reader& reader, Instant from, Instant to, const ReadOptions& options,
                           Duration budget) {
-  const Result<Gaps> found = reader.gaps(from, to, sources_of(reader, to, options),
-                                         {.counts_late = false, .budget = budget});
+  const Result<Gaps> found =
+      reader.gaps(from, to, sources_of(reader, to, options),
+                  {.late_log = GapEffort::LateLog::glance, .budget = budget});
   if (!found) return {.why_not = found.error()};
   std::set<SensorId> ids;
   for (const Gap& gap : found->gaps) ids.insert(gap.sensor);

@@ -229,6 +229,25 @@ void count_late(const Dataset& dataset, const Records& late, std::span<const Ver
   }
 }
 
+std::vector<GapSpan> spans_around(std::vector<Gap> gaps) {
+  constexpr int spans_max = 64;
+  std::vector<GapSpan> spans;
+  if (gaps.empty()) return spans;
+  std::ranges::sort(gaps, {}, &Gap::from);
+  const Duration apart_min = (gaps.back().from - gaps.front().from) / spans_max;
+  for (const Gap& gap : gaps) {
+    if (spans.empty() || gap.from - spans.back().span.to > apart_min)
+      spans.push_back({{gap.from, gap.to}});
+    spans.back().span.to = std::max(spans.back().span.to, gap.to);
+    spans.back().sensors.push_back(gap.sensor);
+  }
+  for (auto& [span, sensors] : spans) {
+    std::ranges::sort(sensors);
+    sensors.erase(std::unique(sensors.begin(), sensors.end()), sensors.end());
+  }
+  return spans;
+}
+
 void conclude_gaps(const Dataset& dataset, std::vector<Gap>& gaps) {
   std::erase_if(gaps, [&](const Gap& gap) {
     return !gap.final && gap.late_records == 0 &&

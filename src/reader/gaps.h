@@ -91,6 +91,14 @@ class GapFinder {
 void count_late(const Dataset& dataset, const Records& late, std::span<const Verdict> reasons,
                 std::span<Gap> gaps, bool counts_future = false);
 
+// A few spans that cover the gaps, in order, each with the sensors that have a gap in it. Reading
+// only those passes over most of the saved records between the gaps.
+struct GapSpan {
+  Hold span;
+  std::vector<SensorId> sensors;
+};
+std::vector<GapSpan> spans_around(std::vector<Gap> gaps);
+
 // Leaves out what turned out to be no gap, and sorts by time.
 void conclude_gaps(const Dataset& dataset, std::vector<Gap>& gaps);
 

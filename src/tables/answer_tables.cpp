@@ -59,14 +59,19 @@ void add_rows(Rows& rows, std::span<const Event> events) {
   }
 }
 
-std::vector<ColumnSpec> gap_columns() {
+std::vector<ColumnSpec> gap_columns(bool counts_late) {
   using enum ColumnType;
-  return {{"sensor", text}, {"from", instant}, {"to", instant}, {"late_records", int64}};
+  std::vector<ColumnSpec> columns{{"sensor", text}, {"from", instant}, {"to", instant}};
+  if (counts_late) columns.push_back({"late_records", int64});
+  return columns;
 }
 
 void add_rows(Rows& rows, const Gaps& gaps) {
-  for (const Gap& gap : gaps.gaps)
-    add_row(rows, gaps.dataset->find(gap.sensor)->name, gap.from, gap.to, gap.late_records);
+  for (const Gap& gap : gaps.gaps) {
+    const std::string& name = gaps.dataset->find(gap.sensor)->name;
+    gaps.counts_late ? add_row(rows, name, gap.from, gap.to, gap.late_records)
+                     : add_row(rows, name, gap.from, gap.to);
+  }
 }
 
 std::vector<ColumnSpec> ranking_columns() {

@@ -36,7 +36,7 @@ void add_rows(Rows& rows, const Summary& summary);
 std::vector<ColumnSpec> event_columns();
 void add_rows(Rows& rows, std::span<const Event> events);
 
-std::vector<ColumnSpec> gap_columns();
+std::vector<ColumnSpec> gap_columns(bool counts_late);
 void add_rows(Rows& rows, const Gaps& gaps);
 
 std::vector<ColumnSpec> ranking_columns();

@@ -8,6 +8,7 @@
 namespace freezeframe {
 
 // The dataset must have their sensors.
-std::string print_gaps(const Dataset& dataset, std::span<const Gap> gaps, Notation notation);
+std::string print_gaps(const Dataset& dataset, std::span<const Gap> gaps, bool counts_late,
+                       Notation notation);
 
 }  // namespace freezeframe

@@ -100,9 +100,10 @@ Result<> serve_summary(Call& call) {
 }
 
 Result<> serve_gaps(Call& call) {
-  TRY(refuse_late_view(call.query));
+  if (call.query.has("derive")) return fail(ErrorCode::usage, "this page takes no `derive`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   const Gaps found = TRY(read.reader->gaps(read.instants[0], read.instants[1], read.options));
+  add_notice_headers(read, call.response);
   return output_of(read, call.response).gaps(found);
 }
 

@@ -61,7 +61,7 @@ class Sensor:
     def late(self, span: Span) -> list[int]:
         return sorted(row.stamp for row in self.rows if row.late and span[0] < row.stamp <= span[1])
 
-    def gaps(self, span: Span) -> Iterator[tuple[int, int, int]]:
+    def gaps(self, span: Span, with_late: bool) -> Iterator[tuple[int, int, int | None]]:
         """Of one that has a rate, and no late record before its first."""
         period = 10**9 // self.rate
         stamps = [row.stamp for row in self.view(False) if row.stamp <= span[1]]
@@ -70,4 +70,4 @@ class Sensor:
             last_due = end - period - period * 3 // 2000 if following else end
             if 2 * (end - last) > 3 * period and last_due > span[0]:
                 gap = max(last, span[0]), end
-                yield *gap, len(self.late(gap))
+                yield *gap, len(self.late(gap)) if with_late else None

@@ -35,8 +35,7 @@ def set_heading(bundle: Path, **fields: object) -> None:
 
 
 def add_gap(bundle: Path, sensor: str, start: str, end: str) -> None:
-    gap = {"sensor": sensor, "from": f"{start}.000000000Z", "to": f"{end}.000000000Z",
-           "late_records": 0}
+    gap = {"sensor": sensor, "from": f"{start}.000000000Z", "to": f"{end}.000000000Z"}
     edit(bundle / "gaps.jsonl", lambda old: old + json.dumps(gap, separators=(",", ":")) + "\n")
 
 
@@ -127,7 +126,7 @@ def test_the_silences_of_a_sensor_with_no_rate_are_compared_both_ways(
     second = json.loads(writer.stdout.readline())["stamp"]
     trio("export", "now-5m", second, "--bundle", quiet := tmp_path / "quiet", "--wait", "60s")
     assert verify(trio, quiet) == 0
-    gap = {"sensor": "breaker", "from": first, "to": second, "late_records": 0}
+    gap = {"sensor": "breaker", "from": first, "to": second}
     (quiet / "gaps.jsonl").write_text(json.dumps(gap, separators=(",", ":")) + "\n")
     write_manifest(quiet)
     assert "what the store lacks" in trio("verify", "--bundle", quiet, expect=7).stderr

@@ -40,9 +40,9 @@ def event(cluster: Cluster, tmp_path: Path) -> Cluster:
 def test_gaps_are_listed_and_noticed_beside_each_answer(event: Cluster) -> None:
     assert lines(event("gaps", *EVENT, "--json").stdout) == [
         {"sensor": "stops", "from": "2021-04-03T08:30:10.000000000Z",
-         "to": "2021-04-03T08:31:40.000000000Z", "late_records": 0},
+         "to": "2021-04-03T08:31:40.000000000Z"},
         {"sensor": "hole", "from": "2021-04-03T08:30:19.900000000Z",
-         "to": "2021-04-03T08:31:20.900000000Z", "late_records": 0}]
+         "to": "2021-04-03T08:31:20.900000000Z"}]
     for command in ("range", "summary"):
         done = event(command, *EVENT)
         assert "2 sensors had gaps" in done.stderr and "gaps" not in done.stdout

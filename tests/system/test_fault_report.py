@@ -32,8 +32,8 @@ def test_the_late_records_name_the_right_substation(tmp_path: Path) -> None:
     picture = json.loads((tmp_path / "picture.json").read_text())["records"]
     assert [(row["state"], row["values"]["current"]) for row in picture] == [
         ("ok", 0.6), ("ok", 0.6), ("stale", 0.6)]
-    assert [re.findall(r"(?m)^(\w+)/relay +\S+ +\S+ +(\d+)", gaps)
-            for gaps in outputs_of("freezeframe gaps")] == [[("cedar", "0")], [("cedar", "151")]]
+    assert [re.findall(r"(?m)^(\w+)/relay +\S+ +\S+ +(\S+)", gaps)
+            for gaps in outputs_of("freezeframe gaps")] == [[("cedar", "1.51")], [("cedar", "151")]]
 
     with_cluster, alone = outputs_of("freezeframe verify")
     assert "The store has the same records" in with_cluster

@@ -55,7 +55,7 @@ def test_each_read_is_alike_in_all_three(cluster: Cluster) -> None:
         ("range", store.range, span, SELECTIONS + LATE),
         ("summary", store.summary, span, SELECTIONS + LATE + [{"points": 3}]),
         ("events", store.events, span, [each | {"where": "* > 0.5"} for each in SELECTIONS] + LATE),
-        ("gaps", store.gaps, span, SELECTIONS),
+        ("gaps", store.gaps, span, SELECTIONS + LATE),
         ("late", store.rejected, span, SELECTIONS[:4]),
     ]
     listed = cluster.run("--help").stdout.partition("Read:")[2].partition("\n\n")[0]

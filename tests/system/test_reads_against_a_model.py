@@ -166,9 +166,10 @@ class Question:
     def check_gaps(self) -> None:
         """A sensor with no rate has one only if a busy machine stalls its writer."""
         steady = {sensor.name_at(self.span[1]) for sensor in self.sensors if sensor.rate}
-        assert sorted((row["sensor"], nanos(row["from"]), nanos(row["to"]), row["late_records"])
-                      for row in self.ask("gaps") if row["sensor"] in steady) == self.expected(
-            lambda sensor: sensor.gaps(self.span) if sensor.rate else []), self
+        assert sorted((row["sensor"], nanos(row["from"]), nanos(row["to"]), row.get("late_records"))
+                      for row in self.ask("gaps", **self.view)
+                      if row["sensor"] in steady) == self.expected(
+            lambda sensor: sensor.gaps(self.span, self.with_late) if sensor.rate else []), self
 
 
 def check(history: History, site: Site, kept: Span, edge: int | None = None) -> None:

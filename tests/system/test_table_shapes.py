@@ -183,7 +183,9 @@ def test_the_other_reads_give_arrow_too(fleet: Cluster, read_arrow: Any) -> None
             column = table[name].cast("int64") if is_instant else table[name]
             assert column.to_pylist() == [nanos(row[name]) if is_instant else row[name]
                                           for row in printed]
-    assert read_arrow(arrow_of(fleet, "gaps", *SPAN, *FLEET)).column_names[-1] == "late_records"
+    assert read_arrow(arrow_of(fleet, "gaps", *SPAN, *FLEET)).column_names[-1] == "to"
+    with_late = read_arrow(arrow_of(fleet, "gaps", *SPAN, *FLEET, "--with-late"))
+    assert with_late.column_names[-1] == "late_records"
     wide = read_arrow(arrow_of(fleet, "range", *SPAN, *FLEET, *ALIASES, "--every", "1s"))
     assert wide.schema.field("hz").metadata == {b"unit": b"Hz"} and len(wide) == 9
     polars = pytest.importorskip("polars")

@@ -83,7 +83,8 @@ def test_a_gap_before_the_first_record_is_in_the_notice(trio: Cluster) -> None:
     answers = write(trio, *(record(sensor, time=now(-10)) for sensor in late))
     assert {answer["status"] for answer in answers} == {"late"}
     store, span = freezeframe.connect(trio.file), (now(-600), now(-5))
-    assert sorted(store.gaps(*span, wait="60s")["sensor"]) == late
+    assert len(store.gaps(*span, wait="60s")) == 0
+    assert sorted(store.gaps(*span, wait="60s", with_late=True)["sensor"]) == late
     assert eventually(lambda: store.range(*span, wait="60s").sensors_with_gaps) == late
 
 
@@ -110,7 +111,8 @@ def test_gaps_are_a_table_and_a_field_beside_an_answer(cluster: Cluster, tmp_pat
     store = freezeframe.connect(cluster.file)
     gaps = store.gaps(*SPAN, dataset="a", wait="60s")
     assert [str(gaps[name][0])[-12:-10] for name in ("from", "to")] == ["13", "20"]
-    assert list(gaps["sensor"]) == ["north"] and list(gaps["late_records"]) == [0]
+    assert list(gaps["sensor"]) == ["north"]
+    assert list(store.gaps(*SPAN, dataset="a", with_late=True)["late_records"]) == [0]
     assert store.range(*SPAN, dataset="a").sensors_with_gaps == ["north"]
     assert store.summary(SPAN[0], "2021-04-03T08:30:13Z", dataset="a").sensors_with_gaps == []
 

@@ -17,7 +17,7 @@ START = 1_700_000_000 * SECOND
 def test_pages_with_no_late_view_refuse_a_revision(trio: Cluster) -> None:
     site = Site(trio)
     site.get("late", 400, revision="now")
-    site.get("gaps", 400, t0="@1", t1="stable", with_late=1)
+    site.get("gaps", 400, t0="@1", t1="stable", derive="w = 2 * v")
 
 
 def test_a_record_that_is_cut_at_the_start_is_noticed(trio: Cluster) -> None:
