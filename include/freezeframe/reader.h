@@ -142,6 +142,9 @@ struct Summary {
   // A cell's `min` and `max` are rounded past 2^53. If any channel is an int64, this has an entry
   // for each cell, with the exact ones of those channels.
   std::vector<IntegerBounds> integers;
+  // It used a rollup of release 0.7.0 that has bad records. That release left out their good values
+  // too, and so those are counted as `bad`.
+  bool lacks_partly_bad = false;
 };
 
 // One picture of a subscription.

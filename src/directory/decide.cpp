@@ -311,6 +311,22 @@ Result<Edits> edits_for(const Catalog& catalog, const RenameSensor& change) {
   return Edits{PutSensor{dataset.name, change.sensor, std::move(facts)}};
 }
 
+Result<Edits> edits_for(const Catalog& catalog, const SetAngles& change) {
+  const Dataset& dataset = *TRY(catalog.dataset(change.dataset));
+  if (std::ranges::any_of(change.settings, [](const auto& each) { return each.unit > AngleUnit::degrees; }))
+    return fail(ErrorCode::invalid, "the unit of an angle is unknown");
+  Edits edits;
+  for (const SensorId id : change.sensors) {
+    const Sensor& sensor = *TRY(sensor_in(dataset, id));
+    SensorFacts facts = facts_of(sensor);
+    facts.tags = tags_with_angles(sensor, change.settings);
+    if (facts.tags == sensor.tags) continue;
+    TRY(check_sensor({.name = sensor.name, .tags = facts.tags}));
+    edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});
+  }
+  return edits;
+}
+
 Result<Edits> edits_for(const Catalog& catalog, const RetireSensors& change, Instant now) {
   const Dataset& dataset = *TRY(live_dataset(catalog, change.dataset));
   Edits edits;

@@ -7,6 +7,7 @@
 #include "directory/labels.h"
 #include "directory/names.h"
 #include "directory/placement.h"
+#include "wire/angle_setting.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -96,7 +97,7 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
   }
   SensorFacts facts = facts_of(sensor);
   if (!is_a_gateways(sensor) || describe_a_device(spec.tags)) {
-    if (!spec.tags.empty()) facts.tags = spec.tags;
+    if (!spec.tags.empty()) facts.tags = keeping_angle_tags(spec.tags, sensor.tags);
     if (spec.timing != Timing{}) facts.timing = spec.timing;
   } else if (!says_nothing_new(spec, sensor)) {
     return fail(ErrorCode::invalid,

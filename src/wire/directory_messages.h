@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "freezeframe/catalog.h"
+#include "wire/angle_setting.h"
 #include "wire/epoch.h"
 
 namespace freezeframe {
@@ -87,6 +88,13 @@ struct RenameSensor {
   std::string dataset;
   SensorId sensor{};
   std::string name;
+};
+
+// Sets each sensor's tags `angle:CHANNEL` (wire/angle_setting.h). It needs release 0.9.
+struct SetAngles {
+  std::string dataset;
+  std::vector<SensorId> sensors;
+  std::vector<AngleSetting> settings;
 };
 
 struct RetireSensors {
@@ -234,7 +242,7 @@ using Change =
     std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
                  RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
                  DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry,
-                 RemoveGroup, NoteCredentials, AddTrigger, DropTrigger, NoteFirings>;
+                 RemoveGroup, NoteCredentials, AddTrigger, DropTrigger, NoteFirings, SetAngles>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

@@ -193,6 +193,7 @@ struct RangeAnswer {
   std::vector<Stretch> absences;       // With stretches: when a sensor had no gateway.
   std::vector<Hold> absences_unknown;  // Spans that may have had more of those.
   std::vector<Hold> expired;           // If asked for: all that the replica no longer keeps.
+  std::vector<Stretch> until_record;   // Absences that go on until the sensor's next record.
 };
 
 // The sum of a 128-bit hash of each record, so that order and grouping do not matter. A dataset's
@@ -220,6 +221,7 @@ struct SensorSummary {
   std::vector<IntegerBounds> integers;  // For each cell, if any channel is an int64.
   // For each cell, if any channel has its own quality: its good values among those records.
   std::vector<std::uint64_t> spared;
+  bool lacks_partly_bad = false;  // As in a Summary.
 };
 
 struct SummaryAnswer {
