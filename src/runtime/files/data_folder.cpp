@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "runtime/clock.h"
+#include "runtime/files/uncached_read.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/scheduling.h"
 
@@ -51,6 +52,19 @@ class RealFile final : public File {
     if (in_memory_) return;
     ::posix_fadvise(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
                     POSIX_FADV_WILLNEED);
+  }
+
+  Result<std::size_t> read_from_disk(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    runtime::PriorityLoan::give_way();
+    if (!in_memory_ && read_uncached(file_.get(), offset, into)) return into.size();
+    // Dropping the cache does as well, but costs other readers. It also lets `read` report a bad
+    // sector.
+    drop_cached();
+    return read(offset, into);
+  }
+
+  void drop_cached() override {
+    if (!in_memory_) ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
 
   Result<> write(std::uint64_t offset, ByteSpan bytes) override {
