@@ -19,13 +19,16 @@ struct Options {
   double rate = 0;
   bool free_running = false;
   std::optional<std::string> rename;
+  std::vector<std::string> angles;
   bool retire = false;
   bool restore = false;
   std::optional<std::uint32_t> move_to;
   std::optional<std::string> move_to_class;
   std::vector<std::string> classes;
 
-  bool changes_some() const { return rename || retire || restore || move_to || move_to_class; }
+  bool changes_some() const {
+    return rename || !angles.empty() || retire || restore || move_to || move_to_class;
+  }
 };
 
 Result<Channel> parse_channel(const std::string& given) {
@@ -63,7 +66,31 @@ Result<std::vector<SensorId>> add(const Options& options, Admin& admin) {
   return admin.register_sensors(options.dataset, specs);
 }
 
-Change change_of(const Options& options, std::span<const SensorId> ids) {
+Result<> check_angles(const Options& options, const Dataset& dataset, std::span<const SensorId> ids,
+                      Admin& admin) {
+  for (const AngleSetting& setting : TRY(parse_angle_settings(options.angles))) {
+    const auto has_it = [&](SensorId id) {
+      return std::ranges::any_of(dataset.find(id)->schema->channels, [&](const Channel& channel) {
+        return may_be_an_angle(channel) && setting_for(channel, {&setting, 1}) != nullptr;
+      });
+    };
+    if (std::ranges::any_of(ids, has_it)) continue;
+    return fail(ErrorCode::not_found,
+                "none of those sensors has a channel of numbers that matches '{}'",
+                setting.channel);
+  }
+  ClusterStatus status = admin.status();
+  const ReplicaStatus* directory = best_informed(status[directory_group]);
+  if (directory == nullptr) return fail(ErrorCode::unavailable, "the directory does not answer");
+  if (directory->config->level >= FeatureLevel::release_0_9) return {};
+  return fail(ErrorCode::unsafe, "--angle needs release 0.9 on every node of the directory");
+}
+
+Result<Change> change_of(const Options& options, std::span<const SensorId> ids) {
+  if (!options.angles.empty()) {
+    return SetAngles{
+        options.dataset, {ids.begin(), ids.end()}, TRY(parse_angle_settings(options.angles))};
+  }
   if (options.rename) return RenameSensor{options.dataset, ids.front(), *options.rename};
   if (!options.move_to)
     return RetireSensors{options.dataset, {ids.begin(), ids.end()}, options.retire};
@@ -83,6 +110,7 @@ Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& a
   if (options.rename && ids.size() > 1) {
     return fail(ErrorCode::usage, "--rename takes one sensor, and {} match", ids.size());
   }
+  if (!options.angles.empty()) TRY(check_angles(options, dataset, ids, admin));
   if (options.move_to_class) {
     TRY(admin.move_sensors(options.dataset, TRY(directory::plan_class_change(
                                                 *catalog, dataset, ids, *options.move_to_class))));
@@ -90,7 +118,7 @@ Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& a
   }
   for (std::span<const SensorId> rest = ids; !rest.empty();) {
     const std::size_t count = std::min(rest.size(), sensors_per_request);
-    TRY(admin.change(change_of(options, rest.first(count))));
+    TRY(admin.change(TRY(change_of(options, rest.first(count)))));
     rest = rest.subspan(count);
   }
   return ids;
@@ -105,7 +133,7 @@ Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(role));
   const std::vector<SensorId> ids =
       TRY(adding ? add(options, *admin) : select_and_change(options, *admin));
-  if (options.rename || options.retire || options.restore || adding) {
+  if (options.rename || !options.angles.empty() || options.retire || options.restore || adding) {
     std::vector<SensorId> sorted = ids;
     std::ranges::sort(sorted);
     TRY(admin->await_labels(options.dataset, sorted));
@@ -117,6 +145,11 @@ Result<> run(const Options& options) {
   if (options.rename && dataset.archive && dataset.state != Dataset::State::open) {
     fmt::print(stderr,
                "The archive is finished, so only reads with --current-names use this name.\n");
+  }
+  if (!options.angles.empty() && !(dataset.archive && dataset.state == Dataset::State::open)) {
+    fmt::print(stderr, "Final answers do not change, so {} only with --current-names.\n",
+               dataset.archive ? "a read of this finished archive goes by this"
+                               : "a read that ends before now goes by this");
   }
   const SensorListing listing(
       dataset, admin->stale() ? std::vector<GatewayReport>()
@@ -143,6 +176,12 @@ Action define(CLI::App& app) {
                          ->delimiter(',')
                          ->allow_extra_args(false);
   change->add_option("--rename", options->rename, "Give one sensor a new name")->type_name("NAME");
+  change
+      ->add_option(
+          "--angle", options->angles,
+          "Say whether a channel, or each that a glob matches, is an angle: deg, rad or none")
+      ->type_name("CHANNEL=UNIT")
+      ->allow_extra_args(false);
   change->add_flag("--retire", options->retire, "Let no new writer take them. Their history stays");
   change->add_flag("--restore", options->restore, "Undo --retire");
   change->add_option("--move-to", options->move_to, "Have their new records go to this group")

@@ -107,7 +107,8 @@ Result<Covered> DatasetReads::cover_known(const ReadOptions& options, Instant na
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
   Chooser& chooser = matcher_.chooser();
-  return chooser.view(chooser.with_aliases(latest, options.aliases), names_of(at, options),
+  const DatasetPtr angled = chooser.with_angles(latest, names_of(at, options));
+  return chooser.view(chooser.with_aliases(angled, options.aliases), names_of(at, options),
                       options.channels);
 }
 

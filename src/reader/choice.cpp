@@ -8,6 +8,7 @@
 #include "base/glob.h"
 #include "directory/origins.h"
 #include "reader/aliases.h"
+#include "wire/angle_setting.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -234,6 +235,29 @@ DatasetPtr Chooser::in_units(const DatasetPtr& view) {
   return in_units_.front().dataset;
 }
 
+DatasetPtr Chooser::with_angles(const DatasetPtr& latest, Instant at) {
+  const DatasetPtr labelled = view(latest, at);
+  const std::lock_guard lock(mutex_);
+  const auto kept = std::ranges::find(angled_, labelled, &View::latest);
+  if (kept != angled_.end()) return kept->dataset;
+  std::erase_if(angled_schemas_, [](const auto& each) { return each.second.use_count() == 1; });
+  std::shared_ptr<Dataset> angled;
+  for (const Sensor& sensor : labelled->sensors) {
+    std::vector<Tag> tags;
+    std::ranges::copy_if(sensor.tags, std::back_inserter(tags), is_angle_tag);
+    if (tags.empty()) continue;
+    std::shared_ptr<const Schema>& schema = angled_schemas_[{sensor.schema, tags}];
+    if (!schema) {
+      schema = std::make_shared<const Schema>(
+          Schema{with_angle_tags(sensor.schema->channels, tags), sensor.schema->layout});
+    }
+    if (!angled) angled = std::make_shared<Dataset>(*latest);
+    angled->sensors.edit(raw(sensor.id)).schema = schema;
+  }
+  keep(angled_, {.latest = labelled, .dataset = angled ? angled : latest});
+  return angled_.front().dataset;
+}
+
 DatasetPtr Chooser::with_aliases(const DatasetPtr& latest,
                                  const std::vector<ChannelAlias>& aliases) {
   if (aliases.empty()) return latest;
@@ -260,7 +284,7 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wa
   std::vector<std::string> globs = wanted.channels;
   for (const ChannelAlias& alias : wanted.aliases) globs.push_back(alias.glob);
   TRY(check_patterns(globs));
-  const DatasetPtr latest = with_aliases(stored, wanted.aliases);
+  const DatasetPtr latest = with_aliases(with_angles(stored, names_of(at, wanted)), wanted.aliases);
   const DatasetPtr dataset = view(latest, names_of(at, wanted));
   const DatasetPtr narrowed = view(latest, names_of(at, wanted), wanted.channels);
   std::unique_lock lock(mutex_);

@@ -82,6 +82,9 @@ class Chooser {
   DatasetPtr view(const DatasetPtr& latest, Instant at,
                   const std::vector<std::string>& channels = {});
 
+  // With the units that the tags of that instant give to channels (wire/angle_setting.h).
+  DatasetPtr with_angles(const DatasetPtr& latest, Instant at);
+
   // A sensor for which they are in doubt keeps its own names, and `choose` refuses to select it.
   DatasetPtr with_aliases(const DatasetPtr& latest, const std::vector<ChannelAlias>& aliases);
 
@@ -110,6 +113,11 @@ class Chooser {
   std::deque<View> views_;
   std::deque<View> in_units_;  // The `latest` of each is the view that it was made from.
   std::deque<View> aliased_;
+  std::deque<View> angled_;  // As `in_units_`.
+  // By the stored schema and its sensor's settings, so that printers still know each.
+  std::map<std::pair<std::shared_ptr<const Schema>, std::vector<Tag>>,
+           std::shared_ptr<const Schema>>
+      angled_schemas_;
   std::deque<Chosen> chosen_;
 };
 
