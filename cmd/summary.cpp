@@ -1,3 +1,4 @@
+#include "frontend/rollup_notice.h"
 #include "reading.h"
 #include "text/time_text.h"
 
@@ -12,6 +13,9 @@ Result<> print_summary(Reading& reading, std::uint32_t points,
   TRY(reading.output().summary(span[0], span[1], points, step));
   fmt::print(stderr, "the summary of ({}, {}]\n", format_instant(span[0]), format_instant(span[1]));
   reading.print_notices(span[0], span[1]);
+  const std::string old =
+      find_rollup_notice(reading.reader(), span[0], span[1], reading.options()).text();
+  if (!old.empty()) fmt::print(stderr, "{}\n", old);
   return {};
 }
 

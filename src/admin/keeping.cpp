@@ -8,6 +8,7 @@
 #include "base/object_store.h"
 #include "directory/decide.h"
 #include "directory/placement.h"
+#include "history/upkeep/rollup_writer.h"
 #include "log/spans.h"
 #include "text/time_text.h"
 
@@ -41,6 +42,20 @@ bool is_bound(const GroupStatus& status, bool awaits_all) {
     if (is_bound(replica, best->config->settings.version)) bound.push_back(node);
   }
   return best->config->is_majority(bound) && (!awaits_all || bound.size() == status.size());
+}
+
+// The instant after which every group's rollups have this step. Empty if no group had another.
+std::optional<Instant> start_of_step(const Dataset& dataset, Duration step,
+                                     const ClusterStatus& status) {
+  std::optional<Instant> start;
+  for (const auto& [group, replicas] : status) {
+    const ReplicaStatus* best = best_informed(replicas);
+    if (best == nullptr || std::ranges::count(dataset.groups, group) == 0) continue;
+    for (const FormerRollup& former : storage::ends_of_former_steps(best->config->former_rollups)) {
+      if (former.step != step) start = std::max(start, std::optional(former.due_through));
+    }
+  }
+  return start;
 }
 
 // What none of the replicas that have the latest settings keeps of their holds.
@@ -175,14 +190,23 @@ Result<> Admin::set_options(const std::string& name, const DatasetOptions& optio
   if (shortens && !dataset->archive) TRY(check_none_keeps_less(*dataset, **options.retention));
   TRY(change(SetDataset{name, options}));
   if (shortens) {
-    if (const Result<> told = await_settings(name); !told)
+    if (const Result<> told = await_settings(name); !told) {
       notice_(fmt::format("The change is saved, but {}.", told.error().message));
-    return {};
+      return {};
+    }
+  } else if (const Result<std::vector<Hold>> told = await_keeping(name); !told) {
+    return fail(told.error().code,
+                "the change is saved, but the old retention may still delete: {}",
+                told.error().message);
   }
-  const Result<std::vector<Hold>> told = await_keeping(name);
-  if (told) return {};
-  return fail(told.error().code, "the change is saved, but the old retention may still delete: {}",
-              told.error().message);
+  const std::optional<Duration> step = options.rollup.value_or(std::nullopt);
+  if (dataset == nullptr || !step) return {};
+  if (const std::optional<Instant> start = start_of_step(*dataset, *step, status())) {
+    notice_(fmt::format(
+        "The step of {} applies to records after {}. Earlier ones may have a former step.",
+        format_duration(*step), format_instant(*start)));
+  }
+  return {};
 }
 
 Result<> Admin::add_trigger(const AddTrigger& adding, std::span<const std::string> classes) {

@@ -47,6 +47,7 @@ void extend(Summary& summary, const Summary& later) {
   };
   if (!later.integers.empty()) summary.integers.resize(summary.cells.size());
   summary.sensor = later.sensor;
+  summary.lacks_partly_bad |= later.lacks_partly_bad;
   append(summary.windows, later.windows);
   append(summary.cells, later.cells);
   append(summary.bad, later.bad);

@@ -121,6 +121,7 @@ class Summarizer {
           row.to.time_since_epoch().count());
     }
     Grid* grid = TRY(grid_of(sensor, *row.layout));
+    if (grid != nullptr && row.from < tree_.base().rollups.whole_from) grid->note_old_rollup(row);
     if (grid == nullptr || grid->add(query_.window_of(row.to) - first_window_, row)) return {};
     return fail(ErrorCode::expired,
                 "only rollups are kept there, and they have no mean for an angle of sensor {} that "
@@ -337,6 +338,7 @@ Result<SummaryAnswer> joined(std::vector<SummaryAnswer> shares) {
       std::ranges::move(part.cells, std::back_inserter(summary.cells));
       std::ranges::copy(part.integers, std::back_inserter(summary.integers));
       std::ranges::copy(part.spared, std::back_inserter(summary.spared));
+      summary.lacks_partly_bad |= part.lacks_partly_bad;
     }
   }
   for (auto& [sensor, summary] : sensors) whole.sensors.push_back(std::move(summary));

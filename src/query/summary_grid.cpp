@@ -186,6 +186,13 @@ bool SummaryGrid::add(std::uint32_t window, const RollupRow& rollup) {
   return true;
 }
 
+// Only a channel with a quality of its own can be good in a bad record.
+void SummaryGrid::note_old_rollup(const RollupRow& rollup) {
+  lacks_partly_bad_ |= rollup.bad > 0 && std::ranges::any_of(picks_, [](const PickedChannel& pick) {
+                         return pick.quality.has_value();
+                       });
+}
+
 SensorSummary SummaryGrid::finish(SensorId sensor, std::uint32_t first_window) {
   SensorSummary summary{sensor};
   for (const PickedChannel& pick : picks_) summary.layout.push_back(layout_[pick.channel]);
@@ -204,6 +211,7 @@ SensorSummary SummaryGrid::finish(SensorId sensor, std::uint32_t first_window) {
   summary.cells = of_used_windows(cells_, picks_.size());
   summary.integers = of_used_windows(integers_, picks_.size());
   summary.spared = of_used_windows(spared_, picks_.size());
+  summary.lacks_partly_bad = lacks_partly_bad_;
   return summary;
 }
 

@@ -25,6 +25,9 @@ class SummaryGrid {
   // Returns false if it lacks the mean of an angle.
   bool add(std::uint32_t window, const RollupRow& rollup);
 
+  // Call it for each rollup of 0.7.0 that is added.
+  void note_old_rollup(const RollupRow& rollup);
+
   // Gives up the cells. Its own windows are counted from `first_window` of the query.
   SensorSummary finish(SensorId sensor, std::uint32_t first_window);
 
@@ -48,6 +51,7 @@ class SummaryGrid {
   std::vector<Aggregate> cells_;
   std::vector<IntegerBounds> integers_;
   std::vector<std::uint64_t> spared_;
+  bool lacks_partly_bad_ = false;
 };
 
 }  // namespace freezeframe::storage

@@ -75,6 +75,7 @@ Result<> top_up(std::vector<Feed>& feeds, const AskPages& ask) {
 // Of a sensor that moved, so that two groups each have some of its windows.
 SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
   SensorSummary both{a.sensor, a.layout};
+  both.lacks_partly_bad = a.lacks_partly_bad || b.lacks_partly_bad;
   std::ranges::set_union(a.windows, b.windows, std::back_inserter(both.windows));
   const std::size_t channels = a.layout.size();
   both.cells.resize(both.windows.size() * channels);
@@ -130,7 +131,8 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
   Summary result{.sensor = summary.sensor,
                  .bad = summary.bad,
                  .dataset = choice.shown,
-                 .integers = summary.integers};
+                 .integers = summary.integers,
+                 .lacks_partly_bad = summary.lacks_partly_bad};
   for (const std::uint32_t window : summary.windows) {
     result.windows.push_back({query.edge(window), query.edge(window + 1)});
   }

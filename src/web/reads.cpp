@@ -3,6 +3,7 @@
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/rollup_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
 #include "text/digest_printer.h"
@@ -95,6 +96,13 @@ Result<> serve_summary(Call& call) {
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);
+  const RollupNotice old =
+      find_rollup_notice(*read.reader, read.instants[0], read.instants[1], read.options);
+  if (!old.text().empty()) {
+    call.response.headers.emplace_back(
+        "Freezeframe-Sensors-With-Old-Rollups",
+        old.sensors ? std::to_string(old.sensors->size()) : "unknown");
+  }
   return output_of(read, call.response)
       .summary(read.instants[0], read.instants[1], points.value_or(1), step);
 }

@@ -2,7 +2,7 @@
 
 from harness import Cluster, eventually
 from tiers import Site, await_cut, site
-from usage import EXPIRED, SECOND, digests, nanos, now, save
+from usage import EXPIRED, MS, SECOND, digests, nanos, now, save
 
 __all__ = ["site"]
 
@@ -59,6 +59,17 @@ def test_rollups_answer_for_a_name_that_is_also_a_pattern(trio: Cluster) -> None
     trio("dataset", "set", "live", "--retention", "1s", "--yes")
     eventually(lambda: digests(trio, f"@{end + SECOND}") == [EXPIRED] * 3)
     assert trio(*read).stdout == before
+
+
+def test_a_new_step_applies_from_the_instant_that_is_printed(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--rollup", "50ms", "--retention", "1s", "--yes")
+    said = trio("dataset", "set", "live", "--rollup", "1ms").stderr
+    start = nanos(said.partition("applies to records after ")[2].partition(". ")[0])
+    assert start % (3 * SECOND) == 0  # The old step's leaf.
+    eventually(lambda: nanos(now()) > start)
+    end = -(-nanos(save(trio, "bay", 7.5)) // MS) * MS
+    eventually(lambda: digests(trio, f"@{end}") == [EXPIRED] * 3)
+    assert "7.5" in trio("summary", f"@{end - MS}", f"@{end}").stdout
 
 
 def test_a_refused_rollup_leaves_no_class(trio: Cluster) -> None:

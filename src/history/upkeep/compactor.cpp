@@ -43,7 +43,7 @@ void Compactor::configure(const Config& config) {
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
   retention_.note_absences(config);
-  rollup_steps_ = config.former_rollups;
+  rollup_steps_ = ends_of_former_steps(config.former_rollups);
   if (settings.rollup) rollup_steps_.push_back({end_of_time, *settings.rollup});
   closed_seals_.clear();
   for (const Stream& stream : config.streams) {

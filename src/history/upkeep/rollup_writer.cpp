@@ -242,6 +242,13 @@ Duration leaf_span(Duration every) {
   return every * std::clamp<std::int64_t>(timing::rollup_leaf_span / every, 1, leaf_steps_max);
 }
 
+std::vector<FormerRollup> ends_of_former_steps(std::vector<FormerRollup> former) {
+  Instant end = beginning_of_time;
+  for (FormerRollup& each : former)
+    each.due_through = end = std::max(end, round_up(each.due_through, leaf_span(each.step)));
+  return former;
+}
+
 Instant round_down(Instant at, Duration step) {
   return at - (at.time_since_epoch() % step + step) % step;
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "history/tree.h"
+#include "wire/epoch.h"
 
 namespace freezeframe::storage {
 
@@ -21,6 +22,11 @@ Duration leaf_span(Duration every);
 
 Instant round_down(Instant at, Duration step);
 inline Instant round_up(Instant at, Duration step) { return round_down(at - 1ns, step) + step; }
+
+// The steps that a group has had, each with the instant at which the next one begins. A leaf is
+// made whole once its first record is due, so that is the end of the last leaf that may have been
+// begun.
+std::vector<FormerRollup> ends_of_former_steps(std::vector<FormerRollup> former);
 
 // These block. The new files are durable when they return, but no base lists them yet.
 

@@ -4,7 +4,6 @@
 #include "history/upkeep/rollup_file.h"
 #include "history/upkeep/rollup_writer.h"
 #include "log/twin_file.h"
-#include "support/expected_to_fail.h"
 #include "unit/history/traffic.h"
 
 namespace freezeframe::storage::rollup_test {
@@ -171,7 +170,7 @@ TEST_P(Rollup, KeepsItsOwnStepAndGoesByItsOwnRetention) {
   EXPECT_EQ(rollups_of(rig).bytes, 0);
 }
 
-TEST_P(Rollup, GetsAFinerStepForEveryRecordThatIsWithinTheRetention) {
+TEST_P(Rollup, GetsAFinerStepFromTheInstantThatIsAnnounced) {
   settings.retention = 300ms;
   settings.rollup = 2ms;  // A leaf has 120 ms.
   reconfigure();
@@ -182,10 +181,12 @@ TEST_P(Rollup, GetsAFinerStepForEveryRecordThatIsWithinTheRetention) {
   settings.rollup = every;
   reconfigure();
   live(50);
-  ASSERT_GT(rig->horizon(), due + 100ms);
+  const Instant from = ends_of_former_steps(traffic.config.former_rollups).back().due_through;
+  EXPECT_GE(from, due);
+  EXPECT_LT(from, due + 120ms);
+  ASSERT_GT(rig->horizon(), from + 100ms);
   expect_same(rig, {start, start + 400ms, 2});
-  const ExpectedToFail known("answer");
-  expect_same(rig, {due, due + 100ms, 1000});
+  expect_same(rig, {from, from + 100ms, 1000});
 }
 
 TEST_P(Rollup, StaysWhileItIsHeldThoughLaterOnesExpire) {
@@ -243,6 +244,44 @@ TEST_P(Rollup, OfAnEarlierReleaseGivesWayToAPeers) {
   rig.run_with({&other}, 5s);
   EXPECT_TRUE(rollups_of(rig).coarse().empty());
   expect_same(rig, query);
+}
+
+TEST(OldRollups, AreToldOfWhereAChannelWithItsOwnQualityMeetsABadRecord) {
+  Rig rig;
+  rig.configure({});
+  const Layout layout{field_of(ChannelType::float64)};
+  const Bytes values = serialize(1.0);
+  BatchContent content;
+  for (std::uint32_t row = 1; row < 200; ++row) {
+    const std::uint32_t flags = row == 150 ? flag::bad_data : 0;
+    content.saved.push_back(
+        {{SensorId{1}, 0, row}, {start + 1ms * row}, {}, flags, &layout, values});
+  }
+  ASSERT_TRUE(rig->append(encode_batch(StreamId{1}, 1, start + 200ms, content)));
+  const Config config{.settings{.version = 1, .retention = 20ms, .rollup = every}};
+  rig.configure(config);
+  rig.run();
+  rig.settle_for(1s, start + 1s);
+  ASSERT_GT(rig->horizon(), start + 300ms);
+  const auto is_told = [&](Duration to, Quality quality) {
+    const SummaryQuery query{.from = start,
+                             .to = start + to,
+                             .points = 10,
+                             .channels{{{}, {{0, AngleUnit::none, quality}}}}};
+    return std::get<SummaryAnswer>(rig.ask(query).value().body).sensors.at(0).lacks_partly_bad;
+  };
+  EXPECT_FALSE(is_told(300ms, OwnQuality()));
+
+  rig.stop();
+  Base base = base_of(rig);
+  base.rollups.whole_from = end_of_time;
+  ASSERT_TRUE(TwinFile(folder_of(rig), base_name).save(serialize(base)));
+  rig.restart();
+  rig.configure(config);
+  rig->settle(start + 1s);
+  EXPECT_TRUE(is_told(300ms, OwnQuality()));
+  EXPECT_FALSE(is_told(100ms, OwnQuality()));
+  EXPECT_FALSE(is_told(300ms, std::nullopt));
 }
 
 TEST_P(Rollup, ThatIsDamagedEverywhereDoesNotStopTheRetention) {
@@ -398,15 +437,32 @@ TEST_F(LongStep, DoesNotKeepRecordsUntilItsEndHasExpired) {
   EXPECT_GT(rig->horizon(), start + 30s);
 }
 
-TEST_F(LongStep, GivesWayToAFinerOneForRecordsWithinTheRetention) {
+TEST_F(LongStep, GivesWayToAFinerOneAtTheEndOfItsLeaf) {
   live_until(160s);
   Config config{.settings{.version = 2, .retention = 125s, .rollup = 1s}};
   config.former_rollups = {{start + 35s, 2min}};
   rig.configure(config);
-  live_until(400s);
-  ASSERT_GT(rig->horizon(), start + 120s);
-  const ExpectedToFail known("SummaryQuery");
-  EXPECT_TRUE(rig.ask(SummaryQuery{start + 99s, start + 100s}));
+  ASSERT_EQ(ends_of_former_steps(config.former_rollups).back().due_through, start + 120s);
+  const Layout layout(1, field_of(ChannelType::float64));
+  const Bytes values = serialize(2.0);
+  BatchContent content;
+  content.saved.push_back({{SensorId{1}, 0, 2}, {start + 161s}, {}, 0, &layout, values});
+  ASSERT_TRUE(rig->append(encode_batch(StreamId{1}, 2, start + 162s, content)));
+  live_until(500s);
+  ASSERT_GT(rig->horizon(), start + 162s);
+  const auto lines = [&](Duration from, Duration to) {
+    const SummaryQuery query{start + from, start + to};
+    return rig.ask(query).map([&](const auto& answer) { return lines_of(query, answer).size(); });
+  };
+  EXPECT_EQ(lines(0s, 120s).value(), 1);
+  EXPECT_EQ(lines(99s, 100s).error().code, ErrorCode::expired);
+  EXPECT_EQ(lines(160s, 161s).value(), 1);
+}
+
+TEST(FormerSteps, EndInOrderThoughAnEarlierOneHadLongerLeaves) {
+  const auto ends = ends_of_former_steps({{Instant(10s), 1h}, {Instant(70s), 1s}});
+  EXPECT_EQ(ends.at(0).due_through, Instant(1h));
+  EXPECT_EQ(ends.at(1).due_through, Instant(1h));
 }
 
 TEST(RolledAngles, HaveTheirMeansInEitherUnitWithinAFullTurn) {
